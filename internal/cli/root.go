@@ -1,0 +1,77 @@
+// Package cli defines the commands of the cascade binary, one file per command.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Main runs the command in os.Args and returns the process's exit code. The
+// first SIGINT or SIGTERM cancels the command's context; a second one ends the process.
+func Main() int {
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer restoreSignals()
+	context.AfterFunc(ctx, restoreSignals)
+	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "cascade:", err)
+		return 1
+	}
+	return 0
+}
+
+// NewRootCommand returns the cascade command with all its subcommands.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "cascade",
+		Short:         "A replicated payments database that speaks the Redis Cluster protocol",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
+	addGroup(root, "Try it on one machine:",
+		[]*cobra.Command{}...,
+	)
+	addGroup(root, "Deploy:",
+		[]*cobra.Command{}...,
+	)
+	addGroup(root, "Operate:",
+		[]*cobra.Command{}...,
+	)
+	addGroup(root, "Back up and recover:",
+		[]*cobra.Command{}...,
+	)
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// writeJSON prints value in the format of every --json flag.
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

@@ -1,0 +1,133 @@
+package config
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// Security holds the cluster's certificates and accounts.
+type Security struct {
+	// TLSDirectory holds ca.crt and, for each process, ID.crt and ID.key.
+	// Setting it turns on TLS for every listener, mutual between processes.
+	TLSDirectory string `yaml:"tls_directory,omitempty"`
+	// Users may connect to client listeners. Without any, AUTH is not required.
+	Users Accounts `yaml:"users,omitempty"`
+	// Operators may use the admin API and web page. Without any, every
+	// request has RoleOperator.
+	Operators Accounts `yaml:"operators,omitempty"`
+	// AllowInsecure lets listeners off loopback run without TLS or accounts.
+	AllowInsecure bool `yaml:"allow_insecure,omitempty"`
+}
+
+// AccountRole is the set of permissions of an account.
+type AccountRole string
+
+// Users have one of the first two roles, and operators one of the last two.
+const (
+	RoleReadOnly  AccountRole = "read_only"
+	RoleReadWrite AccountRole = "read_write"
+	RoleViewer    AccountRole = "viewer"
+	RoleOperator  AccountRole = "operator"
+)
+
+// Account is a user or an operator.
+type Account struct {
+	Name string      `yaml:"name"`
+	Role AccountRole `yaml:"role"`
+	// PasswordSHA256 is in hexadecimal. A fast hash suffices for the random
+	// passwords that `cascade init` generates, and keeps reconnects cheap.
+	PasswordSHA256 string `yaml:"password_sha256"`
+}
+
+// Accounts is a list of accounts. A name may appear twice, with two passwords,
+// while a password is rotated.
+type Accounts []Account
+
+// HashPassword returns the value of Account.PasswordSHA256 for password.
+func HashPassword(password string) string {
+	hash := sha256.Sum256([]byte(password))
+	return hex.EncodeToString(hash[:])
+}
+
+// Authenticate returns the account that has name and password.
+func (a Accounts) Authenticate(name, password string) (Account, bool) {
+	hash := []byte(HashPassword(password))
+	for _, account := range a {
+		if subtle.ConstantTimeCompare(hash, []byte(strings.ToLower(account.PasswordSHA256))) == 1 && account.Name == name {
+			return account, true
+		}
+	}
+	return Account{}, false
+}
+
+// CheckExposure returns an error if the process with the given id would listen
+// off loopback without TLS, or without the accounts that its listener needs.
+func (c *Cluster) CheckExposure(id string) error {
+	if c.Security.AllowInsecure {
+		return nil
+	}
+	for _, listener := range c.listListeners() {
+		if listener.processID != id || IsLoopback(listener.endpoint.Listen) {
+			continue
+		}
+		missingKey := listener.missingAccountsKey
+		if c.Security.TLSDirectory == "" {
+			missingKey = "security.tls_directory"
+		}
+		if missingKey != "" {
+			return fmt.Errorf("%s=%q is not a loopback address and %s is not set; "+
+				"run `cascade init`, or set security.allow_insecure to true",
+				listener.key, listener.endpoint.Listen, missingKey)
+		}
+	}
+	return nil
+}
+
+// listener is an endpoint with its position in the cluster file.
+type listener struct {
+	key       string
+	processID string
+	endpoint  *Endpoint
+	// missingAccountsKey names the empty account list that this listener needs, if any.
+	missingAccountsKey string
+}
+
+func (c *Cluster) listListeners() []listener {
+	var missingUsers, missingOperators string
+	if len(c.Security.Users) == 0 {
+		missingUsers = "security.users"
+	}
+	if len(c.Security.Operators) == 0 {
+		missingOperators = "security.operators"
+	}
+	var listeners []listener
+	for index := range c.Controllers {
+		controller, key := &c.Controllers[index], fmt.Sprintf("controllers[%d]", index)
+		listeners = append(listeners, listener{key + ".admin", controller.ID, &controller.Admin, missingOperators})
+		if len(c.ExternalStore) == 0 {
+			listeners = append(listeners,
+				listener{key + ".store_client", controller.ID, &controller.StoreClient, ""},
+				listener{key + ".store_peer", controller.ID, &controller.StorePeer, ""})
+		}
+	}
+	for index := range c.Nodes {
+		node, key := &c.Nodes[index], fmt.Sprintf("nodes[%d]", index)
+		listeners = append(listeners,
+			listener{key + ".client", node.ID, &node.Client, missingUsers},
+			listener{key + ".peer", node.ID, &node.Peer, ""},
+			listener{key + ".admin", node.ID, &node.Admin, ""})
+	}
+	return listeners
+}
+
+// MapAddresses returns the id of the process behind each advertised address.
+func (c *Cluster) MapAddresses() map[string]string {
+	processIDs := make(map[string]string)
+	for _, listener := range c.listListeners() {
+		processIDs[listener.endpoint.Address] = listener.processID
+	}
+	return processIDs
+}
