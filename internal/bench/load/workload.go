@@ -1,0 +1,140 @@
+// Package load generates load and measures it, for any database. Cascade's
+// benchmark and the drivers of the systems it is compared with share it, so
+// they send the same payments and count latency in the same way.
+package load
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+)
+
+const (
+	// OpeningBalance is high enough that no payment is declined.
+	OpeningBalance = 1_000_000_000_000
+	// MemoSize is the length of a payment's incompressible memo.
+	MemoSize = 100
+
+	maxAmount    = 1000
+	zipfExponent = 0.99
+	// One payment in duplicatePeriod repeats one of the duplicateWindow before it.
+	duplicatePeriod = 200
+	duplicateWindow = 10_000
+	// rankMultiplier is a prime that scatters popular accounts over all numbers.
+	rankMultiplier = 2654435761
+)
+
+// Payment is a transfer between two numbered accounts.
+type Payment struct {
+	ID       [16]byte
+	From, To int
+	Amount   int64
+	Memo     [MemoSize]byte
+}
+
+// HexID returns the payment's id as 32 hexadecimal digits.
+func (p *Payment) HexID() string {
+	return hex.EncodeToString(p.ID[:])
+}
+
+// Workload is an endless sequence of payments with random ids and memos,
+// uniform sources, Zipf 0.99 destinations and 0.5% duplicates. Each payment is
+// a function of the seed and its index, so checking a run stores none of them.
+type Workload struct {
+	seed         uint64
+	accountCount int
+	destinations zipf
+}
+
+// NewWorkload returns the workload of seed. accountCount must be at least 2.
+func NewWorkload(seed uint64, accountCount int) *Workload {
+	return &Workload{seed: seed, accountCount: accountCount, destinations: newZipf(accountCount, zipfExponent)}
+}
+
+// AccountCount returns the number of accounts, which are numbered from 0.
+func (w *Workload) AccountCount() int {
+	return w.accountCount
+}
+
+// Payment returns the payment at index. A duplicate equals its original.
+func (w *Workload) Payment(index uint64) Payment {
+	var source rand.PCG
+	for {
+		distance := w.seedSource(&source, index)
+		if distance == 0 {
+			break
+		}
+		index -= distance
+	}
+	payment := w.drawTransfer(&source)
+	FillRandom(&source, payment.ID[:])
+	FillRandom(&source, payment.Memo[:])
+	return payment
+}
+
+// ComputeBalances returns every account's balance after the first
+// paymentCount payments.
+func (w *Workload) ComputeBalances(paymentCount uint64) []int64 {
+	const maxWorkerCount = 8 // Each worker holds one int64 per account.
+	changes := make([][]int64, min(runtime.GOMAXPROCS(0), maxWorkerCount))
+	var group sync.WaitGroup
+	for worker := range changes {
+		group.Go(func() {
+			change := make([]int64, w.accountCount)
+			var source rand.PCG
+			for index := uint64(worker); index < paymentCount; index += uint64(len(changes)) {
+				if w.seedSource(&source, index) == 0 {
+					payment := w.drawTransfer(&source)
+					change[payment.From] -= payment.Amount
+					change[payment.To] += payment.Amount
+				}
+			}
+			changes[worker] = change
+		})
+	}
+	group.Wait()
+	balances := make([]int64, w.accountCount)
+	for account := range balances {
+		balances[account] = OpeningBalance
+		for _, change := range changes {
+			balances[account] += change[account]
+		}
+	}
+	return balances
+}
+
+// seedSource starts the random stream of index. It returns the distance back
+// to the payment that this one duplicates, or 0 if it is an original.
+func (w *Workload) seedSource(source *rand.PCG, index uint64) (distance uint64) {
+	source.Seed(Hash(w.seed, index), Hash(index, ^w.seed))
+	if source.Uint64()%duplicatePeriod != 0 || index == 0 {
+		return 0
+	}
+	return 1 + source.Uint64()%min(index, duplicateWindow)
+}
+
+func (w *Workload) drawTransfer(source *rand.PCG) Payment {
+	accountCount := uint64(w.accountCount)
+	to := w.destinations.drawRank(source) * rankMultiplier % accountCount
+	from := (to + 1 + source.Uint64()%(accountCount-1)) % accountCount
+	return Payment{From: int(from), To: int(to), Amount: int64(1 + source.Uint64()%maxAmount)}
+}
+
+// FillRandom overwrites buffer with bytes from source.
+func FillRandom(source *rand.PCG, buffer []byte) {
+	for len(buffer) > 0 {
+		var word [8]byte
+		binary.LittleEndian.PutUint64(word[:], source.Uint64())
+		buffer = buffer[copy(buffer, word[:]):]
+	}
+}
+
+// Hash returns a pseudo-random function of two numbers.
+func Hash(first, second uint64) uint64 {
+	var source rand.PCG
+	source.Seed(first, second)
+	source.Seed(source.Uint64(), second)
+	return source.Uint64()
+}
