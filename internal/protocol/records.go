@@ -16,7 +16,7 @@ var ErrNotPrimary = errors.New("not the primary")
 // compare-and-swap on Revision (S1).
 type ShardRecord struct {
 	// Revision is the store's revision of the last change to this record.
-	Revision int64 `json:"-"`
+	Revision int64 `json:"-" cbor:"revision"`
 	// StoreID identifies the store. A rebuilt store has a new identity (S3).
 	StoreID string `json:"store_id"`
 	// Epoch is the highest allocated epoch, and AttemptID its owner (F1).

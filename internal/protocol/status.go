@@ -1,0 +1,95 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+func (r *Replica) publish() {
+	progress := Progress{
+		Accepting:    r.isAccepting(),
+		Primary:      r.record.Primary,
+		PrimaryEpoch: r.record.PrimaryEpoch,
+		Last:         r.log.Last().Sequence,
+		Synced:       r.log.Synced(),
+		Commit:       r.commit,
+		Readable:     r.isReadable,
+		ReadableFrom: r.readableFrom,
+		CurrentAt:    r.getCurrentAt(),
+	}
+	state := FeedState{Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors}
+	if l := r.leadership; l != nil {
+		state.LeaderEpoch, state.Round, state.IsAbdicating = l.epoch, l.round, l.isAbdicating
+	}
+	if r.isPrimary() {
+		progress.LeaderEpoch, progress.ConfirmedRound = r.leadership.epoch, r.leadership.confirmedRound
+	} else {
+		progress.PrimaryLost = r.record.Primary == "" || r.record.Primary == r.options.ID || r.isActive() && r.isVoter() &&
+			(r.state.PromisedEpoch > r.record.PrimaryEpoch || r.attempt != nil || r.now >= r.detector.quietUntil)
+	}
+	r.effects.Publish(progress, state)
+}
+
+func (r *Replica) getCurrentAt() time.Time {
+	if r.stamp.Epoch == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, r.stamp.UnixNano)
+}
+
+// GetStatus describes the replica to an operator.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		Role:         r.self.Role,
+		Durable:      r.savedState,
+		ParentError:  r.upstream.plannedError,
+		Children:     []string{},
+		Primary:      r.record.Primary,
+		PrimaryEpoch: r.record.PrimaryEpoch,
+		History:      r.log.History(),
+		Commit:       r.commit,
+		LogBase:      r.log.Base(),
+		CurrentAt:    r.getCurrentAt(),
+	}
+	status.State, status.Detail = r.describeState()
+	if r.isPrimary() {
+		status.Role, status.ParentError = RolePrimary, ""
+	}
+	if r.upstream.current != nil {
+		status.Parent = r.upstream.current.parent
+	}
+	for _, f := range r.feeds {
+		if f.isStarted {
+			status.Children = append(status.Children, f.Child.ID)
+		}
+	}
+	return status
+}
+
+func (r *Replica) describeState() (State, string) {
+	switch current := r.upstream.current; {
+	case r.boot.phase != bootDone:
+		return StateStarting, cmp.Or(r.boot.refusal, "waiting for the store and the shard record")
+	case r.state.Errant:
+		return StateErrant, "the log holds transactions outside the primary's history; fetching a snapshot"
+	case r.isRebuilding:
+		return StateRebuilding, ""
+	case r.candidacy != nil:
+		return StateEstablishing, ""
+	case r.isPrimary() && r.getBlockedDuration() > r.options.FailureTimeout:
+		l := r.leadership
+		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.probe.round && f.synced >= l.probe.last })
+		return StateBlocked, fmt.Sprintf("rule=%s is not met: synced sequence=%d of %d here, missing ack set members %v",
+			l.configuration.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet, nil))
+	case r.isPrimary():
+		return StateLeading, ""
+	case r.attempt != nil || r.detector.isVoting:
+		return StateConnecting, r.describeFailover()
+	case current == nil || r.isSilent(current):
+		return StateConnecting, r.upstream.plannedError
+	case current.isBehind || !r.isReadable:
+		return StateCatchingUp, ""
+	}
+	return StateStreaming, ""
+}

@@ -1,0 +1,225 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// upstream chooses a node's parent. A change is make-before-break: the new
+// stream starts as a probe beside the current one, and replaces it only once
+// it delivers (T3). While the planned parent fails, the node tries the others
+// by itself, and keeps probing the planned one.
+type upstream struct {
+	current, probe *stream
+	lastStreamID   StreamID
+	// ancestors lists the nodes above this one, the parent last. It is shared
+	// with feeds, and so replaced rather than modified.
+	ancestors []string
+	lastStamp Stamp
+
+	planned source
+	// plannedError is the last failure of a stream from the planned parent.
+	plannedError string
+	retry        pacer
+
+	// workingAt is the last time that the node had a working stream.
+	workingAt time.Duration
+	// tried lists the parents that were probed since then, and isPurged says
+	// whether any of them lacked the next frame.
+	tried    []string
+	isPurged bool
+	search   pacer
+	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
+	needsPrimary bool
+}
+
+func (u *upstream) findStream(id StreamID) *stream {
+	for _, s := range []*stream{u.current, u.probe} {
+		if s != nil && s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+func (u *upstream) recordFailure(s *stream, reason string) {
+	if s.source == u.planned {
+		u.plannedError = reason
+	}
+}
+
+func (u *upstream) setAncestors(above []string, parent string) {
+	if count := len(above); len(u.ancestors) != count+1 || u.ancestors[count] != parent || !slices.Equal(u.ancestors[:count], above) {
+		u.ancestors = append(slices.Clone(above), parent)
+	}
+}
+
+// getPlannedSource returns where the node should stream from. Its parent is
+// empty if there is no such node now (T1).
+func (r *Replica) getPlannedSource() source {
+	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isInAckSet() ||
+		r.leader.needsVoters || r.leader.epoch > r.record.PrimaryEpoch
+	planned := source{parent: cmp.Or(r.self.Parent, r.record.Primary)}
+	if r.isVoter() && isTailNeeded {
+		if r.leader.epoch != r.state.PromisedEpoch || !r.isPromiseSaved() {
+			return source{}
+		}
+		planned = source{r.leader.id, ModeTail, r.leader.epoch}
+	}
+	if planned.parent == r.options.ID {
+		return source{}
+	}
+	return planned
+}
+
+func (r *Replica) advanceUpstream() {
+	u := &r.upstream
+	r.acknowledge(u.current)
+	if r.leadership != nil || r.candidacy != nil || r.truncation != nil || r.self.ID == "" {
+		u.workingAt = r.now
+		return
+	}
+	if planned := r.getPlannedSource(); planned != u.planned {
+		u.planned, u.plannedError, u.retry = planned, "", pacer{}
+		r.closeStreams(func(s *stream) bool { return s == u.probe })
+	}
+	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
+	if isWorking {
+		u.workingAt, u.tried, u.isPurged, u.needsPrimary = r.now, nil, false, false
+	}
+	r.expireProbe(isWorking)
+	if u.probe != nil {
+		return
+	}
+	isOnPlan := u.current != nil && u.current.source == u.planned && !r.isSilent(u.current)
+	switch {
+	case !isOnPlan && u.planned.parent != "" && r.now >= u.retry.dueAt:
+		u.probe = r.openStream(u.planned)
+		u.retry.dueAt = r.now + reconnectInterval
+		if isWorking {
+			u.retry.dueAt = r.now + returnInterval
+		}
+	case !isWorking && r.shouldSearch():
+		r.probeNextParent()
+	}
+}
+
+func (r *Replica) isSilent(s *stream) bool { return r.now-s.heardAt >= parentTimeout }
+
+// expireProbe ends a probe that is not needed or does not deliver. Beside a
+// working stream, a planned parent that is behind may take as long as it needs.
+func (r *Replica) expireProbe(isWorking bool) {
+	u := &r.upstream
+	switch s := u.probe; {
+	case s == nil:
+	case isWorking && (s.source != u.planned || u.current.source == u.planned):
+		r.closeStreams(func(other *stream) bool { return other == s })
+	case r.isSilent(s):
+		r.failStream(s, "no reply")
+		u.retry.dueAt = r.now + returnInterval
+	case !isWorking && r.now-s.openedAt >= parentTimeout:
+		// The parent is behind or stalled, unless this log is ahead of the history.
+		r.failStream(s, "parent makes no progress")
+		u.retry.dueAt = r.now + returnInterval
+		u.needsPrimary = u.needsPrimary || !r.isVerified
+	}
+}
+
+// considerProbe switches to the probe, which has passed the log's end at the
+// time of the request, unless its parent is no more current than the old one was.
+func (r *Replica) considerProbe(stamp Stamp) {
+	u := &r.upstream
+	probe := u.probe
+	if probe.mode != ModeTail && u.current != nil && !r.isSilent(u.current) && !stamp.isAfter(probe.startStamp) {
+		return
+	}
+	r.closeStreams(func(s *stream) bool { return s != probe })
+	u.current, u.probe, probe.progressAt = probe, nil, r.now
+	if probe.source == u.planned {
+		u.plannedError = ""
+	}
+	r.report(EventReparented, r.state.PromisedEpoch, "parent=%s after %s", probe.parent, probe.start.GTID)
+}
+
+// shouldSearch reports whether to look beyond the planned parent. A voter
+// first waits out a failover, which gives it a new one.
+func (r *Replica) shouldSearch() bool {
+	u := &r.upstream
+	if r.record.PrimaryEpoch == 0 || r.now < u.search.dueAt {
+		return false
+	}
+	return !r.isVoter() || u.isPurged || r.now-u.workingAt >= parentTimeout
+}
+
+// probeNextParent tries each other node once. If some lack the next frame and
+// none has it, only a snapshot helps (T3, T6).
+func (r *Replica) probeNextParent() {
+	u := &r.upstream
+	parents := r.rankParents()
+	if u.needsPrimary && r.record.Primary != "" && r.record.Primary != r.options.ID {
+		parents = slices.Insert(parents, 0, r.record.Primary)
+	}
+	for _, parent := range parents {
+		if !slices.Contains(u.tried, parent) {
+			u.tried = append(u.tried, parent)
+			u.probe = r.openStream(source{parent: parent})
+			return
+		}
+	}
+	// A member of the ack set keeps its incarnation, which a failover may need.
+	if u.isPurged && !r.isInAckSet() {
+		r.startRebuild(fmt.Sprintf("no reachable node has the frame after gtid=%s", r.log.Last().GTID))
+	}
+	u.tried, u.isPurged, u.search.dueAt = nil, false, r.now+returnInterval
+}
+
+// rankParents orders the other nodes as substitutes for the planned parent:
+// from the tier above, nearby first, and the primary only before the tiers below.
+func (r *Replica) rankParents() []string {
+	return r.rankPeers(func(peer Peer) int {
+		switch {
+		case peer.ID == r.record.Primary:
+			return 2
+		case peer.Role == RoleVoter:
+			return 1
+		case peer.Role == RoleRelay && r.self.Role == RoleReader && peer.Region == r.self.Region:
+			return 0
+		case peer.Region == r.self.Region:
+			return 3
+		}
+		return 4
+	})
+}
+
+// rankDonors orders the other nodes as sources of a snapshot: nearby first,
+// sparing the voters, and the primary last (T6).
+func (r *Replica) rankDonors() []string {
+	return r.rankPeers(func(peer Peer) int {
+		switch {
+		case peer.ID == r.record.Primary:
+			return 3
+		case peer.Region != r.self.Region:
+			return 2
+		case peer.Role == RoleVoter:
+			return 1
+		}
+		return 0
+	})
+}
+
+// rankPeers sorts the other nodes by rank, undrained ones first. Ties are
+// broken at random, so that the children of a dead parent spread out.
+func (r *Replica) rankPeers(getRank func(Peer) int) []string {
+	peers := slices.DeleteFunc(slices.Clone(r.plan.Peers), func(peer Peer) bool { return peer.ID == r.options.ID })
+	r.options.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	slices.SortStableFunc(peers, func(a, b Peer) int {
+		return cmp.Or(compareBools(a.Drained, b.Drained), cmp.Compare(getRank(a), getRank(b)))
+	})
+	ids := make([]string, len(peers))
+	for index, peer := range peers {
+		ids[index] = peer.ID
+	}
+	return ids
+}
