@@ -70,7 +70,7 @@ func (c *Cluster) CheckExposure(id string) error {
 		return nil
 	}
 	for _, listener := range c.listListeners() {
-		if listener.processID != id || IsLoopback(listener.endpoint.Listen) {
+		if listener.process.ID != id || IsLoopback(listener.endpoint.Listen) {
 			continue
 		}
 		missingKey := listener.missingAccountsKey
@@ -88,9 +88,9 @@ func (c *Cluster) CheckExposure(id string) error {
 
 // listener is an endpoint with its position in the cluster file.
 type listener struct {
-	key       string
-	processID string
-	endpoint  *Endpoint
+	key      string
+	process  *Process
+	endpoint *Endpoint
 	// missingAccountsKey names the empty account list that this listener needs, if any.
 	missingAccountsKey string
 }
@@ -106,28 +106,28 @@ func (c *Cluster) listListeners() []listener {
 	var listeners []listener
 	for index := range c.Controllers {
 		controller, key := &c.Controllers[index], fmt.Sprintf("controllers[%d]", index)
-		listeners = append(listeners, listener{key + ".admin", controller.ID, &controller.Admin, missingOperators})
+		listeners = append(listeners, listener{key + ".admin", &controller.Process, &controller.Admin, missingOperators})
 		if len(c.ExternalStore) == 0 {
 			listeners = append(listeners,
-				listener{key + ".store_client", controller.ID, &controller.StoreClient, ""},
-				listener{key + ".store_peer", controller.ID, &controller.StorePeer, ""})
+				listener{key + ".store_client", &controller.Process, &controller.StoreClient, ""},
+				listener{key + ".store_peer", &controller.Process, &controller.StorePeer, ""})
 		}
 	}
 	for index := range c.Nodes {
 		node, key := &c.Nodes[index], fmt.Sprintf("nodes[%d]", index)
 		listeners = append(listeners,
-			listener{key + ".client", node.ID, &node.Client, missingUsers},
-			listener{key + ".peer", node.ID, &node.Peer, ""},
-			listener{key + ".admin", node.ID, &node.Admin, ""})
+			listener{key + ".client", &node.Process, &node.Client, missingUsers},
+			listener{key + ".peer", &node.Process, &node.Peer, ""},
+			listener{key + ".admin", &node.Process, &node.Admin, ""})
 	}
 	return listeners
 }
 
-// MapAddresses returns the id of the process behind each advertised address.
-func (c *Cluster) MapAddresses() map[string]string {
-	processIDs := make(map[string]string)
+// MapAddresses returns the process behind each advertised address.
+func (c *Cluster) MapAddresses() map[string]*Process {
+	processes := make(map[string]*Process)
 	for _, listener := range c.listListeners() {
-		processIDs[listener.endpoint.Address] = listener.processID
+		processes[listener.endpoint.Address] = listener.process
 	}
-	return processIDs
+	return processes
 }
