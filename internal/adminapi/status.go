@@ -81,10 +81,11 @@ type NodeStatus struct {
 	// Parent is the node that this one streams from now.
 	Parent string `json:"parent"`
 	// Address is the RESP address.
-	Address     string    `json:"address"`
-	GTIDSet     gtid.Set  `json:"gtid_set"`
-	AppliedGTID gtid.GTID `json:"applied_gtid"`
-	LagMs       float64   `json:"lag_ms"`
+	Address string   `json:"address"`
+	GTIDSet gtid.Set `json:"gtid_set"`
+	// AppliedGTID has the form "epoch:sequence".
+	AppliedGTID string  `json:"applied_gtid"`
+	LagMs       float64 `json:"lag_ms"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int    `json:"pid,omitempty"`
 	DataDirectory string `json:"data_directory,omitempty"`

@@ -43,11 +43,9 @@ type NodeStatus struct {
 	LagMs     float64   `json:"lag_ms"`
 	StartedAt time.Time `json:"started_at"`
 	// PID and DataDirectory locate the node on its host.
-	PID           int    `json:"pid"`
-	DataDirectory string `json:"data_directory"`
-	// ClientCount is the number of open RESP connections.
-	ClientCount int      `json:"client_count"`
-	Counters    Counters `json:"counters"`
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_directory"`
+	Counters      Counters `json:"counters"`
 	// Events holds the most recent events, oldest first. The controller polls
 	// every node each second, so a node keeps at most MaxEventCount.
 	Events []protocol.Event `json:"events,omitempty"`

@@ -3,14 +3,14 @@
 //
 // Keys are below /cascade/v1/CLUSTER/. The prefix carries the format version.
 //
-//	cluster                 the shard count
 //	shards/N/identity       the store identity of the shard (S3)
 //	shards/N/record         protocol.ShardRecord
 //	shards/N/layout         Layout
+//	routes/cluster          the shard count
 //	routes/N/primary        the published primary, written with the record
 //	routes/N/nodes          the members, written with the layout
 //	boot/N/NODE             protocol.BootRecord
-//	watermarks/N            protocol.Watermarks
+//	watermarks/N/           protocol.Watermarks
 //	control/...             the controllers' leader, operations and events
 //
 // Every node watches its own shards/N/ and all of routes/. The routes repeat
@@ -23,6 +23,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/protocol"
 )
 
@@ -62,6 +63,9 @@ type Layout struct {
 	PreferredPrimary string `json:"preferred_primary,omitempty"`
 	// Paused stops automatic failover and tree repair.
 	Paused bool `json:"paused,omitempty"`
+	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
+	// or 0. A node that has seen only lower epochs missed it, and is fenced.
+	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
 }
 
 // NewLayout returns a layout in which every node streams from the primary.
@@ -87,8 +91,14 @@ func cloneMap[V any](source map[string]V) map[string]V {
 
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
+	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents)
+}
+
+// HasSameIntent reports whether both layouts are equal apart from Parents,
+// which the planner derives from the other fields and the nodes' health.
+func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
-		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Pins, other.Pins)
+		l.RecoveryEpoch == other.RecoveryEpoch && maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
 }
 
 // ListNodes returns the members sorted by ID.

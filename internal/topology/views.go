@@ -1,0 +1,80 @@
+package topology
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// WatchShard calls onChange with the shard's view, once the shard exists, and
+// after each change, until ctx ends. It may skip or repeat a view. After a
+// rebuild of the store a view has another StoreID and an unrelated revision.
+func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardView)) {
+	var current Shard
+	s.watch(ctx, s.formatKey(shardsPrefix, shard, ""), func(changes update) error {
+		if changes.isComplete {
+			current = Shard{}
+		}
+		for _, entry := range changes.entries {
+			_, name, _ := s.parseKey(shardsPrefix, entry.Key)
+			if err := current.update(name, entry, changes.header); err != nil {
+				return err
+			}
+		}
+		if current.Exists() && !current.Restored {
+			onChange(ShardView{Record: current.Record, Plan: current.Layout.BuildPlan(), Nodes: current.Layout.Nodes})
+		}
+		return nil
+	})
+}
+
+// WatchRoutes calls onChange with the routes, once the cluster exists, and
+// after each change of a primary or a member, until ctx ends.
+func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
+	current := &Routes{}
+	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
+		next := &Routes{Shards: slices.Clone(current.Shards)}
+		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {
+			var cluster clusterRecord
+			if err := decode(changes.entries[index], &cluster); err != nil {
+				return err
+			}
+			next = NewRoutes(cluster.ShardCount)
+			// While a lost store is rebuilt, the shards that it does not have
+			// yet still serve, on their last known routes.
+			if len(next.Shards) == len(current.Shards) {
+				copy(next.Shards, current.Shards)
+			}
+		}
+		for _, entry := range changes.entries {
+			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < len(next.Shards) {
+				if err := next.Shards[shard].update(name, entry); err != nil {
+					return err
+				}
+			}
+		}
+		if current = next; len(current.Shards) > 0 {
+			onChange(current)
+		}
+		return nil
+	})
+}
+
+func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
+	return string(entry.Key) == s.prefix+clusterKey
+}
+
+// update sets the part of the route that is stored under name.
+func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
+	switch name {
+	case primaryName:
+		var route primaryRoute
+		err = decode(entry, &route)
+		r.Epoch, r.Primary = route.Epoch, route.Primary
+	case nodesName:
+		r.Nodes = nil // Earlier routes share the old slice.
+		err = decode(entry, &r.Nodes)
+	}
+	return err
+}
