@@ -111,6 +111,8 @@ type Progress struct {
 	LeaderEpoch gtid.Epoch
 	// Accepting is true if the node is the primary and no switchover holds requests.
 	Accepting bool
+	// IsVoter is true if others may be waiting for this node's log to be synced.
+	IsVoter bool
 	// Primary is the newest published primary known, and PrimaryEpoch its epoch.
 	Primary      string
 	PrimaryEpoch gtid.Epoch

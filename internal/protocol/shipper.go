@@ -28,24 +28,35 @@ type Shipper struct {
 // published before the call.
 func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipment, bool, error) {
 	shipment := Shipment{FeedState: state}
-	limit := state.Last
-	if s.Mode == ModeCommitted {
-		limit = state.Commit // C4
-	}
 	if s.hasSent {
 		var err error
-		if shipment.Frames, err = s.Cursor.Next(limit, maxSize); err != nil {
+		if shipment.Frames, err = s.Cursor.Next(state.GetLimit(s.Mode), maxSize); err != nil {
 			return Shipment{}, false, err
 		}
 	}
-	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0
-	if s.Mode == ModeTail {
-		// While frames await their commit, it travels with the next shipment.
-		isNeeded = isNeeded || state.Round != s.sent.Round || state.IsAbdicating != s.sent.IsAbdicating ||
-			state.Commit != s.sent.Commit && state.Commit == state.Last
-	}
+	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0 || s.Mode == ModeTail && hasNewsForVoter(s.sent, state)
 	if isNeeded {
 		s.sent, s.hasSent = state, true
 	}
 	return shipment, isNeeded, nil
+}
+
+// GetLimit returns the last sequence that a feed in mode may ship (C4).
+func (s FeedState) GetLimit(mode Mode) gtid.Sequence {
+	if mode == ModeCommitted {
+		return s.Commit
+	}
+	return s.Last
+}
+
+// HasNews reports whether a feed in mode has something to send because the
+// state went from before to after.
+func HasNews(mode Mode, before, after FeedState) bool {
+	return after.GetLimit(mode) != before.GetLimit(mode) || mode == ModeTail && hasNewsForVoter(before, after)
+}
+
+// hasNewsForVoter leaves out a commit sequence that later frames will soon supersede.
+func hasNewsForVoter(before, after FeedState) bool {
+	return after.Round != before.Round || after.IsAbdicating != before.IsAbdicating ||
+		after.Commit != before.Commit && after.Commit == after.Last
 }

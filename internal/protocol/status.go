@@ -9,6 +9,7 @@ import (
 func (r *Replica) publish() {
 	progress := Progress{
 		Accepting:    r.isAccepting(),
+		IsVoter:      r.isVoter() || r.fence.coordinator != "",
 		Primary:      r.record.Primary,
 		PrimaryEpoch: r.record.PrimaryEpoch,
 		Last:         r.log.Last().Sequence,

@@ -1,0 +1,18 @@
+// Package wakeup provides the signal with which one goroutine tells another
+// that shared state has changed.
+package wakeup
+
+// Signal remembers at most one notification. Its one receiver re-reads the
+// state after each receive, so no change is missed and no sender blocks.
+type Signal chan struct{}
+
+// New returns a Signal without a pending notification.
+func New() Signal { return make(Signal, 1) }
+
+// Notify makes the next receive succeed.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
