@@ -66,6 +66,9 @@ type Options struct {
 	// cursors verify as they read. A node passes the sequence that its storage
 	// has applied. Zero verifies the whole log.
 	VerifyAfter gtid.Sequence
+	// OnDamage, unless nil, is called before Open repairs a damaged log, which
+	// erases the evidence. A voter durably drops its incarnation there (D2).
+	OnDamage func() error
 }
 
 func (o Options) applyDefaults() Options {
@@ -100,7 +103,7 @@ type Log struct {
 
 	// writeMutex serializes writes, and guards the next two fields.
 	writeMutex sync.Mutex
-	// writer is nil until a damaged log is first written.
+	// writer is nil in a read-only or closed log.
 	writer *segmentWriter
 	// obsolete lists the files to remove once a newer segment is durable.
 	obsolete []segmentNumber
@@ -125,8 +128,7 @@ type Log struct {
 }
 
 // Damaged reports whether Open found that a synced frame fails validation. The
-// log then ends before that frame. Every Open reports the damage until the log
-// is next written, so the caller must persist its new incarnation first (D2).
+// log then ends before that frame.
 func (l *Log) Damaged() bool { return l.damaged }
 
 // Last returns the end of the last appended frame.

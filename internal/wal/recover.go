@@ -15,7 +15,7 @@ import (
 const readOnlyAttemptCount = 4
 
 // Open opens the log in options.Directory, or creates an empty one. It drops a
-// torn tail and syncs the frames that it keeps. The caller must check Damaged.
+// torn tail and syncs the frames that it keeps.
 func Open(options Options) (*Log, error) {
 	l := &Log{options: options.applyDefaults(), hasProvisionalDiscards: true}
 	if err := l.open(); err != nil {
@@ -51,8 +51,13 @@ func (l *Log) open() error {
 	if err := l.options.FS.RemoveAll(l.options.FS.PathJoin(l.options.Directory, spareName)); err != nil {
 		return err
 	}
-	if err := l.recover(); err != nil || l.damaged {
+	if err := l.recover(); err != nil {
 		return err
+	}
+	if l.damaged && l.options.OnDamage != nil {
+		if err := l.options.OnDamage(); err != nil {
+			return err
+		}
 	}
 	// A new segment cuts off the torn tail, in which valid records may follow
 	// the first invalid one, and records that all frames before it are synced.

@@ -52,6 +52,21 @@ func (l *Log) Reset(checkpoint gtid.Checkpoint) error {
 	return l.fail(l.restart(checkpoint, false))
 }
 
+// Align makes the log continue from applied, the storage engine's checkpoint:
+// unless the log contains that position, Align resets the log to it. The error
+// wraps ErrPurged if the log lacks frames after applied.
+func (l *Log) Align(applied gtid.Checkpoint) error {
+	position := applied.Position()
+	if base := l.Base(); position.Sequence < base {
+		return fmt.Errorf("align log with storage at position=%s: %w: base_sequence=%d", position, ErrPurged, base)
+	}
+	isContained, err := l.Contains(position)
+	if err != nil || isContained {
+		return err
+	}
+	return l.Reset(applied)
+}
+
 // Close syncs the log and releases its files, except those of open cursors.
 func (l *Log) Close() error {
 	l.maintenanceMutex.Lock()
@@ -60,7 +75,7 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	var err error
 	if l.getError() == nil {
-		if err = l.syncTail(); err == nil && l.writer != nil {
+		if err = l.syncTail(); err == nil {
 			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
 		}
 	}
@@ -106,8 +121,7 @@ func (l *Log) syncTail() error {
 
 // syncBatch syncs as many of frames as one segment takes, and returns their count.
 func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
-	isRotated := l.writer == nil ||
-		l.writer.hasFrames() && (l.writer.countFitting(frames) < len(frames) || hasSpare && !l.writer.isPrepared)
+	isRotated := l.writer.hasFrames() && (l.writer.countFitting(frames) < len(frames) || hasSpare && !l.writer.isPrepared)
 	if isRotated {
 		if err := l.startSegment(l.synced, true); err != nil {
 			return 0, err
@@ -120,6 +134,7 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
 	}
 
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if isRotated {
 		l.segments = append(l.segments, l.writer.segment)
 	}
@@ -132,8 +147,7 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
 	l.activity.syncCount++
 	l.publishWriterSize()
 	l.evictTail()
-	l.mutex.Unlock()
-	return len(frames), l.removeObsolete()
+	return len(frames), nil
 }
 
 // restart durably makes base the end of the log, and keeps the frames before
