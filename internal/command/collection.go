@@ -1,0 +1,198 @@
+package command
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+)
+
+// The first byte of an element key names the layout of the rest.
+const (
+	prefixCollection byte = iota + 1
+	prefixIdempotencyRecord
+	prefixIdempotencyHorizon
+)
+
+// The byte after a collection's id selects one of its indexes.
+const (
+	// indexByMember: 4-byte hash of the member, member -> field value or score.
+	// The hash gives HSCAN and ZSCAN a stateless integer cursor.
+	indexByMember byte = iota
+	// indexByScore: score, member -> empty. Only sorted sets have it.
+	indexByScore
+	indexEnd
+)
+
+const (
+	collectionIDSize     = 12
+	collectionHeaderSize = collectionIDSize + 8
+	indexPrefixSize      = 1 + collectionIDSize + 1
+	memberHashSize       = 4
+)
+
+// collection is the header of a hash or sorted set, stored under its key as id
+// and count. Each member is an element of its own, so the cost of a write does
+// not depend on the count.
+//
+// The id is the sequence of the creating transaction and a counter within that
+// transaction. It is never reused, so a new collection cannot see the elements
+// of a deleted one, even before their deletion is applied.
+type collection struct {
+	key   []byte
+	kind  valueKind
+	id    [collectionIDSize]byte
+	count int64
+	// storedCount is count as loaded. It is 0 if the key is absent.
+	storedCount int64
+	isModified  bool
+}
+
+// openCollection treats an absent key as an empty collection.
+func openCollection(key []byte, value storedValue, kind valueKind) (*collection, error) {
+	c := &collection{key: key, kind: kind}
+	switch {
+	case value.kind == kindAbsent:
+		return c, nil
+	case value.kind != kind:
+		return nil, errWrongType
+	case len(value.payload) != collectionHeaderSize:
+		return nil, fmt.Errorf("decode collection header: size=%d, expected %d", len(value.payload), collectionHeaderSize)
+	}
+	c.id = [collectionIDSize]byte(value.payload)
+	c.count = int64(binary.BigEndian.Uint64(value.payload[collectionIDSize:]))
+	c.storedCount = c.count
+	return c, nil
+}
+
+func (c *collection) hasID() bool { return c.id != [collectionIDSize]byte{} }
+
+func (c *collection) appendIndexPrefix(buffer []byte, index byte) []byte {
+	return append(append(append(buffer, prefixCollection), c.id[:]...), index)
+}
+
+func (c *collection) appendMemberKey(buffer, member []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(c.appendIndexPrefix(buffer, indexByMember), uint32(xxh3.Hash(member)))
+	return append(buffer, member...)
+}
+
+func checkMemberSize(member []byte) error {
+	if len(member) > MaxMemberSize {
+		return newReplyError("ERR member_size=%d exceeds the limit of %d bytes", len(member), MaxMemberSize)
+	}
+	return nil
+}
+
+// getMember returns a value that is valid until the next storage call.
+func (e *execution) getMember(c *collection, member []byte) (value []byte, found bool, err error) {
+	if c.count == 0 || len(member) > MaxMemberSize {
+		return nil, false, nil
+	}
+	return e.reader.GetElement(c.appendMemberKey(e.elementKeyBuffer[:0], member), e.readBuffer[:0])
+}
+
+// putMember must be followed by saveCollection.
+func (e *execution) putMember(c *collection, member, value []byte, exists bool) {
+	if !c.hasID() {
+		binary.BigEndian.PutUint64(c.id[:], uint64(e.gtid.Sequence))
+		binary.BigEndian.PutUint32(c.id[8:], e.collectionCount)
+		e.collectionCount++
+	}
+	if !exists {
+		c.count++
+	}
+	c.isModified = true
+	e.transaction.PutElement(c.appendMemberKey(e.elementKeyBuffer[:0], member), value)
+}
+
+// deleteMember deletes a member that exists. It must be followed by saveCollection.
+func (e *execution) deleteMember(c *collection, member []byte) {
+	c.count--
+	c.isModified = true
+	e.transaction.DeleteElement(c.appendMemberKey(e.elementKeyBuffer[:0], member))
+}
+
+// saveCollection updates the header, and deletes the key of an empty collection.
+func (e *execution) saveCollection(c *collection) {
+	switch {
+	case !c.isModified:
+	case c.count == 0:
+		e.deleteKey(c.key)
+	case c.count == c.storedCount:
+		e.markModified(c.key)
+	default:
+		header := append(e.startValue(c.kind), c.id[:]...)
+		e.putValue(c.key, binary.BigEndian.AppendUint64(header, uint64(c.count)))
+	}
+}
+
+// deleteElements deletes the elements of value, if it is a collection, in constant time.
+func (e *execution) deleteElements(value storedValue) error {
+	if value.kind != kindHash && value.kind != kindSortedSet {
+		return nil
+	}
+	c, err := openCollection(nil, value, value.kind)
+	if err != nil {
+		return err
+	}
+	e.transaction.DeleteElementRange(c.appendIndexPrefix(nil, indexByMember), c.appendIndexPrefix(nil, indexEnd))
+	return nil
+}
+
+// iterateMembers visits the members whose hash is at least firstHash, in hash order.
+func (e *execution) iterateMembers(c *collection, firstHash uint64, visit func(hash uint64, member, value []byte) bool) error {
+	if c.count == 0 || firstHash > math.MaxUint32 {
+		return nil
+	}
+	lower := binary.BigEndian.AppendUint32(c.appendIndexPrefix(nil, indexByMember), uint32(firstHash))
+	return e.iterateElements(lower, c.appendIndexPrefix(nil, indexByScore), ascending, func(key, value []byte) bool {
+		key = key[indexPrefixSize:]
+		return visit(uint64(binary.BigEndian.Uint32(key)), key[memberHashSize:], value)
+	})
+}
+
+type sortOrder bool
+
+const (
+	ascending  sortOrder = false
+	descending sortOrder = true
+)
+
+var errTooManyElements = newReplyError("ERR the request visits more than the limit of %d elements; "+
+	"use a narrower range, LIMIT, HSCAN or ZSCAN", MaxVisitedElementCount)
+
+// iterateElements enforces the limits on visited elements and reply size.
+func (e *execution) iterateElements(lower, upper []byte, order sortOrder, visit func(key, value []byte) bool) error {
+	var limitErr error
+	err := e.reader.IterateElements(lower, upper, order == descending, func(key, value []byte) bool {
+		if e.visitedCount++; e.visitedCount > MaxVisitedElementCount {
+			limitErr = errTooManyElements
+		} else {
+			limitErr = e.checkReplySize()
+		}
+		return limitErr == nil && visit(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	return limitErr
+}
+
+// removeMembers deletes those of members that exist, and replies with their number.
+func (e *execution) removeMembers(c *collection, members [][]byte) error {
+	for _, member := range members {
+		value, exists, err := e.getMember(c, member)
+		switch {
+		case err != nil:
+			return err
+		case exists && c.kind == kindSortedSet:
+			e.deleteScoredMember(c, scoredMember{member: member, score: decodeScore(value)})
+		case exists:
+			e.deleteMember(c, member)
+		}
+	}
+	e.saveCollection(c)
+	e.reply.WriteInteger(c.storedCount - c.count)
+	return nil
+}

@@ -1,0 +1,42 @@
+package command
+
+func runDelete(e *execution, call *Call) error {
+	deletedCount := 0
+	for _, key := range call.keys {
+		value, err := e.getValue(key)
+		if err != nil {
+			return err
+		}
+		if value.kind == kindAbsent {
+			continue
+		}
+		if err := e.deleteElements(value); err != nil {
+			return err
+		}
+		e.deleteKey(key)
+		deletedCount++
+	}
+	e.writeCount(deletedCount)
+	return nil
+}
+
+func runExists(e *execution, call *Call) error {
+	existingCount := 0
+	for _, key := range call.keys {
+		value, err := e.getValue(key)
+		if err != nil {
+			return err
+		}
+		if value.kind != kindAbsent {
+			existingCount++
+		}
+	}
+	e.writeCount(existingCount)
+	return nil
+}
+
+func runType(e *execution, call *Call) error {
+	value, err := e.getValue(call.operands[0])
+	e.reply.WriteSimpleString(value.kind.String())
+	return err
+}

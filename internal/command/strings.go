@@ -1,0 +1,199 @@
+package command
+
+import "bytes"
+
+func runGet(e *execution, call *Call) error {
+	text, found, err := e.getString(call.operands[0])
+	e.writeOptionalBulk(text, found)
+	return err
+}
+
+func runStringLength(e *execution, call *Call) error {
+	text, _, err := e.getString(call.operands[0])
+	e.writeCount(len(text))
+	return err
+}
+
+func runMultiGet(e *execution, call *Call) error {
+	e.reply.WriteArray(len(call.keys))
+	for _, key := range call.keys {
+		value, err := e.getValue(key)
+		if err != nil {
+			return err
+		}
+		e.writeOptionalBulk(value.payload, value.kind == kindString)
+		if err := e.checkReplySize(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type setCondition uint8
+
+const (
+	setAlways setCondition = iota
+	setIfAbsent
+	setIfPresent
+	setIfEqual
+)
+
+type setOptions struct {
+	condition       setCondition
+	comparison      []byte
+	returnsPrevious bool
+}
+
+func parseSetOptions(arguments [][]byte) (setOptions, error) {
+	var options setOptions
+	for index := 0; index < len(arguments); index++ {
+		option, condition := arguments[index], options.condition
+		switch {
+		case isKeyword(option, "nx") && (condition == setAlways || condition == setIfAbsent):
+			options.condition = setIfAbsent
+		case isKeyword(option, "xx") && (condition == setAlways || condition == setIfPresent):
+			options.condition = setIfPresent
+		case isKeyword(option, "ifeq") && condition == setAlways && index+1 < len(arguments):
+			index++
+			options.condition, options.comparison = setIfEqual, arguments[index]
+		case isKeyword(option, "get"):
+			options.returnsPrevious = true
+		case isKeyword(option, "ex"), isKeyword(option, "px"), isKeyword(option, "exat"),
+			isKeyword(option, "pxat"), isKeyword(option, "keepttl"):
+			return options, newUnsupportedOptionError(option, reasonNoExpiry)
+		default:
+			return options, errSyntax
+		}
+	}
+	return options, nil
+}
+
+func (o setOptions) isSatisfied(previous storedValue) bool {
+	switch o.condition {
+	case setIfAbsent:
+		return previous.kind == kindAbsent
+	case setIfPresent:
+		return previous.kind != kindAbsent
+	case setIfEqual:
+		return previous.kind == kindString && bytes.Equal(previous.payload, o.comparison)
+	default:
+		return true
+	}
+}
+
+// setString writes the previous value to the reply if options ask for it, and nothing else.
+func (e *execution) setString(key, text []byte, options setOptions) (isSet bool, err error) {
+	previous, err := e.getValue(key)
+	if err != nil {
+		return false, err
+	}
+	requiresString := options.returnsPrevious || options.condition == setIfEqual
+	if requiresString && previous.kind != kindString && previous.kind != kindAbsent {
+		return false, errWrongType
+	}
+	if options.returnsPrevious {
+		e.writeOptionalBulk(previous.payload, previous.kind == kindString)
+	}
+	if !options.isSatisfied(previous) {
+		return false, nil
+	}
+	if previous.kind == kindPayment {
+		return false, errImmutable
+	}
+	if err := e.deleteElements(previous); err != nil {
+		return false, err
+	}
+	e.putString(key, text)
+	return true, nil
+}
+
+func runSet(e *execution, call *Call) error {
+	options, err := parseSetOptions(call.operands[2:])
+	if err != nil {
+		return err
+	}
+	isSet, err := e.setString(call.operands[0], call.operands[1], options)
+	switch {
+	case options.returnsPrevious:
+	case isSet:
+		e.writeOK()
+	default:
+		e.reply.WriteNull()
+	}
+	return err
+}
+
+func runSetIfAbsent(e *execution, call *Call) error {
+	isSet, err := e.setString(call.operands[0], call.operands[1], setOptions{condition: setIfAbsent})
+	e.writeBoolean(isSet)
+	return err
+}
+
+func runGetSet(e *execution, call *Call) error {
+	_, err := e.setString(call.operands[0], call.operands[1], setOptions{returnsPrevious: true})
+	return err
+}
+
+func runGetDelete(e *execution, call *Call) error {
+	text, found, err := e.getString(call.operands[0])
+	if err != nil {
+		return err
+	}
+	e.writeOptionalBulk(text, found)
+	if found {
+		e.deleteKey(call.operands[0])
+	}
+	return nil
+}
+
+func runAppend(e *execution, call *Call) error {
+	key, suffix := call.operands[0], call.operands[1]
+	text, _, err := e.getString(key)
+	if err != nil {
+		return err
+	}
+	size := len(text) + len(suffix)
+	if size > MaxStringSize {
+		return newReplyError("ERR string_size=%d exceeds the limit of %d bytes", size, MaxStringSize)
+	}
+	if err := e.reserveWriteSize(len(text)); err != nil {
+		return err
+	}
+	e.putValue(key, append(append(e.startValue(kindString), text...), suffix...))
+	e.writeCount(size)
+	return nil
+}
+
+func runMultiSet(e *execution, call *Call) error {
+	_, err := e.setStrings(call, setAlways)
+	e.writeOK()
+	return err
+}
+
+func runMultiSetIfAbsent(e *execution, call *Call) error {
+	isSet, err := e.setStrings(call, setIfAbsent)
+	e.writeBoolean(isSet)
+	return err
+}
+
+// setStrings sets all the key and value pairs in the operands, or none.
+func (e *execution) setStrings(call *Call, condition setCondition) (isSet bool, err error) {
+	if len(call.operands)%2 != 0 {
+		return false, newArityError(call.spec.Name)
+	}
+	for _, key := range call.keys {
+		previous, err := e.getValue(key)
+		if err != nil || !(setOptions{condition: condition}).isSatisfied(previous) {
+			return false, err
+		}
+		if previous.kind == kindPayment {
+			return false, errImmutable
+		}
+	}
+	for index, key := range call.keys {
+		if _, err := e.setString(key, call.operands[2*index+1], setOptions{}); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,130 @@
+package command
+
+import "strings"
+
+// Commands that Session or Call treats specially.
+var (
+	multiSpec   = &Spec{Name: "multi", Arity: 1}
+	execSpec    = &Spec{Name: "exec", Arity: 1, run: runExec}
+	discardSpec = &Spec{Name: "discard", Arity: 1}
+	watchSpec   = &Spec{Name: "watch", Arity: -2, FirstKey: 1, LastKey: -1, KeyStep: 1, run: runWatch}
+	unwatchSpec = &Spec{Name: "unwatch", Arity: 1, run: runQueuedUnwatch}
+
+	transferSpec = &Spec{
+		Name: "transfer", Arity: -5, Flags: FlagWrite, FirstKey: 1, LastKey: 3, KeyStep: 1,
+		parse: parseTransfer, run: runTransfer,
+	}
+	withGTIDSpec   = newSingleKeySpec("withgtid", -3, FlagWrite, runWithGTID)
+	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
+	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
+
+	fcallSpec         = &Spec{Name: "fcall", Arity: -3, Flags: FlagWrite | flagCountedKeys}
+	fcallReadOnlySpec = &Spec{Name: "fcall_ro", Arity: -3, Flags: FlagReadOnly | flagCountedKeys}
+)
+
+// specs lists every data command. docs/commands.md must list the same.
+var specs = []*Spec{
+	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
+	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec,
+
+	newMultiKeySpec("del", -2, FlagWrite, 1, runDelete),
+	newMultiKeySpec("unlink", -2, FlagWrite, 1, runDelete),
+	newMultiKeySpec("exists", -2, FlagReadOnly, 1, runExists),
+	newSingleKeySpec("type", 2, FlagReadOnly, runType),
+	{Name: "scan", Arity: -2, Flags: FlagReadOnly | flagKeyScan, run: runScan},
+
+	newSingleKeySpec("get", 2, FlagReadOnly, runGet),
+	newSingleKeySpec("strlen", 2, FlagReadOnly, runStringLength),
+	newMultiKeySpec("mget", -2, FlagReadOnly, 1, runMultiGet),
+	newSingleKeySpec("set", -3, FlagWrite, runSet),
+	newSingleKeySpec("setnx", 3, FlagWrite, runSetIfAbsent),
+	newSingleKeySpec("getset", 3, FlagWrite, runGetSet),
+	newSingleKeySpec("getdel", 2, FlagWrite, runGetDelete),
+	newSingleKeySpec("append", 3, FlagWrite, runAppend),
+	newMultiKeySpec("mset", -3, FlagWrite, 2, runMultiSet),
+	newMultiKeySpec("msetnx", -3, FlagWrite, 2, runMultiSetIfAbsent),
+	newSingleKeySpec("incr", 2, FlagWrite, runIncrement),
+	newSingleKeySpec("decr", 2, FlagWrite, runDecrement),
+	newSingleKeySpec("incrby", 3, FlagWrite, runIncrementBy),
+	newSingleKeySpec("decrby", 3, FlagWrite, runDecrementBy),
+	newSingleKeySpec("incrbyfloat", 3, FlagWrite, runIncrementByFloat),
+
+	newSingleKeySpec("hget", 3, FlagReadOnly, runHashGet),
+	newSingleKeySpec("hmget", -3, FlagReadOnly, runHashMultiGet),
+	newSingleKeySpec("hexists", 3, FlagReadOnly, runHashExists),
+	newSingleKeySpec("hstrlen", 3, FlagReadOnly, runHashStringLength),
+	newSingleKeySpec("hlen", 2, FlagReadOnly, runHashLength),
+	newSingleKeySpec("hgetall", 2, FlagReadOnly|flagElementRange, runHashGetAll),
+	newSingleKeySpec("hkeys", 2, FlagReadOnly|flagElementRange, runHashKeys),
+	newSingleKeySpec("hvals", 2, FlagReadOnly|flagElementRange, runHashValues),
+	newSingleKeySpec("hscan", -3, FlagReadOnly|flagElementRange, runHashScan),
+	newSingleKeySpec("hset", -4, FlagWrite, runHashSet),
+	newSingleKeySpec("hmset", -4, FlagWrite, runHashMultiSet),
+	newSingleKeySpec("hsetnx", 4, FlagWrite, runHashSetIfAbsent),
+	newSingleKeySpec("hdel", -3, FlagWrite, runHashDelete),
+	newSingleKeySpec("hincrby", 4, FlagWrite, runHashIncrementBy),
+	newSingleKeySpec("hincrbyfloat", 4, FlagWrite, runHashIncrementByFloat),
+
+	newSingleKeySpec("zscore", 3, FlagReadOnly, runSortedSetScore),
+	newSingleKeySpec("zmscore", -3, FlagReadOnly, runSortedSetMultiScore),
+	newSingleKeySpec("zcard", 2, FlagReadOnly, runSortedSetCardinality),
+	newSingleKeySpec("zcount", 4, FlagReadOnly|flagElementRange, runSortedSetCount),
+	newSingleKeySpec("zrank", -3, FlagReadOnly|flagElementRange, newRankHandler(ascending)),
+	newSingleKeySpec("zrevrank", -3, FlagReadOnly|flagElementRange, newRankHandler(descending)),
+	newSingleKeySpec("zrange", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{acceptsModeOptions: true})),
+	newSingleKeySpec("zrevrange", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{order: descending})),
+	newSingleKeySpec("zrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true})),
+	newSingleKeySpec("zrevrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true, order: descending})),
+	newSingleKeySpec("zscan", -3, FlagReadOnly|flagElementRange, runSortedSetScan),
+	newSingleKeySpec("zadd", -4, FlagWrite, runSortedSetAdd),
+	newSingleKeySpec("zincrby", 4, FlagWrite, runSortedSetIncrementBy),
+	newSingleKeySpec("zrem", -3, FlagWrite, runSortedSetRemove),
+	newSingleKeySpec("zremrangebyrank", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{})),
+	newSingleKeySpec("zremrangebyscore", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{isByScore: true})),
+	newSingleKeySpec("zpopmin", -2, FlagWrite|flagElementRange, newPopHandler(ascending)),
+	newSingleKeySpec("zpopmax", -2, FlagWrite|flagElementRange, newPopHandler(descending)),
+}
+
+var specsByName = indexSpecs()
+
+func indexSpecs() map[string]*Spec {
+	index := make(map[string]*Spec, len(specs))
+	for _, spec := range specs {
+		index[spec.Name] = spec
+	}
+	return index
+}
+
+func newSingleKeySpec(name string, arity int, flags Flags, run handler) *Spec {
+	return &Spec{Name: name, Arity: arity, Flags: flags, FirstKey: 1, LastKey: 1, KeyStep: 1, run: run}
+}
+
+func newMultiKeySpec(name string, arity int, flags Flags, keyStep int, run handler) *Spec {
+	return &Spec{Name: name, Arity: arity, Flags: flags, FirstKey: 1, LastKey: -1, KeyStep: keyStep, run: run}
+}
+
+const reasonNoExpiry = "keys do not expire"
+
+// unsupportedCommands explains the absence of commands that applications are likely to try.
+var unsupportedCommands = []struct{ names, reason string }{
+	{"expire expireat pexpire pexpireat expiretime pexpiretime persist ttl pttl setex psetex getex " +
+		"hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist hsetex hgetex", reasonNoExpiry},
+	{"eval evalsha eval_ro evalsha_ro script function", "there are no scripts; use MULTI and WATCH"},
+	{"keys", "use SCAN"},
+	{"flushall flushdb", "delete keys with SCAN and DEL"},
+}
+
+func newUnknownCommandError(name []byte, operands [][]byte) error {
+	for _, group := range unsupportedCommands {
+		for candidate := range strings.FieldsSeq(group.names) {
+			if isKeyword(name, candidate) {
+				return newReplyError("ERR command '%s' is not supported: %s", candidate, group.reason)
+			}
+		}
+	}
+	firstOperand := ""
+	if len(operands) > 0 {
+		firstOperand = "'" + string(truncateForError(operands[0])) + "' "
+	}
+	return newReplyError("ERR unknown command '%s', with args beginning with: %s", truncateForError(name), firstOperand)
+}

@@ -1,0 +1,85 @@
+package command
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// valueKind is the first byte of a stored value. It names both the type and the
+// version of its encoding: a changed layout takes a new kind.
+type valueKind byte
+
+const (
+	kindAbsent    valueKind = iota // Never stored.
+	kindString                     // The string's bytes.
+	kindPayment                    // See paymentRecord.
+	kindHash                       // See collection.
+	kindSortedSet                  // See collection.
+)
+
+// String returns the reply of TYPE.
+func (k valueKind) String() string {
+	switch k {
+	case kindString:
+		return "string"
+	case kindPayment, kindHash:
+		return "hash"
+	case kindSortedSet:
+		return "zset"
+	default:
+		return "none"
+	}
+}
+
+// storedValue is a key's value. The payload is valid until the next storage call.
+type storedValue struct {
+	kind    valueKind
+	payload []byte
+}
+
+func decodeValue(encoded []byte) (storedValue, error) {
+	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindSortedSet {
+		return storedValue{}, fmt.Errorf("decode value: unknown kind=%x", encoded[:min(len(encoded), 1)])
+	}
+	return storedValue{kind: valueKind(encoded[0]), payload: encoded[1:]}, nil
+}
+
+func (e *execution) getValue(key []byte) (storedValue, error) {
+	encoded, found, err := e.reader.Get(key, e.readBuffer[:0])
+	if err != nil || !found {
+		return storedValue{}, err
+	}
+	return decodeValue(encoded)
+}
+
+// getString returns errWrongType if key holds another type.
+func (e *execution) getString(key []byte) (text []byte, found bool, err error) {
+	value, err := e.getValue(key)
+	if err == nil && value.kind != kindString && value.kind != kindAbsent {
+		err = errWrongType
+	}
+	return value.payload, value.kind == kindString, err
+}
+
+// startValue returns a scratch buffer that holds the start of a stored value.
+func (e *execution) startValue(kind valueKind) []byte {
+	return append(e.writeBuffer[:0], byte(kind))
+}
+
+func (e *execution) putValue(key, encoded []byte) {
+	e.markModified(key)
+	e.transaction.Put(key, encoded)
+}
+
+func (e *execution) putString(key, text []byte) {
+	e.putValue(key, append(e.startValue(kindString), text...))
+}
+
+func (e *execution) putInteger(key []byte, integer int64) {
+	e.putValue(key, strconv.AppendInt(e.startValue(kindString), integer, 10))
+}
+
+func (e *execution) deleteKey(key []byte) {
+	e.markModified(key)
+	e.transaction.Delete(key)
+}
