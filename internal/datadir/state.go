@@ -25,20 +25,36 @@ type stateRecord struct {
 	Replacement *replacement          `json:"replacement,omitempty"`
 }
 
+// ReadState returns the last saved state. It needs no lock.
+func (l Layout) ReadState() (protocol.DurableState, error) {
+	record, _, err := l.readValidCopy()
+	return record.State, err
+}
+
+// readValidCopy returns the first valid copy of the state and its index.
+func (l Layout) readValidCopy() (record stateRecord, index int, err error) {
+	if err = l.readRecord(stateNames[0], &record); isMissingOrCorrupt(err) {
+		index, err = 1, l.readRecord(stateNames[1], &record)
+	}
+	return record, index, err
+}
+
 // loadRecord reads the first valid copy and rewrites the other from it.
 func (d *Directory) loadRecord() error {
-	for index, name := range stateNames {
-		err := d.readRecord(name, &d.record)
-		if err == nil {
-			// The last process may have died before it synced the valid copy.
-			return errors.Join(d.syncStateFile(name), d.writeStateFile(stateNames[1-index], d.record))
-		}
-		if !isMissingOrCorrupt(err) {
-			return err
-		}
+	record, index, err := d.readValidCopy()
+	if isMissingOrCorrupt(err) {
+		d.logger.Warn("both state files are unreadable; taking a new incarnation", "data_directory", d.Path)
+		return d.saveRecord(stateRecord{})
 	}
-	d.logger.Warn("both state files are unreadable; taking a new incarnation", "data_directory", d.Path)
-	return d.saveRecord(stateRecord{})
+	if err != nil {
+		return err
+	}
+	d.record = record
+	// The last process may have died before it synced the valid copy.
+	if err := d.syncStateFile(stateNames[index]); err != nil {
+		return err
+	}
+	return d.writeStateFile(stateNames[1-index], record)
 }
 
 func (d *Directory) saveRecord(record stateRecord) error {

@@ -30,6 +30,17 @@ type Cursor struct {
 
 // NewCursor returns a cursor whose first frame starts at after+1.
 func (l *Log) NewCursor(after gtid.Sequence) (*Cursor, error) {
+	cursor, err := l.NewCursorNear(after)
+	if err == nil && cursor.Position().Sequence != after {
+		cursor.Close()
+		return nil, fmt.Errorf("open cursor after sequence=%d: %w: the nearest ends at sequence=%d",
+			after, ErrNotFrameBoundary, cursor.Position().Sequence)
+	}
+	return cursor, err
+}
+
+// NewCursorNear returns a cursor at the last frame boundary at or before after.
+func (l *Log) NewCursorNear(after gtid.Sequence) (*Cursor, error) {
 	cursor := &Cursor{log: l}
 	if err := cursor.seek(after); err != nil {
 		cursor.Close()
@@ -137,25 +148,20 @@ func (l *Log) findSegment(sequence gtid.Sequence) (s *segment, seekPoint locatio
 	return s, s.seekPoints[index-1], end, nil
 }
 
-// seek moves the cursor to the end of the frame that ends at sequence.
+// seek moves the cursor to the last frame boundary at or before sequence.
 func (c *Cursor) seek(sequence gtid.Sequence) error {
 	c.log.mutex.Lock()
 	isInMemory := c.log.isInMemory(sequence)
 	_, c.next.position = c.log.findBoundary(sequence)
 	c.log.mutex.Unlock()
-	if !isInMemory {
-		s, seekPoint, end, err := c.log.findSegment(sequence)
-		if err != nil {
-			return err
-		}
-		if err := c.openSegment(seekPoint, min(sequence, end)); err != nil {
-			return c.log.classifyReadError(s, err)
-		}
+	if isInMemory {
+		return nil
 	}
-	if c.next.position.Sequence != sequence {
-		return fmt.Errorf("%w: the nearest ends at sequence=%d", ErrNotFrameBoundary, c.next.position.Sequence)
+	s, seekPoint, end, err := c.log.findSegment(sequence)
+	if err != nil {
+		return err
 	}
-	return nil
+	return c.log.classifyReadError(s, c.openSegment(seekPoint, min(sequence, end)))
 }
 
 // openSegment moves the cursor to seekPoint, and from there over the frames

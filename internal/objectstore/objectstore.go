@@ -1,0 +1,52 @@
+// Package objectstore gives a directory and an S3-compatible bucket one interface.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Object describes a stored object. Names are relative paths with forward slashes.
+type Object struct {
+	Name       string
+	Size       int64
+	ModifiedAt time.Time
+}
+
+// Store holds named objects. It is safe for concurrent use.
+type Store interface {
+	// Put atomically and durably creates or replaces an object of size bytes.
+	Put(ctx context.Context, name string, size int64, contents io.Reader) error
+	// Get opens an object. If it is missing, Get or the first read fails.
+	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns the objects below directory, at any depth, sorted by name.
+	List(ctx context.Context, directory string) ([]Object, error)
+	// Delete removes an object, if it exists.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the store at location, which is the path of a directory or
+// "s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION]". It makes no request.
+func Open(location string) (Store, error) {
+	if location == "" {
+		return nil, errors.New("backup location is empty")
+	}
+	if !strings.Contains(location, "://") {
+		return directoryStore{location}, nil
+	}
+	parsed, err := url.Parse(location)
+	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {
+		// The location is not quoted, because it may hold a secret.
+		return nil, errors.New("invalid backup location: expected a directory, or s3://BUCKET[/PREFIX] without credentials")
+	}
+	store, err := openBucket(parsed)
+	if err != nil {
+		return nil, fmt.Errorf("open bucket=%s: %w", parsed.Host, err)
+	}
+	return store, nil
+}
