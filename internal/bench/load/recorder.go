@@ -30,6 +30,7 @@ type Latency struct {
 type Second struct {
 	AcknowledgedCount int64   `json:"acknowledged"`
 	LateCount         int64   `json:"late"`
+	MinMs float64 `json:"min_ms"`
 	P50Ms             float64 `json:"p50_ms"`
 	P99Ms             float64 `json:"p99_ms"`
 	MaxMs             float64 `json:"max_ms"`
@@ -81,7 +82,7 @@ func NewRecorder(warmup, duration time.Duration) *Recorder {
 		warmupStart: now,
 		start:       now.Add(warmup),
 		end:         now.Add(warmup + duration),
-		buckets:     make([]bucket, (duration+time.Second-1)/time.Second),
+		buckets:     make([]bucket, countSeconds(duration)),
 	}
 }
 
@@ -93,6 +94,21 @@ func (r *Recorder) Start() time.Time {
 // End returns the end of the schedule.
 func (r *Recorder) End() time.Time {
 	return r.end
+}
+
+// Truncate ends the measured period at end, for a run that was stopped early.
+// It must not be called during a run.
+func (r *Recorder) Truncate(end time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if end.Before(r.end) {
+		duration := max(end.Sub(r.start), time.Millisecond)
+		r.end, r.buckets = r.start.Add(duration), r.buckets[:countSeconds(duration)]
+	}
+}
+
+func countSeconds(duration time.Duration) int {
+	return int((duration + time.Second - 1) / time.Second)
 }
 
 // Mark runs action and marks the operations that overlap it, for CompareMarked.
@@ -139,7 +155,7 @@ func (r *Recorder) record(due dueTimes, outcome Outcome, gaps *gapDetector) {
 			bucket.lateCount++
 			continue
 		}
-		latency := min(now.Sub(scheduled), maxLatency)
+		latency := now.Sub(scheduled)
 		if latency > LateThreshold {
 			bucket.lateCount++
 		}
@@ -150,7 +166,7 @@ func (r *Recorder) record(due dueTimes, outcome Outcome, gaps *gapDetector) {
 		if *histogram == nil {
 			*histogram = newHistogram()
 		}
-		_ = (*histogram).RecordValue(latency.Microseconds()) // Fails only above maxLatency.
+		recordLatency(*histogram, latency)
 	}
 }
 
@@ -186,7 +202,7 @@ func (r *Recorder) GetSecond(index int) Second {
 
 func (b *bucket) summarize() Second {
 	latency := summarize(mergeHistograms(newHistogram(), b.marked, b.unmarked))
-	return Second{b.acknowledgedCount, b.lateCount, latency.P50Ms, latency.P99Ms, latency.MaxMs}
+	return Second{b.acknowledgedCount, b.lateCount, latency.MinMs, latency.P50Ms, latency.P99Ms, latency.MaxMs}
 }
 
 // Summarize returns the result of a finished run at offeredRate.
@@ -234,6 +250,10 @@ func (r *Recorder) CompareMarked(isExcluded func(start, end time.Time) bool) (ma
 
 func newHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, maxLatency.Microseconds(), 2)
+}
+
+func recordLatency(histogram *hdrhistogram.Histogram, latency time.Duration) {
+	_ = histogram.RecordValue(min(latency, maxLatency).Microseconds()) // Fails only above maxLatency.
 }
 
 func mergeHistograms(total *hdrhistogram.Histogram, parts ...*hdrhistogram.Histogram) *hdrhistogram.Histogram {

@@ -1,0 +1,133 @@
+// Package client is the Go client of Cascade.
+//
+// It adds three things to valkey-go, which does the pipelining and parsing:
+// retries that never apply a write twice, tokens for reading one's own writes
+// on a replica, and discovery of a new primary as soon as it is published,
+// even if the old primary never closes its connections.
+//
+// A Client is safe for concurrent use. Concurrent calls share a few pipelined
+// connections per primary.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/gtid"
+)
+
+const slotCount = 16384
+
+// Token identifies a committed transaction. Its text form is
+// "shard:epoch:sequence".
+type Token = gtid.Token
+
+// ParseToken parses the text form of a Token.
+func ParseToken(text string) (Token, error) {
+	return gtid.ParseToken(text)
+}
+
+// Options configures a Client. Only Addresses is required.
+type Options struct {
+	// Addresses are the client addresses of some nodes, of any shard and role.
+	Addresses []string
+	// Username and Password authenticate every connection.
+	Username, Password string
+	// TLS enables TLS. An empty ServerName defaults to each node's host.
+	TLS *tls.Config
+	// Region makes replica reads prefer the replicas of that region. The
+	// default is the region of the voters.
+	Region string
+	// Dial replaces the TCP dialer. TLS is layered on the connection it returns.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// ConnectionCount is the number of connections to each primary. A call
+	// takes an idle one if there is one, and is pipelined otherwise. The
+	// default is 2.
+	ConnectionCount int
+	// RetryTimeout limits how long one call is retried if its context does not
+	// end first. The default, 60 s, is twice the promised failover time.
+	RetryTimeout time.Duration
+	// ResponseTimeout is how long a node may be silent before its connection
+	// is replaced. Failovers do not wait for it. The default is 5 s.
+	ResponseTimeout time.Duration
+}
+
+// Client sends commands to a Cascade cluster.
+type Client struct {
+	options    Options
+	lifetime   context.Context // Canceled with ErrClosed by Close.
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	shards     []*shard
+
+	mutex              sync.Mutex
+	replicaConnections map[string]*connection // By address.
+}
+
+// Connect learns the cluster's shard count from one of options.Addresses.
+// Connections to a shard are opened when it is first used.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	if len(options.Addresses) == 0 {
+		return nil, errors.New("connect: Options.Addresses is empty")
+	}
+	if options.ConnectionCount < 0 {
+		return nil, fmt.Errorf("connect: Options.ConnectionCount=%d is negative", options.ConnectionCount)
+	}
+	options.ConnectionCount = cmp.Or(options.ConnectionCount, 2)
+	options.RetryTimeout = cmp.Or(options.RetryTimeout, time.Minute)
+	options.ResponseTimeout = cmp.Or(options.ResponseTimeout, 5*time.Second)
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	c := &Client{options: options, replicaConnections: map[string]*connection{}}
+	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	description, err := c.describeShard(ctx, 0, options.Addresses)
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	for index := range description.shardCount {
+		c.shards = append(c.shards, newShard(c, index))
+	}
+	return c, nil
+}
+
+// Close fails the calls in progress and closes all connections.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel(ErrClosed)
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+// ShardCount returns the number of shards in the cluster.
+func (c *Client) ShardCount() int {
+	return len(c.shards)
+}
+
+// ShardIndex returns the shard that owns key. Shard i of N owns the slots in
+// [i*16384/N, (i+1)*16384/N).
+func (c *Client) ShardIndex(key string) int {
+	command := valkey.Completed{}.SetSlot(key)
+	return ((int(command.Slot())+1)*len(c.shards) - 1) / slotCount
+}
+
+// startGoroutine runs task in a goroutine that Close waits for. It does
+// nothing once the client is closed.
+func (c *Client) startGoroutine(task func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() == nil {
+		c.goroutines.Go(task)
+	}
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+)
+
+// replicaAttemptCount is how many nodes a replica read tries.
+const replicaAttemptCount = 3
+
+// Reply is a command's reply or error. Its methods, such as ToString, AsInt64
+// and AsStrMap, convert the reply or return the error.
+type Reply = valkey.ValkeyResult
+
+// Read runs a read-only command on the primary, where reads are linearizable.
+// The command's first argument must be a key. It may be sent more than once.
+func (c *Client) Read(ctx context.Context, command ...string) Reply {
+	return c.ReadBatch(ctx, [][]string{command})[0]
+}
+
+// ReadBatch pipelines commands as Read would run them, and returns their
+// replies in the same order.
+func (c *Client) ReadBatch(ctx context.Context, commands [][]string) []Reply {
+	requests := make([]request, len(commands))
+	for index, command := range commands {
+		requests[index].command = command
+	}
+	c.execute(ctx, requests)
+	replies := make([]Reply, len(commands))
+	for index := range requests {
+		replies[index] = requests[index].reply
+	}
+	return replies
+}
+
+// ReadAfter runs a read-only command on a replica that has applied token, so
+// the reply reflects that transaction. The zero Token accepts any committed
+// prefix. It prefers readers in Options.Region and tries up to three nodes;
+// if all are behind, the error is ErrStale.
+func (c *Client) ReadAfter(ctx context.Context, token Token, command ...string) Reply {
+	return c.ReadAfterBatch(ctx, token, [][]string{command})[0]
+}
+
+// ReadAfterBatch pipelines commands as ReadAfter would run them. They must
+// belong to one shard.
+func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]string) []Reply {
+	if len(commands) == 0 || slices.ContainsFunc(commands, lacksKey) {
+		return repeatError(errNoKey, len(commands))
+	}
+	shard := c.shards[c.ShardIndex(commands[0][1])]
+	if err := shard.waitForMembers(ctx); err != nil {
+		return repeatError(err, len(commands))
+	}
+	for attempt := 1; ; attempt++ {
+		address := shard.chooseReplica().address
+		replies, shouldRetry := c.readOnNode(ctx, address, token, commands)
+		if !shouldRetry || ctx.Err() != nil {
+			return replies
+		}
+		shard.recordFailure(address)
+		shard.requestRefresh()
+		if attempt == replicaAttemptCount {
+			return replies
+		}
+	}
+}
+
+// ReadAfterOn is ReadAfter with a single attempt on the node at address.
+func (c *Client) ReadAfterOn(ctx context.Context, address string, token Token, command ...string) Reply {
+	if lacksKey(command) {
+		return valkey.NewErrorResult(errNoKey)
+	}
+	replies, _ := c.readOnNode(ctx, address, token, [][]string{command})
+	return replies[0]
+}
+
+func (c *Client) readOnNode(ctx context.Context, address string, token Token, commands [][]string) (replies []Reply, shouldRetry bool) {
+	// READONLY precedes every batch because the pipeline redials unannounced.
+	pipeline, tokenText := [][]string{{"READONLY"}}, token.String()
+	for _, command := range commands {
+		if token != (Token{}) {
+			command = append([]string{"READAFTER", command[1], tokenText}, command...)
+		}
+		pipeline = append(pipeline, command)
+	}
+	replies = c.getReplicaConnection(address).send(ctx, pipeline...)[1:]
+	for index, reply := range replies {
+		var read request
+		shouldRetry = read.recordAttempt(reply) || shouldRetry
+		replies[index] = read.reply
+	}
+	return replies, shouldRetry
+}
+
+func (s *shard) waitForMembers(ctx context.Context) error {
+	s.startDiscovery()
+	select {
+	case <-s.described:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.client.lifetime.Done():
+		return ErrClosed
+	case <-time.After(s.client.options.RetryTimeout):
+		return fmt.Errorf("list replicas of shard=%d: no answer within RetryTimeout=%s", s.index, s.client.options.RetryTimeout)
+	}
+}
+
+func (c *Client) getReplicaConnection(address string) *connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.replicaConnections[address] == nil {
+		c.replicaConnections[address] = c.openConnection(address, replicaScale)
+	}
+	return c.replicaConnections[address]
+}
+
+// chooseReplica prefers the client's region, and within it readers.
+func (s *shard) chooseReplica() member {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	region := s.client.options.Region
+	if voterIndex := slices.IndexFunc(s.members, member.isVoter); region == "" && voterIndex >= 0 {
+		region = s.members[voterIndex].region
+	}
+	return s.chooseMemberLocked(slices.Clone(s.members), func(candidate member) int {
+		cost := 0
+		if candidate.region != region {
+			cost += 2
+		}
+		if candidate.role != "reader" {
+			cost++
+		}
+		return cost
+	})
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// failurePenalty is how long a member is avoided after a failed request.
+const failurePenalty = 3 * time.Second
+
+// route is the primary of one epoch. It is immutable.
+type route struct {
+	epoch    uint64
+	primary  *connectionPool // Nil until a primary is known.
+	replaced chan struct{}   // Closed when a higher epoch is published.
+}
+
+// member is a node of a shard.
+type member struct {
+	address, role, region string
+}
+
+func (m member) isVoter() bool {
+	return m.role == "voter"
+}
+
+// shard is the client's knowledge of one shard.
+type shard struct {
+	client          *Client
+	index           int
+	route           atomic.Pointer[route]
+	startDiscovery  func()        // Idempotent.
+	described       chan struct{} // Closed once members is set.
+	refreshRequests chan struct{}
+
+	mutex    sync.Mutex
+	members  []member
+	failedAt map[string]time.Time // By address.
+	watched  map[string]bool      // By address.
+}
+
+func newShard(client *Client, index int) *shard {
+	s := &shard{
+		client:          client,
+		index:           index,
+		described:       make(chan struct{}),
+		refreshRequests: make(chan struct{}, 1),
+		failedAt:        map[string]time.Time{},
+		watched:         map[string]bool{},
+	}
+	s.route.Store(&route{replaced: make(chan struct{})})
+	s.startDiscovery = sync.OnceFunc(func() {
+		client.startGoroutine(s.refreshMembers)
+		for range watcherCount {
+			client.startGoroutine(s.watchPrimary)
+		}
+	})
+	return s
+}
+
+// publishPrimary switches to the primary at address if epoch is new. Requests
+// in flight to the previous primary fail at once and are re-sent.
+func (s *shard) publishPrimary(epoch uint64, address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.route.Load()
+	if address == "" || epoch <= previous.epoch {
+		return
+	}
+	s.route.Store(&route{
+		epoch:    epoch,
+		primary:  s.client.openConnectionPool(address),
+		replaced: make(chan struct{}),
+	})
+	close(previous.replaced)
+	if previous.primary != nil {
+		previous.primary.close()
+	}
+}
+
+func (s *shard) recordFailure(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failedAt[address] = time.Now()
+}
+
+// chooseMemberLocked returns the member with the lowest cost, choosing at
+// random among equals. The cost of one that failed recently exceeds all
+// others; that of the primary comes next.
+func (s *shard) chooseMemberLocked(candidates []member, getCost func(member) int) member {
+	const primaryCost, failureCost = 1 << 8, 1 << 9
+	now, primary := time.Now(), s.route.Load().primary
+	getTotalCost := func(candidate member) int {
+		cost := getCost(candidate)
+		if primary != nil && candidate.address == primary.address {
+			cost += primaryCost
+		}
+		if now.Sub(s.failedAt[candidate.address]) < failurePenalty {
+			cost += failureCost
+		}
+		return cost
+	}
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return slices.MinFunc(candidates, func(a, b member) int { return cmp.Compare(getTotalCost(a), getTotalCost(b)) })
+}
