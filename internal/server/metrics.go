@@ -1,0 +1,31 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests          prometheus.Counter
+	closedConnections *prometheus.CounterVec
+}
+
+func newMetrics(server *Server) *metrics {
+	factory := promauto.With(server.options.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "cascade_client_connections",
+		Help: "Open client connections.",
+	}, func() float64 { return float64(server.countConnections()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "cascade_client_buffer_bytes",
+		Help: "Memory that the requests and replies of clients hold.",
+	}, func() float64 { return float64(server.budget.Used()) })
+	return &metrics{
+		requests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cascade_requests_total",
+			Help: "Requests received from clients."}),
+		closedConnections: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cascade_client_connections_closed_total",
+			Help: "Client connections that the server closed."}, []string{"reason"}),
+	}
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/topology"
+)
+
+const (
+	// maxListedReplicas bounds the replicas of a shard in a topology reply.
+	// Clients keep a connection pool for every node that they are told about.
+	maxListedReplicas = 3
+	// regionPrefix starts the part of a client's name that states its region.
+	regionPrefix = "region="
+)
+
+// shardView is one shard as a client is told about it.
+type shardView struct {
+	topology.ShardRoute
+	// members starts with the primary.
+	members []topology.NodeSpec
+}
+
+// getRoute returns the route of shard. A node learns its own shard's primary from
+// replication, usually before the store's watch reports it.
+func (s *Server) getRoute(routes *topology.Routes, shard int) topology.ShardRoute {
+	route := routes.Shards[shard]
+	if shard == s.options.Shard {
+		if progress := s.executor.Progress(); progress.PrimaryEpoch > route.Epoch {
+			route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary
+		}
+	}
+	return route
+}
+
+// listShards returns the shards that have a primary, each with a few replicas in
+// the client's region. That is the one in its name, or else this node's.
+func (c *connection) listShards(routes *topology.Routes) []shardView {
+	region := c.server.findSelf(routes).Region
+	if _, rest, ok := strings.Cut(c.name, regionPrefix); ok {
+		region, _, _ = strings.Cut(rest, ",")
+	}
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	clientHash := xxh3.HashString(host + " " + c.name)
+	var shards []shardView
+	for shard := range routes.Shards {
+		route := c.server.getRoute(routes, shard)
+		if primary, ok := route.FindNode(route.Primary); ok {
+			members := append([]topology.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
+			shards = append(shards, shardView{route, members})
+		}
+	}
+	return shards
+}
+
+// selectReplicas prefers readers, which have no other duty. Different values of
+// clientHash spread clients over the replicas, and the same value gets the same
+// answer from every node.
+func selectReplicas(route topology.ShardRoute, region string, clientHash uint64) []topology.NodeSpec {
+	var selected []topology.NodeSpec
+	for _, role := range []protocol.Role{protocol.RoleReader, protocol.RoleRelay, protocol.RoleVoter} {
+		candidates := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
+			return node.Role != role || node.Region != region || node.Drained || node.ID == route.Primary
+		})
+		for index := range min(len(candidates), maxListedReplicas-len(selected)) {
+			selected = append(selected, candidates[(clientHash%uint64(len(candidates))+uint64(index))%uint64(len(candidates))])
+		}
+	}
+	return selected
+}
