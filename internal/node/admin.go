@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/protocol"
+)
+
+const adminHeaderTimeout = 10 * time.Second
+
+var errOpening = errors.New("the node is opening its data directory")
+
+func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
+	mux := http.NewServeMux()
+	nodeapi.Register(mux, n)
+	mux.HandleFunc("/v1/snapshot/", n.serveDonor)
+	mux.HandleFunc("/v1/log", n.serveDonor)
+	mux.Handle("GET /metrics", n.metrics.newHandler())
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", n.serveReadiness)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	admin := &http.Server{
+		Handler:           http.NewCrossOriginProtection().Handler(mux),
+		ReadHeaderTimeout: adminHeaderTimeout,
+		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() { _ = admin.Close() })
+	if err := admin.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		n.Logger.Error("serve admin requests", "error", err)
+	}
+}
+
+// serveDonor refuses while the node's own data may be errant (T4).
+func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
+	i := n.instance.Load()
+	if i == nil || !i.getProgress().Readable {
+		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
+		return
+	}
+	i.donor.ServeHTTP(writer, request)
+}
+
+// serveReadiness succeeds if the node can answer clients in its present role.
+func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	status := n.GetStatus()
+	isFresh := time.Since(status.CurrentAt) < n.Cluster.Settings.MaxStaleness && status.LagMs < float64(n.Cluster.Settings.MaxStaleness.Milliseconds())
+	if status.State != protocol.StateLeading && (status.State != protocol.StateStreaming || !isFresh) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_, _ = fmt.Fprintln(writer, status.State)
+}
+
+// GetStatus implements nodeapi.Node.
+func (n *node) GetStatus() nodeapi.NodeStatus {
+	status := nodeapi.NodeStatus{
+		Status: protocol.Status{Role: n.spec.Role, State: protocol.StateStarting, Detail: errOpening.Error()},
+		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
+		Events: n.events.list(),
+		Counters: nodeapi.Counters{
+			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
+		},
+	}
+	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
+	if i := n.instance.Load(); i != nil {
+		i.step(func(replica *protocol.Replica) {
+			status.Status = replica.GetStatus()
+			applied := i.engine.AppliedSequence()
+			status.AppliedGTID = gtid.GTID{Epoch: status.History.EpochAt(applied), Sequence: applied}
+			status.LagMs = float64(i.getLag(status.Status)) / float64(time.Millisecond)
+		})
+	}
+	return status
+}
+
+// Switchover implements nodeapi.Node.
+func (n *node) Switchover(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
+	i := n.instance.Load()
+	if i == nil {
+		return nodeapi.SwitchoverResult{}, errOpening
+	}
+	return i.switchOver(ctx, request)
+}
+
+// ProposeChecksum implements nodeapi.Node.
+func (n *node) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
+	i := n.instance.Load()
+	if i == nil {
+		return gtid.GTID{}, errOpening
+	}
+	return i.executor.ProposeChecksum(ctx)
+}
+
+// GetChecksum implements nodeapi.Node.
+func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
+	i := n.instance.Load()
+	if i == nil {
+		return nodeapi.Checksum{}, errOpening
+	}
+	return i.waitForChecksum(ctx, sequence)
+}
+
+// AdoptStore implements nodeapi.Node. The restart ends any primary role (C6),
+// and the new replica takes part in nothing until it has booted from that store.
+func (n *node) AdoptStore(ctx context.Context, storeID string) (nodeapi.NodeStatus, error) {
+	i := n.instance.Load()
+	if i == nil {
+		return nodeapi.NodeStatus{}, errOpening
+	}
+	if n.directory.State().StoreID != storeID {
+		i.stop(&restartError{"adopt store_id=" + storeID, func() error {
+			return n.saveState(func(state *protocol.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
+		}})
+	}
+	for ticker := time.Tick(pollInterval); ; {
+		if status := n.GetStatus(); status.Durable.StoreID == storeID {
+			return status, nil
+		}
+		select {
+		case <-ticker:
+		case <-ctx.Done():
+			return nodeapi.NodeStatus{}, fmt.Errorf("adopt store_id=%s: %w", storeID, ctx.Err())
+		}
+	}
+}

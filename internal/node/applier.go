@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/protocol"
+)
+
+const (
+	maxApplySize = 1 << 20
+	// idleAfter is how long after its last frame a replica counts as idle.
+	idleAfter = time.Second
+)
+
+// applier is the state of runApplier that others read.
+type applier struct {
+	// appliedAt and frameTime are when the last frame was applied and built,
+	// in Unix nanoseconds.
+	appliedAt, frameTime atomic.Int64
+	checksums            checksumJobs
+}
+
+// runApplier moves committed frames, and only those, from the log to storage (C4).
+func (i *instance) runApplier(ctx context.Context) error {
+	replayEnd := i.log.Last().Sequence
+	cursor, err := i.log.NewCursor(i.engine.AppliedSequence())
+	if err != nil {
+		return fmt.Errorf("read the log for storage: %w", err)
+	}
+	defer cursor.Close()
+	for ctx.Err() == nil {
+		frames, err := cursor.Next(i.getCommit(), maxApplySize)
+		if err != nil {
+			return fmt.Errorf("read the log for storage: %w", err)
+		}
+		if len(frames) == 0 {
+			select {
+			case <-i.committed:
+			case <-ctx.Done():
+			}
+		}
+		for len(frames) > 0 {
+			// A checksum frame ends its batch, so that the state is captured right after it.
+			index := slices.IndexFunc(frames, func(f frame.Frame) bool {
+				return f.Kind() == frame.KindChecksum && f.FirstSequence() > replayEnd
+			})
+			count := len(frames)
+			if index >= 0 {
+				count = index + 1
+			}
+			if err := i.apply(frames[:count], index >= 0); err != nil {
+				return err
+			}
+			frames = frames[count:]
+		}
+	}
+	return nil
+}
+
+func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
+	last := frames[len(frames)-1]
+	if err := i.engine.Apply(frames); err != nil {
+		return fmt.Errorf("apply frames up to gtid=%s: %w", last.Position().GTID, err)
+	}
+	i.executor.ObserveApplied()
+	i.applier.appliedAt.Store(time.Now().UnixNano())
+	i.applier.frameTime.Store(last.Time().UnixNano())
+	if needsChecksum {
+		return i.startChecksum(last.Position().GTID)
+	}
+	return nil
+}
+
+// getLag returns how far the stored state trails the primary. It compares two
+// machines' clocks, and serves only to inform operators and the planner.
+func (i *instance) getLag(status protocol.Status) time.Duration {
+	now := time.Now()
+	appliedAt, frameTime := time.Unix(0, i.applier.appliedAt.Load()), time.Unix(0, i.applier.frameTime.Load())
+	isApplied := i.engine.AppliedSequence() >= status.Commit
+	switch {
+	case status.Role == protocol.RolePrimary:
+		return 0
+	case now.Sub(appliedAt) < idleAfter:
+		return max(appliedAt.Sub(frameTime), 0)
+	case status.CurrentAt.IsZero():
+		return now.Sub(i.startedAt)
+	case !isApplied && frameTime.Unix() > 0:
+		return now.Sub(frameTime)
+	case now.Sub(status.CurrentAt) < idleAfter:
+		return 0
+	}
+	return now.Sub(status.CurrentAt)
+}

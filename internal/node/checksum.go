@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/storage"
+)
+
+// maxChecksumJobs bounds the scans that run at once, and the results kept.
+const maxChecksumJobs = 3
+
+// checksumJob is a scan of the state at one checksum frame.
+type checksumJob struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	result nodeapi.Checksum
+	err    error
+}
+
+type checksumJobs struct {
+	mutex sync.Mutex
+	jobs  []*checksumJob // oldest first
+}
+
+func (c *checksumJobs) add(job *checksumJob) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.jobs) == maxChecksumJobs {
+		c.jobs[0].cancel()
+		c.jobs = slices.Delete(c.jobs, 0, 1)
+	}
+	c.jobs = append(c.jobs, job)
+}
+
+func (c *checksumJobs) find(sequence gtid.Sequence) *checksumJob {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, job := range c.jobs {
+		if job.result.GTID.Sequence == sequence {
+			return job
+		}
+	}
+	return nil
+}
+
+// startChecksum captures the state, which must end at id, and scans it in the
+// background. Damage that the scan finds stops the instance.
+func (i *instance) startChecksum(id gtid.GTID) error {
+	state, err := i.engine.NewSnapshot()
+	if err != nil {
+		return fmt.Errorf("capture the state at gtid=%s: %w", id, err)
+	}
+	ctx, cancel := context.WithCancel(i.ctx)
+	job := &checksumJob{cancel: cancel, done: make(chan struct{}), result: nodeapi.Checksum{GTID: id}}
+	i.applier.checksums.add(job)
+	i.spawn(func(context.Context) error {
+		defer close(job.done)
+		defer cancel()
+		checksum, err := state.Checksum(ctx)
+		job.result.Hash, job.result.KeyCount, job.err = checksum.Hash, checksum.KeyCount, err
+		if errors.Is(err, storage.ErrCorrupt) {
+			return errors.Join(err, state.Close())
+		}
+		return state.Close()
+	})
+	return nil
+}
+
+// waitForChecksum returns the checksum at the frame that ends at sequence.
+func (i *instance) waitForChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
+	// The job is added just after its frame is applied, so it may still be
+	// missing while that frame is the last one.
+	var job *checksumJob
+	err := i.waitUntil(ctx, func() bool {
+		isPassed := i.engine.AppliedSequence() > sequence
+		job = i.applier.checksums.find(sequence)
+		return job != nil || isPassed
+	})
+	if err != nil {
+		return nodeapi.Checksum{}, fmt.Errorf("wait for sequence=%d, applied=%d: %w", sequence, i.engine.AppliedSequence(), err)
+	}
+	if job == nil {
+		return nodeapi.Checksum{}, fmt.Errorf("no checksum at sequence=%d: the node has restarted or begun newer ones; verify again", sequence)
+	}
+	select {
+	case <-job.done:
+		return job.result, job.err
+	case <-ctx.Done():
+		return nodeapi.Checksum{}, ctx.Err()
+	}
+}

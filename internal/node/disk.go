@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/storage"
+	"example.com/cascade/internal/wal"
+)
+
+const (
+	// lazySyncInterval spaces the fsyncs of relays and readers, which
+	// acknowledge nothing and can fetch a lost tail again.
+	lazySyncInterval = 100 * time.Millisecond
+	maintainInterval = 250 * time.Millisecond
+	// The log's in-memory tail takes a share of the memory budget, up to a limit.
+	logCacheShare   = 16
+	maxLogCacheSize = 64 << 20
+)
+
+// disk is a replica's open data.
+type disk struct {
+	engine *storage.Engine
+	log    *wal.Log
+}
+
+// openDisk opens the storage engine and a log that contains what it has applied.
+func (n *node) openDisk() (disk, error) {
+	budget := int64(n.Cluster.Settings.MemoryBudget)
+	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
+	engine, err := storage.Open(storage.Options{FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger})
+	if err != nil {
+		return disk{}, err
+	}
+	log, err := wal.Open(wal.Options{
+		FS: n.FS, Directory: n.directory.LogPath(), DiscardDirectory: n.directory.DiscardPath(),
+		CacheSize: logCacheSize, RetentionSize: int64(n.Cluster.Settings.LogRetention), VerifyAfter: engine.AppliedSequence(),
+		OnDamage: n.dropIncarnation,
+	})
+	if err != nil {
+		return disk{}, errors.Join(err, engine.Close())
+	}
+	d := disk{engine, log}
+	if err := log.Align(engine.Applied()); err != nil {
+		return disk{}, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+// dropIncarnation makes the node count for nothing until it has caught up (D2, D3).
+func (n *node) dropIncarnation() error {
+	n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
+	return n.saveState(func(state *protocol.DurableState) { state.Incarnation = "" })
+}
+
+func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
+
+// runSyncer is the group commit: each fsync covers whatever was appended
+// during the previous one. A failure ends the process (D5).
+func (i *instance) runSyncer(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-i.urgentSync:
+		case <-i.lazySync:
+			select {
+			case <-time.After(lazySyncInterval):
+			case <-i.urgentSync:
+			}
+		}
+		if err := i.log.Sync(); err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
+		i.step((*protocol.Replica).HandleSynced)
+	}
+}
+
+// runMaintenance purges the log to its retention (T6) and settles discards (F6).
+func (i *instance) runMaintenance(ctx context.Context) error {
+	ticker := time.NewTicker(maintainInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+		err := i.log.Maintain(min(i.engine.Durable(), i.donor.RetainedSequence()))
+		if err = errors.Join(err, i.log.FinalizeDiscards(i.getCommit())); err != nil {
+			i.Logger.Warn("maintain the log", "error", err)
+		}
+	}
+}

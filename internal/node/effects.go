@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/replication"
+	"example.com/cascade/internal/snapshot"
+)
+
+// effects implements protocol.Effects. Its methods run under the instance's
+// mutex, so each hands its work to a goroutine.
+type effects struct {
+	*replication.Transport
+	i *instance
+}
+
+func (e effects) SaveState(state protocol.DurableState) {
+	e.i.spawn(func(context.Context) error {
+		if err := e.i.directory.SaveState(state); err != nil {
+			return fmt.Errorf("save the durable state: %w", err) // D5
+		}
+		e.i.step(func(replica *protocol.Replica) { replica.HandleStateSaved(state) })
+		return nil
+	})
+}
+
+func (e effects) TruncateLog(sequence gtid.Sequence) {
+	e.i.spawn(func(context.Context) error {
+		if err := e.i.log.Truncate(sequence); err != nil {
+			return fmt.Errorf("truncate the log after sequence=%d: %w", sequence, err)
+		}
+		e.i.step((*protocol.Replica).HandleTruncated)
+		return nil
+	})
+}
+
+func (e effects) Rebuild(donors []string) {
+	i := e.i
+	listDonorURLs := func() (urls []string) {
+		for _, id := range donors {
+			if spec, found := i.view.Load().Nodes[id]; found {
+				urls = append(urls, i.Network.URL(spec.AdminAddress))
+			}
+		}
+		return urls
+	}
+	i.spawn(func(ctx context.Context) error {
+		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
+			FS: i.FS, Directory: i.directory.StagingPath(), HTTPClient: i.Network.HTTPClient(), DonorURLs: listDonorURLs,
+			ClusterID: i.Cluster.ID, Shard: i.spec.Shard, Logger: i.Logger,
+		})
+		if err != nil {
+			return fmt.Errorf("fetch a snapshot: %w", err)
+		}
+		i.snapshotCount.Add(1)
+		return &restartError{"install a snapshot", func() error { return i.directory.InstallStaging(i.directory.State().Errant) }}
+	})
+}
+
+func (e effects) ReadBoot() {
+	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (protocol.BootView, error) {
+		return e.i.store.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
+	})
+}
+
+func (e effects) SwapBoot(record protocol.BootRecord) {
+	handle := func(replica *protocol.Replica, current protocol.BootRecord) {
+		replica.HandleBootRecord(current)
+		e.i.viewChanged.Notify() // The replica ignored records until it had read its BootView.
+	}
+	callStore(e.i, handle, func(ctx context.Context) (protocol.BootRecord, error) {
+		return e.i.store.SwapBoot(ctx, e.i.spec.Shard, e.i.NodeID, record)
+	})
+}
+
+func (e effects) SwapShard(record protocol.ShardRecord) {
+	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (protocol.ShardRecord, error) {
+		return e.i.store.SwapShard(ctx, e.i.spec.Shard, record)
+	})
+}
+
+func (e effects) PutWatermarks(watermarks protocol.Watermarks) {
+	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, e.i.store.PutWatermarks(ctx, e.i.spec.Shard, watermarks)
+	})
+}
+
+// callStore passes the result of request to handle. The protocol repeats a
+// request that fails. A request may outlast its first repetitions, so that a
+// distant or slow store still answers.
+func callStore[T any](i *instance, handle func(*protocol.Replica, T), request func(context.Context) (T, error)) {
+	const timeout = 4 * protocol.StoreTimeout
+	i.spawn(func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		result, err := request(ctx)
+		if err != nil {
+			i.metrics.storeFailures.Inc()
+			i.Logger.Debug("store request failed", "error", err)
+			return nil
+		}
+		i.step(func(replica *protocol.Replica) { handle(replica, result) })
+		return nil
+	})
+}
+
+func (e effects) Publish(progress protocol.Progress, state protocol.FeedState) {
+	i := e.i
+	e.PublishFeedState(state)
+	if progress == i.progress {
+		return
+	}
+	old := i.progress
+	i.progress = progress
+	if progress.Synced < progress.Last && (progress.Last != old.Last || progress.IsVoter != old.IsVoter) {
+		if progress.IsVoter {
+			i.urgentSync.Notify()
+		} else {
+			i.lazySync.Notify()
+		}
+	}
+	i.executor.Observe(progress)
+	if progress.Commit != old.Commit {
+		i.commit.Store(uint64(progress.Commit))
+		i.committed.Notify()
+	}
+}
+
+func (e effects) Report(event protocol.Event) {
+	e.i.events.add(event)
+	e.i.metrics.observeEvent(event)
+	e.i.Logger.Info(string(event.Kind), "epoch", event.Epoch, "detail", event.Detail)
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/protocol"
+)
+
+// eventLog keeps the latest events until the controller has polled them.
+type eventLog struct {
+	mutex  sync.Mutex
+	events []protocol.Event
+}
+
+// add stamps event with the present time, which is finer than the protocol's.
+func (l *eventLog) add(event protocol.Event) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.events) == nodeapi.MaxEventCount {
+		l.events = slices.Delete(l.events, 0, 1)
+	}
+	event.Time = time.Now()
+	l.events = append(l.events, event)
+}
+
+func (l *eventLog) list() []protocol.Event {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.events)
+}

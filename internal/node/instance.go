@@ -1,0 +1,231 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/cascade/internal/executor"
+	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/replication"
+	"example.com/cascade/internal/server"
+	"example.com/cascade/internal/snapshot"
+	"example.com/cascade/internal/wakeup"
+)
+
+// instance is one life of a replica, from opening its data to closing it.
+type instance struct {
+	*node
+	disk
+	ctx context.Context
+	// stop ends the instance. The first cause is its result.
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// diskUsers is held by readers outside goroutines, and locked for good by close.
+	diskUsers sync.RWMutex
+
+	// mutex serializes the replica's steps. Nothing waits for the disk or the
+	// network while holding it.
+	mutex    sync.Mutex
+	replica  *protocol.Replica
+	progress protocol.Progress
+
+	commit                                       atomic.Uint64
+	urgentSync, lazySync, committed, viewChanged wakeup.Signal
+
+	transport *replication.Transport
+	executor  *executor.Executor
+	server    *server.Server
+	donor     *snapshot.Donor
+	applier   applier
+	registry  *prometheus.Registry
+}
+
+// runInstance returns nil once ctx has ended, or the reason to stop earlier.
+func (n *node) runInstance(ctx context.Context) error {
+	peerListener, err := n.Network.Listen(n.spec.Peer.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	defer func() { _ = peerListener.Close() }()
+	d, err := n.openDisk()
+	if err != nil {
+		return err
+	}
+	clientListener, err := n.Network.ListenClients(n.spec.Client.Listen)
+	if err != nil {
+		return errors.Join(fmt.Errorf("listen for clients: %w", err), d.close())
+	}
+	defer func() { _ = clientListener.Close() }()
+
+	i := n.newInstance(context.WithoutCancel(ctx), d)
+	n.instance.Store(i)
+	i.start(peerListener, clientListener)
+	select {
+	case <-ctx.Done():
+		i.handOver()
+	case <-i.ctx.Done():
+	}
+	i.stop(nil)
+	cause := context.Cause(i.ctx)
+	if errors.Is(cause, context.Canceled) {
+		cause = nil
+	}
+	return errors.Join(cause, i.close())
+}
+
+func (n *node) newInstance(ctx context.Context, d disk) *instance {
+	settings := n.Cluster.Settings
+	i := &instance{
+		node: n, disk: d, registry: prometheus.NewRegistry(),
+		urgentSync: wakeup.New(), lazySync: wakeup.New(), committed: wakeup.New(), viewChanged: wakeup.New(),
+	}
+	i.ctx, i.stop = context.WithCancelCause(ctx)
+	i.transport = replication.New(i.ctx, replication.Options{
+		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial,
+		Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
+	})
+	i.replica = protocol.New(protocol.Options{
+		ID:             n.NodeID,
+		Identity:       fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
+		Log:            d.log,
+		Effects:        effects{i.transport, i},
+		GetApplied:     d.engine.AppliedSequence,
+		State:          n.directory.State(),
+		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		FailureTimeout: settings.FailureTimeout,
+		MinAckSetSize:  settings.MinAckSetSize,
+	})
+	i.executor = executor.New(executor.Options{
+		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, Registerer: i.registry, Logger: n.Logger,
+	})
+	i.server = server.New(server.Options{
+		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Routes: n.routes.Load,
+		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
+		Registerer: i.registry, Logger: n.Logger,
+	})
+	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
+		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit,
+		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Limiter: n.limiter, Logger: n.Logger,
+	})
+	return i
+}
+
+func (i *instance) start(peerListener, clientListener net.Listener) {
+	i.viewChanged.Notify()
+	i.spawn(i.runClock)
+	i.spawn(i.runSyncer)
+	i.spawn(i.runApplier)
+	i.spawn(i.runMaintenance)
+	i.spawn(i.executor.Run)
+	i.spawn(func(context.Context) error { return i.transport.Serve(peerListener) })
+	i.spawn(func(ctx context.Context) error { return i.server.Serve(ctx, clientListener) })
+}
+
+// spawn runs task in the background. An error stops the instance.
+func (i *instance) spawn(task func(context.Context) error) {
+	i.goroutines.Go(func() {
+		if err := task(i.ctx); err != nil {
+			i.stop(err)
+		}
+	})
+}
+
+func (i *instance) close() error {
+	// Wait out the last step, after which no effect can start a goroutine.
+	i.mutex.Lock()
+	i.progress = protocol.Progress{}
+	i.mutex.Unlock()
+	i.goroutines.Wait()
+	i.transport.Wait()
+	i.donor.Close()
+	i.diskUsers.Lock()
+	return i.disk.close()
+}
+
+// step calls input with exclusive access to the replica, unless the instance
+// has stopped.
+func (i *instance) step(input func(*protocol.Replica)) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.ctx.Err() == nil {
+		input(i.replica)
+	}
+}
+
+// runClock feeds the replica time, and the store's view of its shard.
+func (i *instance) runClock(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for previous := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			i.step(func(replica *protocol.Replica) {
+				now := time.Now()
+				replica.Tick(now.Sub(previous), now)
+				previous = now
+				timer.Reset(replica.TickInterval())
+			})
+		case <-i.viewChanged:
+			i.applyView()
+		}
+	}
+}
+
+func (i *instance) applyView() {
+	view := i.view.Load()
+	if view == nil {
+		return
+	}
+	peers := make(map[string]replication.Peer, len(view.Nodes))
+	for id, spec := range view.Nodes {
+		peers[id] = replication.Peer{Address: spec.PeerAddress, IsWarm: spec.Role == protocol.RoleVoter && view.Nodes[i.NodeID].Role == protocol.RoleVoter}
+	}
+	i.step(func(replica *protocol.Replica) {
+		i.transport.SetPeers(peers)
+		replica.HandleRecord(view.Record)
+		replica.HandlePlan(view.Plan)
+	})
+}
+
+func (i *instance) getCommit() gtid.Sequence { return gtid.Sequence(i.commit.Load()) }
+
+func (i *instance) getProgress() protocol.Progress {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.progress
+}
+
+// Propose implements executor.Replicator.
+func (i *instance) Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error {
+	return i.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: time.Now()}, first, payload)
+}
+
+// ProposeChecksum implements executor.Replicator.
+func (i *instance) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
+	return i.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1, Time: time.Now()}, first, nil)
+}
+
+func (i *instance) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
+	err := protocol.ErrNotPrimary
+	i.step(func(replica *protocol.Replica) { err = replica.Propose(header, first, payload) })
+	return err
+}
+
+// RequestConfirmation implements executor.Replicator.
+func (i *instance) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error) {
+	err = protocol.ErrNotPrimary
+	i.step(func(replica *protocol.Replica) { round, err = replica.RequestConfirmation(epoch) })
+	return round, err
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+
+	"example.com/cascade/internal/protocol"
+)
+
+// metrics holds the node's Prometheus metrics. It is also the collector of
+// those that are read from the node's status at each scrape.
+type metrics struct {
+	node             *node
+	registry         *prometheus.Registry
+	events           *prometheus.CounterVec
+	failoverDuration *prometheus.HistogramVec
+	storeFailures    prometheus.Counter
+}
+
+func newMetrics(n *node) *metrics {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	m := &metrics{
+		node:     n,
+		registry: registry,
+		events: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cascade_node_events_total", Help: "Protocol events, by kind.",
+		}, []string{"kind"}),
+		failoverDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "cascade_node_promotion_seconds", Help: "Time from the old primary's last heartbeat to this node's publication.",
+			Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
+		}, []string{"kind"}),
+		storeFailures: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cascade_node_store_failures_total", Help: "Store requests without a result.",
+		}),
+	}
+	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+func (m *metrics) newHandler() http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		gatherers := prometheus.Gatherers{m.registry}
+		if i := m.node.instance.Load(); i != nil {
+			gatherers = append(gatherers, i.registry)
+		}
+		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	})
+}
+
+func (m *metrics) observeEvent(event protocol.Event) {
+	m.events.WithLabelValues(string(event.Kind)).Inc()
+	if event.Duration > 0 {
+		m.failoverDuration.WithLabelValues(string(event.Kind)).Observe(event.Duration.Seconds())
+	}
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the
+// set of metrics depends on whether the data directory is open.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	emit := func(valueType prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cascade_node_"+name, help, nil, labels), valueType, value)
+	}
+	gauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
+	counter := func(name, help string, value float64) { emit(prometheus.CounterValue, name, help, value, nil) }
+
+	status := m.node.GetStatus()
+	emit(prometheus.GaugeValue, "state", "1, labelled with the node's role and state.", 1,
+		prometheus.Labels{"role": string(status.Role), "state": string(status.State)})
+	gauge("primary_epoch", "Epoch of the newest published primary known.", float64(status.PrimaryEpoch))
+	gauge("last_sequence", "End of the log.", float64(status.History.Last().Sequence))
+	gauge("commit_sequence", "End of the log's committed prefix.", float64(status.Commit))
+	gauge("applied_sequence", "Last sequence applied to storage.", float64(status.AppliedGTID.Sequence))
+	gauge("lag_seconds", "How far the stored state trails the primary.", status.LagMs/1000)
+	gauge("children", "Streams that the node feeds.", float64(len(status.Children)))
+	counter("snapshots_total", "Rebuilds from a snapshot.", float64(status.Counters.Snapshots))
+	counter("stream_opens_total", "Streams opened to a parent.", float64(status.Counters.StreamOpens))
+	counter("replication_sent_bytes_total", "Replication bytes sent to other nodes.", float64(status.Counters.BytesSent))
+
+	i := m.node.instance.Load()
+	if i == nil || !i.diskUsers.TryRLock() {
+		return
+	}
+	defer i.diskUsers.RUnlock()
+	usage := i.engine.Metrics()
+	gauge("log_bytes", "Size of the log on disk.", float64(i.log.Size()))
+	gauge("storage_disk_bytes", "Size of the stored state on disk.", float64(usage.DiskBytes))
+	gauge("storage_memory_bytes", "Size of the storage engine's tables and caches.", float64(usage.MemoryBytes))
+	counter("storage_written_bytes_total", "Bytes that the storage engine has written.", float64(usage.WrittenBytes))
+	counter("storage_stall_seconds_total", "Time for which applying waited for background work.", usage.StallSeconds)
+}
+
+// readProcessUsage returns zeros on a system without /proc.
+func readProcessUsage() (cpuSeconds float64, rssBytes uint64) {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	return stat.CPUTime(), uint64(stat.ResidentMemory())
+}

@@ -1,0 +1,150 @@
+// Package node runs one replica of one shard: it wires the protocol to the
+// log, the storage engine, the store and the node's three listeners.
+//
+// A node lives as long as its process. Its instance, which holds everything
+// that depends on the contents of the data directory, is replaced when those
+// contents are: after a snapshot, or on finding them corrupt.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/datadir"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/replication"
+	"example.com/cascade/internal/storage"
+	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/wal"
+)
+
+// catchUpBurstSize is the most that the catch-up budget lets through at once.
+const catchUpBurstSize = 1 << 20
+
+// Options configures a node.
+type Options struct {
+	Cluster *config.Cluster
+	NodeID  string
+	Network *transport.Network
+	FS      vfs.FS
+	Logger  *slog.Logger
+}
+
+type node struct {
+	Options
+	spec      config.Node
+	startedAt time.Time
+	directory *datadir.Directory
+	store     *topology.Store
+	limiter   *rate.Limiter
+
+	instance atomic.Pointer[instance] // the latest, possibly stopped
+	view     atomic.Pointer[topology.ShardView]
+	routes   atomic.Pointer[topology.Routes]
+
+	metrics       *metrics
+	events        eventLog
+	counters      replication.Counters
+	snapshotCount atomic.Uint64
+}
+
+// restartError stops an instance so that change can run on the closed data
+// directory, after which a new instance starts.
+type restartError struct {
+	reason string
+	change func() error
+}
+
+func (e *restartError) Error() string { return "restart: " + e.reason }
+
+// Run runs a node until ctx ends, then hands over the primary role if it has
+// it. It returns an error if the node cannot start or its disk fails (D5).
+func Run(ctx context.Context, options Options) error {
+	spec, err := options.Cluster.FindNode(options.NodeID)
+	if err != nil {
+		return err
+	}
+	n := &node{
+		Options:   options,
+		spec:      spec,
+		startedAt: time.Now(),
+		limiter:   rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
+	}
+	n.metrics = newMetrics(n)
+	n.directory, err = datadir.Open(datadir.Options{
+		FS: n.FS, Path: spec.DataDirectory, ClusterID: n.Cluster.ID, Shard: spec.Shard, NodeID: spec.ID, Logger: n.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(n.serve(ctx), n.directory.Close())
+}
+
+func (n *node) serve(ctx context.Context) (err error) {
+	// The store and the admin API outlast ctx, because the handover needs them.
+	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	n.store, err = topology.Connect(background, topology.Options{
+		Endpoints: n.Cluster.ListStoreAddresses(), Dial: n.Network.DialWithoutTLS, TLS: n.Network.NewClientTLS(),
+		ClusterID: n.Cluster.ID, Logger: n.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = n.store.Close() }()
+	listener, err := n.Network.Listen(n.spec.Admin.Listen)
+	if err != nil {
+		return fmt.Errorf("listen for admin requests: %w", err)
+	}
+
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { n.serveAdmin(background, listener) })
+	goroutines.Go(func() { n.store.WatchRoutes(background, n.routes.Store) })
+	goroutines.Go(func() {
+		n.store.WatchShard(background, n.spec.Shard, func(view topology.ShardView) {
+			n.view.Store(&view)
+			if i := n.instance.Load(); i != nil {
+				i.viewChanged.Notify()
+			}
+		})
+	})
+	return n.runInstances(ctx)
+}
+
+func (n *node) runInstances(ctx context.Context) error {
+	for ctx.Err() == nil {
+		err := n.runInstance(ctx)
+		var restart *restartError
+		switch {
+		case errors.As(err, &restart):
+			n.Logger.Info("restarting the replica", "reason", restart.reason)
+			err = restart.change()
+		case errors.Is(err, storage.ErrCorrupt), errors.Is(err, wal.ErrCorrupt), errors.Is(err, wal.ErrPurged):
+			n.Logger.Error("moving damaged data to quarantine; the node will copy another replica", "error", err)
+			err = n.directory.Quarantine(err.Error())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveState changes the durable state while no replica is running.
+func (n *node) saveState(change func(*protocol.DurableState)) error {
+	state := n.directory.State()
+	change(&state)
+	return n.directory.SaveState(state)
+}

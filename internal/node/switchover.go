@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/protocol"
+)
+
+const (
+	pollInterval      = 2 * time.Millisecond
+	switchoverTimeout = 30 * time.Second
+	// handoverTimeout bounds the switchover of a primary that is stopping, and
+	// redirectDuration is how long it then stays to redirect its clients.
+	handoverTimeout  = 2 * time.Second
+	redirectDuration = 200 * time.Millisecond
+)
+
+var errStopped = errors.New("the replica is stopping or restarting")
+
+// switchOver returns once a successor is published.
+func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
+	var before protocol.Progress
+	target, err := "", errStopped
+	i.step(func(replica *protocol.Replica) {
+		if before = i.progress; request.Epoch != 0 && request.Epoch != before.PrimaryEpoch {
+			err = fmt.Errorf("%w: epoch=%d was to be ended, but the primary's is epoch=%d", protocol.ErrSwitchoverRefused, request.Epoch, before.PrimaryEpoch)
+			return
+		}
+		target, err = replica.StartSwitchover(request.Target)
+	})
+	if err != nil {
+		return nodeapi.SwitchoverResult{}, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
+	defer cancel()
+	var after protocol.Progress
+	err = i.waitUntil(ctx, func() (isDone bool) {
+		i.step(func(replica *protocol.Replica) {
+			after = i.progress
+			isDone = after.PrimaryEpoch > before.PrimaryEpoch || after.LeaderEpoch != 0 && !replica.IsCoordinating()
+		})
+		return isDone
+	})
+	switch {
+	case err != nil:
+		err = fmt.Errorf("switchover to target=%s has no known result yet: %w", target, err)
+	case after.PrimaryEpoch == before.PrimaryEpoch:
+		err = fmt.Errorf("switchover to target=%s could not allocate an epoch in the store; the primary keeps serving", target)
+	case request.Target != "" && after.Primary != target:
+		err = fmt.Errorf("target=%s failed during the switchover; primary=%s leads epoch=%d", target, after.Primary, after.PrimaryEpoch)
+	}
+	return nodeapi.SwitchoverResult{Primary: after.Primary, Epoch: after.PrimaryEpoch}, err
+}
+
+// handOver gives the primary role, if this node has it, to another voter.
+func (i *instance) handOver() {
+	if i.getProgress().LeaderEpoch == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, handoverTimeout)
+	defer cancel()
+	result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
+	if err != nil {
+		i.Logger.Warn("stopping without a successor", "error", err)
+		return
+	}
+	i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
+	time.Sleep(redirectDuration)
+}
+
+// waitUntil polls isDone. It serves operators' requests, not clients'.
+func (i *instance) waitUntil(ctx context.Context, isDone func() bool) error {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for !isDone() {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-i.ctx.Done():
+			return errStopped
+		}
+	}
+	return nil
+}
