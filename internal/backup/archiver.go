@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/snapshot"
@@ -46,6 +47,9 @@ type Options struct {
 	SnapshotInterval time.Duration
 	// Retention is how far back a restore must be able to go. Zero keeps everything.
 	Retention time.Duration
+	// SnapshotLimit, unless nil, bounds the concurrent snapshots of the
+	// archivers that Follow with it. The others keep archiving their logs.
+	SnapshotLimit *semaphore.Weighted
 	Logger    *slog.Logger
 }
 
@@ -79,17 +83,24 @@ func NewArchiver(ctx context.Context, options Options) (*Archiver, error) {
 	return a, nil
 }
 
-// BackUp archives the log up to now and takes a snapshot, which it returns.
-func (a *Archiver) BackUp(ctx context.Context) (Snapshot, error) {
-	err := a.runRound(ctx, true)
-	return a.newest, err
+// BackUp takes a snapshot and archives the log up to now.
+func (a *Archiver) BackUp(ctx context.Context) error {
+	isContinuous, err := a.extendGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.addSnapshot(ctx, !isContinuous); err != nil {
+		return err
+	}
+	_, err = a.extendGeneration(ctx)
+	return err
 }
 
 // Follow archives the log and takes snapshots until ctx ends. It logs failures
 // and tries again at the next interval.
 func (a *Archiver) Follow(ctx context.Context) {
 	for ticks := time.Tick(a.options.ArchiveInterval); ; {
-		if err := a.runRound(ctx, time.Since(a.newest.Time) >= a.options.SnapshotInterval); err != nil && ctx.Err() == nil {
+		if err := a.runInterval(ctx); err != nil && ctx.Err() == nil {
 			a.options.Logger.Error("backup failed; retrying", "error", err, "current_at", a.generation.CurrentAt)
 		}
 		select {
@@ -100,34 +111,47 @@ func (a *Archiver) Follow(ctx context.Context) {
 	}
 }
 
-func (a *Archiver) runRound(ctx context.Context, isSnapshotDue bool) error {
-	donors, err := a.options.ListDonors(ctx)
-	if err != nil {
+func (a *Archiver) runInterval(ctx context.Context) error {
+	isContinuous, err := a.extendGeneration(ctx)
+	hasRecentSnapshot := a.newest.Generation == a.generation.Number && time.Since(a.newest.Time) < a.options.SnapshotInterval
+	if err != nil || isContinuous && hasRecentSnapshot {
 		return err
 	}
-	if len(donors) == 0 {
-		return fmt.Errorf("shard=%d has no node that is current", a.options.Repository.Shard)
-	}
-	needsGeneration := a.generation.Number == 0
-	if !needsGeneration {
-		needsGeneration = true
-		err := tryDonors(ctx, donors, func(donor Donor) error {
-			err := a.archiveLog(ctx, donor)
-			needsGeneration = needsGeneration && snapshot.IsDiscontinuity(err)
-			return err
-		})
-		if needsGeneration {
-			a.options.Logger.Warn("no node can continue the archived log; starting a new generation", "error", err)
-		} else if err != nil {
-			return err
+	if limit := a.options.SnapshotLimit; limit != nil {
+		if !limit.TryAcquire(1) {
+			return nil
 		}
+		defer limit.Release(1)
 	}
-	if !isSnapshotDue && !needsGeneration && a.newest.Generation == a.generation.Number {
-		return nil
+	return a.addSnapshot(ctx, !isContinuous)
+}
+
+// extendGeneration archives the log up to now. It returns false if there is no
+// generation, or if no donor can ever continue it.
+func (a *Archiver) extendGeneration(ctx context.Context) (isContinuous bool, err error) {
+	if a.generation.Number == 0 {
+		return false, nil
 	}
-	nextNumber := a.generation.Number + 1
-	err = tryDonors(ctx, donors, func(donor Donor) error {
-		return a.takeSnapshot(ctx, donor, needsGeneration && a.generation.Number < nextNumber)
+	attemptCount, discontinuityCount := 0, 0
+	err = a.tryDonors(ctx, func(donor Donor) error {
+		err := a.archiveLog(ctx, donor)
+		if attemptCount++; snapshot.IsDiscontinuity(err) {
+			discontinuityCount++
+		}
+		return err
+	})
+	if attemptCount == 0 || discontinuityCount < attemptCount || ctx.Err() != nil {
+		return true, err
+	}
+	a.options.Logger.Warn("no node can continue the archived log; a new generation is needed", "error", err)
+	return false, nil
+}
+
+// addSnapshot stores a snapshot, and then deletes what has passed the retention.
+func (a *Archiver) addSnapshot(ctx context.Context, needsGeneration bool) error {
+	oldNumber := a.generation.Number
+	err := a.tryDonors(ctx, func(donor Donor) error {
+		return a.takeSnapshot(ctx, donor, needsGeneration && a.generation.Number == oldNumber)
 	})
 	if err != nil || a.options.Retention == 0 {
 		return err
@@ -136,7 +160,14 @@ func (a *Archiver) runRound(ctx context.Context, isSnapshotDue bool) error {
 }
 
 // tryDonors calls attempt with each donor until it succeeds.
-func tryDonors(ctx context.Context, donors []Donor, attempt func(Donor) error) error {
+func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) error {
+	donors, err := a.options.ListDonors(ctx)
+	if err != nil {
+		return err
+	}
+	if len(donors) == 0 {
+		return fmt.Errorf("shard=%d has no node that is current", a.options.Repository.Shard)
+	}
 	var failures []error
 	for _, donor := range donors {
 		err := attempt(donor)

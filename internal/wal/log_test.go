@@ -172,6 +172,7 @@ func TestAlign(t *testing.T) {
 	frames := appendFrames(t, log, 1, 3)
 	requireNoError(t, log.Align(getEnd(frames[:1])))
 	requireContents(t, log, frames)
+	requireError(t, log.Align(getEnd([]frame.Frame{buildFrame(gtid.Position{}, 2, 0)})), ErrCorrupt)
 	ahead := getEnd(append(frames, buildFrame(log.Last(), 2, 0)))
 	requireNoError(t, log.Align(ahead))
 	if log.Last() != ahead.Position() {

@@ -52,19 +52,23 @@ func (l *Log) Reset(checkpoint gtid.Checkpoint) error {
 	return l.fail(l.restart(checkpoint, false))
 }
 
-// Align makes the log continue from applied, the storage engine's checkpoint:
-// unless the log contains that position, Align resets the log to it. The error
-// wraps ErrPurged if the log lacks frames after applied.
+// Align makes the log continue from applied, the storage engine's checkpoint.
+// A log that is a prefix of that history is reset to it. The error wraps
+// ErrPurged if the log lacks frames after applied, and ErrCorrupt if the two
+// have different histories.
 func (l *Log) Align(applied gtid.Checkpoint) error {
-	position := applied.Position()
+	position, last := applied.Position(), l.Last()
+	if last.Sequence < position.Sequence && applied.History.Contains(last.GTID) {
+		return l.Reset(applied)
+	}
 	if base := l.Base(); position.Sequence < base {
 		return fmt.Errorf("align log with storage at position=%s: %w: base_sequence=%d", position, ErrPurged, base)
 	}
 	isContained, err := l.Contains(position)
-	if err != nil || isContained {
-		return err
+	if err == nil && !isContained {
+		return fmt.Errorf("%w: log with last=%s lacks the storage's position=%s", ErrCorrupt, last, position)
 	}
-	return l.Reset(applied)
+	return err
 }
 
 // Close syncs the log and releases its files, except those of open cursors.

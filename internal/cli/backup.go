@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/backup"
+	"example.com/cascade/internal/objectstore"
+	"example.com/cascade/internal/transport"
+)
+
+const (
+	// maxConcurrentSnapshots bounds the snapshots that one command reads or restores at once.
+	maxConcurrentSnapshots = 4
+	locationUsage          = "backup `location`: a directory, or s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION]"
+)
+
+type backupFlags struct {
+	*adminFlags
+	location     string
+	tlsDirectory string
+	shards       []int
+	isFollowing  bool
+	options      backup.Options
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --to LOCATION",
+		Short: "Back up shards from their replicas, once or continuously",
+		Long: `Store a snapshot of each shard, read from a replica, and the committed log since
+the previous backup. With --follow, keep archiving the log and renewing the
+snapshots. Run one backup at a time for each shard and location.
+
+S3 credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or from
+the AWS credentials file.`,
+		Example: `  cascade backup --dir demo --to /mnt/backups
+  cascade backup --dir /etc/cascade --to s3://backups/cascade --follow --retention 720h`,
+		Args: cobra.NoArgs,
+	}
+	f, flags := &backupFlags{adminFlags: addAdminFlags(command)}, command.Flags()
+	flags.StringVar(&f.location, "to", "", locationUsage)
+	flags.IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`")
+	flags.StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the admin certificate that nodes require (default: the cluster file's)")
+	flags.BoolVar(&f.isFollowing, "follow", false, "keep running until interrupted")
+	flags.DurationVar(&f.options.ArchiveInterval, "archive-interval", 5*time.Second, "how often to archive the log")
+	flags.DurationVar(&f.options.SnapshotInterval, "snapshot-interval", 24*time.Hour, "how often --follow takes a snapshot")
+	flags.DurationVar(&f.options.Retention, "retention", 0, "after each snapshot, delete what no restore within this `duration` needs (default: delete nothing)")
+	command.RunE = func(command *cobra.Command, _ []string) error { return f.run(command) }
+	command.AddCommand(newBackupListCommand(f.adminFlags))
+	return command
+}
+
+func (f *backupFlags) run(command *cobra.Command) error {
+	if o := f.options; o.ArchiveInterval <= 0 || o.SnapshotInterval <= 0 || o.Retention < 0 {
+		return fmt.Errorf("--archive-interval=%s, --snapshot-interval=%s and --retention=%s must be positive", o.ArchiveInterval, o.SnapshotInterval, o.Retention)
+	}
+	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	f.options.SnapshotLimit = semaphore.NewWeighted(maxConcurrentSnapshots)
+	shardOptions, err := f.prepareShards(command.Context())
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(command.Context())
+	if !f.isFollowing {
+		group.SetLimit(maxConcurrentSnapshots)
+	}
+	// One shard's failure must not cost the others their backup.
+	failures, repositories := make([]error, len(shardOptions)), make([]backup.Repository, len(shardOptions))
+	for index, options := range shardOptions {
+		repositories[index] = options.Repository
+		group.Go(func() error {
+			archiver, err := backup.NewArchiver(ctx, options)
+			if err != nil {
+				return err
+			}
+			if f.isFollowing {
+				archiver.Follow(ctx)
+			} else if err := archiver.BackUp(ctx); err != nil {
+				failures[index] = fmt.Errorf("back up shard=%d: %w", options.Repository.Shard, err)
+			}
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), errors.Join(failures...)); err != nil || f.isFollowing {
+		return err
+	}
+	return printBackups(command, repositories, f.isJSON)
+}
+
+// prepareShards returns the archiver options of each selected shard.
+func (f *backupFlags) prepareShards(ctx context.Context) (shardOptions []backup.Options, err error) {
+	store, err := objectstore.Open(f.location)
+	if err != nil {
+		return nil, fmt.Errorf("--to: %w", err)
+	}
+	network, err := f.newNetwork()
+	if err != nil {
+		return nil, err
+	}
+	urls, httpClient, err := f.resolveControllers()
+	if err != nil {
+		return nil, err
+	}
+	client := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(f.shards, func(shard int) bool { return shard < 0 || shard >= len(status.Shards) }); index >= 0 {
+		return nil, fmt.Errorf("--shard=%d: the cluster has shard_count=%d", f.shards[index], len(status.Shards))
+	}
+	for _, shard := range status.Shards {
+		if len(f.shards) > 0 && !slices.Contains(f.shards, shard.ID) {
+			continue
+		}
+		options := f.options
+		options.Repository = backup.Repository{Store: store, ClusterID: status.ClusterID, Shard: shard.ID}
+		options.ShardCount, options.HTTPClient = len(status.Shards), network.HTTPClient()
+		options.ListDonors = func(ctx context.Context) ([]backup.Donor, error) {
+			requestedAt := time.Now()
+			current, err := client.GetShardStatus(ctx, shard.ID)
+			return backup.RankDonors(current, requestedAt, network.URL), err
+		}
+		shardOptions = append(shardOptions, options)
+	}
+	return shardOptions, nil
+}
+
+// newNetwork returns access to the nodes' admin listeners.
+func (f *backupFlags) newNetwork() (*transport.Network, error) {
+	tlsDirectory := f.tlsDirectory
+	if tlsDirectory == "" && f.directory != "" {
+		cluster, err := f.loadCluster()
+		if err != nil {
+			return nil, err
+		}
+		tlsDirectory = cluster.Security.TLSDirectory
+	}
+	return transport.New(transport.Options{TLSDirectory: tlsDirectory, Identity: transport.AdminIdentity})
+}
+
+func newBackupListCommand(admin *adminFlags) *cobra.Command {
+	var location string
+	command := &cobra.Command{
+		Use:   "list --from LOCATION",
+		Short: "Show the GTIDs and times that backups can restore",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			repositories, err := listRepositories(command.Context(), location)
+			if err != nil {
+				return err
+			}
+			return printBackups(command, repositories, admin.isJSON)
+		},
+	}
+	command.Flags().StringVar(&location, "from", "", locationUsage)
+	return command
+}
+
+// listRepositories returns the backups at the location of --from, at least one.
+func listRepositories(ctx context.Context, location string) ([]backup.Repository, error) {
+	store, err := objectstore.Open(location)
+	if err != nil {
+		return nil, fmt.Errorf("--from: %w", err)
+	}
+	repositories, err := backup.ListRepositories(ctx, store)
+	if err == nil && len(repositories) == 0 {
+		return nil, fmt.Errorf("--from=%q holds no backup", location)
+	}
+	return repositories, err
+}
+
+func printBackups(command *cobra.Command, repositories []backup.Repository, isJSON bool) error {
+	type row struct {
+		ClusterID string `json:"cluster_id"`
+		Shard     int    `json:"shard"`
+		backup.Window
+	}
+	rows := []row{}
+	for _, repository := range repositories {
+		catalog, err := repository.ReadCatalog(command.Context())
+		if err != nil {
+			return err
+		}
+		for _, window := range catalog.ListWindows() {
+			rows = append(rows, row{repository.ClusterID, repository.Shard, window})
+		}
+	}
+	if isJSON {
+		return writeJSON(command.OutOrStdout(), map[string][]row{"backups": rows})
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CLUSTER\tSHARD\tGENERATION\tFIRST GTID\tLAST GTID\tFIRST TIME\tLAST TIME\tSNAPSHOTS\tNEWEST SNAPSHOT")
+	for _, r := range rows {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%d\t%.1f MiB\n", r.ClusterID, r.Shard, r.Generation, r.FirstGTID, r.LastGTID,
+			r.FirstTime.Format(time.RFC3339), r.LastTime.Format(time.RFC3339), r.SnapshotCount, float64(r.SnapshotSize)/(1<<20))
+	}
+	return table.Flush()
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/datadir"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/inspect"
+)
+
+type inspectFlags struct {
+	directory   string
+	sources     []string
+	first, last uint64
+	tailCount   uint64
+	key         string
+	isSummary   bool
+	isJSON      bool
+}
+
+func newInspectCommand() *cobra.Command {
+	var f inspectFlags
+	command := &cobra.Command{
+		Use:   "inspect {DATA_DIRECTORY | --dir DIRECTORY NODE}",
+		Short: "Print a node's log, and its discarded and errant transactions",
+		Long: `Print the transactions in a node's data directory. The node may be running.
+
+The sources are the log, whose last transactions on a voter may be uncommitted;
+discarded transactions, which a failover has finally excluded; and errant ones,
+which the node had applied outside the shard's history. The output contains
+payment data.`,
+		Example: `  cascade inspect /var/lib/cascade/s0-v1 --tail 10
+  cascade inspect --dir demo s0-v1 --source discarded,errant --json
+  cascade inspect --dir demo s0-v1 --key '{acct}:alice'`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			output := bufio.NewWriter(command.OutOrStdout())
+			return errors.Join(f.run(command, arguments[0], output), output.Flush())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.directory, "dir", "", "`directory` with the cluster file that locates NODE")
+	flags.StringSliceVar(&f.sources, "source", nil, "print only these `sources`: log, discarded, errant")
+	flags.Uint64Var(&f.first, "first", 0, "first `sequence` to print")
+	flags.Uint64Var(&f.last, "last", 0, "last `sequence` to print")
+	flags.Uint64Var(&f.tailCount, "tail", 0, "start this `count` of sequences before the end of the log")
+	flags.StringVar(&f.key, "key", "", "print only transactions that write a key containing this `text`")
+	flags.BoolVar(&f.isSummary, "summary", false, "print no transactions")
+	flags.BoolVar(&f.isJSON, "json", false, "print JSON Lines: the summary, then one transaction a line")
+	command.MarkFlagsMutuallyExclusive("first", "tail")
+	return command
+}
+
+func (f *inspectFlags) run(command *cobra.Command, target string, output io.Writer) error {
+	for _, source := range f.sources {
+		if !slices.Contains(inspect.Sources, inspect.Source(source)) {
+			return fmt.Errorf("--source=%q: expected one of %v", source, inspect.Sources)
+		}
+	}
+	path, err := f.resolvePath(target)
+	if err != nil {
+		return err
+	}
+	directory, err := inspect.Open(datadir.Layout{FS: vfs.Default, Path: path})
+	if err != nil {
+		return err
+	}
+	printLine := func(value any) error {
+		if f.isJSON {
+			return json.NewEncoder(output).Encode(value)
+		}
+		_, err := fmt.Fprintln(output, value)
+		return err
+	}
+	if err := printLine(directory.Summary); err != nil || f.isSummary {
+		return err
+	}
+	filter := inspect.Filter{First: gtid.Sequence(f.first), Last: gtid.Sequence(f.last), Key: []byte(f.key)}
+	if end := directory.Summary.History.Last().Sequence; f.tailCount > 0 {
+		filter.First = end + 1 - min(gtid.Sequence(f.tailCount), end)
+	}
+	for _, source := range inspect.Sources {
+		if len(f.sources) > 0 && !slices.Contains(f.sources, string(source)) {
+			continue
+		}
+		err := directory.Visit(source, filter, func(transaction inspect.Transaction) error {
+			return errors.Join(printLine(transaction), command.Context().Err())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *inspectFlags) resolvePath(target string) (string, error) {
+	if f.directory == "" {
+		return target, nil
+	}
+	cluster, err := config.Load(filepath.Join(f.directory, config.FileName))
+	if err != nil {
+		return "", err
+	}
+	node, err := cluster.FindNode(target)
+	return node.DataDirectory, err
+}

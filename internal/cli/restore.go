@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cascade/internal/backup"
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/datadir"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+)
+
+// restoreMemoryBudget is the memory of each storage engine that replays a log.
+const restoreMemoryBudget = 512 << 20
+
+type restoreFlags struct {
+	location      string
+	directory     string
+	sourceCluster string
+	nodeIDs       []string
+	lastTokens    []string
+	beforeTokens  []string
+	timeText      string
+	isDryRun      bool
+	isJSON        bool
+}
+
+// restoredNode is the plan for one node and, once it is restored, the result.
+type restoredNode struct {
+	ID           string         `json:"id"`
+	Shard        int            `json:"shard"`
+	SnapshotGTID gtid.GTID      `json:"snapshot_gtid"`
+	ArchivedGTID gtid.GTID      `json:"archived_gtid"`
+	Result       *backup.Result `json:"result,omitempty"`
+
+	plan    backup.Plan
+	options datadir.Options
+}
+
+func newRestoreCommand() *cobra.Command {
+	var f restoreFlags
+	command := &cobra.Command{
+		Use:   "restore --from LOCATION --dir DIRECTORY",
+		Short: "Fill a new cluster's data directories from a backup, to a GTID or a time",
+		Long: `Fill the voters' data directories of a new cluster that has not started yet.
+Every file and frame is verified, and existing data is never overwritten. A shard
+without a target is restored to the end of its archive.
+
+Then start the cluster and run "cascade recover-store". Relays and readers take
+snapshots from the voters.`,
+		Example: `  cascade restore --from /mnt/backups --dir restored --before 0:3:81234
+  cascade restore --from s3://backups/cascade --dir /etc/cascade --node s0-v1 --time 2027-01-08T04:30:00Z`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.location, "from", "", locationUsage)
+	flags.StringVar(&f.directory, "dir", "", "`directory` with the new cluster's file")
+	flags.StringVar(&f.sourceCluster, "source-cluster", "", "`id` of the cluster that was backed up, if the location has several")
+	flags.StringSliceVar(&f.nodeIDs, "node", nil, "restore only these `nodes`, such as this host's (default: every voter)")
+	flags.StringSliceVar(&f.lastTokens, "gtid", nil, "last transaction to restore, as `shard:epoch:sequence`; one for each shard at most")
+	flags.StringSliceVar(&f.beforeTokens, "before", nil, "first transaction to leave out, as `shard:epoch:sequence`")
+	flags.StringVar(&f.timeText, "time", "", "restore the shards without --gtid or --before to this RFC 3339 `time`")
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "print the plan and change nothing")
+	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func (f *restoreFlags) run(command *cobra.Command) error {
+	nodes, err := f.planNodes(command.Context())
+	if err != nil {
+		return err
+	}
+	if !f.isDryRun {
+		if err := restoreNodes(command.Context(), nodes); err != nil {
+			return err
+		}
+	}
+	output := command.OutOrStdout()
+	if f.isJSON {
+		return writeJSON(output, map[string]any{"nodes": nodes})
+	}
+	for _, node := range nodes {
+		if f.isDryRun {
+			fmt.Fprintf(output, "%s: would start from the snapshot at %s; shard %d is archived up to %s\n", node.ID, node.SnapshotGTID, node.Shard, node.ArchivedGTID)
+		} else {
+			fmt.Fprintf(output, "%s: restored shard %d to %s, %d keys, checksum %s\n", node.ID, node.Shard, node.Result.GTID, node.Result.KeyCount, node.Result.Hash)
+		}
+	}
+	if !f.isDryRun {
+		fmt.Fprintln(output, "Once every voter is restored, start the cluster and run: cascade recover-store --dir", f.directory)
+	}
+	return nil
+}
+
+func restoreNodes(ctx context.Context, nodes []*restoredNode) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSnapshots)
+	for _, node := range nodes {
+		group.Go(func() error {
+			result, err := node.plan.Restore(ctx, node.options, restoreMemoryBudget)
+			node.Result = &result
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// planNodes checks everything that can be checked before the first download.
+func (f *restoreFlags) planNodes(ctx context.Context) (planned []*restoredNode, err error) {
+	if f.directory == "" {
+		return nil, errors.New("pass --dir with the directory of the new cluster's file")
+	}
+	cluster, err := config.Load(filepath.Join(f.directory, config.FileName))
+	if err != nil {
+		return nil, err
+	}
+	nodes, nodesErr := f.selectNodes(cluster)
+	targets, targetsErr := f.parseTargets(cluster.ShardCount)
+	if err := errors.Join(nodesErr, targetsErr); err != nil {
+		return nil, err
+	}
+	repository, err := f.findSource(ctx, cluster.ID)
+	if err != nil {
+		return nil, err
+	}
+	plans := map[int]backup.Plan{}
+	for _, node := range nodes {
+		plan, isPlanned := plans[node.Shard]
+		if repository.Shard = node.Shard; !isPlanned {
+			if plan, err = repository.PlanRestore(ctx, targets[node.Shard]); err != nil {
+				return nil, err
+			}
+			plans[node.Shard] = plan
+		}
+		if plan.Generation.ShardCount != cluster.ShardCount {
+			return nil, fmt.Errorf("the backup has shard_count=%d, but the new cluster has shard_count=%d", plan.Generation.ShardCount, cluster.ShardCount)
+		}
+		if err := backup.CheckEmpty(datadir.Layout{FS: vfs.Default, Path: node.DataDirectory}); err != nil {
+			return nil, err
+		}
+		planned = append(planned, &restoredNode{
+			ID: node.ID, Shard: node.Shard, plan: plan,
+			SnapshotGTID: plan.Snapshot.Checkpoint.Position().GTID, ArchivedGTID: plan.Generation.End.Position().GTID,
+			options: datadir.Options{FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID},
+		})
+	}
+	return planned, nil
+}
+
+func (f *restoreFlags) selectNodes(cluster *config.Cluster) ([]config.Node, error) {
+	for _, id := range f.nodeIDs {
+		if _, err := cluster.FindNode(id); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool {
+		if len(f.nodeIDs) == 0 {
+			return node.Role != protocol.RoleVoter
+		}
+		return !slices.Contains(f.nodeIDs, node.ID)
+	}), nil
+}
+
+// parseTargets returns the target of each shard.
+func (f *restoreFlags) parseTargets(shardCount int) ([]backup.Target, error) {
+	var byDefault backup.Target
+	if f.timeText != "" {
+		var err error
+		if byDefault.Time, err = time.Parse(time.RFC3339, f.timeText); err != nil || byDefault.Time.IsZero() {
+			return nil, fmt.Errorf("--time=%q: expected RFC 3339, such as 2027-01-08T04:30:00Z", f.timeText)
+		}
+	}
+	targets := slices.Repeat([]backup.Target{byDefault}, shardCount)
+	for index, text := range slices.Concat(f.lastTokens, f.beforeTokens) {
+		token, err := gtid.ParseToken(text)
+		if err != nil {
+			return nil, err
+		}
+		if token.Shard >= shardCount || token.Sequence == 0 || targets[token.Shard] != byDefault {
+			return nil, fmt.Errorf("target=%s: expected a sequence above 0, a shard below shard_count=%d, and one target for each shard", text, shardCount)
+		}
+		targets[token.Shard] = backup.Target{GTID: token.GTID, IsExclusive: index >= len(f.lastTokens)}
+	}
+	return targets, nil
+}
+
+// findSource returns a repository of the cluster to restore from.
+func (f *restoreFlags) findSource(ctx context.Context, newClusterID string) (backup.Repository, error) {
+	repositories, err := listRepositories(ctx, f.location)
+	if err != nil {
+		return backup.Repository{}, err
+	}
+	var clusterIDs []string
+	for _, repository := range repositories {
+		clusterIDs = append(clusterIDs, repository.ClusterID)
+	}
+	clusterIDs = slices.Compact(clusterIDs)
+	source := repositories[0]
+	if f.sourceCluster != "" || len(clusterIDs) > 1 {
+		source.ClusterID = f.sourceCluster
+	}
+	if !slices.Contains(clusterIDs, source.ClusterID) {
+		return source, fmt.Errorf("--source-cluster=%q: expected one of %q", f.sourceCluster, clusterIDs)
+	}
+	if source.ClusterID == newClusterID {
+		// A surviving node of the old cluster could otherwise bring its longer history back.
+		return source, fmt.Errorf("the new cluster has the backup's cluster_id=%s; a restore needs a new cluster_id", newClusterID)
+	}
+	return source, nil
+}
