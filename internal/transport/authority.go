@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -67,6 +68,18 @@ func (a *Authority) Issue(identity string, hosts []string) error {
 		return fmt.Errorf("issue certificate for id=%s: %w", identity, err)
 	}
 	return nil
+}
+
+// HasIssued reports whether identity has a certificate from this authority that
+// is valid for every host at the given time.
+func (a *Authority) HasIssued(identity string, hosts []string, validAt time.Time) bool {
+	current, err := NewFiles(a.tlsDirectory, identity).parse()
+	if err != nil {
+		return false
+	}
+	leaf := current.certificate.Leaf
+	isUncovered := func(host string) bool { return leaf.VerifyHostname(host) != nil }
+	return leaf.CheckSignatureFrom(a.signer.Leaf) == nil && leaf.NotAfter.After(validAt) && !slices.ContainsFunc(hosts, isUncovered)
 }
 
 func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
