@@ -49,7 +49,9 @@ func NewRootCommand() *cobra.Command {
 		[]*cobra.Command{}...,
 	)
 	addGroup(root, "Back up and recover:",
-		[]*cobra.Command{}...,
+		newBackupCommand(),
+		newRestoreCommand(),
+		newInspectCommand(),
 	)
 	return root
 }
