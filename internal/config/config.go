@@ -159,6 +159,16 @@ func (c *Cluster) FindController(id string) (Controller, error) {
 	return Controller{}, fmt.Errorf("cluster_id=%s has no controller with id=%q", c.ID, id)
 }
 
+// FindProcess returns the node or controller with the given id.
+func (c *Cluster) FindProcess(id string) (Process, error) {
+	for _, process := range c.ListProcesses() {
+		if process.ID == id {
+			return process, nil
+		}
+	}
+	return Process{}, fmt.Errorf("cluster_id=%s has no node or controller with id=%q", c.ID, id)
+}
+
 // ListProcesses returns the controllers, then the nodes.
 func (c *Cluster) ListProcesses() []Process {
 	processes := make([]Process, 0, len(c.Controllers)+len(c.Nodes))

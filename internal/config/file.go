@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -15,13 +16,17 @@ import (
 // Load reads and validates the cluster file at path. Relative paths inside it
 // are resolved against its directory. An error names the file, line, key and value.
 func Load(path string) (*Cluster, error) {
-	absolutePath, err := filepath.Abs(path)
+	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
-	contents, err := os.ReadFile(absolutePath)
+	return parse(path, contents)
+}
+
+func parse(path string, contents []byte) (*Cluster, error) {
+	absolutePath, err := filepath.Abs(path)
 	if err != nil {
-		return nil, fmt.Errorf("read cluster file: %w", err)
+		return nil, err
 	}
 	cluster := NewCluster()
 	lines, err := decodeFile(path, contents, cluster)
@@ -67,13 +72,45 @@ func decodeFile(path string, contents []byte, target any) (map[string]int, error
 	return decoder.lines, decoder.decodeValue("", document.Content[0], reflect.ValueOf(target).Elem())
 }
 
-// Save writes the cluster file to path.
-func (c *Cluster) Save(path string) error {
+// Create writes a new cluster file at path. It leaves none if the cluster is invalid.
+func (c *Cluster) Create(path string) error {
+	contents, err := encode(c)
+	if err != nil {
+		return err
+	}
+	if _, err := parse(path, contents); err != nil {
+		return fmt.Errorf("the cluster file would be invalid: %w", err)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, contents, 0o600)
+}
+
+// AppendSecurity adds a security section to a cluster file that has none,
+// keeping the file's comments and layout.
+func AppendSecurity(path string, security Security) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	section, err := encode(map[string]Security{"security": security})
+	if err != nil {
+		return err
+	}
+	contents = slices.Concat(bytes.TrimRight(contents, "\n"), []byte("\n"), section)
+	if _, err := parse(path, contents); err != nil {
+		return fmt.Errorf("cannot append the security section: %w; add it by hand:\n%s", err, section)
+	}
+	return os.WriteFile(path, contents, 0o600)
+}
+
+func encode(value any) ([]byte, error) {
 	var contents bytes.Buffer
 	encoder := yaml.NewEncoder(&contents)
 	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(c), encoder.Close()); err != nil {
-		return fmt.Errorf("encode cluster file %s: %w", path, err)
+	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
+		return nil, fmt.Errorf("encode cluster file: %w", err)
 	}
-	return os.WriteFile(path, contents.Bytes(), 0o600)
+	return contents.Bytes(), nil
 }

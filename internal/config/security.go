@@ -22,6 +22,11 @@ type Security struct {
 	AllowInsecure bool `yaml:"allow_insecure,omitempty"`
 }
 
+// IsZero reports whether no key of the section is set.
+func (s Security) IsZero() bool {
+	return s.TLSDirectory == "" && len(s.Users) == 0 && len(s.Operators) == 0 && !s.AllowInsecure
+}
+
 // AccountRole is the set of permissions of an account.
 type AccountRole string
 

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxShardCount is the number of Redis Cluster slots.
-	maxShardCount = 16384
+	// MaxShardCount is the number of Redis Cluster slots.
+	MaxShardCount = 16384
 	// maxReportedErrors keeps the message short when one mistake repeats on every node.
 	maxReportedErrors = 10
 )
@@ -40,7 +40,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	v := &validator{path: path, lines: lines, firstKeys: make(map[string]string)}
 	v.check(c.Version == FormatVersion, "version", c.Version, "this release reads version %d", FormatVersion)
 	v.checkName("cluster_id", c.ID)
-	v.check(c.ShardCount >= 1 && c.ShardCount <= maxShardCount, "shard_count", c.ShardCount, "expected 1 to %d", maxShardCount)
+	v.check(c.ShardCount >= 1 && c.ShardCount <= MaxShardCount, "shard_count", c.ShardCount, "expected 1 to %d", MaxShardCount)
 	_, err := durability.ParseRule(string(c.Rule))
 	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region or all")
 	v.checkSettings(c.Settings)

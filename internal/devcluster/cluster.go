@@ -194,7 +194,7 @@ func (c *Cluster) GetProcess(id string) (Process, error) {
 // unless Options.SkipWait is set.
 func (c *Cluster) Bootstrap(ctx context.Context) error {
 	return retry(ctx, func() error {
-		_, err := c.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindBootstrap}, func(adminapi.Operation) {})
+		_, err := c.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindBootstrap}, nil)
 		return err
 	})
 }

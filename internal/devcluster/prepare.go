@@ -2,14 +2,12 @@ package devcluster
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/emulation"
@@ -67,9 +65,7 @@ func Prepare(options Options) (*config.Cluster, error) {
 		return nil, fmt.Errorf("%s does not belong to a dev cluster: %w", path, err)
 	}
 	cluster, err := config.Load(path)
-	if err != nil && isNew {
-		return nil, errors.Join(fmt.Errorf("topology=%s gives an invalid cluster: %w", options.Topology, err), os.Remove(path))
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if !isNew {
@@ -89,7 +85,7 @@ func createClusterFile(path string, options Options) error {
 		return err
 	}
 	cluster := config.NewCluster()
-	cluster.ID = "dev-" + strings.ToLower(rand.Text()[:10])
+	cluster.ID = provision.GenerateClusterID("dev")
 	cluster.ShardCount = cmp.Or(options.ShardCount, 1)
 	if cluster.ShardCount < 1 || cluster.ShardCount > maxShardCount {
 		return fmt.Errorf("shard_count=%d: expected 1 to %d", cluster.ShardCount, maxShardCount)
@@ -117,7 +113,7 @@ func createClusterFile(path string, options Options) error {
 	if err := writeJSON(filepath.Join(options.Directory, geographyFileName), geography); err != nil {
 		return err
 	}
-	return cluster.Save(path)
+	return cluster.Create(path)
 }
 
 // scaleSettings shares one machine's memory and disk among nodeCount nodes.

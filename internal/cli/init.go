@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/provision"
+)
+
+// The machines of `cascade init` when none are given: a cluster on loopback.
+var (
+	exampleVoters = []string{
+		"home/zone-a/host1=127.0.0.1", "home/zone-b/host2=127.0.0.1", "home/zone-c/host3=127.0.0.1",
+		"home/zone-a/host4=127.0.0.1", "home/zone-b/host5=127.0.0.1",
+	}
+	exampleControllers = exampleVoters[:3]
+)
+
+// layoutFlagNames are the flags that apply only while the cluster file does not exist.
+var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "base-port", "data-dir"}
+
+type initFlags struct {
+	directory                            string
+	layout                               provision.Layout
+	voters, relays, readers, controllers []string
+	renewAll                             bool
+}
+
+func newInitCommand() *cobra.Command {
+	var f initFlags
+	command := &cobra.Command{
+		Use:   "init --dir DIRECTORY",
+		Short: "Write a cluster file, certificates and accounts",
+		Long: `Prepare a deployment in DIRECTORY. It starts nothing, and is safe to repeat.
+
+Without DIRECTORY/cluster.yaml, it writes one in which every given machine runs one
+node of each shard; without machines, five voters and three controllers on loopback.
+If the file has no security section, it appends one with four accounts, whose
+passwords go to DIRECTORY/passwords. It then issues every certificate that is
+missing, lacks an address or expires within 90 days.
+
+A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
+		Example: `  cascade init --dir payments --shards 4 --data-dir /var/lib/cascade \
+    --voter home/a/db1,home/b/db2,home/c/db3,home/a/db4,home/b/db5 \
+    --relay east/east-a/relay1 --reader east/east-a/read1,east/east-b/read2 \
+    --controller home/a/control1,home/b/control2,home/c/control3`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runInit(command, &f) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.directory, "dir", "", "`directory` for the cluster file, certificates and passwords")
+	flags.IntVar(&f.layout.ShardCount, "shards", 1, "`number` of shards, which cannot change later")
+	flags.StringSliceVar(&f.voters, "voter", nil, "`machines` for voters")
+	flags.StringSliceVar(&f.relays, "relay", nil, "`machines` for relays")
+	flags.StringSliceVar(&f.readers, "reader", nil, "`machines` for readers")
+	flags.StringSliceVar(&f.controllers, "controller", nil, "`machines` for controllers")
+	flags.IntVar(&f.layout.BasePort, "base-port", 7000, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
+	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
+	flags.BoolVar(&f.renewAll, "renew", false, "replace all certificates except the authority's")
+	_ = command.MarkFlagRequired("dir")
+	return command
+}
+
+func runInit(command *cobra.Command, f *initFlags) error {
+	output, path := command.OutOrStdout(), filepath.Join(f.directory, config.FileName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := f.createClusterFile(path); err != nil {
+			return err
+		}
+		fmt.Fprintln(output, "wrote", path)
+	} else if index := slices.IndexFunc(layoutFlagNames, command.Flags().Changed); index >= 0 {
+		return fmt.Errorf("--%s applies only to a new cluster, and %s exists; edit that file instead", layoutFlagNames[index], path)
+	}
+	cluster, err := loadSecuredCluster(output, path)
+	if err != nil {
+		return err
+	}
+	if cluster.Security.TLSDirectory == "" {
+		fmt.Fprintln(output, "issued no certificates, as security.tls_directory is not set")
+	} else {
+		issued, err := provision.IssueCertificates(cluster, f.renewAll)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "issued %d certificates in %s\n", len(issued), cluster.Security.TLSDirectory)
+	}
+	fmt.Fprintf(output, `
+Start each of the %d controllers and %d nodes on its machine, then create the shards:
+  cascade controller --config %s --id %s
+  cascade node --config %[3]s --id %[5]s
+  cascade bootstrap --dir %s
+`, len(cluster.Controllers), len(cluster.Nodes), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
+	return nil
+}
+
+func (f *initFlags) createClusterFile(path string) error {
+	if len(slices.Concat(f.voters, f.relays, f.readers, f.controllers)) == 0 {
+		f.voters, f.controllers = exampleVoters, exampleControllers
+	}
+	if len(f.voters) == 0 || len(f.controllers) == 0 {
+		return errors.New("a cluster needs both --voter and --controller machines")
+	}
+	if f.layout.ShardCount < 1 || f.layout.ShardCount > config.MaxShardCount {
+		return fmt.Errorf("--shards=%d: expected 1 to %d", f.layout.ShardCount, config.MaxShardCount)
+	}
+	var parseError error
+	parseMachines := func(texts []string) (machines []provision.Machine) {
+		for _, text := range texts {
+			machine, err := provision.ParseMachine(text)
+			machines, parseError = append(machines, machine), errors.Join(parseError, err)
+		}
+		return machines
+	}
+	f.layout.Controllers = parseMachines(f.controllers)
+	f.layout.Machines = map[protocol.Role][]provision.Machine{
+		protocol.RoleVoter: parseMachines(f.voters), protocol.RoleRelay: parseMachines(f.relays), protocol.RoleReader: parseMachines(f.readers),
+	}
+	if parseError != nil {
+		return parseError
+	}
+	return f.layout.BuildCluster().Create(path)
+}
+
+// loadSecuredCluster loads the cluster file, after adding a security section if it has none.
+func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) {
+	cluster, err := config.Load(path)
+	if err != nil || !cluster.Security.IsZero() {
+		return cluster, err
+	}
+	security, err := provision.GenerateSecurity(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if err := config.AppendSecurity(path, security); err != nil {
+		return nil, err
+	}
+	for _, account := range slices.Concat(security.Users, security.Operators) {
+		fmt.Fprintf(output, "created account %s (%s), password in %s\n", account.Name, account.Role, config.GetPasswordPath(filepath.Dir(path), account.Name))
+	}
+	return config.Load(path)
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	return addServeFlags(&cobra.Command{
+		Use:   "node --id ID",
+		Short: "Run one replica of one shard",
+		Long:  "Run one replica of one shard. On SIGINT or SIGTERM a primary hands over its role, then exits.",
+	}, serveNode)
+}
+
+func serveNode(ctx context.Context, process serveContext) error {
+	options := node.Options{Cluster: process.cluster, NodeID: process.id, Network: process.network, FS: vfs.Default, Logger: process.logger}
+	if process.emulation != nil {
+		emulatedFS := process.emulation.NewFS(process.id)
+		emulatedFS.HandlePowerLoss(process.logger)
+		options.FS = emulatedFS
+	}
+	return node.Run(ctx, options)
+}

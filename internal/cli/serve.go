@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/emulation"
+	"example.com/cascade/internal/transport"
+)
+
+const defaultConfigPath = "/etc/cascade/" + config.FileName
+
+// serveContext is what a node or controller needs before it starts.
+type serveContext struct {
+	cluster *config.Cluster
+	id      string
+	network *transport.Network
+	logger  *slog.Logger
+	// emulation is nil outside a dev cluster.
+	emulation *emulation.Environment
+}
+
+// serveFlags are the flags of `cascade node` and `cascade controller`.
+type serveFlags struct {
+	configPath         string
+	id                 string
+	logLevel           slog.Level
+	logFormat          string
+	emulationDirectory string
+}
+
+// addServeFlags makes command load the cluster file, then call serve.
+func addServeFlags(command *cobra.Command, serve func(context.Context, serveContext) error) *cobra.Command {
+	var f serveFlags
+	flags := command.Flags()
+	flags.StringVar(&f.configPath, "config", defaultConfigPath, "`path` of the cluster file")
+	flags.StringVar(&f.id, "id", "", "this process's `id` in the cluster file")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log on standard error: text or json")
+	flags.StringVar(&f.emulationDirectory, "emulation-dir", "", "set by cascade dev: emulate the links and disk described in `directory`")
+	_ = flags.MarkHidden("emulation-dir")
+	_ = command.MarkFlagRequired("id")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prepared, err := f.prepare(command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		prepared.logger.Info("starting", "kind", command.Name(), "version", getVersion(), "cluster_id", prepared.cluster.ID)
+		return serve(command.Context(), prepared)
+	}
+	return command
+}
+
+func (f *serveFlags) prepare(logOutput io.Writer) (prepared serveContext, err error) {
+	prepared.id = f.id
+	handlerOptions := &slog.HandlerOptions{Level: f.logLevel}
+	switch f.logFormat {
+	case "text":
+		prepared.logger = slog.New(slog.NewTextHandler(logOutput, handlerOptions))
+	case "json":
+		prepared.logger = slog.New(slog.NewJSONHandler(logOutput, handlerOptions))
+	default:
+		return prepared, fmt.Errorf("--log-format=%q: expected text or json", f.logFormat)
+	}
+	prepared.logger = prepared.logger.With("id", f.id)
+	if prepared.cluster, err = config.Load(f.configPath); err != nil {
+		return prepared, err
+	}
+	process, err := prepared.cluster.FindProcess(f.id)
+	if err == nil {
+		err = prepared.cluster.CheckExposure(f.id)
+	}
+	if err != nil {
+		return prepared, fmt.Errorf("%s: %w", f.configPath, err)
+	}
+	options := transport.Options{TLSDirectory: prepared.cluster.Security.TLSDirectory, Identity: f.id, Logger: prepared.logger}
+	if f.emulationDirectory != "" {
+		if prepared.emulation, err = emulation.Open(f.emulationDirectory); err != nil {
+			return prepared, err
+		}
+		options.Dial = prepared.emulation.NewDialer(prepared.cluster, process)
+	}
+	prepared.network, err = transport.New(options)
+	return prepared, err
+}
