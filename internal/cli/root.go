@@ -43,7 +43,8 @@ func NewRootCommand() *cobra.Command {
 		newDevCommand(),
 	)
 	addGroup(root, "Deploy:",
-		[]*cobra.Command{}...,
+		newInitCommand(),
+		newNodeCommand(),
 	)
 	addGroup(root, "Operate:",
 		[]*cobra.Command{}...,
