@@ -41,6 +41,7 @@ func NewRootCommand() *cobra.Command {
 	})
 	addGroup(root, "Try it on one machine:",
 		newDevCommand(),
+		newBenchCommand(),
 	)
 	addGroup(root, "Deploy:",
 		newInitCommand(),

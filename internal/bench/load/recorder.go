@@ -30,7 +30,7 @@ type Latency struct {
 type Second struct {
 	AcknowledgedCount int64   `json:"acknowledged"`
 	LateCount         int64   `json:"late"`
-	MinMs float64 `json:"min_ms"`
+	MinMs             float64 `json:"min_ms"`
 	P50Ms             float64 `json:"p50_ms"`
 	P99Ms             float64 `json:"p99_ms"`
 	MaxMs             float64 `json:"max_ms"`
