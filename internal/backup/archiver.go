@@ -50,7 +50,7 @@ type Options struct {
 	// SnapshotLimit, unless nil, bounds the concurrent snapshots of the
 	// archivers that Follow with it. The others keep archiving their logs.
 	SnapshotLimit *semaphore.Weighted
-	Logger    *slog.Logger
+	Logger        *slog.Logger
 }
 
 // Archiver backs up one shard. A repository must have one at a time.

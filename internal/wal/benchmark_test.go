@@ -29,7 +29,7 @@ func BenchmarkSync(b *testing.B) {
 				ctx, stop := context.WithCancel(b.Context())
 				var maintenance sync.WaitGroup
 				maintenance.Go(func() {
-					for ticks := time.Tick(time.Second); mode != "growing" && ctx.Err() == nil; <-ticks {
+					for ticks := time.Tick(250 * time.Millisecond); mode != "growing" && ctx.Err() == nil; <-ticks {
 						if err := log.Maintain(math.MaxUint64); err != nil {
 							b.Error(err)
 						}

@@ -25,7 +25,7 @@ const (
 	minFillSyncCount = 20
 	maxFillSyncSize  = 16 << 10
 	// reserveIntervalCount is for how many calls of Maintain the prepared space must last.
-	reserveIntervalCount = 3
+	reserveIntervalCount = 6
 	// cachedSegmentCount is how many of the newest segments stay in the page cache.
 	cachedSegmentCount = 2
 )
@@ -46,7 +46,7 @@ type activity struct {
 }
 
 // Maintain does the disk work that must stay off the commit path, and should be
-// called about once a second. It purges the oldest segments while the log
+// called one to ten times a second. It purges the oldest segments while the log
 // exceeds RetentionSize, but no frame after limit, and prepares the next
 // segments. An error leaves the log usable.
 func (l *Log) Maintain(limit gtid.Sequence) error {
