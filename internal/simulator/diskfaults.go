@@ -1,0 +1,131 @@
+package simulator
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+)
+
+// syncMarker is the magic number that follows each fsync in a segment file.
+var syncMarker = []byte("CSCDSYNC")
+
+// diskImage is a block-level copy of a running node's disk.
+type diskImage struct {
+	root  *inode
+	state protocol.DurableState
+	last  gtid.Sequence
+}
+
+func (n *node) captureImage() {
+	// While the state is being saved, the disk may be ahead of Directory.State.
+	if p := n.getRunningProcess(); p != nil && p.stateWorker.isIdle() && p.logWorker.isIdle() {
+		n.image = &diskImage{n.disk.root.clone(), p.directory.State(), p.log.Last().Sequence}
+	}
+}
+
+// guardDataLoss wraps a fault that may destroy an incarnation, and that reports
+// whether it did. It mostly spares a node that a failover would need, so that
+// few runs end without a check of P4. Safety must hold in the others too.
+func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Duration) {
+	return func(n *node, duration time.Duration) {
+		isNeeded := !n.isRevocable(func(other *node) bool { return other == n })
+		if n.store.isRecovering() || isNeeded && !n.drawChance(0.05) {
+			return
+		}
+		if destroy(n, duration) {
+			n.destroyedIncarnation = n.incarnation
+		}
+	}
+}
+
+func (n *node) replaceDisk(root *inode, duration time.Duration) {
+	n.losePower(duration)
+	n.disk.replaceContents(root)
+}
+
+func (n *node) emptyDisk(duration time.Duration) bool {
+	n.replaceDisk(newDirectory(), duration)
+	return true
+}
+
+// restoreOldDisk rolls the disk back, if the store has the evidence that D2 needs.
+func (n *node) restoreOldDisk(duration time.Duration) bool {
+	if n.image == nil {
+		return false
+	}
+	watermark := n.store.watermarks[n.id]
+	if watermark.Incarnation == n.image.state.Incarnation && watermark.Sequence > n.image.last {
+		n.pinnedWatermark = watermark
+	} else if n.image.state.BootCounter >= n.store.boots[n.index].BootCounter {
+		return false
+	}
+	n.replaceDisk(n.image.root, duration)
+	return true
+}
+
+// cloneDisk moves the node to another machine with a copy of any node's disk.
+func (n *node) cloneDisk(duration time.Duration) bool {
+	image := drawElement(n.random, n, n.drawNode()).image
+	if image == nil {
+		return false
+	}
+	n.replaceDisk(image.root, duration)
+	n.machineID = fmt.Sprint("machine-", n.now)
+	return true
+}
+
+// flipBit damages a segment before a durable sync marker, which is what makes a
+// frame "known to be synced" in D2. The process may keep running.
+func (n *node) flipBit(duration time.Duration) bool {
+	directory := n.disk.find(n.getLayout().LogPath())
+	if directory == nil || len(directory.entries) == 0 {
+		return false
+	}
+	names := directory.listNames()
+	segment := directory.entries[drawElement(n.random, names[max(len(names)-3, 0):]...)]
+	size := bytes.LastIndex(segment.durableData, syncMarker)
+	if size <= 0 {
+		return false
+	}
+	offset, mask := n.random.IntN(size), byte(1)<<n.random.IntN(8)
+	segment.data[offset] ^= mask
+	segment.durableData[offset] ^= mask
+	if n.drawChance(0.7) {
+		n.kill()
+		n.schedule(duration, n.start)
+	}
+	return true
+}
+
+func (n *node) forgeFrames(duration time.Duration) bool {
+	n.kill()
+	n.schedule(duration, n.start)
+	return n.appendForgedFrames(1+n.random.IntN(8), n.drawChance(0.5))
+}
+
+// appendForgedFrames extends a stopped node's log with frames that no primary
+// built, and with isApplied also puts them into its storage (T4).
+func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
+	log, err := n.openLog(0)
+	if err != nil || log.Damaged() || log.Last().Sequence == 0 {
+		return false
+	}
+	for range frameCount {
+		last := log.Last()
+		header := frame.Header{Kind: frame.KindTransactions, Epoch: last.Epoch, Count: 1 + n.random.IntN(3), Time: n.getWallTime()}
+		forged := frame.Build(last, header, []byte("forged by "+n.id))
+		n.checker.previous[forged.Position()], n.checker.isForged[forged.Position()] = last, true
+		if log.Append(forged) != nil {
+			return false
+		}
+	}
+	if log.Close() == nil && isApplied {
+		// On a full disk the frames stay in the log alone.
+		_ = writeStorage(n.disk, n.getLayout().StoragePath(), gtid.Checkpoint{History: log.History(), Hash: log.Last().Hash})
+	}
+	return true
+}

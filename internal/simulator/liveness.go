@@ -1,0 +1,102 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/protocol"
+)
+
+const (
+	// resumeTimeout is the promise P4.
+	resumeTimeout      = 30 * time.Second
+	convergenceTimeout = 30 * time.Second
+)
+
+// checkRecovery runs without faults until writes resume (P4) and every replica
+// follows the plan with the whole history.
+func (s *simulation) checkRecovery() {
+	healedAt := s.now
+	if !s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > healedAt }) {
+		if !s.isRevocable(func(*node) bool { return false }) {
+			s.statistics["unrevocable"]++
+			return
+		}
+		s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
+	}
+	s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-healedAt)/(5*time.Second))))]++
+	s.checkConvergence()
+}
+
+func (s *simulation) checkConvergence() {
+	committed := s.checker.getLastCommitted()
+	findDeviation := func() string {
+		for _, n := range s.nodes {
+			if p := n.getRunningProcess(); p == nil || !p.progress.Readable || p.storage.getApplied() < committed.Sequence {
+				return fmt.Sprintf("node=%s does not serve reads at %s", n.id, committed)
+			}
+		}
+		return s.findPlanDeviation()
+	}
+	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
+		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())
+	}
+	for _, n := range s.nodes {
+		s.checker.checkDiscards(n)
+	}
+}
+
+// findPlanDeviation returns how the tree or the shard record differs from the plan, or "".
+func (s *simulation) findPlanDeviation() string {
+	record := s.store.record
+	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
+		return "the record has an unpublished epoch or another rule than the plan"
+	}
+	for index, peer := range s.store.plan.Peers {
+		status := s.nodes[index].process.replica.GetStatus()
+		expectedState, expectedParent := protocol.StateStreaming, cmp.Or(peer.Parent, record.Primary)
+		if peer.ID == record.Primary {
+			expectedState, expectedParent = protocol.StateLeading, ""
+		}
+		if status.State != expectedState || status.Parent != expectedParent {
+			return fmt.Sprintf("node=%s is not %s with parent=%s", peer.ID, expectedState, expectedParent)
+		}
+		member, _ := record.FindMember(peer.ID)
+		isExpected := peer.ID == record.Primary || peer.Role == protocol.RoleVoter && !peer.Drained && expectedParent == record.Primary
+		if isExpected != (member.Incarnation == status.Durable.Incarnation) || !isExpected && member.ID != "" {
+			return fmt.Sprintf("node=%s has ack set membership other than expected=%t", peer.ID, isExpected)
+		}
+	}
+	return ""
+}
+
+// isRevocable reports whether a failover is possible without the nodes that
+// isExcluded selects, and without the incarnations that faults have destroyed.
+// If it is not, P4 promises nothing, and only a forced failover helps.
+func (s *simulation) isRevocable(isExcluded func(*node) bool) bool {
+	record := s.store.record
+	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
+		n := s.findNode(member.ID)
+		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !isExcluded(n)
+	})
+	return !isRuleMet(record.Configuration, lost)
+}
+
+func (s *simulation) describeShard() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n  store: %s", formatRecord(s.store.record))
+	for _, n := range s.nodes {
+		fmt.Fprintf(&text, "\n  %s: ", n.id)
+		if p := n.getRunningProcess(); p != nil {
+			status := p.replica.GetStatus()
+			fmt.Fprintf(&text, "%s %s incarnation=%.4s promised_epoch=%d gtid_set=%s base=%d commit=%d parent=%s planned=%s %s",
+				status.Role, status.State, status.Durable.Incarnation, status.Durable.PromisedEpoch, status.History, status.LogBase,
+				status.Commit, status.Parent, s.store.plan.Peers[n.index].Parent, status.Detail)
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,244 @@
+package simulator
+
+import (
+	"math"
+	"time"
+
+	"example.com/cascade/internal/datadir"
+	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/wal"
+)
+
+const (
+	clusterID           = "simulated"
+	maintenanceInterval = time.Second
+	// restartDelay is the longest that a supervisor takes to restart a process that exits.
+	restartDelay = 500 * time.Millisecond
+)
+
+// process is one run of a node. It does for a protocol.Replica what package
+// node does in production, and implements protocol.Effects.
+type process struct {
+	*node
+	directory *datadir.Directory
+	log       *wal.Log
+	storage   storage
+	// replica is nil until the data directory is open.
+	replica   *protocol.Replica
+	progress  protocol.Progress
+	feedState protocol.FeedState
+
+	logWorker, stateWorker, maintenanceWorker *worker
+
+	streams, feeds []*connection
+	lastFeedID     protocol.FeedID
+	isWatchDue     bool
+	requests       []request
+
+	tickedAt, maintainedAt time.Duration
+	pausedUntil            time.Duration
+	// deferred holds the steps that were due during a pause.
+	deferred []func()
+
+	// lowestParentCommit is the lowest commit sequence in any shipment received.
+	lowestParentCommit gtid.Sequence
+}
+
+func startProcess(n *node) *process {
+	p := &process{node: n, lowestParentCommit: math.MaxUint64}
+	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
+	p.logWorker.submit(p.openData, p.startReplica)
+	return p
+}
+
+func (p *process) stopWorkers() {
+	p.logWorker.stop()
+	p.stateWorker.stop()
+	p.maintenanceWorker.stop()
+}
+
+// exit ends the process after a disk error (D5).
+func (p *process) exit(err error) {
+	p.tracef(p.id, "exit: %v", err)
+	p.statistics["exit"]++
+	p.kill()
+	p.simulation.schedule(p.drawDuration(0, restartDelay), p.start)
+}
+
+func (p *process) schedule(delay time.Duration, action func()) {
+	p.events.push(event{time: p.now + delay, process: p, action: action})
+}
+
+func (p *process) isPaused() bool { return p.now < p.pausedUntil }
+
+// step runs action, and then the goroutines that its effects would wake.
+func (p *process) step(action func()) {
+	if p.node.process != p {
+		return
+	}
+	if p.isPaused() {
+		p.deferred = append(p.deferred, action)
+		return
+	}
+	action()
+	if p.node.process != p || p.replica == nil {
+		return
+	}
+	for _, c := range p.feeds {
+		p.ship(c)
+	}
+	if p.logWorker.isIdle() && p.progress.Synced < p.progress.Last && p.log.UnsyncedSize() > 0 {
+		p.logWorker.submit(p.log.Sync, p.replica.HandleSynced)
+	}
+}
+
+// resume runs the deferred steps in a random order.
+func (p *process) resume() {
+	for _, action := range p.deferred {
+		p.schedule(p.drawDuration(0, time.Millisecond), action)
+	}
+	p.deferred = nil
+}
+
+func (n *node) openLog(verifyAfter gtid.Sequence) (*wal.Log, error) {
+	return wal.Open(wal.Options{
+		FS: n.disk, Directory: n.getLayout().LogPath(), DiscardDirectory: n.getLayout().DiscardPath(), VerifyAfter: verifyAfter,
+		SegmentSize: n.config.segmentSize, CacheSize: n.config.cacheSize, RetentionSize: n.config.retentionSize,
+	})
+}
+
+func (p *process) openData() (err error) {
+	p.directory, err = datadir.Open(datadir.Options{
+		FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID,
+	})
+	if err == nil && p.prepareDirectory != nil {
+		err = p.prepareDirectory(p.directory)
+	}
+	if err != nil {
+		return err
+	}
+	p.prepareDirectory = nil
+	applied, err := readStorage(p.disk, p.directory.StoragePath())
+	if err != nil {
+		return err
+	}
+	last := applied.History.Last()
+	if p.log, err = p.openLog(last.Sequence); err != nil {
+		return err
+	}
+	if p.log.Damaged() { // D2
+		state := p.directory.State()
+		state.Incarnation = ""
+		if err := p.directory.SaveState(state); err != nil {
+			return err
+		}
+	}
+	if !p.log.History().Contains(last) || p.log.Base() > last.Sequence {
+		if err := p.log.Reset(applied); err != nil {
+			return err
+		}
+	}
+	p.storage = storage{applied: applied, durable: last.Sequence}
+	p.storage.cursor, err = p.log.NewCursor(last.Sequence)
+	return err
+}
+
+func (p *process) startReplica() {
+	p.replica = protocol.New(protocol.Options{
+		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
+		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
+		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize,
+	})
+	p.tickedAt, p.maintainedAt = p.now, p.now
+	p.watchStore()
+	var tick func()
+	tick = func() {
+		p.tick()
+		interval := p.replica.TickInterval()
+		p.schedule(p.drawDuration(interval, 2*interval), tick)
+	}
+	tick()
+}
+
+func (p *process) tick() {
+	p.replica.Tick(p.now-p.tickedAt, p.getWallTime())
+	p.tickedAt = p.now
+	if p.now >= p.applyStalledUntil {
+		p.applyCommitted()
+	}
+	if p.now-p.maintainedAt >= maintenanceInterval && p.maintenanceWorker.isIdle() {
+		p.maintainedAt = p.now
+		p.maintenanceWorker.submit(p.maintainData, nil)
+	}
+}
+
+// maintainData flushes storage and purges the log. Errors leave both usable.
+func (p *process) maintainData() error {
+	if applied := p.storage.applied; applied.History.Last().Sequence > p.storage.durable {
+		if err := writeStorage(p.disk, p.directory.StoragePath(), applied); err != nil {
+			return err
+		}
+		p.storage.durable = applied.History.Last().Sequence
+	}
+	for _, err := range []error{p.log.Maintain(p.storage.durable), p.log.FinalizeDiscards(p.getVerifiedCommit())} {
+		if err != nil {
+			p.tracef(p.id, "maintenance: %v", err)
+		}
+	}
+	return nil
+}
+
+func (p *process) getVerifiedCommit() gtid.Sequence {
+	if !p.progress.Readable {
+		return 0
+	}
+	return p.progress.Commit
+}
+
+// SaveState implements protocol.Effects.
+func (p *process) SaveState(state protocol.DurableState) {
+	p.stateWorker.submit(func() error { return p.directory.SaveState(state) }, func() { p.replica.HandleStateSaved(state) })
+}
+
+// TruncateLog implements protocol.Effects.
+func (p *process) TruncateLog(sequence gtid.Sequence) {
+	p.logWorker.submit(func() error { return p.log.Truncate(sequence) }, func() {
+		p.checker.checkDurability()
+		p.replica.HandleTruncated()
+	})
+}
+
+// Publish implements protocol.Effects.
+func (p *process) Publish(progress protocol.Progress, state protocol.FeedState) {
+	p.checker.checkProgress(p, &progress)
+	p.progress, p.feedState = progress, state
+	if len(p.requests) > 0 {
+		p.clients.releaseReplies(p)
+	}
+}
+
+// Report implements protocol.Effects.
+func (p *process) Report(event protocol.Event) {
+	p.tracef(p.id, "%s epoch=%d %s", event.Kind, event.Epoch, event.Detail)
+	p.statistics[string(event.Kind)]++
+	if event.Kind == protocol.EventBooted {
+		p.incarnation, p.pinnedWatermark = p.directory.State().Incarnation, protocol.Watermark{}
+	}
+	p.checker.checkEvent(p, event)
+	if p.observeEvent != nil {
+		p.observeEvent(p.node, event)
+	}
+}
+
+// checkedLog shows each appended frame to the checker.
+type checkedLog struct {
+	*wal.Log
+	process *process
+}
+
+func (l checkedLog) Append(f frame.Frame) error {
+	l.process.checker.checkAppend(l.process, f)
+	return l.Log.Append(f)
+}

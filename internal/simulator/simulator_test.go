@@ -1,0 +1,88 @@
+package simulator
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
+	seedCount       = flag.Uint64("seed-count", 300, "number of seeds that TestSeeds runs")
+	maxFailureCount = flag.Int("max-failures", 5, "number of failed seeds at which TestSeeds stops")
+	isTraced        = flag.Bool("trace-steps", false, "print every step; use it with one seed or scenario")
+)
+
+func TestMain(m *testing.M) {
+	// A run's live heap is tiny, so the default would collect every few milliseconds.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(64+16*runtime.GOMAXPROCS(0)) << 20)
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		startedCount atomic.Uint64
+		group        sync.WaitGroup
+		mutex        sync.Mutex
+		totals       = Statistics{}
+	)
+	runSeed := func(seed uint64) (shouldContinue bool) {
+		statistics, err := Run(seed, getTrace())
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, count := range statistics {
+			totals[name] += count
+		}
+		totals["seeds"]++
+		if err != nil {
+			totals["failed_seeds"]++
+			t.Errorf("seed=%d: %v\nreplay: go test ./internal/simulator -run TestSeeds -first-seed %[1]d -seed-count 1 -trace-steps", seed, err)
+		}
+		return totals["failed_seeds"] < *maxFailureCount
+	}
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for index := startedCount.Add(1) - 1; index < *seedCount && runSeed(*firstSeed+index); {
+				index = startedCount.Add(1) - 1
+			}
+		})
+	}
+	group.Wait()
+	var report bytes.Buffer
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&report, "\n%-28s %d", name, totals[name])
+	}
+	t.Log(report.String())
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		var firstTrace, secondTrace bytes.Buffer
+		first, _ := Run(seed, &firstTrace)
+		_, _ = Run(seed, &secondTrace)
+		untraced, _ := Run(seed, nil)
+		if firstTrace.Len() == 0 || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+			t.Errorf("seed=%d gave traces of size=%d and size=%d, expected identical ones", seed, firstTrace.Len(), secondTrace.Len())
+		}
+		if !maps.Equal(first, untraced) {
+			t.Errorf("seed=%d gave %v with a trace and %v without", seed, first, untraced)
+		}
+	}
+}
+
+func getTrace() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path"
+	"time"
+
+	"example.com/cascade/internal/datadir"
+	"example.com/cascade/internal/fsutil"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/wal"
+)
+
+const (
+	checkpointName = "checkpoint"
+	// maxSnapshotDuration is the longest transfer of a snapshot, or wait for a donor.
+	maxSnapshotDuration = 500 * time.Millisecond
+)
+
+// storage stands for the storage engine. Its whole state is the checkpoint of
+// the applied frames, whose chain hash identifies their contents.
+type storage struct {
+	applied gtid.Checkpoint
+	durable gtid.Sequence
+	cursor  *wal.Cursor
+}
+
+func (s *storage) getApplied() gtid.Sequence { return s.applied.History.Last().Sequence }
+
+func (p *process) applyCommitted() {
+	frames, err := p.storage.cursor.Next(p.progress.Commit, math.MaxUint16)
+	if err != nil {
+		p.schedule(0, func() { p.exit(err) })
+	}
+	for _, f := range frames {
+		p.checker.checkApply(p, f)
+		p.storage.applied = p.storage.applied.Extend(f.Position())
+	}
+}
+
+func readStorage(disk *fileSystem, directory string) (checkpoint gtid.Checkpoint, err error) {
+	contents, err := fsutil.ReadFile(disk, path.Join(directory, checkpointName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return checkpoint, nil
+	}
+	var history string
+	if err == nil {
+		_, err = fmt.Sscan(string(contents), &checkpoint.Hash, &history)
+	}
+	if err == nil {
+		checkpoint.History, err = gtid.ParseSet(history)
+	}
+	return checkpoint, err
+}
+
+func writeStorage(disk *fileSystem, directory string, checkpoint gtid.Checkpoint) error {
+	if disk.find(directory) == nil {
+		if err := fsutil.CreateDirectory(disk, directory); err != nil {
+			return err
+		}
+	}
+	return fsutil.WriteFile(disk, path.Join(directory, checkpointName), fmt.Append(nil, checkpoint.Hash, " ", checkpoint.History))
+}
+
+// Rebuild implements protocol.Effects. The snapshot is of the first reachable
+// donor that serves reads, as of the end of the transfer (T6).
+func (p *process) Rebuild(donors []string) {
+	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
+		for _, id := range donors {
+			donor := p.findNode(id).getRunningProcess()
+			if donor != nil && !donor.isPaused() && donor.progress.Readable && donor.storage.getApplied() > 0 && p.network.isConnected(p.index, donor.index) {
+				p.installSnapshot(donor)
+				return
+			}
+		}
+		p.Rebuild(donors)
+	})
+}
+
+func (p *process) installSnapshot(donor *process) {
+	snapshot, isErrant := donor.storage.applied, p.directory.State().Errant
+	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
+	p.kill()
+	p.prepareDirectory = func(directory *datadir.Directory) error {
+		staging := datadir.Layout{FS: p.disk, Path: directory.StagingPath()}
+		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), fsutil.CreateDirectory(p.disk, staging.LogPath())); err != nil {
+			return err
+		}
+		return directory.InstallStaging(isErrant)
+	}
+	p.start()
+}
