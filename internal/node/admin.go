@@ -46,7 +46,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 // serveDonor refuses while the node's own data may be errant (T4).
 func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
 	i := n.instance.Load()
-	if i == nil || !i.getProgress().Readable {
+	if i == nil || !i.getProgress().CanDonate {
 		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
 		return
 	}

@@ -34,8 +34,9 @@ type attempt struct {
 	// revokedAt is when the replies first revoked the primary, if isRevoked.
 	revokedAt time.Duration
 	isRevoked bool
-	// excluded lists voters whose logs may be errant. vetting is the voter
-	// whose LogReport is awaited, and vetted the last one found consistent.
+	// excluded lists voters whose logs may be errant. They neither revoke nor
+	// lead, but may follow. vetting is the voter whose LogReport is awaited,
+	// and vetted the last one found consistent.
 	excluded        []string
 	vetting, vetted string
 
@@ -135,7 +136,7 @@ func (r *Replica) advanceFencing() {
 
 func (r *Replica) handleFenceReply(from string, reply FenceReply) {
 	a := r.attempt
-	if a == nil || a.phase != attemptFencing || reply.Epoch != a.record.Epoch || slices.Contains(a.excluded, from) {
+	if a == nil || a.phase != attemptFencing || reply.Epoch != a.record.Epoch {
 		return
 	}
 	if reply.Log.History.Last().Epoch >= a.record.Epoch {
@@ -149,7 +150,7 @@ func (r *Replica) handleFenceReply(from string, reply FenceReply) {
 // primary, which therefore holds every committed frame (F2, F3).
 func (r *Replica) chooseLog() (FenceReply, bool) {
 	a := r.attempt
-	counted := filterReplies(a.replies, func(reply FenceReply) bool { return isCounted(a.record, reply.Member) })
+	counted := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool { return isCounted(a.record, reply.Member) })
 	if len(counted) == 0 || !isRevokedBy(a.record, listMembers(counted)) {
 		return FenceReply{}, false
 	}
@@ -163,7 +164,7 @@ func (r *Replica) chooseLog() (FenceReply, bool) {
 	if len(verified) > 0 && isRevokedBy(a.record, listMembers(verified)) {
 		return slices.MaxFunc(verified, compareLogs), true
 	}
-	if len(r.listMissingMembers(listMembers(a.replies), a.excluded)) > 0 && r.now < a.revokedAt+restartedVoterWait {
+	if len(r.listMissingMembers(listMembers(a.replies))) > 0 && r.now < a.revokedAt+restartedVoterWait {
 		a.deadline = max(a.deadline, r.now+attemptTimeout)
 		return FenceReply{}, false
 	}
@@ -183,13 +184,13 @@ func (r *Replica) vetLog(owner string) {
 	}
 	a.vetting = owner
 	query := LogQuery{Epoch: a.record.Epoch}
-	for _, reply := range a.replies {
+	for _, reply := range a.listTrustedReplies() {
 		query.Witnesses = append(query.Witnesses, Witness{reply.Member.ID, reply.Log.Position()})
 	}
 	r.send(owner, Message{LogQuery: &query})
 }
 
-// handleLogReport drops the replies that a conflict puts in doubt. That is
+// handleLogReport excludes the replies that a conflict puts in doubt. That is
 // always safe, since the remaining replies must revoke the primary by themselves.
 func (r *Replica) handleLogReport(from string, report LogReport) {
 	a := r.attempt
@@ -207,7 +208,10 @@ func (r *Replica) handleLogReport(from string, report LogReport) {
 	}) {
 		a.excluded = append(a.excluded, report.Conflicts[0]) // Either of the two may be the errant one.
 	}
-	a.replies = filterReplies(a.replies, func(reply FenceReply) bool { return !slices.Contains(a.excluded, reply.Member.ID) })
+}
+
+func (a *attempt) listTrustedReplies() []FenceReply {
+	return filterReplies(a.replies, func(reply FenceReply) bool { return !slices.Contains(a.excluded, reply.Member.ID) })
 }
 
 // chooseCandidate returns the best eligible voter (F3). It briefly waits for
@@ -215,7 +219,7 @@ func (r *Replica) handleLogReport(from string, report LogReport) {
 func (r *Replica) chooseCandidate() (FenceReply, bool) {
 	a := r.attempt
 	voters := listMembers(a.replies)
-	eligible := filterReplies(a.replies, func(reply FenceReply) bool { return r.canLead(reply.Member.ID, voters) })
+	eligible := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool { return r.canLead(reply.Member.ID, voters) })
 	if len(eligible) == 0 {
 		return FenceReply{}, false
 	}
@@ -236,9 +240,9 @@ func (r *Replica) chooseCandidate() (FenceReply, bool) {
 	return best, true
 }
 
-// listMissingMembers returns the IDs of the ack set that are neither present nor ignored.
-func (r *Replica) listMissingMembers(present []durability.Member, ignored []string) []string {
-	known := append(listIDs(present), ignored...)
+// listMissingMembers returns the IDs of the ack set that are not present.
+func (r *Replica) listMissingMembers(present []durability.Member) []string {
+	known := listIDs(present)
 	return slices.DeleteFunc(listIDs(r.record.AckSet), func(id string) bool { return slices.Contains(known, id) })
 }
 
@@ -249,13 +253,13 @@ func (r *Replica) describeFailover() string {
 		if r.attempt.phase == attemptAllocating {
 			return "waiting for the store to allocate an epoch"
 		}
-		voters = listMembers(r.attempt.replies)
+		voters = listMembers(r.attempt.listTrustedReplies())
 	}
 	if r.plan.FailoverPaused {
 		return "the primary is lost and automatic failover is paused"
 	}
 	counted := slices.DeleteFunc(voters, func(voter durability.Member) bool { return !isCounted(r.record, voter) })
-	return fmt.Sprintf("the primary is lost; failover is missing ack set members %v", r.listMissingMembers(counted, nil))
+	return fmt.Sprintf("the primary is lost; failover is missing ack set members %v", r.listMissingMembers(counted))
 }
 
 // isCounted reports whether member's log bears on the choice of F3.

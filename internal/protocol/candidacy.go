@@ -92,6 +92,7 @@ func (r *Replica) copyChosenLog() {
 		payload := fmt.Appendf(nil, "%s primary=%s attempt=%s", r.options.Identity, r.options.ID, c.nomination.Record.AttemptID)
 		r.appendFrame(frame.Build(last, header, payload))
 		r.leadership = &leadership{epoch: header.Epoch, epochStart: last.Sequence + 1}
+		r.isChosen = true
 		r.followLeader(r.options.ID, header.Epoch)
 		c.establishedAt, c.announce = r.now, pacer{}
 	case last.Sequence >= chosen.Sequence:

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/cascade/internal/durability"
+)
 
 // feed is the parent's end of a subscription. One that is not in
 // ModeCommitted exists only while its epoch is the promised one and the log
@@ -36,7 +40,7 @@ func (r *Replica) HandleFeedFailure(id FeedID, reason RefusalReason) {
 	if reason == RefusalConflict {
 		r.markConflict(f)
 	} else {
-		r.refuseFeed(f, Refusal{Reason: reason})
+		r.refuseFeed(f, Refusal{Reason: reason, MayRebuild: reason == RefusalPurged && r.isRevocableWithout(f.Child)})
 	}
 	r.advance()
 }
@@ -106,7 +110,7 @@ func (r *Replica) admitFeed(f *feed) {
 			r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
 		}
 	case child.Sequence < r.log.Base():
-		r.refuseFeed(f, Refusal{Reason: RefusalPurged})
+		r.refuseFeed(f, Refusal{Reason: RefusalPurged, MayRebuild: r.isRevocableWithout(f.Child)})
 	default:
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
@@ -118,6 +122,16 @@ func (r *Replica) admitFeed(f *feed) {
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
 	}
+}
+
+// isRevocableWithout reports whether this node leads, and knows that the voters
+// other than member could revoke the published primary. That one alone can.
+func (r *Replica) isRevocableWithout(member durability.Member) bool {
+	if r.candidacy == nil {
+		return r.isPrimary()
+	}
+	others := slices.DeleteFunc(slices.Clone(r.candidacy.nomination.Voters), func(voter durability.Member) bool { return voter.ID == member.ID })
+	return isRevokedBy(r.record, others)
 }
 
 func (r *Replica) markConflict(f *feed) {

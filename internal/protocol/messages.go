@@ -190,4 +190,7 @@ type Refusal struct {
 	// IsConfirmed is true if that leader is the published primary and
 	// confirmed its epoch after it found the conflict (T4).
 	IsConfirmed bool
+	// MayRebuild is set with RefusalPurged by a leader that sees a failover
+	// possible without the child's incarnation.
+	MayRebuild bool
 }

@@ -130,6 +130,9 @@ type Progress struct {
 	// ReadableFrom, the commit sequence at that moment.
 	Readable     bool
 	ReadableFrom gtid.Sequence
+	// CanDonate is true if the node's data is fit for a snapshot (T6): it is
+	// Readable, or a failover has chosen its log and may need to rebuild voters.
+	CanDonate bool
 	// CurrentAt is the latest time, on the primary's clock, at which the log
 	// up to Commit is known to have held the whole committed history.
 	CurrentAt time.Time

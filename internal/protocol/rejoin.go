@@ -112,5 +112,5 @@ func (r *Replica) startRebuild(reason string) {
 // withdraw ends the node's part in replication. advanceFeeds closes its feeds.
 func (r *Replica) withdraw() {
 	r.closeStreams(func(*stream) bool { return true })
-	r.attempt, r.isReadable = nil, false
+	r.attempt, r.isReadable, r.isChosen = nil, false, false
 }

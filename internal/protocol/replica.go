@@ -122,7 +122,9 @@ type Replica struct {
 	stamp  Stamp
 	// isVerified is true once the log has matched a published primary's
 	// history since this process started.
-	isVerified   bool
+	isVerified bool
+	// isChosen is true once the log has matched the one that a failover chose (F3).
+	isChosen     bool
 	isReadable   bool
 	readableFrom gtid.Sequence
 	isRebuilding bool

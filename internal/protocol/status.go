@@ -17,6 +17,7 @@ func (r *Replica) publish() {
 		Commit:       r.commit,
 		Readable:     r.isReadable,
 		ReadableFrom: r.readableFrom,
+		CanDonate:    r.isReadable || r.isChosen,
 		CurrentAt:    r.getCurrentAt(),
 	}
 	state := FeedState{Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors}
@@ -82,7 +83,7 @@ func (r *Replica) describeState() (State, string) {
 		l := r.leadership
 		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.probe.round && f.synced >= l.probe.last })
 		return StateBlocked, fmt.Sprintf("rule=%s is not met: synced sequence=%d of %d here, missing ack set members %v",
-			l.configuration.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet, nil))
+			l.configuration.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
 	case r.isPrimary():
 		return StateLeading, ""
 	case r.attempt != nil || r.detector.isVoting:

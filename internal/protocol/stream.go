@@ -82,9 +82,9 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	if s.mode == ModeCopy {
 		return nil
 	}
-	r.commit = max(r.commit, min(shipment.Commit, s.received.Sequence))
-	// A candidate's own log has not been verified by anything before publication.
+	// Nothing has verified a candidate's log or commit sequence before publication.
 	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
+		r.commit = max(r.commit, min(shipment.Commit, s.received.Sequence))
 		r.isVerified = true
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
 			r.markCurrent(shipment.Stamp)
@@ -159,6 +159,7 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 		r.handleConflict(s, refusal)
 	case refusal.Reason == RefusalPurged:
 		r.upstream.isPurged = true
+		r.upstream.mayRebuild = r.upstream.mayRebuild || refusal.MayRebuild
 	case s.mode == ModeTail:
 		r.observeLeaderLost()
 	}

@@ -27,10 +27,10 @@ type upstream struct {
 	// workingAt is the last time that the node had a working stream.
 	workingAt time.Duration
 	// tried lists the parents that were probed since then, and isPurged says
-	// whether any of them lacked the next frame.
-	tried    []string
-	isPurged bool
-	search   pacer
+	// whether any of them lacked the next frame. mayRebuild is a leader's consent.
+	tried                []string
+	isPurged, mayRebuild bool
+	search               pacer
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
 	needsPrimary bool
 }
@@ -43,6 +43,8 @@ func (u *upstream) findStream(id StreamID) *stream {
 	}
 	return nil
 }
+
+func (u *upstream) resetSearch() { u.tried, u.isPurged, u.mayRebuild = nil, false, false }
 
 func (u *upstream) recordFailure(s *stream, reason string) {
 	if s.source == u.planned {
@@ -87,7 +89,8 @@ func (r *Replica) advanceUpstream() {
 	}
 	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
 	if isWorking {
-		u.workingAt, u.tried, u.isPurged, u.needsPrimary = r.now, nil, false, false
+		u.workingAt, u.needsPrimary = r.now, false
+		u.resetSearch()
 	}
 	r.expireProbe(isWorking)
 	if u.probe != nil {
@@ -168,11 +171,12 @@ func (r *Replica) probeNextParent() {
 			return
 		}
 	}
-	// A member of the ack set keeps its incarnation, which a failover may need.
-	if u.isPurged && !r.isInAckSet() {
+	// A member of the ack set keeps its incarnation while a failover may need it.
+	if u.isPurged && (u.mayRebuild || !r.isInAckSet()) {
 		r.startRebuild(fmt.Sprintf("no reachable node has the frame after gtid=%s", r.log.Last().GTID))
 	}
-	u.tried, u.isPurged, u.search.dueAt = nil, false, r.now+returnInterval
+	u.resetSearch()
+	u.search.dueAt = r.now + returnInterval
 }
 
 // rankParents orders the other nodes as substitutes for the planned parent:

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/wal"
 )
 
 // syncMarker is the magic number that follows each fsync in a segment file.
@@ -32,8 +33,7 @@ func (n *node) captureImage() {
 // few runs end without a check of P4. Safety must hold in the others too.
 func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Duration) {
 	return func(n *node, duration time.Duration) {
-		isNeeded := !n.isRevocable(func(other *node) bool { return other == n })
-		if n.store.isRecovering() || isNeeded && !n.drawChance(0.05) {
+		if n.store.isRecovering() || !n.isRevocableWithout(n) && !n.drawChance(0.05) {
 			return
 		}
 		if destroy(n, duration) {
@@ -110,8 +110,8 @@ func (n *node) forgeFrames(duration time.Duration) bool {
 // appendForgedFrames extends a stopped node's log with frames that no primary
 // built, and with isApplied also puts them into its storage (T4).
 func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
-	log, err := n.openLog(0)
-	if err != nil || log.Damaged() || log.Last().Sequence == 0 {
+	log, err := n.openLog(0, func() error { return wal.ErrCorrupt })
+	if err != nil || log.Last().Sequence == 0 {
 		return false
 	}
 	for range frameCount {

@@ -22,8 +22,12 @@ const (
 func (s *simulation) checkRecovery() {
 	healedAt := s.now
 	if !s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > healedAt }) {
-		if !s.isRevocable(func(*node) bool { return false }) {
+		if !s.isRevocableWithout(nil) {
 			s.statistics["unrevocable"]++
+			return
+		}
+		if !s.hasViableAckSet() {
+			s.statistics["unsatisfiable"]++
 			return
 		}
 		s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
@@ -74,16 +78,30 @@ func (s *simulation) findPlanDeviation() string {
 	return ""
 }
 
-// isRevocable reports whether a failover is possible without the nodes that
-// isExcluded selects, and without the incarnations that faults have destroyed.
+// isRevocableWithout reports whether a failover is possible without excluded,
+// which may be nil, and without the incarnations that faults have destroyed.
 // If it is not, P4 promises nothing, and only a forced failover helps.
-func (s *simulation) isRevocable(isExcluded func(*node) bool) bool {
+func (s *simulation) isRevocableWithout(excluded *node) bool {
 	record := s.store.record
 	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
 		n := s.findNode(member.ID)
-		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !isExcluded(n)
+		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && n != excluded
 	})
 	return !isRuleMet(record.Configuration, lost)
+}
+
+// hasViableAckSet reports whether the voters without forged frames could
+// publish a primary. Only that primary could have the others rebuilt (T4).
+func (s *simulation) hasViableAckSet() bool {
+	configuration := durability.Configuration{Rule: s.store.plan.Rule}
+	for _, n := range s.listVoters() {
+		if p := n.getRunningProcess(); p == nil || !s.checker.hasForgedFrame(p.log.Last()) {
+			peer := s.store.plan.Peers[n.index]
+			configuration.Primary = n.id
+			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})
+		}
+	}
+	return len(configuration.AckSet) >= s.config.minAckSetSize && isRuleMet(configuration, configuration.AckSet)
 }
 
 func (s *simulation) describeShard() string {

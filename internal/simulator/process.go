@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -59,11 +60,16 @@ func (p *process) stopWorkers() {
 	p.maintenanceWorker.stop()
 }
 
-// exit ends the process after a disk error (D5).
+// exit ends the process after a disk error (D5), and gives up a corrupt log.
 func (p *process) exit(err error) {
 	p.tracef(p.id, "exit: %v", err)
 	p.statistics["exit"]++
 	p.kill()
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, wal.ErrPurged) {
+		p.statistics["quarantine"]++
+		p.destroyedIncarnation = p.incarnation
+		p.prepareDirectory = func(directory *datadir.Directory) error { return directory.Quarantine("the log is corrupt") }
+	}
 	p.simulation.schedule(p.drawDuration(0, restartDelay), p.start)
 }
 
@@ -89,6 +95,12 @@ func (p *process) step(action func()) {
 	for _, c := range p.feeds {
 		p.ship(c)
 	}
+	if p.progress.IsVoter {
+		p.syncLog()
+	}
+}
+
+func (p *process) syncLog() {
 	if p.logWorker.isIdle() && p.progress.Synced < p.progress.Last && p.log.UnsyncedSize() > 0 {
 		p.logWorker.submit(p.log.Sync, p.replica.HandleSynced)
 	}
@@ -102,9 +114,10 @@ func (p *process) resume() {
 	p.deferred = nil
 }
 
-func (n *node) openLog(verifyAfter gtid.Sequence) (*wal.Log, error) {
+func (n *node) openLog(verifyAfter gtid.Sequence, onDamage func() error) (*wal.Log, error) {
 	return wal.Open(wal.Options{
-		FS: n.disk, Directory: n.getLayout().LogPath(), DiscardDirectory: n.getLayout().DiscardPath(), VerifyAfter: verifyAfter,
+		FS: n.disk, Directory: n.getLayout().LogPath(), DiscardDirectory: n.getLayout().DiscardPath(),
+		VerifyAfter: verifyAfter, OnDamage: onDamage,
 		SegmentSize: n.config.segmentSize, CacheSize: n.config.cacheSize, RetentionSize: n.config.retentionSize,
 	})
 }
@@ -124,25 +137,22 @@ func (p *process) openData() (err error) {
 	if err != nil {
 		return err
 	}
-	last := applied.History.Last()
-	if p.log, err = p.openLog(last.Sequence); err != nil {
+	p.storage = storage{applied: applied, durable: applied.History.Last().Sequence}
+	if p.log, err = p.openLog(p.storage.durable, p.dropIncarnation); err != nil {
 		return err
 	}
-	if p.log.Damaged() { // D2
-		state := p.directory.State()
-		state.Incarnation = ""
-		if err := p.directory.SaveState(state); err != nil {
-			return err
-		}
+	if err := p.log.Align(applied); err != nil {
+		return err
 	}
-	if !p.log.History().Contains(last) || p.log.Base() > last.Sequence {
-		if err := p.log.Reset(applied); err != nil {
-			return err
-		}
-	}
-	p.storage = storage{applied: applied, durable: last.Sequence}
-	p.storage.cursor, err = p.log.NewCursor(last.Sequence)
+	p.storage.cursor, err = p.log.NewCursor(p.storage.durable)
 	return err
+}
+
+func (p *process) dropIncarnation() error {
+	p.statistics["damaged_log"]++
+	state := p.directory.State()
+	state.Incarnation = "" // D2
+	return p.directory.SaveState(state)
 }
 
 func (p *process) startReplica() {
@@ -165,6 +175,7 @@ func (p *process) startReplica() {
 func (p *process) tick() {
 	p.replica.Tick(p.now-p.tickedAt, p.getWallTime())
 	p.tickedAt = p.now
+	p.syncLog()
 	if p.now >= p.applyStalledUntil {
 		p.applyCommitted()
 	}
@@ -182,19 +193,12 @@ func (p *process) maintainData() error {
 		}
 		p.storage.durable = applied.History.Last().Sequence
 	}
-	for _, err := range []error{p.log.Maintain(p.storage.durable), p.log.FinalizeDiscards(p.getVerifiedCommit())} {
+	for _, err := range []error{p.log.Maintain(p.storage.durable), p.log.FinalizeDiscards(p.progress.Commit)} {
 		if err != nil {
 			p.tracef(p.id, "maintenance: %v", err)
 		}
 	}
 	return nil
-}
-
-func (p *process) getVerifiedCommit() gtid.Sequence {
-	if !p.progress.Readable {
-		return 0
-	}
-	return p.progress.Commit
 }
 
 // SaveState implements protocol.Effects.

@@ -66,12 +66,12 @@ func writeStorage(disk *fileSystem, directory string, checkpoint gtid.Checkpoint
 }
 
 // Rebuild implements protocol.Effects. The snapshot is of the first reachable
-// donor that serves reads, as of the end of the transfer (T6).
+// donor that is fit, as of the end of the transfer (T6).
 func (p *process) Rebuild(donors []string) {
 	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
 		for _, id := range donors {
 			donor := p.findNode(id).getRunningProcess()
-			if donor != nil && !donor.isPaused() && donor.progress.Readable && donor.storage.getApplied() > 0 && p.network.isConnected(p.index, donor.index) {
+			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && donor.storage.getApplied() > 0 && p.network.isConnected(p.index, donor.index) {
 				p.installSnapshot(donor)
 				return
 			}

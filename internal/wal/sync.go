@@ -20,21 +20,21 @@ func (l *Log) Sync() error {
 	return l.syncTail()
 }
 
-// Truncate durably removes the frames after sequence, and first saves them to
-// a discard file (F6). Afterwards Synced and Last are at sequence. The caller
-// must not append meanwhile.
+// Truncate durably removes the frames that end after sequence, and first saves
+// them to a discard file (F6). Afterwards Synced equals Last, which is before
+// sequence if that was inside an errant frame. The caller must not append meanwhile.
 func (l *Log) Truncate(sequence gtid.Sequence) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if err := l.syncTail(); err != nil || sequence == l.Last().Sequence {
+	if err := l.syncTail(); err != nil || sequence >= l.Last().Sequence {
 		return err
 	}
-	cursor, err := l.NewCursor(sequence)
-	if err != nil {
-		return fmt.Errorf("truncate log: %w", err)
-	}
+	cursor := &Cursor{log: l}
 	defer cursor.Close()
-	base := gtid.Checkpoint{History: l.History().Prefix(sequence), Hash: cursor.Position().Hash}
+	if err := cursor.seek(sequence); err != nil && !errors.Is(err, ErrNotFrameBoundary) {
+		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
+	}
+	base := gtid.Checkpoint{History: l.History().Prefix(cursor.Position().Sequence), Hash: cursor.Position().Hash}
 	if err := l.saveDiscard(base, cursor); err != nil {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
