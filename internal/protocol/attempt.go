@@ -253,7 +253,10 @@ func (r *Replica) describeFailover() string {
 		if r.attempt.phase == attemptAllocating {
 			return "waiting for the store to allocate an epoch"
 		}
-		voters = listMembers(r.attempt.listTrustedReplies())
+		if len(r.attempt.excluded) > 0 {
+			return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict", r.attempt.excluded)
+		}
+		voters = listMembers(r.attempt.replies)
 	}
 	if r.plan.FailoverPaused {
 		return "the primary is lost and automatic failover is paused"

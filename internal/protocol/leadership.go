@@ -104,7 +104,8 @@ func (r *Replica) startLeading() {
 	l := r.leadership
 	l.isPublished, l.configuration, l.appliedAt = true, r.record.Configuration, r.now
 	for _, member := range l.configuration.AckSet {
-		if member.ID != r.options.ID && l.findFollower(member) == nil {
+		// A follower of another incarnation is the newer one, and has a feed.
+		if member.ID != r.options.ID && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == member.ID }) {
 			r.addFollower(member)
 		}
 	}

@@ -22,12 +22,8 @@ const (
 func (s *simulation) checkRecovery() {
 	healedAt := s.now
 	if !s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > healedAt }) {
-		if !s.isRevocableWithout(nil) {
-			s.statistics["unrevocable"]++
-			return
-		}
-		if !s.hasViableAckSet() {
-			s.statistics["unsatisfiable"]++
+		if reason := s.findPermanentBlocker(); reason != "" {
+			s.statistics["blocked_"+reason]++
 			return
 		}
 		s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
@@ -78,9 +74,40 @@ func (s *simulation) findPlanDeviation() string {
 	return ""
 }
 
+// findPermanentBlocker returns which condition of P4 the faults have broken for
+// good, or "". The shard must then refuse writes until an operator acts.
+func (s *simulation) findPermanentBlocker() string {
+	switch {
+	case !s.isRevocableWithout(nil):
+		return "by_lost_disks"
+	case !s.hasViableAckSet():
+		return "by_errant_voters"
+	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):
+		return "by_ambiguous_conflict"
+	}
+	return ""
+}
+
+func (n *node) isErrant() bool {
+	p := n.getRunningProcess()
+	return p != nil && n.checker.hasForgedFrame(p.log.Last())
+}
+
+// isNeededButInDoubt reports whether revocation needs n, although its log has
+// a GTID that an errant log has under another hash. Nobody can tell which is right.
+func (s *simulation) isNeededButInDoubt(n *node) bool {
+	return !s.isRevocableWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
+		if !other.isErrant() || n.getRunningProcess() == nil {
+			return false
+		}
+		own, errant := n.process.log, other.process.log
+		common := own.History().CommonPrefix(errant.History())
+		return s.checker.findAncestor(own.Last(), common) != s.checker.findAncestor(errant.Last(), common)
+	})
+}
+
 // isRevocableWithout reports whether a failover is possible without excluded,
 // which may be nil, and without the incarnations that faults have destroyed.
-// If it is not, P4 promises nothing, and only a forced failover helps.
 func (s *simulation) isRevocableWithout(excluded *node) bool {
 	record := s.store.record
 	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
@@ -95,7 +122,7 @@ func (s *simulation) isRevocableWithout(excluded *node) bool {
 func (s *simulation) hasViableAckSet() bool {
 	configuration := durability.Configuration{Rule: s.store.plan.Rule}
 	for _, n := range s.listVoters() {
-		if p := n.getRunningProcess(); p == nil || !s.checker.hasForgedFrame(p.log.Last()) {
+		if !n.isErrant() {
 			peer := s.store.plan.Peers[n.index]
 			configuration.Primary = n.id
 			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})

@@ -23,8 +23,8 @@ type node struct {
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
-	// prepareDirectory, if not nil, runs at each start until it has succeeded.
-	prepareDirectory func(*datadir.Directory) error
+	// directoryChanges run in order at the next starts, each until it succeeds.
+	directoryChanges []func(*datadir.Directory) error
 
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
@@ -86,6 +86,13 @@ func (n *node) kill() {
 		}
 		n.endProcess()
 	}
+}
+
+// restartWithChange runs change while the log and the storage are closed.
+func (n *node) restartWithChange(change func(*datadir.Directory) error) {
+	n.kill()
+	n.directoryChanges = append(n.directoryChanges, change)
+	n.start()
 }
 
 // powerOff ends the process without closing its connections, and tears its unsynced writes.

@@ -127,13 +127,11 @@ func (s *store) restore(backup storeContents) {
 func (s *store) recover() {
 	s.isRecordAbsent = true
 	for _, n := range s.nodes {
-		n.kill()
-		n.prepareDirectory = func(directory *datadir.Directory) error {
+		n.restartWithChange(func(directory *datadir.Directory) error {
 			state := directory.State()
 			state.StoreID, state.StoreRevision = s.record.StoreID, 0
 			return directory.SaveState(state)
-		}
-		n.start()
+		})
 	}
 	s.finishRecovery()
 }

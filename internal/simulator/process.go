@@ -64,12 +64,13 @@ func (p *process) stopWorkers() {
 func (p *process) exit(err error) {
 	p.tracef(p.id, "exit: %v", err)
 	p.statistics["exit"]++
-	p.kill()
 	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, wal.ErrPurged) {
 		p.statistics["quarantine"]++
 		p.destroyedIncarnation = p.incarnation
-		p.prepareDirectory = func(directory *datadir.Directory) error { return directory.Quarantine("the log is corrupt") }
+		p.restartWithChange(func(directory *datadir.Directory) error { return directory.Quarantine("the log is corrupt") })
+		return
 	}
+	p.kill()
 	p.simulation.schedule(p.drawDuration(0, restartDelay), p.start)
 }
 
@@ -126,13 +127,14 @@ func (p *process) openData() (err error) {
 	p.directory, err = datadir.Open(datadir.Options{
 		FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID,
 	})
-	if err == nil && p.prepareDirectory != nil {
-		err = p.prepareDirectory(p.directory)
-	}
 	if err != nil {
 		return err
 	}
-	p.prepareDirectory = nil
+	for ; len(p.directoryChanges) > 0; p.directoryChanges = p.directoryChanges[1:] {
+		if err := p.directoryChanges[0](p.directory); err != nil {
+			return err
+		}
+	}
 	applied, err := readStorage(p.disk, p.directory.StoragePath())
 	if err != nil {
 		return err

@@ -83,13 +83,11 @@ func (p *process) Rebuild(donors []string) {
 func (p *process) installSnapshot(donor *process) {
 	snapshot, isErrant := donor.storage.applied, p.directory.State().Errant
 	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
-	p.kill()
-	p.prepareDirectory = func(directory *datadir.Directory) error {
+	p.restartWithChange(func(directory *datadir.Directory) error {
 		staging := datadir.Layout{FS: p.disk, Path: directory.StagingPath()}
 		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), fsutil.CreateDirectory(p.disk, staging.LogPath())); err != nil {
 			return err
 		}
 		return directory.InstallStaging(isErrant)
-	}
-	p.start()
+	})
 }
