@@ -76,7 +76,7 @@ func runIdempotent(e *execution, call *Call) error {
 	if found {
 		return e.replayRequest(record, key.fingerprint)
 	}
-	nowMs := e.primary.getTime().UnixMilli()
+	nowMs := time.Now().UnixMilli()
 	if key.issuedAtMs > nowMs+IdempotencyRetention.Milliseconds() {
 		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, IdempotencyRetention, nowMs)
 	}

@@ -12,7 +12,6 @@ package command
 
 import (
 	"sync"
-	"time"
 
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/resp"
@@ -59,7 +58,6 @@ type Interpreter struct {
 // primaryState is what commands share between transactions. None of it is replicated.
 type primaryState struct {
 	shard   int
-	getTime func() time.Time
 	epoch   gtid.Epoch
 	watches watchTable
 	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
@@ -68,7 +66,7 @@ type primaryState struct {
 
 // NewInterpreter returns an Interpreter whose tokens name shard.
 func NewInterpreter(shard int) *Interpreter {
-	return &Interpreter{state: primaryState{shard: shard, getTime: time.Now}}
+	return &Interpreter{state: primaryState{shard: shard}}
 }
 
 // Execute runs a prepared call as one transaction and appends its reply. A call
@@ -82,7 +80,7 @@ func (i *Interpreter) Execute(call *Call, transaction Transaction, reply *resp.W
 	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
-		i.state = primaryState{shard: i.state.shard, getTime: i.state.getTime, epoch: e.gtid.Epoch}
+		i.state = primaryState{shard: i.state.shard, epoch: e.gtid.Epoch}
 	}
 	err := e.runCall(call)
 	if err != nil {

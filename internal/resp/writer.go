@@ -1,9 +1,6 @@
 package resp
 
-import (
-	"math"
-	"strconv"
-)
+import "strconv"
 
 // Version is the protocol version that a connection negotiated with HELLO.
 // The zero value behaves as Version2.
@@ -86,20 +83,6 @@ func (w *Writer) WriteRequest(arguments [][]byte) {
 	w.WriteArray(len(arguments))
 	for _, argument := range arguments {
 		w.WriteBulk(argument)
-	}
-}
-
-// AppendDouble appends the shortest decimal text that parses back to value.
-func AppendDouble(buffer []byte, value float64) []byte {
-	switch magnitude := math.Abs(value); {
-	case math.IsInf(value, 1):
-		return append(buffer, "inf"...)
-	case math.IsInf(value, -1):
-		return append(buffer, "-inf"...)
-	case magnitude == 0 || 1e-6 <= magnitude && magnitude < 1<<63:
-		return strconv.AppendFloat(buffer, value, 'f', -1, 64)
-	default:
-		return strconv.AppendFloat(buffer, value, 'e', -1, 64)
 	}
 }
 
