@@ -17,8 +17,7 @@ const (
 	maxGroupSize     = 256 << 10
 	// requestOverhead approximates the memory of a request beyond its arguments.
 	requestOverhead = 512
-	// Reset keeps calls and buffers up to these sizes for reuse.
-	maxRetainedCallSize   = 8 << 10
+	// Reset keeps buffers up to maxRetainedBufferSize for reuse.
 	maxRetainedBufferSize = 64 << 10
 )
 
@@ -95,12 +94,8 @@ func (g *Group) IsCommittedRead() bool { return g.readEpoch != 0 }
 
 // Reset empties the group for reuse. It changes no exported field except Replies.
 func (g *Group) Reset() {
-	for index := range g.requests {
-		if call := g.requests[index].call; call.Size() > maxRetainedCallSize {
-			g.requests[index].call = nil
-		} else {
-			call.Reset()
-		}
+	for _, request := range g.requests {
+		request.call.Reset()
 	}
 	clear(g.prefetched)
 	if cap(g.prefetched) > 4*maxGroupRequests {

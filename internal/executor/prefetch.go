@@ -24,11 +24,10 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	}
 	added := request{call: call}
 	requestSize := group.requestSize + getRequestSize(call)
-	if err := group.Memory.Grow(requestSize+2*len(group.valueBuffer), true); err != nil {
-		return call, err
-	}
+	group.Memory.Cover(requestSize + 2*len(group.valueBuffer))
 	if e.IsServing() {
-		if err := e.prefetch(group, &added, requestSize); err != nil {
+		// A write goes ahead without its values: it may hold the memory that it would wait for.
+		if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
 			return call, err
 		}
 	}

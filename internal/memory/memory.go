@@ -92,8 +92,15 @@ func (r *Reservation) Grow(size int, canWait bool) error {
 	case budget.IsExhausted(), canWait && size > smallSize && budget.IsUnderPressure():
 		return ErrExhausted
 	}
-	r.Resize(size + min(max(size, minSlack), maxSlack))
+	r.Cover(size)
 	return nil
+}
+
+// Cover extends the reservation to at least size bytes, which are already allocated.
+func (r *Reservation) Cover(size int) {
+	if size > r.size {
+		r.Resize(size + min(max(size, minSlack), maxSlack))
+	}
 }
 
 // Resize sets the reservation to size bytes unconditionally.

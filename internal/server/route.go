@@ -78,10 +78,7 @@ func (c *connection) routeCall() {
 	if !c.checkSlot(call.Slot()) || hasToken && !c.waitForToken(token) {
 		return
 	}
-	hasKeys := call.Slot() != command.NoSlot
-	allowsReplica := !call.RequiresPrimary() && (c.isReadOnly || hasToken || !hasKeys)
-	// A drained replica leaves the call to the executor, which redirects it.
-	if allowsReplica && c.getProgress().LeaderEpoch == 0 && (!c.view.isDrained || !hasKeys) {
+	if c.shouldReadOnReplica(hasToken) {
 		c.readOnReplica()
 	} else if err := c.submitCall(); err != nil {
 		c.server.executor.WriteFailure(&c.replies, err)
@@ -145,9 +142,20 @@ func (c *connection) waitForToken(token gtid.Token) bool {
 	return true
 }
 
+// shouldReadOnReplica reports whether this node is a replica that may answer the
+// call. A drained one leaves it to the executor, which redirects it.
+func (c *connection) shouldReadOnReplica(hasToken bool) bool {
+	hasKeys := c.call.Slot() != command.NoSlot
+	if c.call.RequiresPrimary() || hasKeys && !hasToken && !c.isReadOnly || c.getProgress().LeaderEpoch != 0 {
+		return false
+	}
+	// The node may be promoted, and execute the connection's held writes, meanwhile.
+	c.drain()
+	return c.getProgress().LeaderEpoch == 0 && (!hasKeys || !c.view.isDrained)
+}
+
 // readOnReplica answers from one committed prefix, unless that is too old (D4, P3).
 func (c *connection) readOnReplica() {
-	c.drain()
 	options, progress := &c.server.options, c.getProgress()
 	if !progress.Readable || options.Engine.AppliedSequence() < progress.ReadableFrom {
 		c.refuse("loading", "LOADING The replica has not caught up with the shard's history")

@@ -1,0 +1,107 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const testBufferSize = 8 << 20
+
+var largeValue = strings.Repeat("x", 256<<10)
+
+func (f *fixture) checkMemoryBound() {
+	f.t.Helper()
+	if used := f.server.budget.Used(); used > testBufferSize*5/4 {
+		f.t.Fatalf("buffer_bytes=%d, expected at most about buffer_size=%d", used, testBufferSize)
+	}
+}
+
+func TestSlowReaderIsBackPressured(t *testing.T) {
+	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+		const readCount = 100
+		f.connect().send("SET {a} " + largeValue).expectReplies("OK")
+		slow := f.connectWithoutReading().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
+		time.Sleep(10 * DefaultStallTimeout)
+		f.checkMemoryBound()
+
+		slow.startReading()
+		time.Sleep(DefaultStallTimeout)
+		slow.expectReplies(slices.Repeat([]string{largeValue}, readCount)...)
+	})
+}
+
+func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
+	incompleteRequest := encodeRequests("SET {a} " + strings.Repeat(largeValue, 4))[:1<<19]
+	testCases := []struct {
+		name, input string
+		isReplica   bool
+	}{
+		{"unread replies", strings.Repeat(encodeRequests("GET {a}"), 20), false},
+		{"unread replica replies", encodeRequests("READONLY") + strings.Repeat(encodeRequests("GET {a}"), 20), true},
+		{"incomplete request", incompleteRequest, false},
+		{"open transaction", encodeRequests("MULTI", "SET {a} "+largeValue, "SET {a} "+largeValue), false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+				healthy := f.connect()
+				healthy.send("SET {a} "+largeValue, "READONLY").expectReplies("OK", "OK")
+				if testCase.isReplica {
+					f.Follow(2, "other")
+				}
+				for range 12 {
+					f.connectWithoutReading().sendBytes(testCase.input)
+					f.checkMemoryBound()
+				}
+				if !f.server.budget.IsUnderPressure() {
+					f.t.Fatalf("buffer_bytes=%d, expected pressure", f.server.budget.Used())
+				}
+				healthy.send("EXISTS {a}small").expectReplies("0")
+
+				healthy.send("GET {a}")
+				time.Sleep(memoryTimeoutFactor * DefaultStallTimeout)
+				healthy.expectReplies(largeValue)
+				f.checkMemoryBound()
+				if count := f.server.countConnections(); count > 12 {
+					f.t.Errorf("connection_count=%d, expected an eviction", count)
+				}
+			})
+		})
+	}
+}
+
+func TestConcurrentLargeRequestsAllFinish(t *testing.T) {
+	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+		// The first halves of the requests alone fill the budget.
+		request := encodeRequests("SET {a} " + largeValue)
+		clients := make([]*client, 40)
+		for index := range clients {
+			clients[index] = f.connect().sendBytes(request[:len(request)/2])
+		}
+		for _, c := range clients {
+			c.sendBytes(request[len(request)/2:])
+			f.checkMemoryBound()
+		}
+		time.Sleep(10 * DefaultStallTimeout)
+		for _, c := range clients {
+			c.expectReplies("OK")
+		}
+	})
+}
+
+func TestOversizedReplyIsRefused(t *testing.T) {
+	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+		oversizedRead := "MGET" + strings.Repeat(" {a}", 100)
+		c := f.connect()
+		// Before the value is applied, only the executor can see how large the reply is.
+		resume := f.pauseReplication()
+		c.send("SET {a} "+largeValue, oversizedRead, "STRLEN {a}")
+		resume()
+		c.expectReplies("OK", "-OOM", "262144")
+		c.send(oversizedRead, "STRLEN {a}").expectReplies("-OOM", "262144")
+		f.Follow(2, "other")
+		c.send("READONLY", oversizedRead, "STRLEN {a}").expectReplies("OK", "-OOM", "262144")
+	})
+}
