@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/fsutil"
 )
 
 // BenchmarkSync appends and syncs one frame at a time in the temporary
@@ -56,4 +57,32 @@ func measureSyncs(b *testing.B, log *Log, payload []byte) {
 	slices.Sort(durations)
 	b.ReportMetric(float64(durations[len(durations)/2].Microseconds()), "p50-us")
 	b.ReportMetric(float64(durations[len(durations)*99/100].Microseconds()), "p99-us")
+}
+
+// BenchmarkOpen recovers a log of 256 segments, none in the page cache, of
+// which the storage engine has applied all but the last.
+func BenchmarkOpen(b *testing.B) {
+	options := Options{FS: vfs.Default, Directory: b.TempDir(), SegmentSize: 16 << 20}
+	log, payload := openLog(b, options), make([]byte, 4000)
+	for range 256 * 4096 {
+		requireNoError(b, log.Append(frame.Build(log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1}, payload)))
+		if log.UnsyncedSize() > maxWriteSize {
+			requireNoError(b, log.Sync())
+			requireNoError(b, log.Maintain(0))
+		}
+	}
+	options.VerifyAfter = log.Last().Sequence - 4096
+	for b.Loop() {
+		b.StopTimer()
+		requireNoError(b, log.Close())
+		for _, s := range log.segments {
+			file, err := options.FS.Open(log.getPath(s.number))
+			requireNoError(b, err)
+			fsutil.DropPageCache(file)
+			requireNoError(b, file.Close())
+		}
+		b.StartTimer()
+		log = openLog(b, options)
+	}
+	requireNoError(b, log.Close())
 }

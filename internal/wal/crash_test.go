@@ -182,6 +182,18 @@ func TestBitFlipAtEveryOffset(t *testing.T) {
 	}
 }
 
+func TestTruncationSurvivesPowerLossAndDamagedHeader(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	log := openLog(t, newOptions(disk))
+	appendFrames(t, log, 1, 3)
+	requireNoError(t, log.Truncate(2))
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	flipBit(t, crashed, log.getPath(log.writer.segment.number), numberOffset)
+	if log = openLog(t, newOptions(crashed)); !log.Damaged() || log.Last().Sequence > 2 {
+		t.Fatalf("recovered damaged=%t last=%s after truncating to sequence 2", log.Damaged(), log.Last())
+	}
+}
+
 // corruptFrame flips a bit in the payload of target.
 func corruptFrame(t *testing.T, disk vfs.FS, target frame.Frame) {
 	t.Helper()
