@@ -30,12 +30,11 @@ const (
 	protocolVersion = 1
 	sessionsPath    = "/v1/snapshot/sessions"
 	logPath         = "/v1/log"
+	maxNameSize     = 255
 )
 
-// nameComponent excludes "." and "..", separators and control characters.
-const nameComponent = `[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}`
-
-var namePattern = regexp.MustCompile(`^` + nameComponent + `(/` + nameComponent + `){0,3}$`)
+// namePattern admits up to four components, none of which starts with a dot.
+var namePattern = regexp.MustCompile(`^\w[\w.-]*(/\w[\w.-]*){0,3}$`)
 
 // Manifest describes an export of a donor's storage.
 type Manifest struct {
@@ -56,7 +55,7 @@ type File struct {
 // Validate rejects a file that could be written outside its directory. Names
 // come from another machine and are untrusted.
 func (f File) Validate() error {
-	if !namePattern.MatchString(f.Name) || f.Size < 0 {
+	if !namePattern.MatchString(f.Name) || len(f.Name) > maxNameSize || f.Size < 0 {
 		return fmt.Errorf("invalid snapshot file with name=%.200q and size=%d", f.Name, f.Size)
 	}
 	return nil
