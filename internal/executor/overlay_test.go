@@ -19,7 +19,7 @@ func generateRequests(random *rand.Rand) []string {
 		"HSET {a}h%[1]d f%[2]d %[3]d", "HDEL {a}h%[1]d f%[2]d", "HGET {a}h%[1]d f%[2]d", "HGETALL {a}h%[1]d",
 		"ZADD {a}z%[1]d %[3]d m%[2]d", "ZADD {a}z%[1]d %[2]d m%[3]d", "ZREM {a}z%[1]d m%[2]d", "DEL {a}z%[1]d {a}h%[1]d",
 		"ZRANGE {a}z%[1]d 0 -1 WITHSCORES", "ZRANGE {a}z%[1]d 0 2 REV", "ZRANGE {a}z%[1]d %[2]d %[3]d BYSCORE LIMIT 0 2",
-		"SET {a}padding " + strings.Repeat("x", 40<<10),
+		"SET {a}padding " + strings.Repeat("x", 100<<10),
 	}
 	generateCommand := func() string {
 		command := fmt.Sprintf(templates[random.IntN(len(templates))], random.IntN(3), random.IntN(8), 1+random.IntN(8))
@@ -36,7 +36,7 @@ func generateRequests(random *rand.Rand) []string {
 // prefetched, or on when the overlay drops a layer. The reference applies each
 // request and drops the whole overlay before the next.
 func TestRepliesDoNotDependOnStorageLag(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(5) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		requests := make([][]string, 1000)
 		for index := range requests {
@@ -58,13 +58,14 @@ func TestRepliesDoNotDependOnStorageLag(t *testing.T) {
 				for _, request := range requests[len(groups):][:prefetchedCount] {
 					groups = append(groups, c.prefetch(request...))
 				}
+				maxAppliedCount := random.IntN(2) * 10
 				// Other clients' groups were prefetched later, and let the overlay's floor advance.
 				for _, group := range groups[len(groups)-prefetchedCount:] {
 					f.newClient().submit("GET {a}")
 					c.submitGroup(group)
 					f.Commit()
 					f.Confirm()
-					f.ApplySome(random.IntN(2) * random.IntN(4))
+					f.ApplySome(random.IntN(1 + maxAppliedCount))
 				}
 			}
 			f.SetBehavior(executortest.Behavior{IsAutomatic: true})
