@@ -1,0 +1,74 @@
+/** The wording and classification that all views share. */
+
+/** @import { NodeStatus, ShardStatus } from "./api.js" */
+import { html } from "./dom.js";
+
+/** @typedef {"good" | "warning" | "bad"} Severity */
+
+/** @type {(milliseconds: number) => string} */
+export function formatDuration(milliseconds) {
+  if (milliseconds < 1000) return `${milliseconds.toFixed(milliseconds > 0 && milliseconds < 10 ? 1 : 0)} ms`;
+  if (milliseconds < 120_000) return `${(milliseconds / 1000).toFixed(1)} s`;
+  return `${Math.round(milliseconds / 60_000)} min`;
+}
+
+/** @type {(identifier: string) => string} */
+export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+
+/** @type {(time: string | number) => string} */
+export function formatTime(time) {
+  const date = new Date(time);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return date.toLocaleString([], { dateStyle: isToday ? undefined : "short", timeStyle: "medium", hourCycle: "h23" });
+}
+
+/** @type {(node: NodeStatus) => Severity} */
+export function classifyNode({ state }) {
+  if (state === "leading" || state === "streaming") return "good";
+  return ["unreachable", "errant", "blocked"].includes(state) ? "bad" : "warning";
+}
+
+/** @type {(shard: ShardStatus) => {severity: Severity, label: string}} */
+export function classifyShard(shard) {
+  if (!shard.writable) return { severity: "bad", label: "not writable" };
+  return shard.healthy ? { severity: "good", label: "healthy" } : { severity: "warning", label: "degraded" };
+}
+
+/** @type {(nodes: NodeStatus[]) => number} */
+export const findMaxLag = (nodes) => Math.max(0, ...nodes.filter((node) => node.state !== "unreachable").map((node) => node.lag_ms));
+
+/** Orders names with their numbers by value, so that reader2 precedes reader10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+/**
+ * Groups nodes by zone, with the regions that have voters first.
+ * @type {(nodes: NodeStatus[]) => NodeStatus[][]}
+ */
+export function groupByZone(nodes) {
+  const voterRegions = new Set(nodes.filter(isVoter).map((node) => node.region));
+  const sorted = nodes.toSorted((left, right) =>
+    Number(voterRegions.has(right.region)) - Number(voterRegions.has(left.region)) ||
+    compareNames(left.region, right.region) || compareNames(left.zone, right.zone) || compareNames(left.id, right.id));
+  return [...Map.groupBy(sorted, (node) => `${node.region}/${node.zone}`).values()];
+}
+
+/** @type {(node: NodeStatus) => boolean} */
+export const isVoter = (node) => node.role === "voter" || node.role === "primary";
+
+/** @type {(label: string, severity?: Severity) => Element} */
+export const renderBadge = (label, severity) => html("span", { class: `badge ${severity ?? ""}` }, label);
+
+/** @type {(warnings: string[] | undefined, severity?: Severity) => Element} */
+export const renderWarnings = (warnings = [], severity = "warning") =>
+  html("ul", { class: `notice ${severity}`, hidden: warnings.length === 0 }, warnings.map((warning) => html("li", {}, warning)));
+
+/**
+ * Returns a button that app.js handles by its action. CSS hides it from viewers.
+ * @type {(label: string, action: string, target?: string) => Element}
+ */
+export const renderAction = (label, action, target) => html("button", { "data-action": action, "data-target": target }, label);
+
+/** @type {(label: string, target: string, nodes: NodeStatus[]) => Element} */
+export const renderDrainAction = (label, target, nodes) => nodes.every((node) => node.drained)
+  ? renderAction(`Undrain${label}`, "undrain", target)
+  : renderAction(`Drain${label}`, "drain", target);
