@@ -22,7 +22,7 @@ const (
 	maxWindowSize        = 32 << 20
 	// retransmissionTimeout is Linux's minimum.
 	retransmissionTimeout = 200 * time.Millisecond
-	// maxPreciseDelay separates links that need sleepPrecisely from those on
+	// maxPreciseDelay separates links that need SleepPrecisely from those on
 	// which the runtime's timers, up to 1 ms late, are good enough.
 	maxPreciseDelay = 5 * time.Millisecond
 	// pacingInterval is how far ahead a stream reserves limited bandwidth. It is
@@ -191,7 +191,7 @@ func (l *delayLine) waitForDelivery(remaining time.Duration) {
 	}
 	l.mutex.Unlock()
 	defer l.mutex.Lock()
-	sleepPrecisely(remaining)
+	SleepPrecisely(remaining)
 }
 
 // deliverSegments moves every byte that has arrived, and fits, into data.

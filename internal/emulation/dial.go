@@ -40,7 +40,7 @@ func (e *Environment) Dial(ctx context.Context, source, target config.Process, a
 			wait = faultPollInterval
 		}
 		if wait <= 2*time.Millisecond {
-			sleepPrecisely(wait)
+			SleepPrecisely(wait)
 			continue
 		}
 		select {

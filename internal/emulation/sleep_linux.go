@@ -17,10 +17,10 @@ type timerFile struct {
 // timerFiles holds idle timers. The garbage collector closes those it evicts.
 var timerFiles sync.Pool
 
-// sleepPrecisely waits on a timerfd through the network poller. time.Sleep
+// SleepPrecisely waits on a timerfd through the network poller. time.Sleep
 // rounds up to a whole millisecond in an idle process, which would double the
 // round trip between zones (journal/link-emulation.md).
-func sleepPrecisely(duration time.Duration) {
+func SleepPrecisely(duration time.Duration) {
 	if duration <= 0 {
 		return
 	}

@@ -4,4 +4,5 @@ package emulation
 
 import "time"
 
-func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
+// SleepPrecisely is time.Sleep on systems without timerfd.
+func SleepPrecisely(duration time.Duration) { time.Sleep(duration) }
