@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,10 +33,8 @@ const (
 type Options struct {
 	// URLs holds the base URL of each controller.
 	URLs []string
-	// HTTPClient defaults to http.DefaultClient.
+	// HTTPClient adds any credentials. It defaults to http.DefaultClient.
 	HTTPClient *http.Client
-	// Username and Password, if set, are sent by HTTP basic authentication.
-	Username, Password string
 }
 
 // Client calls whichever controller answers first, starting with the one that
@@ -48,38 +47,26 @@ type Client struct {
 
 // NewClient returns a client. It opens no connection.
 func NewClient(options Options) *Client {
-	var httpClient http.Client
-	if options.HTTPClient != nil {
-		httpClient = *options.HTTPClient
-	}
-	if httpClient.Transport == nil {
-		httpClient.Transport = http.DefaultTransport
-	}
-	if options.Username != "" {
-		httpClient.Transport = basicAuthTransport{httpClient.Transport, options.Username, options.Password}
-	}
-	return &Client{urls: options.URLs, httpClient: &httpClient}
-}
-
-type basicAuthTransport struct {
-	base               http.RoundTripper
-	username, password string
-}
-
-func (t basicAuthTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	request.SetBasicAuth(t.username, t.password)
-	return t.base.RoundTrip(request)
+	return &Client{urls: options.URLs, httpClient: cmp.Or(options.HTTPClient, http.DefaultClient)}
 }
 
 // GetStatus returns the current status of every shard.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return call[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+	return c.QueryStatus(ctx, nil)
+}
+
+// QueryStatus returns the current status of shard, or of all if it is nil.
+func (c *Client) QueryStatus(ctx context.Context, shard *int) (Status, error) {
+	path := "/v1/status"
+	if shard != nil {
+		path += "?shard=" + strconv.Itoa(*shard)
+	}
+	return call[Status](ctx, c, http.MethodGet, path, nil)
 }
 
 // GetShardStatus returns the current status of one shard.
 func (c *Client) GetShardStatus(ctx context.Context, shard int) (ShardStatus, error) {
-	status, err := call[Status](ctx, c, http.MethodGet, "/v1/status?shard="+strconv.Itoa(shard), nil)
+	status, err := c.QueryStatus(ctx, &shard)
 	if err != nil {
 		return ShardStatus{}, err
 	}
@@ -122,14 +109,26 @@ func (c *Client) Cancel(ctx context.Context, id string) (Operation, error) {
 	return call[Operation](ctx, c, http.MethodPost, "/v1/operations/"+url.PathEscape(id)+"/cancel", nil)
 }
 
-// Execute submits request and waits for the result, through any change of
-// controller. It calls onProgress, unless that is nil, with each revision. It
-// returns an error unless the operation succeeds or is a dry run.
+// GetOperation returns an operation that is running or finished within the last hour.
+func (c *Client) GetOperation(ctx context.Context, id string) (Operation, error) {
+	return call[Operation](ctx, c, http.MethodGet, "/v1/operations/"+url.PathEscape(id), nil)
+}
+
+// Execute is Submit followed by Wait.
 func (c *Client) Execute(ctx context.Context, request Request, onProgress func(Operation)) (Operation, error) {
 	operation, err := c.Submit(ctx, request)
 	if err != nil {
 		return operation, err
 	}
+	return c.Wait(ctx, operation, onProgress)
+}
+
+// Wait returns the result of operation, through any change of controller. It
+// calls onProgress, unless that is nil, with each revision. It returns an error
+// unless the operation succeeds or is a dry run.
+func (c *Client) Wait(ctx context.Context, operation Operation, onProgress func(Operation)) (_ Operation, err error) {
+	ctx, cancel := context.WithTimeout(ctx, operation.Request.GetTimeout()+requestTimeout)
+	defer cancel()
 	for {
 		if onProgress != nil {
 			onProgress(operation)

@@ -45,15 +45,36 @@ func NewRootCommand() *cobra.Command {
 	)
 	addGroup(root, "Deploy:",
 		newInitCommand(),
+		newControllerCommand(),
 		newNodeCommand(),
+		newBootstrapCommand(),
 	)
 	addGroup(root, "Operate:",
-		[]*cobra.Command{}...,
+		newStatusCommand(),
+		newEventsCommand(),
+		newVerifyCommand(),
+		newReparentCommand(),
+		newSwitchoverCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
+		newRebalanceCommand(),
+		newOperationsCommand(),
+	)
+	addGroup(root, "Change a shard:",
+		newAddNodeCommand(),
+		newRemoveNodeCommand(),
+		newReplaceNodeCommand(),
+		newSetRoleCommand(),
+		newSetRuleCommand(),
+		newPauseCommand(),
+		newResumeCommand(),
 	)
 	addGroup(root, "Back up and recover:",
 		newBackupCommand(),
 		newRestoreCommand(),
 		newInspectCommand(),
+		newRecoverStoreCommand(),
+		newForceFailoverCommand(),
 	)
 	return root
 }

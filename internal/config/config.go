@@ -54,6 +54,10 @@ type Settings struct {
 	MinAckSetSize int `yaml:"min_ack_set_size"`
 	// MaxConnections bounds the client connections of a node.
 	MaxConnections int `yaml:"max_connections"`
+	// StoreElectionTimeout is the silence after which the embedded etcd members
+	// elect a leader. It bounds the write gap when that leader dies with a
+	// primary, and needs to be five round trips between controllers or more.
+	StoreElectionTimeout time.Duration `yaml:"store_election_timeout"`
 }
 
 // NewCluster returns a cluster that has the default of every optional key.
@@ -70,6 +74,8 @@ func NewCluster() *Cluster {
 			FailureTimeout:   300 * time.Millisecond,
 			MinAckSetSize:    2,
 			MaxConnections:   20_000,
+
+			StoreElectionTimeout: 400 * time.Millisecond,
 		},
 	}
 }

@@ -27,6 +27,17 @@ type Shard struct {
 // Exists reports whether an operator has created the shard.
 func (s Shard) Exists() bool { return s.Record.Revision != 0 }
 
+// CheckRecord returns the reason, if any, why nodes cannot use the shard's record.
+func (s Shard) CheckRecord() error {
+	switch {
+	case !s.Exists():
+		return ErrNoShardRecord
+	case s.Restored:
+		return ErrRestoredStore
+	}
+	return nil
+}
+
 // clusterRecord is written once. Nonce tells a rebuilt store from a lost one.
 type clusterRecord struct {
 	ShardCount int    `json:"shard_count"`

@@ -22,7 +22,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 				return err
 			}
 		}
-		if current.Exists() && !current.Restored {
+		if current.CheckRecord() == nil {
 			onChange(ShardView{Record: current.Record, Plan: current.Layout.BuildPlan(), Nodes: current.Layout.Nodes})
 		}
 		return nil

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/adminapi"
+)
+
+// requestBuilder fills in a request from a command's arguments.
+type requestBuilder func(request *adminapi.Request, arguments []string, flags *adminFlags) error
+
+// runAsOperation makes command submit an operation, show its progress and wait
+// for it. The command's own flags may be bound to fields of request.
+func runAsOperation(command *cobra.Command, request *adminapi.Request, build requestBuilder) *cobra.Command {
+	flags := addAdminFlags(command)
+	var timeout time.Duration
+	var isDetached bool
+	if request.Kind != adminapi.KindVerify {
+		command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the request and print the changes, without making them")
+	}
+	command.Flags().StringVar(&request.Reason, "reason", "", "`text` for the audit log")
+	command.Flags().StringVar(&request.ID, "id", "", "operation `name`; repeating it within an hour returns the first result (default: random)")
+	command.Flags().DurationVar(&timeout, "timeout", request.GetTimeout(), "time after which the operation fails")
+	command.Flags().BoolVar(&isDetached, "no-wait", false, "return once the operation is accepted")
+
+	command.RunE = flags.runWithClient(func(command *cobra.Command, arguments []string, client *adminapi.Client) error {
+		if request.TimeoutMs = timeout.Milliseconds(); request.TimeoutMs <= 0 {
+			return fmt.Errorf("--timeout=%v: expected at least 1ms", timeout)
+		}
+		if build != nil {
+			if err := build(request, arguments, flags); err != nil {
+				return err
+			}
+		}
+		operation, err := client.Submit(command.Context(), *request)
+		if err != nil {
+			return err
+		}
+		if isDetached {
+			return printOperation(command.OutOrStdout(), operation, flags.isJSON)
+		}
+		return waitForOperation(command, client, operation, flags.isJSON)
+	})
+	return command
+}
+
+// runWithClient returns a cobra run function that gives run a client of the controllers.
+func (f *adminFlags) runWithClient(run func(*cobra.Command, []string, *adminapi.Client) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		urls, httpClient, err := f.resolveControllers()
+		if err != nil {
+			return err
+		}
+		return run(command, arguments, adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}))
+	}
+}
+
+// setShard is the requestBuilder of a command whose first argument, if any, is a shard.
+func setShard(request *adminapi.Request, arguments []string, _ *adminFlags) (err error) {
+	request.Shard, err = parseOptionalShard(arguments)
+	return err
+}
+
+func parseOptionalShard(arguments []string) (*int, error) {
+	if len(arguments) == 0 {
+		return nil, nil
+	}
+	shard, err := strconv.Atoi(arguments[0])
+	if err != nil || shard < 0 {
+		return nil, fmt.Errorf("shard=%q: expected a shard number, from 0", arguments[0])
+	}
+	return &shard, nil
+}
+
+// setNodes is the requestBuilder of a command whose arguments are nodes.
+func setNodes(request *adminapi.Request, arguments []string, _ *adminFlags) error {
+	request.Nodes = arguments
+	return nil
+}
+
+// waitForOperation writes progress to standard error and the result to standard output.
+func waitForOperation(command *cobra.Command, client *adminapi.Client, operation adminapi.Operation, isJSON bool) error {
+	shownDetails := make(map[int]string)
+	operation, err := client.Wait(command.Context(), operation, func(operation adminapi.Operation) {
+		finishedCount := 0
+		for _, step := range operation.Steps {
+			if step.State == adminapi.StateSucceeded || step.State == adminapi.StateFailed {
+				finishedCount++
+			}
+		}
+		for _, step := range operation.Steps {
+			if step.State == adminapi.StateRunning && step.Detail != "" && step.Detail != shownDetails[step.Shard] {
+				shownDetails[step.Shard] = step.Detail
+				fmt.Fprintf(command.ErrOrStderr(), "[%d/%d] shard %d: %s\n", finishedCount, len(operation.Steps), step.Shard, step.Detail)
+			}
+		}
+	})
+	if printErr := printOperation(command.OutOrStdout(), operation, isJSON); err == nil {
+		return printErr
+	}
+	return err
+}
+
+func printOperation(output io.Writer, operation adminapi.Operation, isJSON bool) error {
+	if isJSON {
+		return writeJSON(output, operation)
+	}
+	changeCount := 0
+	for _, step := range operation.Steps {
+		changeCount += len(step.Changes)
+		prefix := fmt.Sprintf("shard %d: ", step.Shard)
+		if step.State != adminapi.StateSucceeded && operation.State != adminapi.StatePlanned {
+			prefix = fmt.Sprintf("shard %d (%s): ", step.Shard, step.State)
+		}
+		for _, line := range slices.Concat(step.Changes, describeVerification(step.Verification)) {
+			fmt.Fprintln(output, prefix+line)
+		}
+	}
+	switch operation.State {
+	case adminapi.StatePlanned:
+		fmt.Fprintf(output, "dry run: the request is allowed, and none of its %d changes was made\n", changeCount)
+	case adminapi.StateRunning:
+		fmt.Fprintf(output, "running: follow it with `cascade operations wait %s`\n", operation.Request.ID)
+	case adminapi.StateSucceeded:
+		summary := "done in " + operation.FinishedAt.Sub(operation.StartedAt).Round(time.Millisecond).String()
+		if changeCount == 0 || operation.Request.Kind == adminapi.KindDrain {
+			summary += ": " + operation.Result
+		}
+		fmt.Fprintln(output, summary)
+	}
+	return nil
+}
+
+func describeVerification(report *adminapi.Verification) []string {
+	if report == nil {
+		return nil
+	}
+	lines := []string{fmt.Sprintf("%d replicas have hash %s and %d keys at %s", len(report.Matching), report.Hash, report.KeyCount, report.GTID)}
+	for _, id := range slices.Sorted(maps.Keys(report.Divergent)) {
+		lines = append(lines, fmt.Sprintf("%s DIFFERS: %s", id, report.Divergent[id]))
+	}
+	for _, id := range slices.Sorted(maps.Keys(report.Unverified)) {
+		lines = append(lines, fmt.Sprintf("%s was not verified: %s", id, report.Unverified[id]))
+	}
+	return lines
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/adminapi"
+)
+
+// maxTreeCount is the number of shards above which status prints a line for each.
+const maxTreeCount = 4
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status [SHARD]",
+		Short: "Draw each shard's tree with its epoch, ack set and lag",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	flags := addAdminFlags(command)
+	showsTrees := command.Flags().Bool("trees", false, fmt.Sprintf("draw the trees even if there are more than %d shards", maxTreeCount))
+	command.RunE = flags.runWithClient(func(command *cobra.Command, arguments []string, client *adminapi.Client) error {
+		shard, err := parseOptionalShard(arguments)
+		if err != nil {
+			return err
+		}
+		status, err := client.QueryStatus(command.Context(), shard)
+		if err != nil {
+			return err
+		}
+		if flags.isJSON {
+			return writeJSON(command.OutOrStdout(), status)
+		}
+		return printStatus(command.OutOrStdout(), status, *showsTrees || len(status.Shards) <= maxTreeCount)
+	})
+	return command
+}
+
+func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) error {
+	table := newTable(output)
+	fmt.Fprintf(table, "cluster %s, leading controller %s\n", status.ClusterID, cmp.Or(status.Leader, "unknown"))
+	printWarnings(table, status.Warnings)
+	if showsTrees {
+		for _, shard := range status.Shards {
+			printTree(table, shard)
+		}
+	} else {
+		printSummary(table, status.Shards)
+	}
+	return table.Flush()
+}
+
+func printWarnings(output io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(output, "warning:", replaceControlCharacters(warning))
+	}
+}
+
+func describeHealth(shard adminapi.ShardStatus) string {
+	health := "UNAVAILABLE"
+	if shard.Healthy {
+		health = "healthy"
+	} else if shard.Writable {
+		health = "degraded"
+	}
+	if shard.Paused {
+		health += ", automation paused"
+	}
+	return health
+}
+
+func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
+	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tHEALTH")
+	for _, shard := range shards {
+		reachableCount, maxLag := 0, 0.0
+		for _, node := range shard.Nodes {
+			if node.State != adminapi.StateUnreachable {
+				reachableCount, maxLag = reachableCount+1, max(maxLag, node.LagMs)
+			}
+		}
+		primary, _ := shard.FindNode(shard.Primary)
+		health := describeHealth(shard)
+		if len(shard.Warnings) > 0 {
+			health += ": " + replaceControlCharacters(shard.Warnings[0])
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
+			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), formatMilliseconds(maxLag), health)
+	}
+}
+
+// treePrinter draws the streams that a shard's nodes report. These can form a
+// forest, or for a moment a cycle, so it tracks the nodes that it has printed.
+type treePrinter struct {
+	table     io.Writer
+	shard     adminapi.ShardStatus
+	isPrinted map[string]bool
+}
+
+func printTree(table io.Writer, shard adminapi.ShardStatus) {
+	fmt.Fprintf(table, "\nshard %d: %s, epoch %d, rule %s, ack set [%s]\n",
+		shard.ID, describeHealth(shard), shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
+	fmt.Fprintln(table, "NODE\tROLE\tZONE\tSTATE\tAPPLIED\tLAG\tADDRESS\tNOTES")
+	printer := treePrinter{table, shard, make(map[string]bool)}
+	if primary, found := shard.FindNode(shard.Primary); found {
+		printer.printSubtree(primary, "", "")
+	}
+	for _, isRootRequired := range []bool{true, false} {
+		for _, node := range shard.Nodes {
+			if !printer.isPrinted[node.ID] && (node.Parent == "" || !isRootRequired) {
+				printer.printSubtree(node, "", "")
+			}
+		}
+	}
+	printWarnings(table, shard.Warnings)
+}
+
+// printSubtree prints node after branch, and its descendants after indent.
+func (p treePrinter) printSubtree(node adminapi.NodeStatus, branch, indent string) {
+	p.isPrinted[node.ID] = true
+	applied, lag := node.AppliedGTID, formatMilliseconds(node.LagMs)
+	if node.State == adminapi.StateUnreachable {
+		applied, lag = "-", "-"
+	}
+	fmt.Fprintf(p.table, "%s%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", branch, node.ID, node.Role, node.Zone, node.State,
+		applied, lag, node.Address, strings.Join(p.listNotes(node), ", "))
+
+	children := slices.DeleteFunc(slices.Clone(p.shard.Nodes), func(child adminapi.NodeStatus) bool {
+		return child.Parent != node.ID || p.isPrinted[child.ID]
+	})
+	// Shorter IDs first puts reader2 before reader10.
+	slices.SortStableFunc(children, func(a, b adminapi.NodeStatus) int { return cmp.Compare(len(a.ID), len(b.ID)) })
+	for index, child := range children {
+		if index == len(children)-1 {
+			p.printSubtree(child, indent+"└─ ", indent+"   ")
+		} else {
+			p.printSubtree(child, indent+"├─ ", indent+"│  ")
+		}
+	}
+}
+
+func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
+	var notes []string
+	if slices.Contains(p.shard.AckSet, node.ID) {
+		notes = append(notes, "ack")
+	}
+	if node.Drained {
+		notes = append(notes, "drained")
+	}
+	if node.Pinned {
+		notes = append(notes, "pinned")
+	}
+	if node.Parent != node.PlannedParent && node.PlannedParent != "" {
+		notes = append(notes, "moving to "+node.PlannedParent)
+	}
+	return notes
+}

@@ -1,0 +1,221 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/topology"
+)
+
+const (
+	// unfencedEpochMargin is skipped when some voters cannot be asked for their
+	// promises, so that the epochs that they may have used are not used again.
+	unfencedEpochMargin = 1000
+	// recoveredVoterCount is how many voters a forced failover aims for.
+	recoveredVoterCount = 5
+)
+
+// ErrConsentRequired reports a recovery that may lose acknowledged writes.
+var ErrConsentRequired = errors.New("acknowledged writes may be lost; bring the voters back, or pass --accept-data-loss")
+
+// RecoveryPlan is the result of a store recovery or a forced failover (S3).
+type RecoveryPlan struct {
+	// Record lacks a StoreID, and has the Revision of the record that it replaces.
+	Record protocol.ShardRecord
+	Layout topology.Layout
+	Report adminapi.Recovery
+}
+
+// NeedsRecovery reports whether nodes refuse the shard's record, or there is none.
+func NeedsRecovery(shard Shard) bool {
+	refusing := shard.selectNodes(func(node topology.NodeSpec) bool {
+		health := shard.Health[node.ID]
+		seen := health.Status.Durable
+		isForeign := seen.StoreID != "" && seen.StoreID != shard.Record.StoreID && !MissedRecovery(shard, node.ID)
+		isAhead := health.Status.State == protocol.StateStarting &&
+			(seen.PromisedEpoch > shard.Record.Epoch || seen.StoreRevision > shard.Record.Revision)
+		return health.Reachable && node.Role == protocol.RoleVoter && (isForeign || isAhead)
+	})
+	primary := shard.Health[shard.Record.Primary]
+	isPrimaryAhead := primary.Reachable && primary.Status.PrimaryEpoch > shard.Record.Epoch
+	return shard.CheckRecord() != nil || len(refusing) > 0 || isPrimaryAhead
+}
+
+// MissedRecovery reports whether node id still belongs to the store from before
+// the shard's last recovery, and must be made to adopt the present one. A node
+// of a later recovery never matches, so a lost store that returns cannot take
+// nodes back.
+func MissedRecovery(shard Shard, id string) bool {
+	health := shard.Health[id]
+	seen := health.Status.Durable
+	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
+		max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch
+}
+
+// PlanRecovery returns a record that makes an ordinary failover continue from
+// the most advanced reachable node. The plan may be stored only if Health holds
+// the replies of nodes that have adopted the new store identity; from ordinary
+// reports it is a preview. watermarks may be nil.
+func PlanRecovery(request adminapi.Request, shard Shard, watermarks protocol.Watermarks) (RecoveryPlan, error) {
+	source, found := shard.findMostAdvanced()
+	if !found {
+		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
+	}
+	status := shard.Health[source.ID].Status
+	plan := RecoveryPlan{Report: adminapi.Recovery{
+		Source: source.ID, History: status.History, CurrentAt: status.CurrentAt, MissingVoters: shard.listMissingVoters(),
+	}}
+	epoch, committed := shard.Record.Epoch, gtid.Sequence(0)
+	for id, health := range shard.Health {
+		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch)
+		committed = max(committed, health.Status.Commit, watermarks[id].Sequence)
+	}
+	if len(plan.Report.MissingVoters) > 0 {
+		epoch += unfencedEpochMargin
+		plan.Report.KnownLostCount = uint64(committed - min(committed, status.History.Last().Sequence))
+		if !request.AcceptDataLoss && !request.DryRun {
+			return plan, fmt.Errorf("voters=%v cannot be fenced, and the most advanced node=%s ends at gtid=%s: %w",
+				plan.Report.MissingVoters, source.ID, status.History.Last(), ErrConsentRequired)
+		}
+	}
+
+	shard.Layout = shard.Layout.Clone()
+	if err := shard.replaceVoters(source, request.To); err != nil {
+		return plan, err
+	}
+	shard.Layout.RecoveryEpoch, shard.Layout.Paused = epoch+1, false
+	plan.Layout = buildTree(shard, func(id string) bool { return shard.Health[id].Reachable })
+	plan.Record = protocol.ShardRecord{
+		Revision: shard.Record.Revision, Epoch: epoch + 1, PrimaryEpoch: epoch + 1,
+		Configuration:  durability.Configuration{Rule: shard.Layout.Rule},
+		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
+	}
+	return plan, nil
+}
+
+// hasUsableLog reports whether id answers and holds a prefix of the history.
+func (s Shard) hasUsableLog(id string) bool {
+	health := s.Health[id]
+	return health.Reachable && !health.Status.Durable.Errant && health.Status.State != protocol.StateRebuilding
+}
+
+// findMostAdvanced prefers a voter among equal logs.
+func (s Shard) findMostAdvanced() (best topology.NodeSpec, found bool) {
+	for _, node := range s.selectNodes(func(node topology.NodeSpec) bool { return s.hasUsableLog(node.ID) }) {
+		order := s.Health[node.ID].Status.History.Last().Compare(s.Health[best.ID].Status.History.Last())
+		if !found || order > 0 || order == 0 && node.Promotable && !best.Promotable {
+			best, found = node, true
+		}
+	}
+	return best, found
+}
+
+// listMissingVoters returns the voters whose logs are unknown. The layout may
+// come from a cluster file that is out of date, so it includes the nodes that
+// others name as their primary, and the nodes outside the layout that a voter feeds.
+func (s Shard) listMissingVoters() []string {
+	isVoter := make(map[string]bool)
+	for id, node := range s.Layout.Nodes {
+		isVoter[id] = isVoter[id] || node.Role == protocol.RoleVoter || s.isInAckSet(id)
+		if health := s.Health[id]; health.Reachable && health.Status.Primary != "" {
+			isVoter[health.Status.Primary] = true
+			for _, child := range health.Status.Children {
+				_, isMember := s.Layout.Nodes[child]
+				isVoter[child] = isVoter[child] || !isMember && health.Status.Role == protocol.RolePrimary
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isVoter)), func(id string) bool {
+		hasLog := s.hasUsableLog(id) && s.Health[id].Status.History.Last().Sequence > 0
+		return !isVoter[id] || hasLog
+	})
+}
+
+// replaceVoters makes readers of the unreachable voters and a voter of source.
+// If the voters then cannot commit, or target is not one of them, it promotes
+// the nodes nearest to target or source.
+func (s *Shard) replaceVoters(source topology.NodeSpec, target string) error {
+	anchor, isMember := s.Layout.Nodes[cmp.Or(target, source.ID)]
+	if !isMember || !s.hasUsableLog(anchor.ID) {
+		return fmt.Errorf("target=%s is not a reachable node of this shard with a usable log", target)
+	}
+	for _, node := range s.Layout.ListNodes() {
+		if node.Role == protocol.RoleVoter && !s.Health[node.ID].Reachable {
+			setRole(s.Layout, node, protocol.RoleReader)
+		}
+	}
+	s.Record, s.Layout.PreferredPrimary = protocol.ShardRecord{}, anchor.ID
+	listVoters := func() []topology.NodeSpec { return s.selectNodes(s.belongsInAckSet) }
+	isRelocating := anchor.Role != protocol.RoleVoter || !s.canMeetRule(listVoters())
+	for _, node := range []topology.NodeSpec{source, anchor} {
+		if !s.belongsInAckSet(node) || node.ID == target {
+			node.Drained = false
+			setRole(s.Layout, node, protocol.RoleVoter)
+		}
+	}
+
+	for isRelocating {
+		voters := listVoters()
+		candidates := s.selectNodes(func(node topology.NodeSpec) bool {
+			return !s.belongsInAckSet(node) && !node.Drained && s.hasUsableLog(node.ID)
+		})
+		isSufficient := s.canMeetRule(voters)
+		if len(candidates) == 0 && !isSufficient {
+			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; add a node in another zone", listIDs(voters), s.Layout.Rule)
+		}
+		if isSufficient {
+			candidates = slices.DeleteFunc(candidates, func(node topology.NodeSpec) bool { return node.Region != anchor.Region })
+			if len(candidates) == 0 || len(voters) >= recoveredVoterCount {
+				break
+			}
+		}
+		setRole(s.Layout, slices.MinFunc(candidates, func(a, b topology.NodeSpec) int {
+			return cmp.Compare(s.getPromotionCost(a, anchor, voters), s.getPromotionCost(b, anchor, voters))
+		}), protocol.RoleVoter)
+	}
+	return nil
+}
+
+// getPromotionCost prefers anchor's region unless that leaves the rule unmet,
+// then the zone with the fewest voters, then readers, so that relays keep their job.
+func (s Shard) getPromotionCost(candidate, anchor topology.NodeSpec, voters []topology.NodeSpec) int {
+	const unmetRuleCost, remoteCost, zoneCost = 1 << 20, 1 << 10, 2
+	cost := 0
+	if len(voters)+1 >= s.MinAckSetSize && !s.canMeetRule(append(slices.Clone(voters), candidate)) {
+		cost += unmetRuleCost
+	}
+	if candidate.Region != anchor.Region {
+		cost += remoteCost
+	}
+	for _, voter := range voters {
+		if voter.Region == candidate.Region && voter.Zone == candidate.Zone {
+			cost += zoneCost
+		}
+	}
+	if candidate.Role == protocol.RoleRelay {
+		cost++
+	}
+	return cost
+}
+
+// buildRecoveryStages waits for the failover that a recovered record starts,
+// and then makes target, if there is one, the primary.
+func buildRecoveryStages(target string, getCost successorCost) []Stage {
+	stages := []Stage{{describePending: func(shard Shard) (string, error) {
+		if outage := shard.describeOutage(); outage != "" || target == "" {
+			return outage, nil
+		}
+		return shard.describePendingNode(shard.Layout.Nodes[target]), nil
+	}}}
+	if target != "" {
+		stages = append(stages, buildSwitchover(target, 0, getCost))
+	}
+	return stages
+}
