@@ -33,7 +33,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
 	admin := &http.Server{
-		Handler:           http.NewCrossOriginProtection().Handler(mux),
+		Handler:           http.NewCrossOriginProtection().Handler(n.authorizeAdmin(mux)),
 		ReadHeaderTimeout: adminHeaderTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
 	}
@@ -41,6 +41,21 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	if err := admin.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		n.Logger.Error("serve admin requests", "error", err)
 	}
+}
+
+// authorizeAdmin lets anyone probe health and any operator account read metrics.
+// Everything else needs a certificate, which monitoring systems therefore do not hold.
+func (n *node) authorizeAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		name, password, _ := request.BasicAuth()
+		_, hasAccount := n.Cluster.Security.Operators.Authenticate(name, password)
+		path := request.URL.Path
+		if n.Network.IsPeer(request) || path == "/healthz" || path == "/readyz" || path == "/metrics" && hasAccount {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		http.Error(writer, "expected a certificate of this cluster, or an operator account for /metrics", http.StatusUnauthorized)
+	})
 }
 
 // serveDonor refuses while the node's own data may be errant (T4).

@@ -102,7 +102,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = n.store.Close() }()
-	listener, err := n.Network.Listen(n.spec.Admin.Listen)
+	listener, err := n.Network.ListenAdmin(n.spec.Admin.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for admin requests: %w", err)
 	}

@@ -100,6 +100,17 @@ func (n *Network) ListenClients(address string) (net.Listener, error) {
 	return n.listen(address, tls.NoClientCert)
 }
 
+// ListenAdmin opens an HTTP listener that serves both the cluster's processes and
+// monitoring systems. Its handler must tell them apart with IsPeer.
+func (n *Network) ListenAdmin(address string) (net.Listener, error) {
+	return n.listen(address, tls.VerifyClientCertIfGiven)
+}
+
+// IsPeer reports whether Listen would have accepted the sender of request.
+func (n *Network) IsPeer(request *http.Request) bool {
+	return n.credentials == nil || request.TLS != nil && len(request.TLS.VerifiedChains) > 0
+}
+
 func (n *Network) listen(address string, clientAuth tls.ClientAuthType) (net.Listener, error) {
 	var configuration net.ListenConfig
 	listener, err := configuration.Listen(context.Background(), "tcp", address)
@@ -145,6 +156,14 @@ func (n *Network) NewClientTLS() *tls.Config {
 			return &n.credentials.load().certificate, nil
 		},
 	}
+}
+
+// GetCertificateExpiry returns the end of the current certificate's validity, and false without TLS.
+func (n *Network) GetCertificateExpiry() (time.Time, bool) {
+	if n.credentials == nil {
+		return time.Time{}, false
+	}
+	return n.credentials.load().certificate.Leaf.NotAfter, true
 }
 
 // TLSFiles returns the paths that the embedded etcd member needs, and false without TLS.
