@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// donorRetryDelay separates two passes over the donors.
-	donorRetryDelay = 500 * time.Millisecond
-	spoolInterval   = 250 * time.Millisecond
+	// The delay between passes over the donors doubles, because each attempt
+	// makes a donor flush its storage.
+	minPassDelay  = 250 * time.Millisecond
+	maxPassDelay  = 8 * time.Second
+	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
 	// writebackSize is how much of a file is written before its writeback starts.
@@ -49,7 +51,7 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	staging := datadir.Layout{FS: options.FS, Path: options.Directory}
 	lastErr := errors.New("no donor is available")
-	for {
+	for delay := minPassDelay; ; delay = min(2*delay, maxPassDelay) {
 		for _, url := range options.DonorURLs() {
 			start := time.Now()
 			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
@@ -67,7 +69,7 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 			lastErr = err
 			logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
 		}
-		if err := sleep(ctx, donorRetryDelay); err != nil {
+		if err := sleep(ctx, delay); err != nil {
 			return fmt.Errorf("fetch snapshot: %w; last failure: %w", err, lastErr)
 		}
 	}
