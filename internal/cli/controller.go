@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/controller"
+	"example.com/cascade/internal/web"
 )
 
 func newControllerCommand() *cobra.Command {
@@ -19,5 +20,6 @@ func newControllerCommand() *cobra.Command {
 func serveController(ctx context.Context, process serveContext) error {
 	return controller.Run(ctx, controller.Options{
 		Cluster: process.cluster, ControllerID: process.id, Network: process.network, Logger: process.logger,
+		Page: web.NewHandler(),
 	})
 }
