@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/cascade/internal/executor"
 	"example.com/cascade/internal/executor/executortest"
 	"example.com/cascade/internal/protocol"
@@ -60,26 +62,27 @@ func startFixture(t *testing.T, options Options, listener net.Listener) *fixture
 	f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 	f.Promote(1)
 
-	ctx, cancel := context.WithCancel(t.Context())
-	var services sync.WaitGroup
-	for _, run := range []func() error{
-		func() error { return options.Executor.Run(ctx) },
-		func() error { return f.server.Serve(ctx, listener) },
-	} {
-		services.Go(func() {
-			if err := run(); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	f.stop = func() { cancel(); services.Wait() }
-	t.Cleanup(func() {
-		f.stop()
-		if used := f.server.budget.Used(); used != 0 || len(f.server.overdraft)+len(f.server.storageReaders) != 0 {
+	f.stop = startServices(t, options.Executor, f.server, listener)
+	return f
+}
+
+// startServices runs until stop is called or the test ends, and then checks that nothing leaked.
+func startServices(t testing.TB, executor *executor.Executor, server *Server, listener net.Listener) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var services errgroup.Group
+	services.Go(func() error { return executor.Run(ctx) })
+	services.Go(func() error { return server.Serve(ctx, listener) })
+	stop = func() {
+		cancel()
+		if err := services.Wait(); err != nil {
+			t.Error(err)
+		}
+		if used := server.budget.Used(); used != 0 || len(server.overdraft)+len(server.storageReaders) != 0 {
 			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no semaphore held", used)
 		}
-	})
-	return f
+	}
+	t.Cleanup(stop)
+	return stop
 }
 
 // runServer runs test on in-memory connections and a synctest clock.
