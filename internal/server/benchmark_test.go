@@ -74,11 +74,11 @@ func BenchmarkServe(b *testing.B) {
 		name, format, value               string
 		lineCount, connectionCount, depth int
 	}{
-		{"payment", payment, "1000000000000", 5, 8, 256},
+		{"payment/pipelined", payment, "1000000000000", 5, 8, 256},
 		{"payment/unpipelined", payment, "1000000000000", 5, 1000, 1},
-		{"get", "GET {a}a%[2]d", memo, 2, 8, 256},
+		{"get/small", "GET {a}a%[2]d", memo, 2, 8, 256},
 		{"get/large", "GET {a}a%[2]d", large, 2, 8, 4},
-		{"set", "SET {a}a%[2]d " + memo, memo, 1, 8, 256},
+		{"set/small", "SET {a}a%[2]d " + memo, memo, 1, 8, 256},
 		{"set/large", "SET {a}a%[2]d " + large, large, 1, 8, 4},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
