@@ -28,9 +28,10 @@ type replacement struct {
 var dataNames = []string{logName, storageName}
 
 // InstallStaging replaces the log and the storage, which must be closed, with
-// the complete snapshot in StagingPath. It first clears Incarnation and Errant
-// (D2); after a crash, Open finishes the rest. With keepLogForAudit, the old log
-// moves to quarantine, where ListErrantLogs finds it (T4).
+// the complete snapshot in StagingPath. It first clears Incarnation and Errant,
+// unless the node has merely fallen behind and saved SnapshotFrom (D2). After a
+// crash, Open finishes the rest. With keepLogForAudit, the old log moves to
+// quarantine, where ListErrantLogs finds it (T4).
 func (d *Directory) InstallStaging(keepLogForAudit bool) error {
 	for _, name := range dataNames {
 		if _, err := d.FS.Stat(d.join(stagingName, name)); err != nil {
@@ -71,7 +72,9 @@ func (d *Directory) replaceData(intent replacement, kind string) (err error) {
 		}
 	}
 	state := d.record.State
-	state.Incarnation, state.Errant = "", false
+	if !intent.Install || state.Errant || state.SnapshotFrom == 0 {
+		state.Incarnation, state.Errant = "", false
+	}
 	if err = d.saveRecord(stateRecord{state, &intent}); err == nil {
 		err = d.finishReplacement()
 	}

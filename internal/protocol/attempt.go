@@ -243,7 +243,7 @@ func (r *Replica) chooseCandidate() (FenceReply, bool) {
 // listMissingMembers returns the IDs of the ack set that are not present.
 func (r *Replica) listMissingMembers(present []durability.Member) []string {
 	known := listIDs(present)
-	return slices.DeleteFunc(listIDs(r.record.AckSet), func(id string) bool { return slices.Contains(known, id) })
+	return slices.DeleteFunc(listIDs(r.record.listRevokers()), func(id string) bool { return slices.Contains(known, id) })
 }
 
 // describeFailover says what an attempt or a pre-vote is waiting for.
@@ -267,8 +267,7 @@ func (r *Replica) describeFailover() string {
 
 // isCounted reports whether member's log bears on the choice of F3.
 func isCounted(record ShardRecord, member durability.Member) bool {
-	return record.PrimaryEpoch == 0 || containsIncarnation(record.AckSet, member) ||
-		record.RecoverySource != nil && isSameIncarnation(*record.RecoverySource, member)
+	return record.PrimaryEpoch == 0 || containsIncarnation(record.listRevokers(), member)
 }
 
 func compareLogs(a, b FenceReply) int { return a.Log.History.Last().Compare(b.Log.History.Last()) }

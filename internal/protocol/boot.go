@@ -1,6 +1,10 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/cascade/internal/gtid"
+)
 
 type bootPhase uint8
 
@@ -31,7 +35,7 @@ func (r *Replica) HandleBootView(view BootView) {
 		r.report(EventNewIncarnation, view.Record.Epoch, "incarnation=%s: %s", r.state.Incarnation, reason)
 	}
 	r.state.BootCounter = max(r.state.BootCounter, view.Boot.BootCounter) + 1
-	r.state.StoreID = view.Record.StoreID
+	r.state.StoreID, r.state.SnapshotFrom = view.Record.StoreID, 0
 	r.boot = bootProgress{phase: bootRecording, revision: view.Boot.Revision}
 	r.observeRecord(view.Record)
 	r.raisePromise(view.Record.Epoch) // D1
@@ -78,14 +82,19 @@ func (r *Replica) findStoreMismatch(record ShardRecord) string {
 
 // findStateLoss returns why the disk may have lost durable state, or "" (D2).
 func (r *Replica) findStateLoss(view BootView) string {
+	acknowledged := gtid.GTID{Epoch: view.Watermark.Epoch, Sequence: view.Watermark.Sequence}
 	switch state := r.state; {
 	case state.Incarnation == "":
-		return "the disk is empty, copied, damaged or rebuilt"
+		return "the disk is empty, copied, damaged or was errant"
 	case state.BootCounter < view.Boot.BootCounter,
 		state.BootCounter == view.Boot.BootCounter && state.Incarnation != view.Boot.Incarnation:
 		return fmt.Sprintf("boot_counter=%d is not the store's latest, boot_counter=%d", state.BootCounter, view.Boot.BootCounter)
-	case state.Incarnation == view.Watermark.Incarnation && r.log.Last().Sequence < view.Watermark.Sequence:
-		return fmt.Sprintf("the log ends at sequence=%d, before acknowledged sequence=%d", r.log.Last().Sequence, view.Watermark.Sequence)
+	case r.log.Last().Sequence+1 < state.SnapshotFrom:
+		// Otherwise the snapshot, a prefix of the history, holds every frame of
+		// the replaced log that is or will be committed.
+		return fmt.Sprintf("the snapshot ends at sequence=%d, before the log that it replaced", r.log.Last().Sequence)
+	case state.Incarnation == view.Watermark.Incarnation && !r.log.History().Contains(acknowledged):
+		return fmt.Sprintf("gtid_set=%s lacks acknowledged gtid=%s", r.log.History(), acknowledged)
 	}
 	return ""
 }

@@ -28,7 +28,7 @@ type candidacy struct {
 func (r *Replica) handleNomination(nomination Nomination) {
 	r.observeRecord(nomination.Record)
 	epoch := nomination.Record.Epoch
-	if epoch != r.state.PromisedEpoch || epoch != r.record.Epoch || epoch <= r.nominatedEpoch ||
+	if epoch != r.state.PromisedEpoch || epoch != r.record.Epoch || epoch <= r.nominatedEpoch || r.needsSnapshot() ||
 		nomination.Incarnation != r.state.Incarnation || nomination.BootCounter != r.state.BootCounter {
 		return
 	}

@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"slices"
-
-	"example.com/cascade/internal/durability"
-)
+import "slices"
 
 // feed is the parent's end of a subscription. One that is not in
 // ModeCommitted exists only while its epoch is the promised one and the log
@@ -40,7 +36,7 @@ func (r *Replica) HandleFeedFailure(id FeedID, reason RefusalReason) {
 	if reason == RefusalConflict {
 		r.markConflict(f)
 	} else {
-		r.refuseFeed(f, Refusal{Reason: reason, MayRebuild: reason == RefusalPurged && r.isRevocableWithout(f.Child)})
+		r.refuseFeed(f, Refusal{Reason: reason})
 	}
 	r.advance()
 }
@@ -82,7 +78,7 @@ func (r *Replica) canServe(f *feed) bool {
 	}
 	switch f.Mode {
 	case ModeCommitted:
-		return r.isVerified // An unverified log may be errant (T4).
+		return r.isVerified && !r.needsSnapshot() // An unverified log may be errant (T4).
 	case ModeTail:
 		return r.leadership != nil && f.Epoch == r.leadership.epoch
 	case ModeCopy:
@@ -110,7 +106,7 @@ func (r *Replica) admitFeed(f *feed) {
 			r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
 		}
 	case child.Sequence < r.log.Base():
-		r.refuseFeed(f, Refusal{Reason: RefusalPurged, MayRebuild: r.isRevocableWithout(f.Child)})
+		r.refuseFeed(f, Refusal{Reason: RefusalPurged})
 	default:
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
@@ -122,16 +118,6 @@ func (r *Replica) admitFeed(f *feed) {
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
 	}
-}
-
-// isRevocableWithout reports whether this node leads, and knows that the voters
-// other than member could revoke the published primary. That one alone can.
-func (r *Replica) isRevocableWithout(member durability.Member) bool {
-	if r.candidacy == nil {
-		return r.isPrimary()
-	}
-	others := slices.DeleteFunc(slices.Clone(r.candidacy.nomination.Voters), func(voter durability.Member) bool { return voter.ID == member.ID })
-	return isRevokedBy(r.record, others)
 }
 
 func (r *Replica) markConflict(f *feed) {

@@ -39,6 +39,8 @@ func (r *Replica) advanceFence() {
 
 func (r *Replica) getHandicap() Handicap {
 	switch {
+	case r.needsSnapshot():
+		return HandicapRebuilding
 	case r.now < r.handicappedUntil:
 		return HandicapFailedCandidacy
 	case r.commit > r.options.GetApplied()+maxApplyBacklog:

@@ -215,8 +215,9 @@ func (r *Replica) tickLeadership() {
 	r.planChange()
 	l.isAbdicating = r.shouldAbdicate()
 	if l.announce.isDue(r.now, resendInterval) {
+		// A voter that is to leave the ack set needs the news that it may move.
 		r.announce(func(id string) bool {
-			return !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == id && r.now-f.heardAt <= 2*resendInterval })
+			return !r.isPlannedMember(id) || !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == id && r.now-f.heardAt <= 2*resendInterval })
 		})
 	}
 	if l.watermarks.isDue(r.now, watermarkInterval) {
@@ -277,7 +278,8 @@ func (r *Replica) announce(isSelected func(id string) bool) {
 func (r *Replica) publishWatermarks() {
 	watermarks := Watermarks{}
 	for _, member := range r.leadership.configuration.AckSet {
-		watermarks[member.ID] = Watermark{member.Incarnation, min(r.getSynced(member), r.commit)}
+		sequence := min(r.getSynced(member), r.commit)
+		watermarks[member.ID] = Watermark{member.Incarnation, r.log.History().EpochAt(sequence), sequence}
 	}
 	r.effects.PutWatermarks(watermarks)
 }

@@ -38,6 +38,7 @@ const (
 	HandicapNone Handicap = iota
 	HandicapApplyBacklog
 	HandicapFailedCandidacy
+	HandicapRebuilding // refuses every nomination
 )
 
 // FenceReply reports a durable promise and the synced log behind it (F2).
@@ -190,7 +191,4 @@ type Refusal struct {
 	// IsConfirmed is true if that leader is the published primary and
 	// confirmed its epoch after it found the conflict (T4).
 	IsConfirmed bool
-	// MayRebuild is set with RefusalPurged by a leader that sees a failover
-	// possible without the child's incarnation.
-	MayRebuild bool
 }

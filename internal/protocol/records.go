@@ -30,6 +30,15 @@ type ShardRecord struct {
 	RecoverySource *durability.Member `json:"recovery_source,omitempty"`
 }
 
+// listRevokers returns the members whose replies a failover counts (F2). A
+// RecoverySource stands in for the ack set, whatever its planned role.
+func (r ShardRecord) listRevokers() []durability.Member {
+	if r.RecoverySource != nil {
+		return []durability.Member{*r.RecoverySource}
+	}
+	return r.AckSet
+}
+
 // BootRecord is the store's record of a node's latest start (D1).
 type BootRecord struct {
 	// Revision is the store's revision of this record, or 0 if it is absent.
@@ -38,9 +47,11 @@ type BootRecord struct {
 	BootCounter uint64 `json:"boot_counter"`
 }
 
-// Watermark is a committed sequence that an incarnation has acknowledged (D2).
+// Watermark is a committed GTID that an incarnation has acknowledged (D2). The
+// sequence alone would not do: an old disk may hold a longer, discarded suffix.
 type Watermark struct {
 	Incarnation string        `json:"incarnation"`
+	Epoch       gtid.Epoch    `json:"epoch"`
 	Sequence    gtid.Sequence `json:"sequence"`
 }
 
@@ -66,6 +77,9 @@ type DurableState struct {
 	StoreRevision int64  `json:"store_revision"`
 	// Errant is set once a primary has declared this node errant (T4).
 	Errant bool `json:"errant"`
+	// SnapshotFrom is, until the next start, the first sequence that the log
+	// lacked when the node found that no other node retains it, or 0 (T6).
+	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`
 }
 
 // Role is a node's function in its shard.

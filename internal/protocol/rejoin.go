@@ -95,21 +95,27 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	r.withdraw()
 }
 
-// advanceRebuild replaces an errant node's data once its mark is durable (T4).
-func (r *Replica) advanceRebuild() {
-	if r.boot.phase == bootDone && r.savedState.Errant && !r.isRebuilding && len(r.plan.Peers) > 0 {
-		r.startRebuild("the node is errant")
-	}
-}
+// needsSnapshot reports whether the node has fallen behind every retained log
+// (T6). Until the snapshot is installed its log does not grow, and it still
+// answers fences, since a failover may need its incarnation.
+func (r *Replica) needsSnapshot() bool { return r.state.SnapshotFrom > 0 }
 
-func (r *Replica) startRebuild(reason string) {
-	r.report(EventRebuild, r.state.PromisedEpoch, "%s", reason)
+// advanceRebuild replaces the node's data once the reason is durable (T4, T6).
+func (r *Replica) advanceRebuild() {
+	saved := r.savedState
+	if r.boot.phase != bootDone || r.isRebuilding || len(r.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
+		return
+	}
+	if saved.Errant {
+		r.report(EventRebuild, r.state.PromisedEpoch, "the node is errant")
+	} else {
+		r.report(EventRebuild, r.state.PromisedEpoch, "no reachable node has the frame after gtid=%s", r.log.Last().GTID)
+	}
 	r.isRebuilding = true
-	r.withdraw()
 	r.effects.Rebuild(r.rankDonors())
 }
 
-// withdraw ends the node's part in replication. advanceFeeds closes its feeds.
+// withdraw stops streams and reads before a rebuild. advanceFeeds closes its feeds.
 func (r *Replica) withdraw() {
 	r.closeStreams(func(*stream) bool { return true })
 	r.attempt, r.isReadable, r.isChosen = nil, false, false

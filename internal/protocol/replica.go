@@ -47,7 +47,7 @@ type Effects interface {
 	// audit, then calls HandleTruncated.
 	TruncateLog(sequence gtid.Sequence)
 	// Rebuild replaces the node's data with a snapshot from one of donors,
-	// clears its incarnation and errant mark, and starts a new Replica.
+	// and starts a new Replica. An errant node loses its mark and its incarnation.
 	Rebuild(donors []string)
 
 	// ReadBoot leads to HandleBootView.
@@ -295,15 +295,12 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 func (r *Replica) isPromiseSaved() bool { return r.savedState.PromisedEpoch == r.state.PromisedEpoch }
 
 // isActive reports whether the node takes part in replication.
-func (r *Replica) isActive() bool {
-	return r.boot.phase == bootDone && !r.state.Errant && !r.isRebuilding
-}
+func (r *Replica) isActive() bool { return r.boot.phase == bootDone && !r.state.Errant }
 
 func (r *Replica) isVoter() bool { return r.self.Role == RoleVoter || r.isInAckSet() }
 
 func (r *Replica) isInAckSet() bool {
-	member, found := r.record.FindMember(r.options.ID)
-	return found && member.Incarnation == r.state.Incarnation
+	return containsIncarnation(r.record.listRevokers(), r.getMember())
 }
 
 func (r *Replica) findPeer(id string) (Peer, bool) {
@@ -318,7 +315,7 @@ func (r *Replica) findPeer(id string) (Peer, bool) {
 func (r *Replica) listVoters() []string {
 	var ids []string
 	for _, peer := range r.plan.Peers {
-		if _, isMember := r.record.FindMember(peer.ID); isMember || peer.Role == RoleVoter {
+		if peer.Role == RoleVoter || slices.ContainsFunc(r.record.listRevokers(), func(member durability.Member) bool { return member.ID == peer.ID }) {
 			ids = append(ids, peer.ID)
 		}
 	}

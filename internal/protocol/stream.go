@@ -158,8 +158,7 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
 	case refusal.Reason == RefusalPurged:
-		r.upstream.isPurged = true
-		r.upstream.mayRebuild = r.upstream.mayRebuild || refusal.MayRebuild
+		r.upstream.recordPurge(s.parent)
 	case s.mode == ModeTail:
 		r.observeLeaderLost()
 	}

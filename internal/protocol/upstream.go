@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -26,11 +25,10 @@ type upstream struct {
 
 	// workingAt is the last time that the node had a working stream.
 	workingAt time.Duration
-	// tried lists the parents that were probed since then, and isPurged says
-	// whether any of them lacked the next frame. mayRebuild is a leader's consent.
-	tried                []string
-	isPurged, mayRebuild bool
-	search               pacer
+	// tried lists the parents that were probed since then, and purged those
+	// that no longer had the next frame.
+	tried, purged []string
+	search        pacer
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
 	needsPrimary bool
 }
@@ -44,7 +42,11 @@ func (u *upstream) findStream(id StreamID) *stream {
 	return nil
 }
 
-func (u *upstream) resetSearch() { u.tried, u.isPurged, u.mayRebuild = nil, false, false }
+func (u *upstream) recordPurge(parent string) {
+	if !slices.Contains(u.purged, parent) {
+		u.purged = append(u.purged, parent)
+	}
+}
 
 func (u *upstream) recordFailure(s *stream, reason string) {
 	if s.source == u.planned {
@@ -79,7 +81,7 @@ func (r *Replica) getPlannedSource() source {
 func (r *Replica) advanceUpstream() {
 	u := &r.upstream
 	r.acknowledge(u.current)
-	if r.leadership != nil || r.candidacy != nil || r.truncation != nil || r.self.ID == "" {
+	if r.leadership != nil || r.candidacy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
 		u.workingAt = r.now
 		return
 	}
@@ -89,8 +91,7 @@ func (r *Replica) advanceUpstream() {
 	}
 	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
 	if isWorking {
-		u.workingAt, u.needsPrimary = r.now, false
-		u.resetSearch()
+		u.workingAt, u.tried, u.purged, u.needsPrimary = r.now, nil, nil, false
 	}
 	r.expireProbe(isWorking)
 	if u.probe != nil {
@@ -150,10 +151,8 @@ func (r *Replica) considerProbe(stamp Stamp) {
 // first waits out a failover, which gives it a new one.
 func (r *Replica) shouldSearch() bool {
 	u := &r.upstream
-	if r.record.PrimaryEpoch == 0 || r.now < u.search.dueAt {
-		return false
-	}
-	return !r.isVoter() || u.isPurged || r.now-u.workingAt >= parentTimeout
+	return r.now >= u.search.dueAt &&
+		(len(u.purged) > 0 || r.record.PrimaryEpoch > 0 && (!r.isVoter() || r.now-u.workingAt >= parentTimeout))
 }
 
 // probeNextParent tries each other node once. If some lack the next frame and
@@ -171,12 +170,12 @@ func (r *Replica) probeNextParent() {
 			return
 		}
 	}
-	// A member of the ack set keeps its incarnation while a failover may need it.
-	if u.isPurged && (u.mayRebuild || !r.isInAckSet()) {
-		r.startRebuild(fmt.Sprintf("no reachable node has the frame after gtid=%s", r.log.Last().GTID))
+	if len(u.purged) > 0 {
+		r.state.SnapshotFrom = r.log.Last().Sequence + 1
+		r.withdraw()
+		return
 	}
-	u.resetSearch()
-	u.search.dueAt = r.now + returnInterval
+	u.tried, u.search.dueAt = nil, r.now+returnInterval
 }
 
 // rankParents orders the other nodes as substitutes for the planned parent:
@@ -198,9 +197,10 @@ func (r *Replica) rankParents() []string {
 }
 
 // rankDonors orders the other nodes as sources of a snapshot: nearby first,
-// sparing the voters, and the primary last (T6).
+// sparing the voters, and the primary last (T6). Those known to be ahead of
+// this node precede all others, whose snapshots may be no newer than its data.
 func (r *Replica) rankDonors() []string {
-	return r.rankPeers(func(peer Peer) int {
+	donors := r.rankPeers(func(peer Peer) int {
 		switch {
 		case peer.ID == r.record.Primary:
 			return 3
@@ -211,6 +211,10 @@ func (r *Replica) rankDonors() []string {
 		}
 		return 0
 	})
+	slices.SortStableFunc(donors, func(a, b string) int {
+		return compareBools(slices.Contains(r.upstream.purged, b), slices.Contains(r.upstream.purged, a))
+	})
+	return donors
 }
 
 // rankPeers sorts the other nodes by rank, undrained ones first. Ties are

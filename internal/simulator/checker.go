@@ -22,7 +22,10 @@ type checker struct {
 	previous map[gtid.Position]gtid.Position
 	// isForged marks the frames that a fault planted on a disk.
 	isForged map[gtid.Position]bool
-	epochs   map[gtid.Epoch]*epochOwner
+	// adoptedFrameCount counts the forged frames in the history. A failover that
+	// needs a restarted voter cannot tell them from a dead primary's last frames.
+	adoptedFrameCount int
+	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
 	// record is the last shard record with a primary.
@@ -83,6 +86,7 @@ func (c *checker) commit(id string, position gtid.Position) {
 	for ; position != last; position = c.previous[position] {
 		c.history[position.Sequence] = position
 		if c.isForged[position] {
+			c.adoptedFrameCount++
 			c.statistics["adopted_forged_frame"]++
 		}
 	}
@@ -198,7 +202,8 @@ func (c *checker) checkEvent(p *process, event protocol.Event) {
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
 		c.checkDurability()
 	}
-	if event.Kind == protocol.EventErrant && !c.hasForgedFrame(p.log.Last()) {
+	// Once a failover has adopted forged frames, genuine ones can conflict with them.
+	if event.Kind == protocol.EventErrant && !p.isErrant() && (c.adoptedFrameCount == 0 || c.isCommitted(p.log.Last())) {
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}
 }

@@ -68,7 +68,9 @@ func (c *clients) sendRead(p *process) {
 func (c *clients) releaseReplies(p *process) {
 	p.requests = slices.DeleteFunc(p.requests, func(r request) bool {
 		if r.epoch != p.progress.LeaderEpoch {
-			c.statistics["uncertain_request"]++
+			if r.round == 0 {
+				c.statistics["uncertain_write"]++
+			}
 			return true
 		}
 		if r.position.Sequence > p.progress.Commit || r.round > p.progress.ConfirmedRound {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/frame"
@@ -16,15 +17,15 @@ var syncMarker = []byte("CSCDSYNC")
 
 // diskImage is a block-level copy of a running node's disk.
 type diskImage struct {
-	root  *inode
-	state protocol.DurableState
-	last  gtid.Sequence
+	root    *inode
+	state   protocol.DurableState
+	history gtid.Set
 }
 
 func (n *node) captureImage() {
 	// While the state is being saved, the disk may be ahead of Directory.State.
 	if p := n.getRunningProcess(); p != nil && p.stateWorker.isIdle() && p.logWorker.isIdle() {
-		n.image = &diskImage{n.disk.root.clone(), p.directory.State(), p.log.Last().Sequence}
+		n.image = &diskImage{n.disk.root.clone(), p.directory.State(), p.log.History()}
 	}
 }
 
@@ -58,7 +59,7 @@ func (n *node) restoreOldDisk(duration time.Duration) bool {
 		return false
 	}
 	watermark := n.store.watermarks[n.id]
-	if watermark.Incarnation == n.image.state.Incarnation && watermark.Sequence > n.image.last {
+	if watermark.Incarnation == n.image.state.Incarnation && !n.image.history.Contains(gtid.GTID{Epoch: watermark.Epoch, Sequence: watermark.Sequence}) {
 		n.pinnedWatermark = watermark
 	} else if n.image.state.BootCounter >= n.store.boots[n.index].BootCounter {
 		return false
@@ -79,10 +80,11 @@ func (n *node) cloneDisk(duration time.Duration) bool {
 }
 
 // flipBit damages a segment before a durable sync marker, which is what makes a
-// frame "known to be synced" in D2. The process may keep running.
+// frame "known to be synced" in D2. The process may keep running. It spares a
+// forged log, which F3 must be able to read to find the fork.
 func (n *node) flipBit(duration time.Duration) bool {
 	directory := n.disk.find(n.getLayout().LogPath())
-	if directory == nil || len(directory.entries) == 0 {
+	if directory == nil || len(directory.entries) == 0 || n.hasForgedDisk {
 		return false
 	}
 	names := directory.listNames()
@@ -101,7 +103,14 @@ func (n *node) flipBit(duration time.Duration) bool {
 	return true
 }
 
+// forgeFrames mostly leaves it at one voter, since several often block a failover for good.
 func (n *node) forgeFrames(duration time.Duration) bool {
+	if n.pinnedWatermark.Incarnation != "" {
+		return false // Frames forged up to the watermark would hide an old disk from D2.
+	}
+	if slices.ContainsFunc(n.listVoters(), func(voter *node) bool { return voter.hasForgedDisk }) && !n.drawChance(0.1) {
+		return false
+	}
 	n.kill()
 	n.schedule(duration, n.start)
 	return n.appendForgedFrames(1+n.random.IntN(8), n.drawChance(0.5))
@@ -114,6 +123,7 @@ func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
 	if err != nil || log.Last().Sequence == 0 {
 		return false
 	}
+	n.hasForgedDisk = true
 	for range frameCount {
 		last := log.Last()
 		header := frame.Header{Kind: frame.KindTransactions, Epoch: last.Epoch, Count: 1 + n.random.IntN(3), Time: n.getWallTime()}

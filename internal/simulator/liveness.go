@@ -17,19 +17,46 @@ const (
 	convergenceTimeout = 30 * time.Second
 )
 
-// checkRecovery runs without faults until writes resume (P4) and every replica
+// checkRecoveryWithDeadNodes checks P4 while up to two more nodes are lost.
+func (s *simulation) checkRecoveryWithDeadNodes() {
+	if s.store.isRecovering() || s.drawChance(0.5) {
+		return
+	}
+	for range 1 + s.random.IntN(s.config.voterCount/2) {
+		n := s.drawNode()
+		s.tracef("FAULT", "node=%s stays down", n.id)
+		n.die()
+	}
+	if s.findBlocker() == "" && s.checkWritesResume() {
+		s.statistics["resumed_with_dead_nodes"]++
+	}
+	s.tracef("FAULT", "all nodes are back")
+	for _, n := range s.nodes {
+		n.revive()
+	}
+}
+
+// checkRecovery runs without faults until writes resume and every replica
 // follows the plan with the whole history.
 func (s *simulation) checkRecovery() {
-	healedAt := s.now
-	if !s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > healedAt }) {
-		if reason := s.findPermanentBlocker(); reason != "" {
-			s.statistics["blocked_"+reason]++
-			return
-		}
+	if s.checkWritesResume() {
+		s.checkConvergence()
+	} else {
+		s.statistics["blocked_"+s.findBlocker()]++
+	}
+}
+
+// checkWritesResume checks P4, and returns false if its conditions do not hold.
+func (s *simulation) checkWritesResume() bool {
+	startedAt := s.now
+	if s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > startedAt }) {
+		s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-startedAt)/(5*time.Second))))]++
+		return true
+	}
+	if s.findBlocker() == "" {
 		s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
 	}
-	s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-healedAt)/(5*time.Second))))]++
-	s.checkConvergence()
+	return false
 }
 
 func (s *simulation) checkConvergence() {
@@ -74,11 +101,11 @@ func (s *simulation) findPlanDeviation() string {
 	return ""
 }
 
-// findPermanentBlocker returns which condition of P4 the faults have broken for
-// good, or "". The shard must then refuse writes until an operator acts.
-func (s *simulation) findPermanentBlocker() string {
+// findBlocker returns which condition of P4 the faults have broken, or "". The
+// shard must then refuse writes until a dead node returns or an operator acts.
+func (s *simulation) findBlocker() string {
 	switch {
-	case !s.isRevocableWithout(nil):
+	case !s.isRevocableWithout():
 		return "by_lost_disks"
 	case !s.hasViableAckSet():
 		return "by_errant_voters"
@@ -107,22 +134,22 @@ func (s *simulation) isNeededButInDoubt(n *node) bool {
 }
 
 // isRevocableWithout reports whether a failover is possible without excluded,
-// which may be nil, and without the incarnations that faults have destroyed.
-func (s *simulation) isRevocableWithout(excluded *node) bool {
+// the dead nodes, and the incarnations that faults have destroyed.
+func (s *simulation) isRevocableWithout(excluded ...*node) bool {
 	record := s.store.record
 	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
 		n := s.findNode(member.ID)
-		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && n != excluded
+		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !n.isDead && !slices.Contains(excluded, n)
 	})
 	return !isRuleMet(record.Configuration, lost)
 }
 
-// hasViableAckSet reports whether the voters without forged frames could
+// hasViableAckSet reports whether the live voters without forged frames could
 // publish a primary. Only that primary could have the others rebuilt (T4).
 func (s *simulation) hasViableAckSet() bool {
 	configuration := durability.Configuration{Rule: s.store.plan.Rule}
 	for _, n := range s.listVoters() {
-		if !n.isErrant() {
+		if !n.isErrant() && !n.isDead {
 			peer := s.store.plan.Peers[n.index]
 			configuration.Primary = n.id
 			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})

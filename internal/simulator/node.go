@@ -18,8 +18,9 @@ type node struct {
 	// process is nil while the node is down.
 	process *process
 	// isPoweredOff makes the node silent, where a dead process refuses connections.
-	isPoweredOff     bool
-	diskStalledUntil time.Duration
+	// isDead keeps it from starting.
+	isPoweredOff, isDead bool
+	diskStalledUntil     time.Duration
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
@@ -29,6 +30,7 @@ type node struct {
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string
+	hasForgedDisk                     bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// pinnedWatermark stands in for the store's until the node has booted from
@@ -66,9 +68,9 @@ func (n *node) getRunningProcess() *process {
 	return n.process
 }
 
-// start does nothing if the node is up.
+// start does nothing if the node is up or dead.
 func (n *node) start() {
-	if n.process == nil {
+	if n.process == nil && !n.isDead {
 		n.tracef(n.id, "start")
 		n.isPoweredOff = false
 		n.process = startProcess(n)
@@ -100,6 +102,17 @@ func (n *node) powerOff() {
 	n.endProcess()
 	n.isPoweredOff = true
 	n.disk.losePower()
+}
+
+// die powers the node off until revive.
+func (n *node) die() {
+	n.powerOff()
+	n.isDead = true
+}
+
+func (n *node) revive() {
+	n.isDead = false
+	n.start()
 }
 
 func (n *node) endProcess() {

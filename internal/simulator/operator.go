@@ -97,7 +97,9 @@ func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySo
 func (n *node) restoreStore(duration time.Duration) {
 	backup := n.store.takeBackup()
 	n.schedule(duration/2, func() {
-		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool { return other.incarnation == other.destroyedIncarnation })
+		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
+			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk
+		}) && n.isRevocableWithout()
 		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
 			n.store.restore(backup)
 			n.schedule(duration/2, n.store.recover)
@@ -116,9 +118,6 @@ func (s *store) restore(backup storeContents) {
 	backup.record.StoreID = s.record.StoreID + "+"
 	s.storeContents, s.isRestored = backup, true
 	s.tracef("store", "restored to %s", formatRecord(s.record))
-	for _, n := range s.nodes {
-		n.image = nil // The evidence against an old disk is gone.
-	}
 	s.notifyWatchers()
 }
 
@@ -145,9 +144,10 @@ func (s *store) finishRecovery() {
 			s.schedule(retransmitInterval, s.finishRecovery)
 			return
 		}
+		n.image = nil // The evidence against an older disk is gone.
 		state := p.directory.State()
 		record.Epoch = max(record.Epoch, state.PromisedEpoch+1)
-		if last := p.log.Last().GTID; state.Incarnation != "" && last.Compare(best) >= 0 {
+		if last := p.log.Last().GTID; state.Incarnation != "" && !state.Errant && last.Compare(best) >= 0 {
 			best, record.RecoverySource = last, &durability.Member{ID: n.id, Incarnation: state.Incarnation}
 		}
 	}

@@ -195,7 +195,11 @@ func (p *process) maintainData() error {
 		}
 		p.storage.durable = applied.History.Last().Sequence
 	}
-	for _, err := range []error{p.log.Maintain(p.storage.durable), p.log.FinalizeDiscards(p.progress.Commit)} {
+	limit := p.storage.durable
+	if p.isErrant() {
+		limit = 0 // F3 can find a fork only in the retained log.
+	}
+	for _, err := range []error{p.log.Maintain(limit), p.log.FinalizeDiscards(p.progress.Commit)} {
 		if err != nil {
 			p.tracef(p.id, "maintenance: %v", err)
 		}

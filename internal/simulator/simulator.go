@@ -38,6 +38,7 @@ func Run(seed uint64, trace io.Writer) (Statistics, error) {
 	err := s.run(func() {
 		s.injectFaults()
 		s.stopFaults()
+		s.checkRecoveryWithDeadNodes()
 		s.checkRecovery()
 	})
 	return s.statistics, err

@@ -1,0 +1,117 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/protocol"
+)
+
+func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
+	for name, fail := range map[string]func(*scenario){
+		"crash":      func(s *scenario) { s.primary.kill() },
+		"power_loss": func(s *scenario) { s.primary.die() },
+		"switchover": func(s *scenario) { s.requestSwitchover("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				replicas := removeNodes(s.nodes, s.listVoters()...)
+				s.findNode("relay1").reparent(s.others[0].id)
+				s.findNode("relay2").reparent(s.others[1].id)
+				s.expectRecovery()
+				for _, n := range replicas {
+					n.openedStreamCount = 0
+				}
+				fail(s)
+				s.runFor(5 * time.Second)
+				for _, n := range replicas {
+					s.expect(n.openedStreamCount == 0, "node="+n.id+" opens no stream (T2)")
+					s.expect(n.process.log.Last().Epoch == 2, "node="+n.id+" receives the new epoch")
+				}
+			})
+		})
+	}
+}
+
+func TestMoveUnderDeeperParentCompletes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// The new parent is two distant hops further from the primary, so it
+		// receives every frame after its new child does.
+		child := s.others[0]
+		s.findNode("relay1").reparent(s.others[1].id)
+		child.reparent("reader1")
+		s.waitUntil("the child streams from reader1", func() bool { return child.getStatus().Parent == "reader1" })
+	}, func(c *config) { c.requestInterval = time.Millisecond })
+}
+
+func TestMoveUnderLaggingParentKeepsOldStream(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader, relay := s.findNode("reader1"), s.findNode("relay2")
+		s.separate(relay, removeNodes(s.nodes, reader)...)
+		s.separate(s.findNode("reader2"), reader)
+		s.runFor(100 * time.Millisecond)
+		s.expectNoEvent(protocol.EventDivergence, func() {
+			reader.reparent(relay.id)
+			s.runFor(500 * time.Millisecond)
+		})
+		s.expect(reader.getStatus().Parent == "relay1", "the reader keeps its old parent (T3)")
+		s.expect(reader.process.progress.Commit > relay.process.progress.Commit, "the reader keeps receiving frames")
+		s.expectRecovery()
+	})
+}
+
+func TestReparentingStallsNoWrite(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		runScenario(t, (*scenario).checkReparenting, func(c *config) { c.voterCount = voterCount })
+	}
+}
+
+func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
+	// With three voters and min_ack_set_size=3, the voter cannot leave the ack set first.
+	for _, minAckSetSize := range []int{2, 3} {
+		runScenario(t, func(s *scenario) {
+			s.findNode("relay1").reparent(s.others[1].id)
+			s.findNode("relay2").reparent(s.others[1].id)
+			s.expectRecovery()
+			s.others[0].die()
+			s.findNode("reader1").die()
+			s.runFor(5 * time.Second)
+			s.expectRecovery()
+			s.expect(s.statistics[string(protocol.EventRebuild)] == 2, "each of the two nodes fetches one snapshot")
+		}, useThreeVoters, func(c *config) { c.retentionSize, c.minAckSetSize = 8192, minAckSetSize })
+	}
+}
+
+func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
+			n.die()
+		}
+		s.separateFromStore(s.primary) // The dead voter stays in the ack set.
+		s.runFor(5 * time.Second)
+		s.primary.die()
+		s.others[0].revive()
+		s.expectWrites()
+		s.expect(s.statistics[string(protocol.EventRebuild)] == 1, "the voter was behind the retained log")
+	}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
+}
+
+func TestErrantReplicaIsRebuilt(t *testing.T) {
+	for _, role := range []protocol.Role{protocol.RoleVoter, protocol.RoleRelay, protocol.RoleReader} {
+		t.Run(string(role), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				errant := s.others[0]
+				if role != protocol.RoleVoter {
+					errant = s.findNode(string(role) + "1")
+				}
+				errant.kill()
+				s.expect(errant.appendForgedFrames(5, s.drawChance(0.5)), "frames can be forged")
+				s.runFor(time.Second)
+				s.expectRecovery()
+				logs, err := errant.getLayout().ListErrantLogs()
+				s.expect(err == nil && len(logs) == 1, "the errant log is kept for audit")
+				s.expect(s.statistics[string(protocol.EventErrant)] == 1 && s.checker.adoptedFrameCount == 0, "the errant frames do not spread")
+			})
+		})
+	}
+}
