@@ -48,6 +48,7 @@ func NewRootCommand() *cobra.Command {
 		newControllerCommand(),
 		newNodeCommand(),
 		newBootstrapCommand(),
+		newGatewayCommand(),
 	)
 	addGroup(root, "Operate:",
 		newStatusCommand(),

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/resp"
 	"example.com/cascade/internal/topology"
@@ -43,6 +45,21 @@ func (c *Call) Slot() int { return c.slot }
 
 // IsWrite reports whether the call may write.
 func (c *Call) IsWrite() bool { return c.flags&FlagWrite != 0 }
+
+// IsIdempotent reports whether the call can be re-sent after an unknown outcome.
+// An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
+func (c *Call) IsIdempotent() bool {
+	if c.spec == execSpec && c.IsWrite() {
+		return len(c.watches) == 0 && !slices.ContainsFunc(c.queued, func(call *Call) bool { return !call.IsIdempotent() })
+	}
+	return !c.IsWrite() || c.spec == transferSpec || c.wrapper == idempotentSpec
+}
+
+// Operands returns the arguments that follow the name of the innermost command.
+func (c *Call) Operands() [][]byte { return c.operands }
+
+// IsWrapped reports whether the command is inside WITHGTID, IDEMPOTENT or READAFTER.
+func (c *Call) IsWrapped() bool { return c.wrapper != nil }
 
 // IsRangeRead reports whether the call may iterate over elements or keys, and so may be slow.
 func (c *Call) IsRangeRead() bool { return c.flags&(flagElementRange|flagKeyScan) != 0 }

@@ -94,7 +94,7 @@ var readExecutionPool = sync.Pool{New: func() any { return new(execution) }}
 // ExecuteRead runs a prepared call for which RequiresPrimary is false, and
 // appends its reply. It is safe for concurrent use. Errors are as for Execute.
 func ExecuteRead(call *Call, reader Reader, reply *resp.Writer) error {
-	e := readExecutionPool.Get().(*execution) //nolint:errcheck // The pool holds one type.
+	e := readExecutionPool.Get().(*execution)
 	e.begin(reader, reply)
 	err := e.runCall(call)
 	e.begin(nil, nil)

@@ -21,6 +21,12 @@ type Session struct {
 // InTransaction reports whether the connection is between MULTI and EXEC.
 func (s *Session) InTransaction() bool { return s.isInTransaction }
 
+// IsQueueing reports whether a transaction is open and has accepted all its commands.
+func (s *Session) IsQueueing() bool { return s.isInTransaction && !s.isAborted }
+
+// IsWatching reports whether the next EXEC depends on watched keys.
+func (s *Session) IsWatching() bool { return len(s.watches) > 0 }
+
 // Size estimates the memory in bytes that the queued calls and watched keys occupy.
 func (s *Session) Size() int {
 	const sizePerCall, sizePerArgument, sizePerWatch = 512, 48, 48
