@@ -24,6 +24,9 @@ var (
 	// ErrUncertain means that a write may or may not have been committed.
 	// Repeating it with the same payment key or request id settles that.
 	ErrUncertain = errors.New("outcome of the write is unknown")
+	// ErrReplyNotKept means that an earlier attempt executed a write whose
+	// reply was too large to be stored for a retry.
+	ErrReplyNotKept = errors.New("write was executed, but its reply is lost")
 	// ErrNotFound means that the reply was null, as for GET of an absent key.
 	ErrNotFound error = valkey.Nil
 	// ErrClosed means that Close was called.
@@ -68,6 +71,8 @@ func classifyError(err error) (outcome, error) {
 		return outcomeFinal, fmt.Errorf("%w: %w", ErrInsufficientFunds, err)
 	case "CONFLICT":
 		return outcomeFinal, fmt.Errorf("%w: %w", ErrConflict, err)
+	case "EXECUTED":
+		return outcomeFinal, fmt.Errorf("%w: %w", ErrReplyNotKept, err)
 	case "EXPIRED":
 		return outcomeFinal, fmt.Errorf("%w: %w", ErrUncertain, err)
 	case "STALE":

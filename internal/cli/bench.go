@@ -3,11 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -92,9 +90,7 @@ func newBenchCommand() *cobra.Command {
 }
 
 func (c *benchCommand) run(command *cobra.Command, scenario string) error {
-	// The generator's heap is small, so the default would collect it many
-	// times a second, and each collection would be measured as latency.
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	defer load.ReduceGarbageCollection()()
 	ctx := command.Context()
 	c.options.Log = command.ErrOrStderr()
 	if err := errors.Join(c.resolveCredentials(), c.resolveCluster()); err != nil {
@@ -158,7 +154,7 @@ func (c *benchCommand) resolveCluster() error {
 }
 
 // resolveCredentials sets the client's TLS configuration and password.
-func (c *benchCommand) resolveCredentials() (err error) {
+func (c *benchCommand) resolveCredentials() error {
 	options, authorityFile := &c.options.Client, cmp.Or(c.admin.authorityFile, os.Getenv(authorityVariable))
 	if c.admin.directory != "" {
 		cluster, err := c.admin.loadCluster()
@@ -172,18 +168,7 @@ func (c *benchCommand) resolveCredentials() (err error) {
 			c.passwordFile = cmp.Or(c.passwordFile, config.GetPasswordPath(c.admin.directory, options.Username))
 		}
 	}
-	if authorityFile != "" {
-		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
-		if options.TLS.RootCAs, err = transport.LoadAuthorities(authorityFile); err != nil {
-			return err
-		}
-	}
-	if c.passwordFile == "" {
-		options.Username = ""
-		return nil
-	}
-	options.Password, err = config.ReadPassword(c.passwordFile)
-	return err
+	return loadClientCredentials(options, authorityFile, c.passwordFile)
 }
 
 // applyScenario fills in the defaults that depend on the scenario.

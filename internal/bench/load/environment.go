@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"time"
 )
 
@@ -59,4 +60,12 @@ func measureFsync(directory string) (Latency, error) {
 		recordLatency(histogram, time.Since(start))
 	}
 	return summarize(histogram), nil
+}
+
+// ReduceGarbageCollection trades memory for fewer collections until restore is
+// called. A generator's heap is small, so by default it would be collected many
+// times a second, and each collection would be measured as latency.
+func ReduceGarbageCollection() (restore func()) {
+	previous := debug.SetGCPercent(800)
+	return func() { debug.SetGCPercent(previous) }
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"example.com/cascade/internal/emulation"
 )
 
 const (
@@ -177,13 +177,8 @@ func (s *openSchedule) getRemainder() dueTimes {
 	return dueTimes{first: s.all.getTime(s.nextIndex), interval: s.all.interval, count: s.all.count - s.nextIndex}
 }
 
-// sleepPrecisely is precise to about 0.1 ms. time.Sleep alone overshoots by up to
-// 1 ms, which would be counted as latency.
+// sleepPrecisely avoids time.Sleep, which overshoots by up to 1 ms that would
+// be counted as latency.
 func sleepPrecisely(deadline time.Time) {
-	const timerResolution = 1500 * time.Microsecond
-	time.Sleep(time.Until(deadline) - timerResolution)
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		duration := unix.NsecToTimespec(remaining.Nanoseconds())
-		_ = unix.Nanosleep(&duration, nil) // After EINTR the loop sleeps again.
-	}
+	emulation.SleepPrecisely(time.Until(deadline))
 }

@@ -54,6 +54,9 @@ func TestWorkloadMatchesReplay(t *testing.T) {
 	if duplicateCount := paymentCount - len(originals); duplicateCount < 850 || duplicateCount > 1150 {
 		t.Errorf("duplicate_count=%d, expected about 1000", duplicateCount)
 	}
+	if actual := workload.CountOriginals(paymentCount); actual != len(originals) {
+		t.Errorf("CountOriginals = %d, expected %d", actual, len(originals))
+	}
 	if !slices.Equal(workload.ComputeBalances(paymentCount), expectedBalances) {
 		t.Error("ComputeBalances differs from a replay of the payments")
 	}

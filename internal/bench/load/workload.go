@@ -74,6 +74,18 @@ func (w *Workload) Payment(index uint64) Payment {
 	return payment
 }
 
+// CountOriginals returns how many of the first paymentCount payments are not
+// duplicates.
+func (w *Workload) CountOriginals(paymentCount uint64) (originalCount int) {
+	var source rand.PCG
+	for index := range paymentCount {
+		if w.seedSource(&source, index) == 0 {
+			originalCount++
+		}
+	}
+	return originalCount
+}
+
 // ComputeBalances returns every account's balance after the first
 // paymentCount payments.
 func (w *Workload) ComputeBalances(paymentCount uint64) []int64 {
