@@ -89,6 +89,10 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
+		if i.log.IsCorruptAfter(i.engine.AppliedSequence()) {
+			// No snapshot of this node would help a child past the damage.
+			return &restartError{"verify the log after a read error", func() error { return nil }}
+		}
 		err := i.log.Maintain(min(i.engine.Durable(), i.donor.RetainedSequence()))
 		if err = errors.Join(err, i.log.FinalizeDiscards(i.getCommit())); err != nil {
 			i.Logger.Warn("maintain the log", "error", err)

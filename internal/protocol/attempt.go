@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/gtid"
 )
 
 type attemptPhase uint8
@@ -116,7 +117,7 @@ func (r *Replica) advanceFencing() {
 	if !found {
 		return
 	}
-	candidate, found := r.chooseCandidate()
+	candidate, found := r.chooseCandidate(source.Log)
 	if !found {
 		return
 	}
@@ -216,7 +217,7 @@ func (a *attempt) listTrustedReplies() []FenceReply {
 
 // chooseCandidate returns the best eligible voter (F3). It briefly waits for
 // more replies if that is not the one asked for.
-func (r *Replica) chooseCandidate() (FenceReply, bool) {
+func (r *Replica) chooseCandidate(chosen gtid.Checkpoint) (FenceReply, bool) {
 	a := r.attempt
 	voters := listMembers(a.replies)
 	eligible := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool { return r.canLead(reply.Member.ID, voters) })
@@ -228,7 +229,9 @@ func (r *Replica) chooseCandidate() (FenceReply, bool) {
 		return cmp.Or(
 			prefer(a.target, x, y),
 			cmp.Compare(y.Handicap, x.Handicap),
-			compareLogs(x, y),
+			// The least to copy, and then nothing to discard, which may be errant.
+			cmp.Compare(x.Log.History.CommonPrefix(chosen.History), y.Log.History.CommonPrefix(chosen.History)),
+			compareBools(x.Log.Position() == chosen.Position(), y.Log.Position() == chosen.Position()),
 			prefer(r.plan.PreferredPrimary, x, y),
 			prefer(r.options.ID, x, y), // The coordinator has just reached the store.
 		)

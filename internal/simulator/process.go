@@ -187,8 +187,11 @@ func (p *process) tick() {
 	}
 }
 
-// maintainData flushes storage and purges the log. Errors leave both usable.
+// maintainData flushes storage and purges the log.
 func (p *process) maintainData() error {
+	if p.log.IsCorruptAfter(p.storage.getApplied()) {
+		return errors.New("verify the log after a read error")
+	}
 	if applied := p.storage.applied; applied.History.Last().Sequence > p.storage.durable {
 		if err := writeStorage(p.disk, p.directory.StoragePath(), applied); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -9,12 +10,10 @@ import (
 	"example.com/cascade/internal/protocol"
 )
 
-const (
-	// scenarioSeedCount is the number of timings under which each scenario runs.
-	scenarioSeedCount = 10
-	// forever outlasts every scenario.
-	forever = time.Hour
-)
+var scenarioSeedCount = flag.Uint64("scenario-seed-count", 10, "number of timings under which each scenario runs")
+
+// forever outlasts every scenario.
+const forever = time.Hour
 
 // scenario is a simulation that a test scripts. It has every check of a random run.
 type scenario struct {
@@ -43,7 +42,7 @@ func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 	for _, edit := range edits {
 		edit(&config)
 	}
-	for seed := range uint64(scenarioSeedCount) {
+	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(config, newRandom(seed), getTrace())}
 		err := s.run(func() {
 			s.expectRecovery()

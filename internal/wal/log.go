@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 
@@ -130,6 +131,15 @@ type Log struct {
 // Damaged reports whether Open found that a synced frame fails validation. The
 // log then ends before that frame.
 func (l *Log) Damaged() bool { return l.damaged }
+
+// IsCorruptAfter reports whether a cursor has failed to read a segment that
+// holds frames after sequence. Opening the log again finds the damage (D2).
+func (l *Log) IsCorruptAfter(sequence gtid.Sequence) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	first := max(l.countSegmentsBefore(sequence+1)-1, 0)
+	return l.synced.Position().Sequence > sequence && slices.ContainsFunc(l.segments[first:], func(s *segment) bool { return s.isCorrupt })
+}
 
 // Last returns the end of the last appended frame.
 func (l *Log) Last() gtid.Position {
