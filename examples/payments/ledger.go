@@ -1,0 +1,217 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cascade/client"
+)
+
+const (
+	// clearingReserve funds each clearing account, because TRANSFER allows no
+	// overdraft. A book's net position is its clearing balance minus the reserve.
+	clearingReserve = 1 << 60
+	// pageSize bounds a statement, and the payments that one recovery pass completes per book.
+	pageSize = 100
+)
+
+var (
+	errInvalid        = errors.New("invalid request")
+	errUnknownAccount = errors.New("unknown account")
+)
+
+// database is the part of *client.Client that the ledger uses.
+type database interface {
+	Transfer(ctx context.Context, payment client.Payment) (client.Receipt, error)
+	Write(ctx context.Context, command ...string) (client.Reply, client.Token)
+	Read(ctx context.Context, command ...string) client.Reply
+	ReadAfter(ctx context.Context, token client.Token, command ...string) client.Reply
+}
+
+// account is a name within a book. The book is the hash tag, so it is on one shard.
+type account struct {
+	Book string `json:"book"`
+	Name string `json:"name"`
+}
+
+func formatKey(book string, parts ...string) string {
+	return "{" + book + "}:" + strings.Join(parts, ":")
+}
+
+func (a account) formatBalanceKey() string   { return formatKey(a.Book, "balance", a.Name) }
+func (a account) formatStatementKey() string { return formatKey(a.Book, "statement", a.Name) }
+
+// payment is identified by its ID within the sender's book.
+type payment struct {
+	ID     string  `json:"id"`
+	From   account `json:"from"`
+	To     account `json:"to"`
+	Amount int64   `json:"amount"`
+}
+
+// receipt has a token for each side, since a token belongs to one shard.
+type receipt struct {
+	FromToken string `json:"from_token"`
+	ToToken   string `json:"to_token"`
+}
+
+// ledger keeps no state of its own, so any number of instances can run.
+type ledger struct {
+	database database
+	books    []string
+}
+
+func (l *ledger) write(ctx context.Context, command ...string) (client.Token, error) {
+	reply, token := l.database.Write(ctx, command...)
+	return token, reply.Error()
+}
+
+func (l *ledger) checkAccountName(target account) error {
+	if !slices.Contains(l.books, target.Book) || target.Name == "" {
+		return fmt.Errorf("%w: account=%+v needs a name and one of books=%v", errInvalid, target, l.books)
+	}
+	return nil
+}
+
+// openAccount does nothing if the account exists.
+func (l *ledger) openAccount(ctx context.Context, target account, balance int64) error {
+	if err := l.checkAccountName(target); err != nil {
+		return err
+	}
+	if _, err := l.write(ctx, "SETNX", formatKey(target.Book, "clearing"), strconv.Itoa(clearingReserve)); err != nil {
+		return err
+	}
+	_, err := l.write(ctx, "SETNX", target.formatBalanceKey(), strconv.FormatInt(balance, 10))
+	return err
+}
+
+// submitPayment first records the payment as pending. From then on it is
+// completed even if this process crashes. Repeating the call is safe.
+func (l *ledger) submitPayment(ctx context.Context, p payment) (receipt, error) {
+	if p.Amount <= 0 || p.From == p.To {
+		return receipt{}, fmt.Errorf("%w: amount=%d must be positive and the accounts must differ", errInvalid, p.Amount)
+	}
+	// Accounts are never deleted, so after this check the second transfer cannot lack its recipient.
+	for _, party := range []account{p.From, p.To} {
+		if err := l.checkAccountName(party); err != nil {
+			return receipt{}, err
+		}
+		if err := l.database.Read(ctx, "GET", party.formatBalanceKey()).Error(); err != nil {
+			return receipt{}, wrapNotFound(err, party)
+		}
+	}
+	if _, err := l.addEntry(ctx, formatKey(p.From.Book, "pending"), p); err != nil {
+		return receipt{}, err
+	}
+	return l.completePayment(ctx, p)
+}
+
+// completePayment runs every step of a pending payment. Each is idempotent.
+func (l *ledger) completePayment(ctx context.Context, p payment) (result receipt, err error) {
+	err = l.moveMoney(ctx, p)
+	if err == nil {
+		result.FromToken, err = l.addEntry(ctx, p.From.formatStatementKey(), p)
+	}
+	if err == nil {
+		result.ToToken, err = l.addEntry(ctx, p.To.formatStatementKey(), p)
+	}
+	if err != nil && !isDeclined(err) {
+		return receipt{}, err
+	}
+	if _, err := l.write(ctx, "ZREM", formatKey(p.From.Book, "pending"), encodePayment(p)); err != nil {
+		return receipt{}, err
+	}
+	return result, err
+}
+
+// moveMoney is one transfer within a book, and two between books.
+func (l *ledger) moveMoney(ctx context.Context, p payment) error {
+	// The memo makes a reused ID with another recipient a conflict.
+	debit := client.Payment{
+		Key: formatKey(p.From.Book, "payment", p.ID), From: p.From.formatBalanceKey(), To: p.To.formatBalanceKey(),
+		Amount: p.Amount, Memo: encodePayment(p),
+	}
+	if p.From.Book == p.To.Book {
+		_, err := l.database.Transfer(ctx, debit)
+		return err
+	}
+	credit := debit
+	debit.To = formatKey(p.From.Book, "clearing")
+	credit.Key, credit.From = formatKey(p.To.Book, "credit", p.From.Book, p.ID), formatKey(p.To.Book, "clearing")
+	if _, err := l.database.Transfer(ctx, debit); err != nil {
+		return err
+	}
+	if _, err := l.database.Transfer(ctx, credit); err != nil {
+		// The cause is not wrapped: after the debit no failure is a decline, and the payment must stay pending.
+		return fmt.Errorf("credit payment id=%s in book=%s: %s", p.ID, p.To.Book, err.Error())
+	}
+	return nil
+}
+
+// recoverPayments completes the payments that were submitted before submittedBefore and are still pending.
+func (l *ledger) recoverPayments(ctx context.Context, submittedBefore time.Time) error {
+	var failures []error
+	for _, book := range l.books {
+		pending, err := decodePayments(l.database.Read(ctx, "ZRANGE", formatKey(book, "pending"),
+			"-inf", formatScore(submittedBefore), "BYSCORE", "LIMIT", "0", strconv.Itoa(pageSize)))
+		failures = append(failures, err)
+		for _, p := range pending {
+			if _, err := l.completePayment(ctx, p); !isDeclined(err) {
+				failures = append(failures, err)
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// getBalance reads from a nearby replica that has applied token.
+func (l *ledger) getBalance(ctx context.Context, target account, token client.Token) (int64, error) {
+	balance, err := l.database.ReadAfter(ctx, token, "GET", target.formatBalanceKey()).AsInt64()
+	return balance, wrapNotFound(err, target)
+}
+
+// getStatement returns the latest payments, newest first, from a nearby replica that has applied token.
+func (l *ledger) getStatement(ctx context.Context, target account, token client.Token) ([]payment, error) {
+	return decodePayments(l.database.ReadAfter(ctx, token, "ZRANGE", target.formatStatementKey(), "0", strconv.Itoa(pageSize-1), "REV"))
+}
+
+// addEntry adds p to a sorted set that is ordered by time. A repeated call keeps the first time.
+func (l *ledger) addEntry(ctx context.Context, key string, p payment) (token string, err error) {
+	written, err := l.write(ctx, "ZADD", key, "NX", formatScore(time.Now()), encodePayment(p))
+	return written.String(), err
+}
+
+func isDeclined(err error) bool {
+	return errors.Is(err, client.ErrInsufficientFunds) || errors.Is(err, client.ErrConflict)
+}
+
+func wrapNotFound(err error, target account) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("%w: %+v", errUnknownAccount, target)
+	}
+	return err
+}
+
+func formatScore(instant time.Time) string { return strconv.FormatInt(instant.UnixMicro(), 10) }
+
+func encodePayment(p payment) string {
+	encoded, _ := json.Marshal(p) // Strings and integers always encode.
+	return string(encoded)
+}
+
+func decodePayments(reply client.Reply) ([]payment, error) {
+	members, err := reply.AsStrSlice()
+	payments := make([]payment, len(members))
+	for index, member := range members {
+		if err := json.Unmarshal([]byte(member), &payments[index]); err != nil {
+			return nil, fmt.Errorf("decode payment at index=%d: %w", index, err)
+		}
+	}
+	return payments, err
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/devcluster/devtest"
+)
+
+var books = []string{"eu", "us"}
+
+// crashingDatabase fails every write after the first remainingCount, as if the service had died there.
+type crashingDatabase struct {
+	*client.Client
+	remainingCount int
+}
+
+var errCrashed = errors.New("the service has crashed")
+
+func (d *crashingDatabase) Transfer(ctx context.Context, p client.Payment) (client.Receipt, error) {
+	if d.remainingCount--; d.remainingCount < 0 {
+		return client.Receipt{}, errCrashed
+	}
+	return d.Client.Transfer(ctx, p)
+}
+
+func (d *crashingDatabase) Write(ctx context.Context, command ...string) (client.Reply, client.Token) {
+	if d.remainingCount--; d.remainingCount < 0 {
+		return valkey.NewErrorResult(errCrashed), client.Token{}
+	}
+	return d.Client.Write(ctx, command...)
+}
+
+type service struct{ http.Handler }
+
+func newService(database database) service {
+	return service{newHandler(&ledger{database: database, books: books})}
+}
+
+func (s service) send(t *testing.T, method, path, body string, expectedStatus int) string {
+	t.Helper()
+	response := httptest.NewRecorder()
+	s.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)))
+	if response.Code != expectedStatus {
+		t.Fatalf("%s %s: status=%d body=%q, expected status=%d", method, path, response.Code, response.Body, expectedStatus)
+	}
+	return strings.TrimSpace(response.Body.String())
+}
+
+func (s service) sendPayment(t *testing.T, p payment, expectedStatus int) (result receipt) {
+	t.Helper()
+	body := s.send(t, http.MethodPut, "/payments/"+p.ID, encodePayment(p), expectedStatus)
+	if err := json.Unmarshal([]byte(body), &result); err != nil && expectedStatus == http.StatusOK {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func (s service) expectAccount(t *testing.T, target account, token string, balance int, statement ...payment) {
+	t.Helper()
+	for resource, value := range map[string]any{"balance": balance, "statement": statement} {
+		expected, _ := json.Marshal(value)
+		path := fmt.Sprintf("/accounts/%s/%s/%s?token=%s", target.Book, target.Name, resource, token)
+		if actual := s.send(t, http.MethodGet, path, "", http.StatusOK); actual != string(expected) {
+			t.Errorf("GET %s = %s, expected %s", path, actual, expected)
+		}
+	}
+}
+
+func (s service) openAccount(t *testing.T, book, name string) account {
+	t.Helper()
+	s.send(t, http.MethodPut, "/accounts/"+book+"/"+name, `{"balance": 100}`, http.StatusOK)
+	return account{Book: book, Name: name}
+}
+
+func TestPaymentsService(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
+	// The service writes to the primaries and reads from the distant region's readers.
+	cascade, err := client.Connect(t.Context(), client.Options{Addresses: cluster.ListClientAddresses(), Region: "east"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cascade.Close()
+	if cascade.ShardIndex(books[0]) == cascade.ShardIndex(books[1]) {
+		t.Fatalf("books=%v are on one shard", books)
+	}
+	api := newService(cascade)
+
+	t.Run("a repeated payment is applied once and can be read at once", func(t *testing.T) {
+		ann, bob, eve := api.openAccount(t, "eu", "ann"), api.openAccount(t, "eu", "bob"), api.openAccount(t, "us", "eve")
+		local, foreign := payment{"p1", ann, bob, 30}, payment{"p2", ann, eve, 20}
+		for range 2 {
+			api.expectAccount(t, bob, api.sendPayment(t, local, http.StatusOK).ToToken, 130, local)
+		}
+		result := api.sendPayment(t, foreign, http.StatusOK)
+		api.expectAccount(t, eve, result.ToToken, 120, foreign)
+		api.sendPayment(t, payment{"p2", ann, bob, 20}, http.StatusConflict)
+		api.sendPayment(t, payment{"p3", ann, eve, 51}, http.StatusPaymentRequired)
+		api.sendPayment(t, payment{"p4", ann, account{"us", "missing"}, 1}, http.StatusNotFound)
+		api.sendPayment(t, payment{"p5", ann, eve, -1}, http.StatusBadRequest)
+		api.expectAccount(t, ann, api.sendPayment(t, foreign, http.StatusOK).FromToken, 50, foreign, local)
+	})
+
+	t.Run("payments between shards complete after the service and a primary crash", func(t *testing.T) {
+		const writesPerPayment = 6
+		var interrupted []payment
+		for writeCount := 1; writeCount < writesPerPayment; writeCount++ {
+			name := fmt.Sprint("crash", writeCount)
+			p := payment{name, api.openAccount(t, "eu", name), api.openAccount(t, "us", name), 10}
+			newService(&crashingDatabase{cascade, writeCount}).sendPayment(t, p, http.StatusServiceUnavailable)
+			interrupted = append(interrupted, p)
+		}
+		primary, err := cluster.WaitForPrimary(t.Context(), cascade.ShardIndex("eu"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := cluster.Kill(primary.ID); err != nil {
+			t.Fatal(err)
+		}
+
+		restarted := &ledger{database: cascade, books: books}
+		if err := restarted.recoverPayments(t.Context(), time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		tokens, clearingSum := map[string]string{}, int64(0)
+		for _, book := range books {
+			reply, token := cascade.Write(t.Context(), "INCRBY", formatKey(book, "clearing"), "0")
+			balance, err := reply.AsInt64()
+			if err != nil {
+				t.Fatal(err)
+			}
+			tokens[book], clearingSum = token.String(), clearingSum+balance-clearingReserve
+		}
+		for _, p := range interrupted {
+			api.expectAccount(t, p.From, tokens["eu"], 90, p)
+			api.expectAccount(t, p.To, tokens["us"], 110, p)
+		}
+		pendingCount, err := cascade.Read(t.Context(), "ZCARD", formatKey("eu", "pending")).AsInt64()
+		if clearingSum != 0 || pendingCount != 0 || err != nil {
+			t.Errorf("clearing_sum=%d pending_count=%d error=%v, expected none", clearingSum, pendingCount, err)
+		}
+	})
+}
