@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -104,15 +105,19 @@ func (r *Result) printEvents(printf func(format string, arguments ...any)) {
 		gaps := gapsByKind[kind]
 		printf("%s\t%d\t%.1f\t%.1f", kind, len(gaps), computeMedian(gaps), slices.Max(gaps))
 	}
-	var stalls []string
-	for _, gap := range r.Gaps {
-		if gap.NewEpoch == 0 {
-			stalls = append(stalls, fmt.Sprintf("%.0f ms at %.1f s", gap.DurationMs, gap.Start.Sub(r.Start).Seconds()))
-		}
+	r.printOtherGaps(printf)
+}
+
+// printOtherGaps lists the longest gaps that did not end with a new epoch.
+func (r *Result) printOtherGaps(printf func(format string, arguments ...any)) {
+	const maxListedCount = 8
+	gaps := slices.DeleteFunc(slices.Clone(r.Gaps), func(gap load.Gap) bool { return gap.NewEpoch != 0 })
+	slices.SortFunc(gaps, func(a, b load.Gap) int { return cmp.Compare(b.DurationMs, a.DurationMs) })
+	var descriptions []string
+	for _, gap := range gaps[:min(len(gaps), maxListedCount)] {
+		descriptions = append(descriptions, fmt.Sprintf("%.0f ms at %.1f s", gap.DurationMs, gap.Start.Sub(r.Start).Seconds()))
 	}
-	if len(stalls) > 0 {
-		const maxListedCount = 12
-		printf("%d gaps without a change of primary, starting with: %s",
-			len(stalls), strings.Join(stalls[:min(len(stalls), maxListedCount)], ", "))
+	if len(gaps) > 0 {
+		printf("longest of %d gaps without a new epoch: %s", len(gaps), strings.Join(descriptions, ", "))
 	}
 }

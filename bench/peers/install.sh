@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Installs the peers, peerbench and cascade under one directory:
+#
+#   install.sh --prefix DIRECTORY [--peers "postgres mysql valkey etcd"]
+#
+# It needs Go and micromamba. Each subdirectory is self-contained and can be
+# copied to another path or machine; the largest, mysql, has about 330 MiB. A
+# copy of postgres creates a symbolic link at its original path when it starts.
+source "$(dirname "$0")/common.sh"
+prefix=required peers="postgres mysql valkey etcd"
+parse_options "$@"
+prefix=$(realpath -m "$prefix")
+cd "$(dirname "$0")/.."
+
+install_package() {
+	[[ ! -d $prefix/$1 ]] || return 0
+	micromamba create --quiet --yes --prefix "$prefix/$1" --channel conda-forge "${@:2}"
+	echo "$prefix/$1" >"$prefix/$1/installed-at"
+}
+
+export CGO_ENABLED=0
+for peer in $peers; do
+	case $peer in
+	postgres) install_package postgres postgresql=18 ;;
+	mysql) install_package mysql mysql-server=9 mysql-client=9 ;;
+	valkey) install_package valkey valkey-server=9 ;;
+	# conda-forge's etcd is three minor versions behind the one that Cascade embeds.
+	etcd) go build -o "$prefix/etcd/bin/etcd" go.etcd.io/etcd/server/v3 ;;
+	*) fail "peer=$peer: expected postgres, mysql, valkey or etcd" ;;
+	esac
+done
+go build -o "$prefix/bin/peerbench" ./peerbench
+go -C .. build -o "$prefix/bin/cascade" ./cmd/cascade
