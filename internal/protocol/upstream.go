@@ -29,6 +29,9 @@ type upstream struct {
 	// that no longer had the next frame.
 	tried, purged []string
 	search        pacer
+	// isSearchNext follows a probe of the planned parent. One with a round trip
+	// above reconnectInterval is always due again, and would starve the search.
+	isSearchNext bool
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
 	needsPrimary bool
 }
@@ -86,7 +89,7 @@ func (r *Replica) advanceUpstream() {
 		return
 	}
 	if planned := r.getPlannedSource(); planned != u.planned {
-		u.planned, u.plannedError, u.retry = planned, "", pacer{}
+		u.planned, u.plannedError, u.retry, u.isSearchNext = planned, "", pacer{}, false
 		r.closeStreams(func(s *stream) bool { return s == u.probe })
 	}
 	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
@@ -98,14 +101,16 @@ func (r *Replica) advanceUpstream() {
 		return
 	}
 	isOnPlan := u.current != nil && u.current.source == u.planned && !r.isSilent(u.current)
+	isSearchDue := !isWorking && r.shouldSearch()
 	switch {
-	case !isOnPlan && u.planned.parent != "" && r.now >= u.retry.dueAt:
-		u.probe = r.openStream(u.planned)
+	case !isOnPlan && u.planned.parent != "" && r.now >= u.retry.dueAt && (!isSearchDue || !u.isSearchNext):
+		u.probe, u.isSearchNext = r.openStream(u.planned), true
 		u.retry.dueAt = r.now + reconnectInterval
 		if isWorking {
 			u.retry.dueAt = r.now + returnInterval
 		}
-	case !isWorking && r.shouldSearch():
+	case isSearchDue:
+		u.isSearchNext = false
 		r.probeNextParent()
 	}
 }
