@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -68,10 +69,17 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 	if result, err = p.restoreStaging(ctx, staging, memoryBudget); err != nil {
 		return Result{}, errors.Join(fmt.Errorf("restore data_directory=%s: %w", options.Path, err), options.FS.RemoveAll(staging.Path))
 	}
-	if err := directory.SaveState(protocol.DurableState{PromisedEpoch: p.highestEpoch + epochGap}); err != nil {
+	state := protocol.DurableState{PromisedEpoch: p.highestEpoch + epochGap}
+	if err := directory.SaveState(state); err != nil {
 		return Result{}, err
 	}
-	return result, directory.InstallStaging(false)
+	if err := directory.InstallStaging(false); err != nil {
+		return Result{}, err
+	}
+	// Store recovery names its source by incarnation, so the node must have one
+	// before it first boots, and must then keep it (D2).
+	state.Incarnation, state.BootCounter = "restored-"+rand.Text(), 1
+	return result, directory.SaveState(state)
 }
 
 func (p Plan) restoreStaging(ctx context.Context, staging datadir.Layout, memoryBudget int64) (Result, error) {

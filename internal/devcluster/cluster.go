@@ -14,10 +14,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/datadir"
 	"example.com/cascade/internal/emulation"
 	"example.com/cascade/internal/jsonhttp"
 	"example.com/cascade/internal/transport"
@@ -193,10 +197,21 @@ func (c *Cluster) GetProcess(id string) (Process, error) {
 // Bootstrap creates the shards that the store does not have yet. Start calls it
 // unless Options.SkipWait is set.
 func (c *Cluster) Bootstrap(ctx context.Context) error {
+	request := adminapi.Request{Kind: adminapi.KindBootstrap}
+	if slices.ContainsFunc(c.Config.Nodes, isRestored) {
+		request.Kind = adminapi.KindRecoverStore
+	}
 	return retry(ctx, func() error {
-		_, err := c.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindBootstrap}, nil)
+		_, err := c.Admin.Execute(ctx, request, nil)
 		return err
 	})
+}
+
+// isRestored reports whether `cascade restore` filled the node's data
+// directory, and no store has adopted the node since.
+func isRestored(node config.Node) bool {
+	state, err := datadir.Layout{FS: vfs.Default, Path: node.DataDirectory}.ReadState()
+	return err == nil && state.PromisedEpoch > 0 && state.StoreID == ""
 }
 
 // WaitUntilHealthy waits until every shard is writable, with all of its nodes
