@@ -129,7 +129,7 @@ func (e *execution) saveCollection(c *collection) {
 
 // deleteElements deletes the elements of value, if it is a collection, in constant time.
 func (e *execution) deleteElements(value storedValue) error {
-	if value.kind != kindHash && value.kind != kindSortedSet {
+	if !value.kind.isCollection() {
 		return nil
 	}
 	c, err := openCollection(nil, value, value.kind)

@@ -63,6 +63,19 @@ func TestIdempotentReplyThatCannotBeReplayed(t *testing.T) {
 	expectReply(t, connection, "GET a", "2")
 }
 
+func TestElementReadsArePredicted(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "IDEMPOTENT {s} 1000000 first HSET {s}h a 1", "*2 :1 ...")
+	expectReply(t, connection, "ZADD {s}z 1 a", ":1")
+	connection.Store.UnpredictedReadCount = 0
+	for request := range strings.SplitSeq("HSET {s}h a 1 b 2;HGET {s}h a;HMGET {s}h a c;HINCRBY {s}h a 1;ZADD {s}z NX CH 1 a 2 b;"+
+		"ZINCRBY {s}z 1 a;MULTI;MSET {s}a 1 {s}b 1;IDEMPOTENT {s} 1000000 second ZREM {s}z b;HDEL {s}h b;EXEC", ";") {
+		if execute(t, connection, strings.Fields(request)...); connection.Store.UnpredictedReadCount > 0 {
+			t.Fatalf("request=%q read an element that ListElementKeys did not list", request)
+		}
+	}
+}
+
 func addMembers(t *testing.T, connection *commandtest.Connection, key string, count int) {
 	t.Helper()
 	const batchSize = 10_000

@@ -28,7 +28,9 @@ type Spec struct {
 
 	// parse, if set, validates and decodes the operands during Session.Prepare.
 	parse func(call *Call) error
-	run   handler
+	// locateMembers, if set, finds the members that the command looks up in its collection.
+	locateMembers memberLocator
+	run           handler
 }
 
 // handler executes a call. If it returns a replyError, its output is dropped.

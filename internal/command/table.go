@@ -49,24 +49,24 @@ var specs = []*Spec{
 	newSingleKeySpec("decrby", 3, FlagWrite, runDecrementBy),
 	newSingleKeySpec("incrbyfloat", 3, FlagWrite, runIncrementByFloat),
 
-	newSingleKeySpec("hget", 3, FlagReadOnly, runHashGet),
-	newSingleKeySpec("hmget", -3, FlagReadOnly, runHashMultiGet),
-	newSingleKeySpec("hexists", 3, FlagReadOnly, runHashExists),
-	newSingleKeySpec("hstrlen", 3, FlagReadOnly, runHashStringLength),
+	newMemberSpec("hget", 3, FlagReadOnly, locateFirstMember, runHashGet),
+	newMemberSpec("hmget", -3, FlagReadOnly, locateAllMembers, runHashMultiGet),
+	newMemberSpec("hexists", 3, FlagReadOnly, locateFirstMember, runHashExists),
+	newMemberSpec("hstrlen", 3, FlagReadOnly, locateFirstMember, runHashStringLength),
 	newSingleKeySpec("hlen", 2, FlagReadOnly, runHashLength),
 	newSingleKeySpec("hgetall", 2, FlagReadOnly|flagElementRange, runHashGetAll),
 	newSingleKeySpec("hkeys", 2, FlagReadOnly|flagElementRange, runHashKeys),
 	newSingleKeySpec("hvals", 2, FlagReadOnly|flagElementRange, runHashValues),
 	newSingleKeySpec("hscan", -3, FlagReadOnly|flagElementRange, runHashScan),
-	newSingleKeySpec("hset", -4, FlagWrite, runHashSet),
-	newSingleKeySpec("hmset", -4, FlagWrite, runHashMultiSet),
-	newSingleKeySpec("hsetnx", 4, FlagWrite, runHashSetIfAbsent),
-	newSingleKeySpec("hdel", -3, FlagWrite, runHashDelete),
-	newSingleKeySpec("hincrby", 4, FlagWrite, runHashIncrementBy),
-	newSingleKeySpec("hincrbyfloat", 4, FlagWrite, runHashIncrementByFloat),
+	newMemberSpec("hset", -4, FlagWrite, locatePairedFields, runHashSet),
+	newMemberSpec("hmset", -4, FlagWrite, locatePairedFields, runHashMultiSet),
+	newMemberSpec("hsetnx", 4, FlagWrite, locateFirstMember, runHashSetIfAbsent),
+	newMemberSpec("hdel", -3, FlagWrite, locateAllMembers, runHashDelete),
+	newMemberSpec("hincrby", 4, FlagWrite, locateFirstMember, runHashIncrementBy),
+	newMemberSpec("hincrbyfloat", 4, FlagWrite, locateFirstMember, runHashIncrementByFloat),
 
-	newSingleKeySpec("zscore", 3, FlagReadOnly, runSortedSetScore),
-	newSingleKeySpec("zmscore", -3, FlagReadOnly, runSortedSetMultiScore),
+	newMemberSpec("zscore", 3, FlagReadOnly, locateFirstMember, runSortedSetScore),
+	newMemberSpec("zmscore", -3, FlagReadOnly, locateAllMembers, runSortedSetMultiScore),
 	newSingleKeySpec("zcard", 2, FlagReadOnly, runSortedSetCardinality),
 	newSingleKeySpec("zcount", 4, FlagReadOnly|flagElementRange, runSortedSetCount),
 	newSingleKeySpec("zrank", -3, FlagReadOnly|flagElementRange, newRankHandler(ascending)),
@@ -76,9 +76,9 @@ var specs = []*Spec{
 	newSingleKeySpec("zrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true})),
 	newSingleKeySpec("zrevrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true, order: descending})),
 	newSingleKeySpec("zscan", -3, FlagReadOnly|flagElementRange, runSortedSetScan),
-	newSingleKeySpec("zadd", -4, FlagWrite, runSortedSetAdd),
-	newSingleKeySpec("zincrby", 4, FlagWrite, runSortedSetIncrementBy),
-	newSingleKeySpec("zrem", -3, FlagWrite, runSortedSetRemove),
+	newMemberSpec("zadd", -4, FlagWrite, locateScoredMembers, runSortedSetAdd),
+	newMemberSpec("zincrby", 4, FlagWrite, locateScoredMembers, runSortedSetIncrementBy),
+	newMemberSpec("zrem", -3, FlagWrite, locateAllMembers, runSortedSetRemove),
 	newSingleKeySpec("zremrangebyrank", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{})),
 	newSingleKeySpec("zremrangebyscore", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{isByScore: true})),
 	newSingleKeySpec("zpopmin", -2, FlagWrite|flagElementRange, newPopHandler(ascending)),
@@ -97,6 +97,12 @@ func indexSpecs() map[string]*Spec {
 
 func newSingleKeySpec(name string, arity int, flags Flags, run handler) *Spec {
 	return &Spec{Name: name, Arity: arity, Flags: flags, FirstKey: 1, LastKey: 1, KeyStep: 1, run: run}
+}
+
+func newMemberSpec(name string, arity int, flags Flags, locateMembers memberLocator, run handler) *Spec {
+	spec := newSingleKeySpec(name, arity, flags, run)
+	spec.locateMembers = locateMembers
+	return spec
 }
 
 func newMultiKeySpec(name string, arity int, flags Flags, keyStep int, run handler) *Spec {

@@ -31,6 +31,8 @@ func (k valueKind) String() string {
 	}
 }
 
+func (k valueKind) isCollection() bool { return k == kindHash || k == kindSortedSet }
+
 // storedValue is a key's value. The payload is valid until the next storage call.
 type storedValue struct {
 	kind    valueKind

@@ -22,6 +22,10 @@ type Store struct {
 	// Writes holds the write set of the latest call.
 	Writes writeset.Builder
 
+	// UnpredictedReadCount counts the GetElement calls that Call.ListElementKeys did not announce.
+	UnpredictedReadCount int
+
+	predicted   [][]byte
 	records     map[string]bool
 	borrowed    [][]byte
 	interpreter *command.Interpreter
@@ -52,12 +56,14 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	}
 	store, reply := c.Store, resp.Writer{Version: c.Version}
 	store.Writes.Reset()
+	if !c.session.Prepare(&c.call, &reply) {
+		return string(reply.Buffer), nil
+	}
+	store.predicted = c.call.ListElementKeys(func(keyIndex int) []byte { return store.Keys[string(c.call.Keys()[keyIndex])] })
 	var err error
-	switch {
-	case !c.session.Prepare(&c.call, &reply):
-	case c.call.RequiresPrimary():
+	if c.call.RequiresPrimary() {
 		err = store.interpreter.Execute(&c.call, store, &reply)
-	default:
+	} else {
 		err = command.ExecuteRead(&c.call, store, &reply)
 	}
 	if store.Writes.Size() > 0 {
@@ -99,7 +105,12 @@ func (s *Store) GTID() gtid.GTID { return s.Next }
 func (s *Store) Get(key, _ []byte) ([]byte, bool, error) { return s.get(s.Keys, key) }
 
 // GetElement implements command.Reader.
-func (s *Store) GetElement(key, _ []byte) ([]byte, bool, error) { return s.get(s.Elements, key) }
+func (s *Store) GetElement(key, _ []byte) ([]byte, bool, error) {
+	if !slices.ContainsFunc(s.predicted, func(predicted []byte) bool { return bytes.Equal(predicted, key) }) {
+		s.UnpredictedReadCount++
+	}
+	return s.get(s.Elements, key)
+}
 
 // IterateElements implements command.Reader.
 func (s *Store) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
