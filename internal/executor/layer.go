@@ -3,7 +3,7 @@ package executor
 import (
 	"bytes"
 	"iter"
-	"unsafe"
+	"slices"
 
 	"github.com/google/btree"
 
@@ -13,10 +13,8 @@ import (
 
 const (
 	// entryOverhead approximates the index memory of one write, in bytes.
-	entryOverhead = 64
-	// A layer that outgrew maxRetainedLayerSize is freed instead of reused.
-	maxRetainedLayerSize = 8 << 20
-	elementTreeDegree    = 16
+	entryOverhead     = 32
+	elementTreeDegree = 16
 )
 
 // entry is the newest write of a key or an element.
@@ -31,55 +29,39 @@ type element struct {
 	entry
 }
 
-// layer indexes the writes of consecutive transactions.
+// layer holds the writes of consecutive transactions.
 type layer struct {
-	keys     map[string]entry
+	keys     keyTable
 	elements *btree.BTreeG[element]
-	// arena holds the newest encoded writes. The indexes point into it and into
-	// the smaller arenas that it replaced, none of which change before reset.
-	arena []byte
-	size  int
+	size     int
 	// last is the sequence of the newest transaction in the layer.
 	last gtid.Sequence
 }
 
 func newLayer() *layer {
-	return &layer{
-		keys:     make(map[string]entry),
-		elements: btree.NewG(elementTreeDegree, func(a, b element) bool { return bytes.Compare(a.key, b.key) < 0 }),
-	}
+	return &layer{elements: btree.NewG(elementTreeDegree, func(a, b element) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
 
-// add copies and indexes encoded writes. It skips range deletions: commands use
-// them only on the elements of a deleted collection, which nothing reads again.
+// add copies encoded writes. It skips range deletions: commands use them only on
+// elements that nothing reads again, such as those of a deleted collection.
 func (l *layer) add(encoded []byte) {
-	if cap(l.arena)-len(l.arena) < len(encoded) {
-		l.arena = make([]byte, 0, max(len(encoded), min(2*cap(l.arena), maxRetainedLayerSize)))
-	}
-	start := len(l.arena)
-	l.arena = append(l.arena, encoded...)
 	l.size += len(encoded)
-	for writes := writeset.NewIterator(l.arena[start:]); writes.Next(); {
+	for writes := writeset.NewIterator(encoded); writes.Next(); {
 		l.size += entryOverhead
 		switch writes.Kind {
 		case writeset.Put, writeset.PutRecord, writeset.Delete:
-			key := unsafe.String(unsafe.SliceData(writes.Key), len(writes.Key))
-			l.keys[key] = entry{writes.Value, writes.Kind != writeset.Delete}
+			l.keys.put(writes.Key, entry{writes.Value, writes.Kind != writeset.Delete})
 		case writeset.PutElement, writeset.DeleteElement:
-			l.elements.ReplaceOrInsert(element{writes.Key, entry{writes.Value, writes.Kind == writeset.PutElement}})
+			copied, keySize := slices.Concat(writes.Key, writes.Value), len(writes.Key)
+			l.elements.ReplaceOrInsert(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})
 		}
 	}
 }
 
-// reset empties the layer and keeps its memory if size is at most maxRetainedSize.
-func (l *layer) reset(maxRetainedSize int) {
-	if l.size > maxRetainedSize {
-		*l = *newLayer()
-		return
-	}
-	clear(l.keys)
+func (l *layer) reset() {
+	l.keys.reset()
 	l.elements.Clear(true)
-	l.arena, l.size = l.arena[:0], 0
+	l.size = 0
 }
 
 // listElements yields the layer's elements in [lower, upper), deletions included.

@@ -61,7 +61,7 @@ func (o *overlay) shrink(applied gtid.Sequence, limit int) bool {
 
 func (o *overlay) rotate() {
 	o.floor, o.retireAtSize = o.retiring.last, 0
-	o.retiring.reset(maxRetainedLayerSize)
+	o.retiring.reset()
 	o.retiring.last = o.active.last
 	o.active, o.retiring = o.retiring, o.active
 }
@@ -74,8 +74,9 @@ type layeredReader struct {
 }
 
 func (r *layeredReader) findKey(key []byte) (entry, bool) {
+	hash := hashKey(key)
 	for _, layer := range r.layers {
-		if written, ok := layer.keys[string(key)]; ok {
+		if written, ok := layer.keys.get(hash, key); ok {
 			return written, true
 		}
 	}
@@ -145,9 +146,9 @@ func (r *layeredReader) ScanKeys(cursor uint64, count int, visit func(key, value
 	if cursor == 0 {
 		for index, layer := range r.layers {
 			above := layeredReader{layers: r.layers[:index]}
-			for key, written := range layer.keys {
-				if _, isHidden := above.findKey([]byte(key)); written.exists && !isHidden {
-					visit([]byte(key), written.value)
+			for key, written := range layer.keys.listEntries() {
+				if _, isHidden := above.findKey(key); written.exists && !isHidden {
+					visit(key, written.value)
 				}
 			}
 		}

@@ -103,7 +103,7 @@ func TestPaymentAllocatesNothing(t *testing.T) {
 		p.updateOverlay()
 		allocationCount := testing.AllocsPerRun(10, func() {
 			p.executeGroup(&group.Group)
-			p.overlay.active.reset(maxRetainedLayerSize)
+			p.overlay.active.reset()
 			p.transaction.Reset()
 			p.open.groups = p.open.groups[:0]
 		})

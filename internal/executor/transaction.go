@@ -6,9 +6,6 @@ import (
 	"example.com/cascade/internal/writeset"
 )
 
-// maxRetainedOwnWritesSize keeps the reset of transaction.ownWrites cheap.
-const maxRetainedOwnWritesSize = 16 << 10
-
 // transaction implements command.Transaction for one request at a time. Writes
 // go to the open frame's Builder, and reach the overlay only on commit.
 type transaction struct {
@@ -80,7 +77,7 @@ func (t *transaction) abort() {
 
 func (t *transaction) clearOwnWrites() {
 	if t.indexedSize > 0 {
-		t.ownWrites.reset(maxRetainedOwnWritesSize)
+		t.ownWrites.reset()
 		t.indexedSize = 0
 	}
 }

@@ -66,6 +66,7 @@ func listLocalSpecs() []command.Spec {
 
 func (c *connection) runLocalCommand(local *localCommand, arguments [][]byte) {
 	if spec := (command.Spec{Arity: local.arity}); !spec.AcceptsArgumentCount(len(arguments)) {
+		c.session.Abort()
 		c.writeArityError(local.name)
 		return
 	}
