@@ -86,8 +86,8 @@ func (e *Executor) readWithGuard(call *command.Call, replies *resp.Writer, check
 	return err
 }
 
-// guardedReader calls check before each key or element that it returns, and
-// fails with its error. That stops a command whose reply outgrows its memory.
+// guardedReader calls check before each read and each visit, and fails with its
+// error. That stops a command whose reply outgrows its memory.
 type guardedReader struct {
 	reader storage.Reader
 	check  func() error
@@ -108,7 +108,10 @@ func (r *guardedReader) GetElement(key, buffer []byte) ([]byte, bool, error) {
 }
 
 func (r *guardedReader) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	var checkErr error
+	checkErr := r.check()
+	if checkErr != nil {
+		return checkErr
+	}
 	err := r.reader.IterateElements(lower, upper, reverse, func(key, value []byte) bool {
 		checkErr = r.check()
 		return checkErr == nil && visit(key, value)
@@ -117,7 +120,10 @@ func (r *guardedReader) IterateElements(lower, upper []byte, reverse bool, visit
 }
 
 func (r *guardedReader) ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (uint64, error) {
-	var checkErr error
+	checkErr := r.check()
+	if checkErr != nil {
+		return 0, checkErr
+	}
 	next, err := r.reader.ScanKeys(cursor, count, func(key, value []byte) {
 		if checkErr == nil {
 			checkErr = r.check()
