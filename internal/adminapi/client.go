@@ -15,6 +15,7 @@ import (
 
 	"example.com/cascade/internal/hedge"
 	"example.com/cascade/internal/jsonhttp"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -155,12 +156,8 @@ func (c *Client) waitForRevision(ctx context.Context, current Operation) (Operat
 			return next, nil
 		case jsonhttp.IsRefusal(err):
 			return current, err
-		case err != nil:
-			select {
-			case <-ctx.Done():
-				return current, errors.Join(ctx.Err(), err)
-			case <-time.After(MaxPollDuration):
-			}
+		case err != nil && !wakeup.Sleep(ctx, MaxPollDuration):
+			return current, errors.Join(ctx.Err(), err)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/storemember"
 	"example.com/cascade/internal/topology"
 	"example.com/cascade/internal/transport"
 )
@@ -64,12 +65,14 @@ func Run(ctx context.Context, options Options) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	if len(options.Cluster.ExternalStore) == 0 {
-		member, err := startMember(options, self)
+		member, err := storemember.Start(ctx, storemember.Options{
+			Cluster: options.Cluster, Self: self, Network: options.Network, Logger: options.Logger,
+		})
 		if err != nil {
 			return err
 		}
 		defer member.Close() // Last, so that the leader can resign through it.
-		group.Go(func() error { return waitForMember(ctx, member) })
+		group.Go(func() error { return member.Wait(ctx) })
 	}
 	store, err := topology.Connect(ctx, topology.Options{
 		Endpoints: options.Cluster.ListStoreAddresses(), ClusterID: options.Cluster.ID,
@@ -123,14 +126,4 @@ func (c *controller) serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("serve the admin API on address=%s: %w", listener.Addr(), err)
 	}
 	return nil
-}
-
-// sleep waits for duration, and reports false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -50,7 +51,7 @@ func (e *election) run(ctx context.Context, lead func(context.Context)) {
 		if e.campaign(ctx); e.isLeader() {
 			e.serveTerm(ctx, lead)
 		}
-		if !sleep(ctx, renewalInterval) {
+		if !wakeup.Sleep(ctx, renewalInterval) {
 			return
 		}
 	}
@@ -61,7 +62,7 @@ func (e *election) serveTerm(ctx context.Context, lead func(context.Context)) {
 	termContext, endTerm := context.WithCancel(ctx)
 	var term sync.WaitGroup
 	term.Go(func() { lead(termContext) })
-	for e.isLeader() && sleep(ctx, renewalInterval) {
+	for e.isLeader() && wakeup.Sleep(ctx, renewalInterval) {
 		e.campaign(ctx)
 	}
 	endTerm()

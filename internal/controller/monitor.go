@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/planner"
 	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 func (c *controller) monitor(ctx context.Context) {
 	isReportedDown := make(map[string]bool)
 	var polledAt, prunedAt time.Time
-	for sleep(ctx, monitorInterval) {
+	for wakeup.Sleep(ctx, monitorInterval) {
 		if !c.election.isLeader() && time.Since(polledAt) < followerPollInterval {
 			continue
 		}

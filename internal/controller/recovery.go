@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -46,8 +47,11 @@ func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request
 // epoch is above all their promises (S3). An ordinary failover does the rest.
 func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, error) {
 	storeID, err := t.allocateStoreID(ctx)
-	if err != nil || shard.Record.StoreID == storeID {
+	if err != nil {
 		return describeError(err), nil
+	}
+	if shard.Record.StoreID == storeID {
+		return t.awaitFailover(ctx, shard), nil
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.
 	if _, err := t.buildRecovery(ctx, t.request, &t.step, shard); err != nil {
@@ -59,7 +63,17 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 	}
 	t.publish()
 	plan.Record.StoreID = storeID
-	return describeError(t.store.ReplaceShard(ctx, shard.ID, plan.Record, plan.Layout)), nil
+	return cmp.Or(describeError(t.store.ReplaceShard(ctx, shard.ID, plan.Record, plan.Layout)), "the nodes are fenced"), nil
+}
+
+// awaitFailover returns what keeps a recovered shard from having a working primary.
+func (t *task) awaitFailover(ctx context.Context, shard planner.Shard) string {
+	if record, isChanged := planner.RebindSource(shard, t.step.Recovery.History); isChanged {
+		if _, err := t.store.SwapShard(ctx, shard.ID, record); err != nil {
+			return describeError(err)
+		}
+	}
+	return shard.DescribeOutage()
 }
 
 // fenceNodes returns shard with only the nodes that adopted storeID as

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/planner"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -67,7 +68,7 @@ type execution struct {
 func (c *controller) runOperation(ctx context.Context, id string) {
 	// The index may be behind the store, and hold an operation that has finished.
 	operation, err := c.operations.read(ctx, id)
-	for err != nil && sleep(ctx, progressInterval) {
+	for err != nil && wakeup.Sleep(ctx, progressInterval) {
 		operation, err = c.operations.read(ctx, id)
 	}
 	if operation.State != adminapi.StateRunning {
@@ -94,7 +95,7 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 			c.recordOperation(operation)
 			return
 		}
-		sleep(ctx, progressInterval)
+		wakeup.Sleep(ctx, progressInterval)
 	}
 }
 

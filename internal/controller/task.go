@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/nodeapi"
 	"example.com/cascade/internal/planner"
 	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -92,7 +93,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 		default:
 			t.setDetail(refusal.Error())
 		}
-		if !sleep(ctx, interval) {
+		if !wakeup.Sleep(ctx, interval) {
 			return ctx.Err()
 		}
 	}

@@ -131,7 +131,7 @@ func simulate(shard Shard, stages []Stage) (Shard, error) {
 		}
 		if stage.chooseSuccessor != nil {
 			successor, err := stage.chooseSuccessor(shard)
-			if outage := shard.describeOutage(); outage != "" && (err != nil || successor != "") {
+			if outage := shard.DescribeOutage(); outage != "" && (err != nil || successor != "") {
 				return shard, fmt.Errorf("a switchover needs a working primary: %s", outage)
 			}
 			if err != nil {

@@ -21,10 +21,10 @@ func buildSwitchover(target string, epoch gtid.Epoch, getCost successorCost) Sta
 		case target == "" && shard.Record.PrimaryEpoch > epoch, target != "" && target == shard.Record.Primary:
 			return "", nil
 		case target == "":
-			return shard.chooseSuccessor(func(topology.NodeSpec) bool { return false }, getCost)
+			return shard.chooseSuccessor(matchNode(shard.Record.Primary), getCost)
 		}
 		return target, shard.checkSuccessor(target)
-	}, describePending: func(shard Shard) (string, error) { return shard.describeOutage(), nil }}
+	}, describePending: func(shard Shard) (string, error) { return shard.DescribeOutage(), nil }}
 }
 
 // replacePrimary chooses a successor while the primary is one of the leaving nodes.

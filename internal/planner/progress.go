@@ -16,10 +16,7 @@ func ListWarnings(shard Shard) []string {
 		return []string{err.Error()}
 	}
 	var warnings []string
-	if NeedsRecovery(shard) {
-		warnings = append(warnings, "voters refuse the store, which has another identity or is out of date: run `cascade recover-store`")
-	}
-	if reason := shard.describeOutage(); reason != "" {
+	if reason := shard.DescribeOutage(); reason != "" {
 		warnings = append(warnings, "writes are refused: "+reason)
 	} else if pending := shard.describePendingRule(); pending != "" {
 		warnings = append(warnings, pending)
@@ -32,8 +29,8 @@ func ListWarnings(shard Shard) []string {
 	return warnings
 }
 
-// describeOutage says why the shard is not writable, or returns "" if it is.
-func (s Shard) describeOutage() string {
+// DescribeOutage says why the shard is not writable, or returns "" if it is.
+func (s Shard) DescribeOutage() string {
 	if s.IsWritable() {
 		return ""
 	}

@@ -33,19 +33,36 @@ type RecoveryPlan struct {
 	Report adminapi.Recovery
 }
 
-// NeedsRecovery reports whether nodes refuse the shard's record, or there is none.
+// NeedsRecovery reports whether the shard has no usable record, a voter has seen
+// a later one, or the last recovery has not produced a primary.
 func NeedsRecovery(shard Shard) bool {
-	refusing := shard.selectNodes(func(node topology.NodeSpec) bool {
-		health := shard.Health[node.ID]
-		seen := health.Status.Durable
-		isForeign := seen.StoreID != "" && seen.StoreID != shard.Record.StoreID && !MissedRecovery(shard, node.ID)
-		isAhead := health.Status.State == protocol.StateStarting &&
-			(seen.PromisedEpoch > shard.Record.Epoch || seen.StoreRevision > shard.Record.Revision)
-		return health.Reachable && node.Role == protocol.RoleVoter && (isForeign || isAhead)
-	})
-	primary := shard.Health[shard.Record.Primary]
-	isPrimaryAhead := primary.Reachable && primary.Status.PrimaryEpoch > shard.Record.Epoch
-	return shard.CheckRecord() != nil || len(refusing) > 0 || isPrimaryAhead
+	isUnfinished := shard.Record.RecoverySource != nil && shard.Record.Primary == ""
+	return shard.CheckRecord() != nil || isUnfinished || slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord)
+}
+
+// contradictsRecord reports whether node is a voter that knows another store,
+// or a later state of this one. The record may also have changed since it was read.
+func (s Shard) contradictsRecord(node topology.NodeSpec) bool {
+	health := s.Health[node.ID]
+	seen := health.Status.Durable
+	isOtherState := seen.StoreID != s.Record.StoreID || seen.PromisedEpoch > s.Record.Epoch || seen.StoreRevision > s.Record.Revision
+	return health.Reachable && node.Role == protocol.RoleVoter && seen.StoreID != "" && isOtherState && !MissedRecovery(s, node.ID)
+}
+
+// RebindSource returns the shard's record with the present incarnation of its
+// recovery source, if that node has taken a new one but still holds exactly
+// history. A node that was restored from a backup does so at its first start.
+func RebindSource(shard Shard, history gtid.Set) (protocol.ShardRecord, bool) {
+	record := shard.Record
+	if record.RecoverySource == nil || record.Primary != "" {
+		return record, false
+	}
+	source := *record.RecoverySource
+	status := shard.Health[source.ID].Status
+	isRenewed := status.State != protocol.StateStarting && status.Durable.StoreID == record.StoreID && status.Durable.Incarnation != source.Incarnation
+	source.Incarnation = status.Durable.Incarnation
+	record.RecoverySource = &source
+	return record, isRenewed && shard.hasUsableLog(source.ID) && status.History.Equal(history)
 }
 
 // MissedRecovery reports whether node id still belongs to the store from before
@@ -205,17 +222,13 @@ func (s Shard) getPromotionCost(candidate, anchor topology.NodeSpec, voters []to
 	return cost
 }
 
-// buildRecoveryStages waits for the failover that a recovered record starts,
-// and then makes target, if there is one, the primary.
+// buildRecoveryStages makes target, if there is one, the primary of a recovered shard.
 func buildRecoveryStages(target string, getCost successorCost) []Stage {
-	stages := []Stage{{describePending: func(shard Shard) (string, error) {
-		if outage := shard.describeOutage(); outage != "" || target == "" {
-			return outage, nil
-		}
-		return shard.describePendingNode(shard.Layout.Nodes[target]), nil
-	}}}
-	if target != "" {
-		stages = append(stages, buildSwitchover(target, 0, getCost))
+	if target == "" {
+		return nil
 	}
-	return stages
+	return []Stage{
+		{describePending: waitForNodes(matchNode(target), Shard.describePendingNode)},
+		buildSwitchover(target, 0, getCost),
+	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // BuildStages returns the stages of one step of a valid request, in order. For
-// a recovery they are those that follow the writing of the new shard record.
+// a recovery they are those that follow the publication of a primary.
 func BuildStages(request adminapi.Request, step adminapi.Step) []Stage {
 	return buildStages(request, step, func(voter topology.NodeSpec) int {
 		if voter.ID == step.Successor {
@@ -62,6 +62,10 @@ func buildStages(request adminapi.Request, step adminapi.Step, getCost successor
 
 // selector picks the nodes that a request names.
 type selector = func(topology.NodeSpec) bool
+
+func matchNode(id string) selector {
+	return func(node topology.NodeSpec) bool { return node.ID == id }
+}
 
 func matchTarget(target string) selector {
 	return func(node topology.NodeSpec) bool {
@@ -203,7 +207,7 @@ func buildAddition(added topology.NodeSpec) Stage {
 			}
 			return nil
 		},
-		describePending: waitForNodes(func(node topology.NodeSpec) bool { return node.ID == added.ID }, Shard.describePendingNode),
+		describePending: waitForNodes(matchNode(added.ID), Shard.describePendingNode),
 	}
 }
 
@@ -253,7 +257,7 @@ func buildRuleChange(rule durability.Rule) Stage {
 			return nil
 		},
 		describePending: func(shard Shard) (string, error) {
-			return cmp.Or(shard.describePendingRule(), shard.describeOutage()), nil
+			return cmp.Or(shard.describePendingRule(), shard.DescribeOutage()), nil
 		},
 	}
 }

@@ -74,7 +74,7 @@ func (t *tree) arrange() topology.Layout {
 	maps.DeleteFunc(t.Layout.Parents, isObsolete)
 	maps.DeleteFunc(t.Layout.Pins, isObsolete)
 
-	// One move can enable another. The bound is never reached in tests.
+	// One move can enable another. Each lowers a cost, so few passes are needed.
 	for range len(t.nodes) {
 		before := maps.Clone(t.Layout.Parents)
 		for _, node := range t.nodes {
@@ -114,7 +114,8 @@ func (t *tree) chooseParent(child topology.NodeSpec) string {
 	if current == "" || t.Layout.Nodes[current].Drained || t.hasFailed(child, current, Down, Lagging) {
 		return cmp.Or(t.findBestParent(child, t.isUsable), current)
 	}
-	if !t.isSettled(current) || !t.isSettled(child.ID) {
+	isOptimal := !t.isBalancing && t.getTier(child, t.Layout.Nodes[current]) == tierLocalRelay
+	if isOptimal || !t.isSettled(current) || !t.isSettled(child.ID) {
 		return current
 	}
 	if best := t.findBestParent(child, t.isSettled); best != "" && t.isImprovement(child, current, best) {
@@ -177,10 +178,11 @@ func (t *tree) findBestParent(child topology.NodeSpec, isEligible func(id string
 		if parent.Drained || !isEligible(parent.ID) || !t.isConnected(child, parent.ID) {
 			continue
 		}
-		cost := []int{
-			int(t.getTier(child, parent)), len(t.listPath(parent.ID)),
-			t.countChildren(parent.ID, child.ID), t.countZoneOverlap(child, parent),
+		parentTier := int(t.getTier(child, parent))
+		if bestID != "" && parentTier > bestCost[0] {
+			continue
 		}
+		cost := []int{parentTier, len(t.listPath(parent.ID)), t.countChildren(parent.ID, child.ID), t.countZoneOverlap(child, parent)}
 		if bestID == "" || slices.Compare(cost, bestCost) < 0 {
 			bestID, bestCost = parent.ID, cost
 		}

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +41,7 @@ const (
 
 // Options configures Connect.
 type Options struct {
-	// Endpoints holds the client address of each etcd member.
+	// Endpoints holds the client "host:port" of each etcd member.
 	Endpoints []string
 	// Dial, unless nil, replaces the default dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -77,10 +76,7 @@ func Connect(ctx context.Context, options Options) (*Store, error) {
 	}
 	store.preferred.Store(rand.Int32N(int32(len(options.Endpoints)))) // Spreads the fleet's watches.
 	for _, endpoint := range options.Endpoints {
-		if _, address, hasScheme := strings.Cut(endpoint, "://"); hasScheme {
-			endpoint = address
-		}
-		member, err := grpc.NewClient("passthrough:///"+endpoint, buildDialOptions(options)...)
+		member, err := DialMember(endpoint, options)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to store endpoint=%s: %w", endpoint, err), store.Close())
 		}
@@ -90,7 +86,9 @@ func Connect(ctx context.Context, options Options) (*Store, error) {
 	return store, nil
 }
 
-func buildDialOptions(options Options) []grpc.DialOption {
+// DialMember returns an idle connection to the etcd member at address. Of
+// options it uses Dial and TLS.
+func DialMember(address string, options Options) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if options.TLS != nil {
 		transportCredentials = credentials.NewTLS(options.TLS)
@@ -109,7 +107,7 @@ func buildDialOptions(options Options) []grpc.DialOption {
 	if options.Dial != nil {
 		dialOptions = append(dialOptions, grpc.WithContextDialer(options.Dial))
 	}
-	return dialOptions
+	return grpc.NewClient("passthrough:///"+address, dialOptions...)
 }
 
 // keepConnected reconnects member whenever it becomes idle. gRPC alone would

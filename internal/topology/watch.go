@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -51,10 +53,8 @@ func (s *Store) watch(ctx context.Context, prefix string, apply func(update) err
 			isFailing = false
 			err = w.follow(ctx)
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.Sleep(ctx, rand.N(maxWatchRetryDelay)) {
 			return
-		case <-time.After(rand.N(maxWatchRetryDelay)):
 		}
 		if !isFailing {
 			s.logger.Info("store watch interrupted; retrying", "prefix", prefix, "error", err)
@@ -129,12 +129,7 @@ func (w *watcher) sendRequests(ctx context.Context, stream etcdserverpb.Watch_Wa
 			Key: []byte(w.prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(w.prefix)), StartRevision: startRevision,
 		},
 	}}
-	for stream.Send(request) == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(watchProbeInterval):
-		}
+	for stream.Send(request) == nil && wakeup.Sleep(ctx, watchProbeInterval) {
 		request = &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{
 			ProgressRequest: &etcdserverpb.WatchProgressRequest{},
 		}}

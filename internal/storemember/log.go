@@ -1,4 +1,4 @@
-package controller
+package storemember
 
 import (
 	"context"
@@ -9,9 +9,9 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// newMemberLogger sends etcd's warnings and errors to logger, each message at
+// newLogger sends etcd's warnings and errors to logger, each message at
 // most once in ten seconds: etcd repeats some for every heartbeat to a dead peer.
-func newMemberLogger(logger *slog.Logger) *zap.Logger {
+func newLogger(logger *slog.Logger) *zap.Logger {
 	core := slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger.With("component", "etcd")}
 	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 1, 0))
 }

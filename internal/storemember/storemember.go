@@ -1,17 +1,19 @@
-package controller
+// Package storemember runs the etcd member that a controller embeds.
+package storemember
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"path/filepath"
-	"strings"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/transport"
 )
 
 const (
@@ -21,10 +23,55 @@ const (
 	historyRetention = "5m"
 )
 
-// startMember starts the embedded etcd member, without waiting for a quorum.
-func startMember(options Options, self config.Controller) (*embed.Etcd, error) {
-	settings := embed.NewConfig()
-	scheme := "http"
+// Options configures Start.
+type Options struct {
+	Cluster *config.Cluster
+	// Self is one of Cluster.Controllers.
+	Self    config.Controller
+	Network *transport.Network
+	Logger  *slog.Logger
+}
+
+// Member is a running etcd member.
+type Member struct {
+	etcd *embed.Etcd
+}
+
+// Start starts the member, without waiting for a quorum. With an empty data
+// directory it founds the store or, if the others already run it, joins them.
+func Start(ctx context.Context, options Options) (*Member, error) {
+	settings, err := buildSettings(options)
+	if err == nil {
+		err = chooseMembership(ctx, options, settings)
+	}
+	member := &Member{}
+	if err == nil {
+		member.etcd, err = embed.StartEtcd(settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", options.Self.ID, options.Self.DataDirectory, err)
+	}
+	return member, nil
+}
+
+// Wait returns an error if the member stops before ctx ends.
+func (m *Member) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-m.etcd.Err():
+		return fmt.Errorf("the etcd member failed: %w", err)
+	case <-m.etcd.Server.StopNotify():
+		return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
+	}
+}
+
+// Close hands over etcd's leadership, if the member has it, and stops the member.
+func (m *Member) Close() { m.etcd.Close() }
+
+func buildSettings(options Options) (settings *embed.Config, err error) {
+	self, scheme := options.Self, "http"
+	settings = embed.NewConfig()
 	if files, hasTLS := options.Network.TLSFiles(); hasTLS {
 		scheme = "https"
 		// etcd reads the certificate for each handshake, so replacing it needs no restart.
@@ -35,7 +82,6 @@ func startMember(options Options, self config.Controller) (*embed.Etcd, error) {
 		// The authority vouches for a peer. Its source address need not match its names.
 		settings.PeerTLSInfo.SkipClientSANVerify = true
 	}
-	var err error
 	if settings.ListenClientUrls, err = buildListenURLs(scheme, self.StoreClient.Listen); err != nil {
 		return nil, err
 	}
@@ -44,47 +90,26 @@ func startMember(options Options, self config.Controller) (*embed.Etcd, error) {
 	}
 	settings.AdvertiseClientUrls = []url.URL{{Scheme: scheme, Host: self.StoreClient.Address}}
 	settings.AdvertisePeerUrls = []url.URL{{Scheme: scheme, Host: self.StorePeer.Address}}
-	var members []string
-	for _, peer := range options.Cluster.Controllers {
-		members = append(members, fmt.Sprintf("%s=%s://%s", peer.ID, scheme, peer.StorePeer.Address))
-	}
 	settings.Name, settings.Dir = self.ID, filepath.Join(self.DataDirectory, "etcd")
-	settings.InitialCluster, settings.InitialClusterToken = strings.Join(members, ","), options.Cluster.ID
+	settings.InitialClusterToken = options.Cluster.ID
 
 	settings.ElectionMs = uint(options.Cluster.Settings.StoreElectionTimeout.Milliseconds())
 	settings.TickMs = settings.ElectionMs / heartbeatsPerElectionTimeout
 	settings.PreVote = true // A member that returns from a partition deposes nobody.
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention
 	settings.EnableGRPCGateway = false // A web page must not be able to reach the store.
-	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newMemberLogger(options.Logger))
-
-	member, err := embed.StartEtcd(settings)
-	if err != nil {
-		return nil, fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", self.ID, settings.Dir, err)
-	}
-	return member, nil
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(options.Logger))
+	return settings, nil
 }
 
 // buildListenURLs resolves address, because etcd binds only IP addresses.
 func buildListenURLs(scheme, address string) ([]url.URL, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("resolve the etcd member's listen address=%s: %w", address, err)
+		return nil, fmt.Errorf("resolve listen address=%s: %w", address, err)
 	}
 	if resolved.IP == nil {
 		resolved.IP = net.IPv4zero
 	}
 	return []url.URL{{Scheme: scheme, Host: resolved.String()}}, nil
-}
-
-// waitForMember returns an error if member stops before ctx ends.
-func waitForMember(ctx context.Context, member *embed.Etcd) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-member.Err():
-		return fmt.Errorf("the etcd member failed: %w", err)
-	case <-member.Server.StopNotify():
-		return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", member.Config().Name)
-	}
 }

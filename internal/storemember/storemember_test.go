@@ -1,0 +1,36 @@
+package storemember_test
+
+import (
+	"os"
+	"testing"
+
+	"example.com/cascade/internal/storemember/storetest"
+	"example.com/cascade/internal/topology"
+)
+
+func TestMemberWithEmptyDiskJoinsAsNewMember(t *testing.T) {
+	cluster := storetest.NewCluster(t, 3)
+	stopFirst := storetest.StartMember(t, cluster, 0)
+	storetest.StartMember(t, cluster, 1)
+	store := storetest.Connect(t, cluster, nil)
+	stopLast := storetest.StartMember(t, cluster, 2) // A founder may start after the store has formed.
+	if _, err := store.SwapDocument(t.Context(), topology.Document{Key: "key", Value: []byte("value")}); err != nil {
+		t.Fatal(err)
+	}
+	lastOnly := *cluster
+	lastOnly.Controllers = cluster.Controllers[2:]
+	storetest.Connect(t, &lastOnly, nil)
+
+	stopLast()
+	if err := os.RemoveAll(cluster.Controllers[2].DataDirectory); err != nil {
+		t.Fatal(err)
+	}
+	storetest.StartMember(t, cluster, 2)
+	store = storetest.Connect(t, &lastOnly, nil)
+	stopFirst() // The new member is now needed for a quorum.
+
+	storetest.WaitForQuorum(t, store)
+	if document, err := store.ReadDocument(t.Context(), "key"); err != nil || string(document.Value) != "value" {
+		t.Fatalf("ReadDocument() = %q, %v; expected the value written before the disk was lost", document.Value, err)
+	}
+}

@@ -1,0 +1,89 @@
+// Package storetest runs etcd members inside a test's own process.
+package storetest
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/storemember"
+	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/transport"
+)
+
+// NewCluster returns a cluster without nodes, whose controllers c1, c2 and so
+// on have free loopback ports and temporary directories.
+func NewCluster(t testing.TB, controllerCount int) *config.Cluster {
+	t.Helper()
+	var listeners []net.Listener
+	reserveEndpoint := func() config.Endpoint {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, listener)
+		return config.NewEndpoint(listener.Addr().String())
+	}
+	cluster, directory := config.NewCluster(), t.TempDir()
+	cluster.ID = "test"
+	for index := range controllerCount {
+		id := fmt.Sprintf("c%d", index+1)
+		cluster.Controllers = append(cluster.Controllers, config.Controller{
+			Process: config.Process{ID: id, DataDirectory: filepath.Join(directory, id)},
+			Admin:   reserveEndpoint(), StoreClient: reserveEndpoint(), StorePeer: reserveEndpoint(),
+		})
+	}
+	for _, listener := range listeners {
+		listener.Close()
+	}
+	return cluster
+}
+
+// StartMember starts the member of the controller at index, and returns a
+// function that stops it. The end of the test stops it too.
+func StartMember(t testing.TB, cluster *config.Cluster, index int) (stop func()) {
+	t.Helper()
+	network, err := transport.New(transport.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	member, err := storemember.Start(t.Context(), storemember.Options{
+		Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stop = sync.OnceFunc(member.Close)
+	t.Cleanup(stop)
+	return stop
+}
+
+// Connect returns a client of cluster's store, once the store has a quorum.
+// dial may be nil.
+func Connect(t testing.TB, cluster *config.Cluster, dial transport.DialFunc) *topology.Store {
+	t.Helper()
+	store, err := topology.Connect(t.Context(), topology.Options{Endpoints: cluster.ListStoreAddresses(), ClusterID: cluster.ID, Dial: dial})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { store.Close() })
+	WaitForQuorum(t, store)
+	return store
+}
+
+// WaitForQuorum returns once store serves a linearizable read.
+func WaitForQuorum(t testing.TB, store *topology.Store) {
+	t.Helper()
+	const maxAttempts = 10 // Each takes up to the store's request timeout.
+	var err error
+	for range maxAttempts {
+		if _, err = store.ReadShard(t.Context(), 0); err == nil {
+			return
+		}
+	}
+	t.Fatal(err)
+}
