@@ -1,0 +1,16 @@
+package wakeup
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration, and reports false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
