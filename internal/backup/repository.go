@@ -33,6 +33,8 @@ import (
 
 const (
 	formatVersion = 1
+	// streamCount is how many files of a snapshot are stored or read at once.
+	streamCount = 8
 	// maxDocumentSize bounds the JSON objects that are read.
 	maxDocumentSize = 256 << 20
 

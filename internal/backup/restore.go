@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	downloadCount = 8
 	// epochGap separates a restored shard's epochs from the archived ones. The
 	// source may have had later epochs than its archive shows, and a token from
 	// them must not name a transaction of the restored history.
@@ -84,7 +83,7 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 
 func (p Plan) restoreStaging(ctx context.Context, staging datadir.Layout, memoryBudget int64) (Result, error) {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(downloadCount)
+	group.SetLimit(streamCount)
 	for _, file := range p.Snapshot.Files {
 		group.Go(func() error { return p.downloadFile(groupCtx, staging, file) })
 	}

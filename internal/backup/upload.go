@@ -53,7 +53,7 @@ func (a *Archiver) uploadFiles(ctx context.Context, donor Donor, session *snapsh
 	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		return session.ForEachFile(ctx, func(ctx context.Context, index int) (err error) {
+		return session.ForEachFile(ctx, streamCount, func(ctx context.Context, index int) (err error) {
 			stored[index], err = a.uploadFile(ctx, session, index)
 			return err
 		})

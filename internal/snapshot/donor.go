@@ -59,8 +59,9 @@ type DonorOptions struct {
 
 // Donor serves snapshots under /v1/snapshot/ and committed frames at /v1/log.
 type Donor struct {
-	options DonorOptions
-	mux     *http.ServeMux
+	options   DonorOptions
+	mux       *http.ServeMux
+	bandwidth *budget
 	// ctx ends with Close, which then waits for all work.
 	ctx  context.Context
 	stop context.CancelFunc
@@ -85,9 +86,8 @@ type export struct {
 func NewDonor(options DonorOptions) *Donor {
 	options.MaxTransfers = cmp.Or(options.MaxTransfers, defaultMaxTransfers)
 	options.SessionTimeout = cmp.Or(options.SessionTimeout, defaultSessionTimeout)
-	options.Limiter = cmp.Or(options.Limiter, rate.NewLimiter(rate.Inf, 0))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	d := &Donor{options: options, mux: http.NewServeMux(), exports: map[string]*export{}}
+	d := &Donor{options: options, mux: http.NewServeMux(), bandwidth: newBudget(options.Limiter), exports: map[string]*export{}}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
 	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))

@@ -19,6 +19,10 @@ import (
 )
 
 const (
+	// streamCount is how many files travel at once. The streams hide the round
+	// trip between files, and the stall of one connection after a loss; see
+	// journal/snapshots-and-backups.md.
+	streamCount = 32
 	// The delay between passes over the donors doubles, because each attempt
 	// makes a donor flush its storage.
 	minPassDelay  = 250 * time.Millisecond
@@ -96,7 +100,7 @@ func (r *receiver) receive(ctx context.Context) error {
 	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		return r.session.ForEachFile(ctx, r.receiveFile)
+		return r.session.ForEachFile(ctx, streamCount, r.receiveFile)
 	})
 	group.Go(func() error {
 		for {

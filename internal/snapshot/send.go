@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/jsonhttp"
@@ -62,15 +61,12 @@ func (s *stream) updateDeadline() {
 	_ = http.NewResponseController(s.writer).SetWriteDeadline(deadline) // Without deadlines, TCP times out.
 }
 
-// send writes data within the budget of limiter, unless that is nil.
-func (s *stream) send(data []byte, limiter *rate.Limiter) error {
+// send writes data as fast as bandwidth allows.
+func (s *stream) send(data []byte, bandwidth *budget) error {
 	for len(data) > 0 {
-		size := min(len(data), chunkHeaderSize+maxChunkSize)
-		if limiter != nil && limiter.Limit() != rate.Inf {
-			size = min(size, max(limiter.Burst(), 1))
-			if err := limiter.WaitN(s.ctx, size); err != nil {
-				return err
-			}
+		size, err := bandwidth.acquire(s.ctx, min(len(data), chunkHeaderSize+maxChunkSize))
+		if err != nil {
+			return err
 		}
 		s.updateDeadline()
 		s.isStarted = true
@@ -115,7 +111,7 @@ func (d *Donor) sendFile(response *stream, request *http.Request) error {
 			return err
 		}
 		sealChunk(chunk, offset)
-		if err := response.send(chunk, d.options.Limiter); err != nil {
+		if err := response.send(chunk, d.bandwidth); err != nil {
 			return err
 		}
 	}
@@ -139,13 +135,13 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 	if err := errors.Join(gtidErr, hashErr); err != nil {
 		return jsonhttp.Errorf(http.StatusBadRequest, "parse log position: %v", err)
 	}
-	limiter := d.options.Limiter
+	bandwidth := d.bandwidth
 	if session := query.Get("session"); session != "" {
 		if _, err := d.useSession(session, id.Sequence); err != nil {
 			return err
 		}
 		// A spool is a live stream: a budget could keep it behind for ever.
-		limiter = nil
+		bandwidth = nil
 	}
 	commit := min(max(d.options.Engine.AppliedSequence(), d.options.Commit()), d.options.Log.Last().Sequence)
 	cursor, err := d.openCursor(gtid.Position{GTID: id, Hash: hash}, commit)
@@ -164,7 +160,7 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 		for _, f := range frames {
 			buffer = append(buffer, f...)
 		}
-		if err := response.send(buffer, limiter); err != nil {
+		if err := response.send(buffer, bandwidth); err != nil {
 			return err
 		}
 	}

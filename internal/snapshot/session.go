@@ -1,11 +1,13 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -15,9 +17,6 @@ import (
 )
 
 const (
-	// streamCount is how many files travel at once. Several streams hide the
-	// round trip between files, and the backoff of one connection after a loss.
-	streamCount = 8
 	// callTimeout bounds an export or a digest, which wait for the donor's disk.
 	callTimeout   = time.Minute
 	closeTimeout  = time.Second
@@ -68,13 +67,21 @@ func (s *Session) renewUntilDone(ctx context.Context) {
 	_, _ = call[struct{}](ctx, s.client, http.MethodDelete, s.getPath(), nil)
 }
 
-// ForEachFile calls transfer with the index of each file, several at once, and
-// stops at the first error.
-func (s *Session) ForEachFile(ctx context.Context, transfer func(ctx context.Context, index int) error) error {
+// ForEachFile calls transfer with the index of each file, streamCount at once,
+// and stops at the first error. It starts with the largest files, so that no
+// stream is left to finish one alone.
+func (s *Session) ForEachFile(ctx context.Context, streamCount int, transfer func(ctx context.Context, index int) error) error {
+	indexes := make([]int, len(s.Files))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(s.Files[b].Size, s.Files[a].Size) })
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(streamCount)
-	for index := 0; index < len(s.Files) && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return transfer(groupCtx, index) })
+	for _, index := range indexes {
+		if groupCtx.Err() == nil {
+			group.Go(func() error { return transfer(groupCtx, index) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return err
