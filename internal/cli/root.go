@@ -40,6 +40,7 @@ func NewRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	addGroup(root, "Try it on one machine:",
+		newDemoCommand(),
 		newDevCommand(),
 		newBenchCommand(),
 	)
