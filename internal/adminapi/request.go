@@ -94,7 +94,7 @@ func (r Request) Validate() error {
 	switch {
 	case !isKnown:
 		return fmt.Errorf("unknown operation kind=%.64q", r.Kind)
-	case !namePattern.MatchString(r.ID) && !(r.DryRun && r.ID == ""):
+	case !namePattern.MatchString(r.ID) && (r.ID != "" || !r.DryRun):
 		return fmt.Errorf("id=%.64q: expected a unique name that matches %s", r.ID, namePattern)
 	case len(r.Reason) > maxReasonLength:
 		return fmt.Errorf("reason has length=%d: expected at most %d", len(r.Reason), maxReasonLength)

@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/jsonhttp"
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/topology"
 )
 
 func (s *simulation) setSwitchoverHook(hook func(context.Context) error) {
@@ -137,6 +138,12 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 		second, _ := shard.FindNode("s0-east-reader2")
 		return shard.Writable && first.Parent == "s0-east-relay2" && second.Parent == "s0-east-relay2"
 	})
+	var routes atomic.Pointer[topology.Routes]
+	routes.Store(topology.NewRoutes(1))
+	go s.store.WatchRoutes(s.ctx, routes.Store)
+	s.waitUntil("routes without the dead nodes", func() bool {
+		return slices.Equal(routes.Load().Shards[0].Unavailable, []string{"s0-east-relay1", "s0-v1"})
+	})
 	if event := s.waitForEvents(adminapi.EventFilter{Kinds: []string{adminapi.EventTreeRepaired}}, 1)[0]; !strings.Contains(event.Reason, "s0-east-relay1 is unreachable") {
 		t.Errorf("event=%+v; expected the dead relay as its reason", event)
 	}
@@ -144,6 +151,8 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 		events := s.waitForEvents(adminapi.EventFilter{Kinds: []string{string(protocol.EventFailover)}, Limit: 1}, 1)
 		return events[0].Epoch == 2 && events[0].DurationMs == 250
 	})
+	shard.change(s.ctx, func() { clear(shard.isDown) })
+	s.waitUntil("routes with every node", func() bool { return len(routes.Load().Shards[0].Unavailable) == 0 })
 }
 
 func TestStatusNamesSilentNodes(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,14 +24,26 @@ const (
 	pruneInterval        = 5 * time.Minute
 )
 
-// monitor polls the fleet until ctx ends. While this controller leads, it also
-// repairs trees, fences returning nodes and keeps the audit log.
+// shardMemory is what a leader remembers of a shard from one round to the next.
+type shardMemory struct {
+	// isReportedDown holds the nodes that the audit log last called unreachable.
+	isReportedDown map[string]bool
+	// unavailable is the last round's result of planner.ListUnavailable.
+	unavailable []string
+	// published is the stored ShardRoute.Unavailable, if isPublished.
+	published   []string
+	isPublished bool
+}
+
+// monitor polls the fleet until ctx ends, and maintains it while this controller leads.
 func (c *controller) monitor(ctx context.Context) {
-	isReportedDown := make(map[string]bool)
+	memories := make(map[int]*shardMemory)
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
-		if !c.election.isLeader() && time.Since(polledAt) < followerPollInterval {
-			continue
+		if !c.election.isLeader() {
+			if clear(memories); time.Since(polledAt) < followerPollInterval {
+				continue
+			}
 		}
 		polledAt = time.Now()
 		stored, err := c.fleet.readAll(ctx)
@@ -44,16 +57,7 @@ func (c *controller) monitor(ctx context.Context) {
 		if err != nil || !c.election.isLeader() {
 			continue
 		}
-
-		var group errgroup.Group
-		group.SetLimit(maxConcurrentSteps)
-		for _, shard := range shards {
-			c.auditNodes(shard, isReportedDown)
-			if shard.CheckRecord() == nil {
-				group.Go(func() error { return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard)) })
-			}
-		}
-		err = errors.Join(group.Wait(), c.audit.flush(ctx))
+		err = errors.Join(c.maintainShards(ctx, shards, memories), c.audit.flush(ctx))
 		if time.Since(prunedAt) > pruneInterval {
 			prunedAt = time.Now()
 			err = errors.Join(err, c.audit.prune(ctx), c.operations.prune(ctx))
@@ -62,6 +66,40 @@ func (c *controller) monitor(ctx context.Context) {
 			c.Logger.Warn("monitoring round failed; the next one retries", "error", err)
 		}
 	}
+}
+
+func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard, memories map[int]*shardMemory) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSteps)
+	for _, shard := range shards {
+		if shard.CheckRecord() != nil {
+			delete(memories, shard.ID)
+			continue
+		}
+		if memories[shard.ID] == nil {
+			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool), unavailable: planner.ListUnavailable(shard)}
+		}
+		memory := memories[shard.ID]
+		group.Go(func() error {
+			c.auditNodes(shard, memory.isReportedDown)
+			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.publishUnavailable(ctx, shard, memory))
+		})
+	}
+	return group.Wait()
+}
+
+// publishUnavailable steers clients away from the replicas that failed in two
+// rounds in a row. The delay keeps this fleet-wide change out of the way of the
+// failovers that the same fault causes.
+func (c *controller) publishUnavailable(ctx context.Context, shard planner.Shard, memory *shardMemory) error {
+	current := planner.ListUnavailable(shard)
+	confirmed := slices.DeleteFunc(slices.Clone(current), func(id string) bool { return !slices.Contains(memory.unavailable, id) })
+	if memory.unavailable = current; memory.isPublished && slices.Equal(confirmed, memory.published) {
+		return nil
+	}
+	err := c.store.PutUnavailable(ctx, shard.ID, confirmed)
+	memory.published, memory.isPublished = confirmed, err == nil
+	return err
 }
 
 func (c *controller) repairTree(ctx context.Context, shard planner.Shard) error {
@@ -97,7 +135,7 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 }
 
 // auditNodes records the events that shard's nodes report, and changes in
-// whether they answer. isReportedDown holds the nodes last reported unreachable.
+// whether they answer.
 func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]bool) {
 	var lost, returned []string
 	for _, node := range shard.Layout.ListNodes() {
@@ -108,7 +146,7 @@ func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]b
 		case health.Reachable && isReportedDown[node.ID]:
 			delete(isReportedDown, node.ID)
 			returned = append(returned, node.ID)
-		case !health.Reachable && health.Condition == planner.Down && !isReportedDown[node.ID] && shard.Exists():
+		case !health.Reachable && health.Condition == planner.Down && !isReportedDown[node.ID]:
 			isReportedDown[node.ID] = true
 			lost = append(lost, node.ID)
 		}

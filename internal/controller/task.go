@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/adminapi"
@@ -170,8 +171,8 @@ func (t *task) switchOver(ctx context.Context, shard topology.Shard, successor s
 
 // adoptSuccessor corrects the step if another voter than the planned one took over.
 func (t *task) adoptSuccessor(primary string) {
-	if changes := t.step.Changes; t.step.Successor != primary {
+	if t.step.Successor != primary {
 		t.step.Successor = primary
-		t.step.Changes = append(changes[:len(changes):len(changes)], primary+" became the primary instead")
+		t.step.Changes = append(slices.Clip(t.step.Changes), primary+" became the primary instead")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/topology"
 )
 
 // Condition says how far the planner trusts a node as a parent. The gap between
@@ -83,6 +84,26 @@ func findOutcome(shard Shard, id string) Condition {
 		return Lagging
 	}
 	return Suspect // The cause is further up the tree.
+}
+
+// ListUnavailable returns the replicas that clients should not read from now.
+// It leaves out a region that the controller cannot reach but a node still
+// feeds: the fault is then more likely the controller's.
+func ListUnavailable(shard Shard) []string {
+	isVisible, isFed := make(map[string]bool), make(map[string]bool)
+	for id, health := range shard.Health {
+		if health.Reachable {
+			isVisible[shard.Layout.Nodes[id].Region] = true
+			for _, child := range health.Status.Children {
+				isFed[shard.Layout.Nodes[child].Region] = true
+			}
+		}
+	}
+	return listIDs(shard.selectNodes(func(node topology.NodeSpec) bool {
+		isObservable := len(isVisible) > 0 && (isVisible[node.Region] || !isFed[node.Region])
+		hasFailed := findOutcome(shard, node.ID) == Down || shard.IsWritable() && isFarBehind(shard.Health[node.ID])
+		return node.ID != shard.Record.Primary && isObservable && hasFailed
+	}))
 }
 
 func isFarBehind(health Health) bool {

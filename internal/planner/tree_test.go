@@ -72,6 +72,13 @@ func TestUnreachableRegionIsLeftAlone(t *testing.T) {
 	if !Repair(shard).Equal(shard.Layout) {
 		t.Errorf("Repair() moved nodes that it cannot reach: %v", DescribeChanges(shard, repair(shard)))
 	}
+	if unavailable := ListUnavailable(shard); len(unavailable) != 12 {
+		t.Errorf("ListUnavailable() = %v; expected the 12 nodes of the region", unavailable)
+	}
+	shard = changeHealth(shard, "v2", func(health *Health) { health.Status.Children = []string{"west-relay1"} })
+	if unavailable := ListUnavailable(shard); len(unavailable) > 0 {
+		t.Errorf("ListUnavailable() = %v, although a voter still feeds the region", unavailable)
+	}
 }
 
 func TestRelayLeavesNewPrimaryOnceItIsStable(t *testing.T) {

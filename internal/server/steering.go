@@ -65,7 +65,8 @@ func selectReplicas(route topology.ShardRoute, region string, clientHash uint64)
 	var selected []topology.NodeSpec
 	for _, role := range []protocol.Role{protocol.RoleReader, protocol.RoleRelay, protocol.RoleVoter} {
 		candidates := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
-			return node.Role != role || node.Region != region || node.Drained || node.ID == route.Primary
+			return node.Role != role || node.Region != region || node.Drained || node.ID == route.Primary ||
+				slices.Contains(route.Unavailable, node.ID)
 		})
 		for index := range min(len(candidates), maxListedReplicas-len(selected)) {
 			selected = append(selected, candidates[(clientHash%uint64(len(candidates))+uint64(index))%uint64(len(candidates))])

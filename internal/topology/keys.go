@@ -13,12 +13,13 @@ const (
 	watermarksPrefix = "watermarks/"
 	controlPrefix    = "control/"
 
-	clusterKey   = routesPrefix + "cluster"
-	identityName = "identity"
-	recordName   = "record"
-	layoutName   = "layout"
-	primaryName  = "primary"
-	nodesName    = "nodes"
+	clusterKey      = routesPrefix + "cluster"
+	identityName    = "identity"
+	recordName      = "record"
+	layoutName      = "layout"
+	primaryName     = "primary"
+	nodesName       = "nodes"
+	unavailableName = "unavailable"
 )
 
 // formatKey returns the key of one of a shard's records. With an empty name it

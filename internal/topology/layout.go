@@ -9,6 +9,7 @@
 //	routes/cluster          the shard count
 //	routes/N/primary        the published primary, written with the record
 //	routes/N/nodes          the members, written with the layout
+//	routes/N/unavailable    the members that cannot serve reads
 //	boot/N/NODE             protocol.BootRecord
 //	watermarks/N/           protocol.Watermarks
 //	control/...             the controllers' leader, operations and events

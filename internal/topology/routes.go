@@ -26,6 +26,8 @@ type ShardRoute struct {
 	Primary string
 	// Nodes holds every member, the primary included, sorted by ID.
 	Nodes []NodeSpec
+	// Unavailable lists the members that the controller finds unable to serve reads.
+	Unavailable []string
 }
 
 // NewRoutes returns routes with the slots split evenly over shardCount shards

@@ -151,6 +151,19 @@ func (s *Store) ReplaceShard(ctx context.Context, shard int, record protocol.Sha
 	return nil
 }
 
+// PutUnavailable sets the shard's ShardRoute.Unavailable.
+func (s *Store) PutUnavailable(ctx context.Context, shard int, nodeIDs []string) error {
+	key := s.formatKey(routesPrefix, shard, unavailableName)
+	write := clientv3.OpDelete(key) // Deleting an absent key wakes no watcher.
+	if len(nodeIDs) > 0 {
+		write = putIfChanged(key, encode(nodeIDs))
+	}
+	if _, err := s.run(ctx, write); err != nil {
+		return fmt.Errorf("put unavailable nodes of shard=%d: %w", shard, err)
+	}
+	return nil
+}
+
 func (s *Store) buildNodesRoute(shard int, layout Layout) clientv3.Op {
 	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), encode(layout.ListNodes()))
 }

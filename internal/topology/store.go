@@ -189,9 +189,9 @@ func getSwapResult(response *clientv3.TxnResponse) *mvccpb.KeyValue {
 	return getEntry(response, len(response.Responses)-1)
 }
 
-// decode parses entry into target, and leaves target alone if entry is nil.
+// decode parses entry into target, and leaves target alone if the key is absent or deleted.
 func decode(entry *mvccpb.KeyValue, target any) error {
-	if entry == nil {
+	if len(entry.GetValue()) == 0 {
 		return nil
 	}
 	if err := json.Unmarshal(entry.Value, target); err != nil {

@@ -30,7 +30,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 }
 
 // WatchRoutes calls onChange with the routes, once the cluster exists, and
-// after each change of a primary or a member, until ctx ends.
+// after each change of them, until ctx ends.
 func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
 	current := &Routes{}
 	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
@@ -45,6 +45,9 @@ func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
 			// yet still serve, on their last known routes.
 			if len(next.Shards) == len(current.Shards) {
 				copy(next.Shards, current.Shards)
+			}
+			for shard := range next.Shards {
+				next.Shards[shard].Unavailable = nil // Its key may have been deleted.
 			}
 		}
 		for _, entry := range changes.entries {
@@ -75,6 +78,9 @@ func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
 	case nodesName:
 		r.Nodes = nil // Earlier routes share the old slice.
 		err = decode(entry, &r.Nodes)
+	case unavailableName:
+		r.Unavailable = nil
+		err = decode(entry, &r.Unavailable)
 	}
 	return err
 }
