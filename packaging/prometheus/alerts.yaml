@@ -1,0 +1,94 @@
+# Critical: writes are stopped or at risk. Warning: act within working hours.
+groups:
+  - name: cascade
+    rules:
+      - alert: CascadeShardNotWritable
+        expr: max by (shard) (cascade_controller_shard_writable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has refused writes for 30 s. `cascade status {{ $labels.shard }}` names the missing nodes."
+
+      - alert: CascadeStoreUnavailable
+        expr: max(cascade_controller_store_reachable) == 0 or absent(cascade_controller_store_reachable)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller reaches the store. Writes continue, but no shard can fail over."
+
+      - alert: CascadeAckSetSmall
+        expr: max by (shard) (cascade_controller_shard_ack_set_size) < 3
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ack set of shard {{ $labels.shard }} has {{ $value }} members. One more failure stops writes."
+
+      - alert: CascadeErrantNode
+        # The second term covers a counter whose first sample is already positive.
+        expr: >-
+          increase(cascade_node_events_total{kind="errant"}[15m]) > 0
+          or cascade_node_events_total{kind="errant"} > 0 unless cascade_node_events_total{kind="errant"} offset 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} held transactions outside the shard's history. It rebuilds itself; audit them with `cascade inspect`."
+
+      - alert: CascadeShardDegraded
+        expr: max by (shard) (cascade_controller_shard_healthy) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has had warnings for 10 minutes. See `cascade status {{ $labels.shard }}`."
+
+      - alert: CascadeFrequentPrimaryChanges
+        expr: max by (shard) (changes(cascade_controller_shard_epoch[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} changed its primary {{ $value }} times in 15 minutes. See `cascade events`."
+
+      - alert: CascadeAutomationPaused
+        expr: max by (shard) (cascade_controller_shard_paused) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The automation of shard {{ $labels.shard }} has been paused for an hour."
+
+      - alert: CascadeControllerDown
+        expr: up{job="cascade-controller"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} is down. The store needs a majority of its members."
+
+      - alert: CascadeReplicaLagging
+        expr: cascade_node_lag_seconds > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} trails its primary by over 5 s. At max_staleness it refuses reads."
+
+      - alert: CascadeSlowCommits
+        expr: histogram_quantile(0.99, rate(cascade_executor_commit_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commit p99 on {{ $labels.instance }} is above 50 ms. Check the voters' disks and links."
+
+      - alert: CascadeOverloaded
+        expr: rate(cascade_requests_refused_total{reason="overload"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding load."
+
+      - alert: CascadeStorageStalling
+        expr: rate(cascade_node_storage_stall_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage on {{ $labels.instance }} spends over 10% of its time waiting for background work."
+
+      - alert: CascadeCertificateExpiring
+        expr: cascade_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `cascade init` and copy the new files."

@@ -1,0 +1,30 @@
+# Run with: promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 10s
+
+tests:
+  - name: a failover is silent, an outage is not, and one isolated controller decides nothing
+    interval: 10s
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x12}
+      - {series: 'cascade_controller_store_reachable{instance="c2"}', values: 0x12}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="0"}', values: 1x10 0 0}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="1"}', values: 1 0x11}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="2"}', values: 1x12}
+      - {series: 'cascade_controller_shard_writable{instance="c2", shard="2"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CascadeShardNotWritable", shard="1"}', value: 1}
+
+  - name: no controller is left, and a node's first errant event is reported
+    interval: 10s
+    input_series:
+      - {series: 'cascade_node_events_total{instance="n1", kind="errant"}', values: _ _ 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CascadeStoreUnavailable"}', value: 1}
+          - {labels: '{alertname="CascadeErrantNode"}', value: 1}
