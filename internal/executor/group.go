@@ -77,7 +77,8 @@ type request struct {
 }
 
 type prefetchedValue struct {
-	key []byte
+	key  []byte
+	hash uint32
 	entry
 }
 

@@ -66,6 +66,14 @@ func (t *keyTable) get(hash uint32, key []byte) (written entry, ok bool) {
 	return written, found.hash != 0
 }
 
+// touchSlot reads the first slot that a lookup of hash probes.
+func (t *keyTable) touchSlot(hash uint32) int {
+	if len(t.slots) == 0 {
+		return 0
+	}
+	return int(t.slots[hash&uint32(len(t.slots)-1)].offset)
+}
+
 // put copies key and written.
 func (t *keyTable) put(key []byte, written entry) {
 	if 2*t.keyCount >= len(t.slots) {

@@ -245,6 +245,7 @@ func (p *pipeline) executeGroup(group *Group) {
 		return
 	}
 	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
+	p.overlay.warmCache(group)
 	for index := range group.requests {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
 			return

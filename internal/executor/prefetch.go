@@ -51,7 +51,7 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 			return err
 		}
 		value := extended[len(buffer):len(extended):len(extended)]
-		group.prefetched, buffer = append(group.prefetched, prefetchedValue{key, entry{value, exists}}), extended
+		group.prefetched, buffer = append(group.prefetched, prefetchedValue{key, hashKey(key), entry{value, exists}}), extended
 	}
 	target.prefetchEnd, group.valueBuffer = len(group.prefetched), buffer
 	return nil
