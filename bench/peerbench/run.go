@@ -47,7 +47,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&r.addresses, "address", nil, "the primary's `address`; all five for a failover of valkey or etcd")
 	flags.IntVar(&r.accountCount, "accounts", 1_000_000, "number of accounts")
-	flags.Float64Var(&r.rate, "rate", 40_000, "payments per second in the steady scenario")
+	flags.Float64Var(&r.rate, "rate", 40_000, "payments per second in the steady scenario; a search also runs it if it is below the capacity")
 	flags.DurationVar(&r.warmup, "warmup", 2*time.Second, "unmeasured time before each run")
 	flags.DurationVar(&r.duration, "duration", 10*time.Second, "measured time of each run")
 	flags.IntVar(&r.override.connectionCount, "connections", 0, "number of connections (default: tuned per system)")
@@ -71,9 +71,11 @@ func (r *runner) run(ctx context.Context, systemName, scenario string) error {
 	case "capacity":
 		r.measure(ctx, 0)
 	case "search":
-		r.report.HighestRate = load.SearchRate(r.measure(ctx, 0).AchievedRate, func(rate float64) bool {
-			return r.measure(ctx, rate).MeetsTarget()
-		})
+		capacity := r.measure(ctx, 0).AchievedRate
+		if capacity > r.rate {
+			r.measure(ctx, r.rate)
+		}
+		r.report.HighestRate = load.SearchRate(capacity, func(rate float64) bool { return r.measure(ctx, rate).MeetsTarget() })
 		fmt.Printf("highest rate with p99 <= %d ms: %.0f/s\n", load.TargetP99Ms, r.report.HighestRate)
 	}
 	start, sentCount := time.Now(), r.generator.SentCount()
