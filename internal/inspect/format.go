@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cascade/internal/command"
 	"example.com/cascade/internal/writeset"
 )
 
@@ -26,8 +27,8 @@ func (t Transaction) String() string {
 	}
 	for _, write := range t.Writes {
 		fmt.Fprintf(&text, "\n  %s \"%s\"", write.Kind, escape(write.Key))
-		if hasValue(write) {
-			fmt.Fprintf(&text, ` "%s"`, escape(write.Value))
+		for _, field := range describeValue(write) {
+			fmt.Fprintf(&text, ` %s="%s"`, field.Name, escape(field.Value))
 		}
 	}
 	return text.String()
@@ -38,8 +39,8 @@ func (t Transaction) MarshalJSON() ([]byte, error) {
 	writes := make([]map[string]string, len(t.Writes))
 	for index, write := range t.Writes {
 		writes[index] = map[string]string{"operation": write.Kind.String(), "key": escape(write.Key)}
-		if hasValue(write) {
-			writes[index]["value"] = escape(write.Value)
+		for _, field := range describeValue(write) {
+			writes[index][field.Name] = escape(field.Value)
 		}
 	}
 	return json.Marshal(struct {
@@ -52,8 +53,19 @@ func (t Transaction) MarshalJSON() ([]byte, error) {
 	}{t.Source, t.GTID.String(), t.Time, t.Kind, escape(t.Primary), writes})
 }
 
-func hasValue(write writeset.Write) bool {
-	return write.Kind != writeset.Delete && write.Kind != writeset.DeleteElement
+// describeValue decodes strings and payments, and leaves other values as stored.
+func describeValue(write writeset.Write) []command.Field {
+	switch write.Kind {
+	case writeset.Delete, writeset.DeleteElement:
+		return nil
+	case writeset.DeleteElementRange:
+		return []command.Field{{Name: "end", Value: write.Value}}
+	case writeset.Put, writeset.PutRecord:
+		if fields := command.DescribeValue(write.Key, write.Value); fields != nil {
+			return fields
+		}
+	}
+	return []command.Field{{Name: "raw", Value: write.Value}}
 }
 
 // String returns the summary as a few lines.

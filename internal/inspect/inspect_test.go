@@ -113,12 +113,12 @@ func TestUserBytesAreEscaped(t *testing.T) {
 		Source: SourceLog, GTID: gtid.GTID{Epoch: 1, Sequence: 2}, Time: time.Unix(0, 0).UTC(), Kind: "transaction",
 		Writes: []writeset.Write{{Kind: writeset.Put, Key: []byte("a\"\n"), Value: []byte("\x1b\xff")}},
 	}
-	expectedText := "log 1:2 1970-01-01T00:00:00.000000000Z transaction\n" + `  put "a\"\n" "\x1b\xff"`
+	expectedText := "log 1:2 1970-01-01T00:00:00.000000000Z transaction\n" + `  put "a\"\n" raw="\x1b\xff"`
 	if actual := transaction.String(); actual != expectedText {
 		t.Errorf("text is %q, expected %q", actual, expectedText)
 	}
 	expectedJSON := `{"source":"log","gtid":"1:2","time":"1970-01-01T00:00:00Z","kind":"transaction",` +
-		`"writes":[{"key":"a\\\"\\n","operation":"put","value":"\\x1b\\xff"}]}`
+		`"writes":[{"key":"a\\\"\\n","operation":"put","raw":"\\x1b\\xff"}]}`
 	if actual, err := json.Marshal(transaction); string(actual) != expectedJSON {
 		t.Errorf("JSON is %s with error %v, expected %s", actual, err, expectedJSON)
 	}

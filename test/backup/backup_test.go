@@ -124,8 +124,13 @@ func TestRestoreBeforeMistakenDelete(t *testing.T) {
 	primary, err = source.WaitForPrimary(t.Context(), 0)
 	requireNoError(t, err)
 	listing := string(requireCommand(t, "inspect", "--dir", source.Directory, primary.ID, "--key", "payment:150"))
-	if !strings.Contains(listing, fmt.Sprintf("log %s ", deleteToken.GTID)) || !strings.Contains(listing, `delete "{bank}:payment:150"`) {
-		t.Fatalf("inspect does not show the delete at token=%s:\n%s", deleteToken, listing)
+	for _, expected := range []string{
+		`put_record "{bank}:payment:150" from="{bank}:from" to="{bank}:to" amount="1"`, `put "{bank}:to" string="`,
+		fmt.Sprintf("log %s ", deleteToken.GTID), `delete "{bank}:payment:150"`,
+	} {
+		if !strings.Contains(listing, expected) {
+			t.Fatalf("inspect does not show %s:\n%s", expected, listing)
+		}
 	}
 	if _, err := runCommand(t, "restore", "--from", location, "--dir", source.Directory); err == nil {
 		t.Fatal("restore into the source cluster succeeded")
