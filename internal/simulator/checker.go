@@ -71,6 +71,7 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 	c.previous[position] = f.Previous()
 	if owner := c.epochs[position.Epoch]; owner == nil {
 		c.epochs[position.Epoch] = &epochOwner{process: p, start: position}
+		c.checkCandidate()
 	} else if owner.process != p || f.Kind() == frame.KindEpochStart {
 		c.failf("P2", "node=%s built frame=%s in an epoch that node=%s started at %s", p.id, position, owner.process.id, owner.start)
 	}
@@ -126,6 +127,16 @@ func (c *checker) checkDurability() {
 	}
 }
 
+// checkCandidate checks that the one candidate that can still be published has
+// the whole history, and so that its predecessor is revoked (F2, F3).
+func (c *checker) checkCandidate() {
+	last, owner := c.getLastCommitted(), c.epochs[c.store.record.Epoch]
+	if owner != nil && !owner.isPublished && !c.store.isRestored &&
+		c.findAncestor(owner.start, last.Sequence) != last {
+		c.failf("F3", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
+	}
+}
+
 // isRuleMet restates the rules, so that the checker does not trust package durability.
 func isRuleMet(configuration durability.Configuration, holders []durability.Member) bool {
 	countOthers := func(isSame func(a, b durability.Member) bool) int {
@@ -171,6 +182,7 @@ func (c *checker) checkProgress(p *process, progress *protocol.Progress) {
 	case progress.LeaderEpoch != 0:
 		c.commit(p.id, position)
 		c.checkDurability()
+		c.checkCandidate()
 	default:
 		c.failf("P3", "node=%s takes frame=%s as committed, but the history ends at %s without it", p.id, position, c.getLastCommitted())
 	}

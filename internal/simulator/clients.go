@@ -83,6 +83,9 @@ func (c *clients) releaseReplies(p *process) {
 			return true
 		}
 		c.statistics["acknowledged_write"]++
+		if c.trace != nil {
+			c.tracef(p.id, "  acknowledge write=%s latency=%s", r.position, c.now-r.sentAt)
+		}
 		c.lastWriteSentAt, c.maxWriteLatency = max(c.lastWriteSentAt, r.sentAt), max(c.maxWriteLatency, c.now-r.sentAt)
 		return true
 	})

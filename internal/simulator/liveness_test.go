@@ -114,8 +114,7 @@ func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
 
 func TestAckSetShrinksToTwoVoters(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		// Voters 1 and 4, and 2 and 5, share a zone.
-		survivor := s.listVoters()[(s.primary.index-s.listVoters()[0].index+1)%3]
+		survivor := s.findVoterInOtherZone(s.primary)
 		s.expectNoEvent(protocol.EventAllocated, func() {
 			for _, n := range removeNodes(s.others, survivor) {
 				n.die()

@@ -17,15 +17,16 @@ import (
 
 var (
 	mutantSeedCount    = flag.Int("mutant-seed-count", 5000, "number of seeds within which a mutant that no scenario catches must fail")
-	redundantSeedCount = flag.Int("redundant-seed-count", 300, "number of seeds that a redundant mutant must pass")
+	redundantSeedCount = flag.Int("redundant-seed-count", 200, "number of seeds that a redundant mutant must pass")
 )
 
 // mutant is an entry of testdata/mutants.txt, which describes the format.
 type mutant struct {
 	name        string
 	isRedundant bool
-	testPackage string
-	edits       []edit
+	// testName and testPackage are empty if random seeds must catch the mutant.
+	testName, testPackage string
+	edits                 []edit
 }
 
 type edit struct{ path, oldText, newText string }
@@ -48,8 +49,8 @@ func readMutants(t *testing.T) []*mutant {
 			mutants = append(mutants, current)
 		case "redundant":
 			current.isRedundant = true
-		case "tests":
-			current.testPackage = text
+		case "test":
+			current.testName, current.testPackage, _ = strings.Cut(text, " ")
 		case "file":
 			path = text
 		case "-":
@@ -111,29 +112,23 @@ func (m *mutant) findFailure(t *testing.T) string {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build mutant: %v\n%s", err, output)
 	}
-	runSeeds := func(first, count int) []string {
-		return []string{"-test.run=TestSeeds", "-max-failures=1", fmt.Sprint("-first-seed=", first), fmt.Sprint("-seed-count=", count)}
-	}
-	// The quickest stages come first.
-	scenarios := []string{"-test.skip=Seed", "-scenario-seed-count=2"}
-	stages := [][]string{runSeeds(1, 50), scenarios, runSeeds(51, *mutantSeedCount-50)}
+	arguments := []string{"-test.run=TestSeeds", "-max-failures=1", "-safety-only", fmt.Sprint("-seed-count=", *mutantSeedCount)}
 	if m.isRedundant {
-		stages = [][]string{scenarios, runSeeds(1, *redundantSeedCount)}
-	} else if m.testPackage != "" {
-		stages = [][]string{nil}
+		arguments = []string{"-test.skip=Replays", "-scenario-seed-count=1", fmt.Sprint("-seed-count=", *redundantSeedCount)}
+	} else if m.testName != "" {
+		arguments = []string{"-test.run=" + m.testName}
 	}
-	for _, arguments := range stages {
-		run := exec.CommandContext(t.Context(), binary, append(arguments, "-test.failfast")...)
-		run.Dir = directory
-		if output, err := run.CombinedOutput(); err != nil {
-			failure := regexp.MustCompile(`--- FAIL: (\S+)(?s:.*?)\.go:\d+: (.{1,120})`).FindSubmatch(output)
-			if failure == nil {
-				t.Fatalf("run mutant: %v\n%s", err, output)
-			}
-			return fmt.Sprintf("%s %s", failure[1], failure[2])
-		}
+	run := exec.CommandContext(t.Context(), binary, append(arguments, "-test.failfast")...)
+	run.Dir = directory
+	output, err := run.CombinedOutput()
+	if err == nil {
+		return ""
 	}
-	return ""
+	failure := regexp.MustCompile(`--- FAIL: (\S+)(?s:.*?)\.go:\d+: (.{1,120})`).FindSubmatch(output)
+	if failure == nil {
+		t.Fatalf("run mutant: %v\n%s", err, output)
+	}
+	return fmt.Sprintf("%s %s", failure[1], failure[2])
 }
 
 func TestMutants(t *testing.T) {

@@ -15,7 +15,8 @@ var scenarioSeedCount = flag.Uint64("scenario-seed-count", 10, "number of timing
 // forever outlasts every scenario.
 const forever = time.Hour
 
-// scenario is a simulation that a test scripts. It has every check of a random run.
+// scenario is a simulation that a test scripts. It has every check of a random
+// run, so many scripts only set up the state in which a broken rule fails one.
 type scenario struct {
 	*simulation
 	// primary is the first primary, and others the remaining voters.
@@ -136,4 +137,44 @@ func (s *scenario) waitUntilBooted(nodes ...*node) {
 			return n.getRunningProcess() != nil && n.getStatus().State != protocol.StateStarting
 		})
 	}
+}
+
+// waitUntilIdle returns at a moment when every live voter has the primary's
+// whole log, and the primary has committed it.
+func (s *scenario) waitUntilIdle(primary *node) {
+	s.waitUntil("no write is in flight", func() bool {
+		last := primary.process.progress.Last
+		return primary.process.progress.Commit == last && !slices.ContainsFunc(s.listVoters(), func(n *node) bool {
+			return n.process != nil && n.process.progress.Synced < last
+		})
+	})
+}
+
+// leaveBehind cuts voter off from the primary, and commits a write without it.
+func (s *scenario) leaveBehind(voter *node) {
+	s.separate(s.getPrimary(), voter)
+	s.expectWrites()
+}
+
+func (s *scenario) captureImage(n *node) {
+	n.image = nil
+	s.waitUntil("the disk is idle", func() bool {
+		n.captureImage()
+		return n.image != nil
+	})
+}
+
+// allowPromotionOf makes candidate the only promotable voter.
+func (s *scenario) allowPromotionOf(candidate *node) {
+	s.store.updatePlan(func(plan *protocol.Plan) {
+		for index := range plan.Peers {
+			plan.Peers[index].Promotable = index == candidate.index
+		}
+	})
+	s.runFor(10 * time.Millisecond)
+}
+
+func (s *scenario) findVoterInOtherZone(n *node) *node {
+	peers := s.store.plan.Peers
+	return s.others[slices.IndexFunc(s.others, func(other *node) bool { return peers[other.index].Zone != peers[n.index].Zone })]
 }

@@ -30,6 +30,11 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("%s violated at time=%s: %s", v.Check, v.Time, v.Detail)
 }
 
+// IsSafety is false if the shard only failed to make progress in time.
+func (v *Violation) IsSafety() bool {
+	return v.Check != "P4" && v.Check != "P5" && v.Check != "convergence"
+}
+
 // Run simulates seed, and writes each step to trace unless that is nil. The
 // error, if any, is a *Violation.
 func Run(seed uint64, trace io.Writer) (Statistics, error) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
 	seedCount       = flag.Uint64("seed-count", 300, "number of seeds that TestSeeds runs")
 	maxFailureCount = flag.Int("max-failures", 5, "number of failed seeds at which TestSeeds stops")
+	isSafetyOnly    = flag.Bool("safety-only", false, "ignore violations of liveness, so that only a safety check can catch a mutant")
 	isTraced        = flag.Bool("trace-steps", false, "print every step; use it with one seed or scenario")
 )
 
@@ -44,7 +46,7 @@ func TestSeeds(t *testing.T) {
 			totals[name] += count
 		}
 		totals["seeds"]++
-		if err != nil {
+		if violation, ok := errors.AsType[*Violation](err); ok && (!*isSafetyOnly || violation.IsSafety()) {
 			totals["failed_seeds"]++
 			t.Errorf("seed=%d: %v\nreplay: go test ./internal/simulator -run TestSeeds -first-seed %[1]d -seed-count 1 -trace-steps", seed, err)
 		}

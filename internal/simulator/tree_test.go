@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/durability"
 	"example.com/cascade/internal/protocol"
 )
 
@@ -114,4 +115,27 @@ func TestErrantReplicaIsRebuilt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separate(s.primary, s.others...)
+		s.separateFromStore(s.primary)
+		reader := s.findNode("reader1")
+		s.waitUntil("the reader has the new epoch", func() bool { return reader.process.log.Last().Epoch > 1 })
+		reader.reparent(s.primary.id)
+		s.runFor(2 * time.Second)
+		s.expect(reader.getStatus().ParentError == string(protocol.RefusalConflict), "the deposed primary refuses the reader")
+		s.expectRecovery()
+	})
+}
+
+func TestVoterMovesOnlyAfterLeavingAckSet(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separateFromStore(s.primary)
+		s.others[0].reparent(s.others[1].id)
+		s.runFor(time.Second)
+		s.expectWrites()
+		s.expect(s.others[0].getStatus().Parent == s.primary.id, "the member still streams from the primary (T1)")
+	}, func(c *config) { c.rule = durability.All })
 }
