@@ -39,7 +39,7 @@ func (r *Replica) planChange() {
 func (r *Replica) isFitMember(f *follower) bool {
 	l := r.leadership
 	if !containsIncarnation(l.configuration.AckSet, f.member) {
-		return r.isCaughtUp(f)
+		return r.isCaughtUp(f) && r.hasTailFeed(f.member)
 	}
 	blocked := r.getBlockedDuration()
 	if !r.isReachable(f) {
@@ -63,7 +63,11 @@ func (r *Replica) advanceChange() {
 		return
 	}
 	if !change.isSwapSent && durability.FindWatermark(change.record.Configuration, r.getSynced) < r.commit {
-		if r.now-change.startedAt > r.options.FailureTimeout {
+		// A voter that moved away just as it was being added would stall commits (P5).
+		isGone := func(member durability.Member) bool {
+			return !containsIncarnation(r.leadership.configuration.AckSet, member) && !r.hasTailFeed(member)
+		}
+		if r.now-change.startedAt > r.options.FailureTimeout || slices.ContainsFunc(change.record.AckSet, isGone) {
 			r.leadership.change = nil
 		}
 		return

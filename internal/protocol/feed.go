@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/cascade/internal/durability"
+)
 
 // feed is the parent's end of a subscription. One that is not in
 // ModeCommitted exists only while its epoch is the promised one and the log
@@ -53,6 +57,10 @@ func (r *Replica) findFeed(id FeedID) *feed {
 		}
 	}
 	return nil
+}
+
+func (r *Replica) hasTailFeed(member durability.Member) bool {
+	return slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.Mode == ModeTail && f.isStarted && isSameIncarnation(f.Child, member) })
 }
 
 func (r *Replica) advanceFeeds() {

@@ -32,7 +32,7 @@ func (r *Replica) advanceFence() {
 		Member:      r.getMember(),
 		BootCounter: r.state.BootCounter,
 		Log:         r.getCheckpoint(),
-		IsRestarted: !r.isVerified,
+		IsRestarted: !r.hasFollowedPrimary,
 		Handicap:    r.getHandicap(),
 	}})
 }

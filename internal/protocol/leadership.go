@@ -111,7 +111,7 @@ func (r *Replica) startLeading() {
 	}
 	r.commit = max(r.commit, l.epochStart)
 	r.markCurrent(Stamp{Epoch: l.epoch, UnixNano: r.wallTime.UnixNano()})
-	r.upstream.ancestors = nil
+	r.hasFollowedPrimary, r.upstream.ancestors = true, nil
 	l.round++
 	l.probe = r.startProbe()
 	r.announce(func(string) bool { return true })

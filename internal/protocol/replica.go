@@ -123,6 +123,8 @@ type Replica struct {
 	// isVerified is true once the log has matched a published primary's
 	// history since this process started.
 	isVerified bool
+	// hasFollowedPrimary is true once that primary was this node or its parent (F2).
+	hasFollowedPrimary bool
 	// isChosen is true once the log has matched the one that a failover chose (F3).
 	isChosen     bool
 	isReadable   bool

@@ -85,7 +85,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	// Nothing has verified a candidate's log or commit sequence before publication.
 	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
 		r.commit = max(r.commit, min(shipment.Commit, s.received.Sequence))
-		r.isVerified = true
+		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
 			r.markCurrent(shipment.Stamp)
 		}

@@ -27,15 +27,15 @@ func TestDeposedPrimaryConfirmsNoRead(t *testing.T) {
 func TestFencedVotersAcknowledgeNothing(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.separateFromStore(s.primary)
-		s.interruptAtEvent(protocol.EventNominated, func() { s.separate(s.primary, s.others...) }, func(*node) {
-			// The old primary's streams work again, but nobody hears of the candidate.
-			s.network.heal()
-			s.separateFromStore(s.primary)
-			s.network.interceptMessage = func(_, to *node, message protocol.Message) bool {
-				return to == s.primary || message.Announcement != nil
-			}
-		})
-		s.runFor(time.Second)
+		// The old primary's streams outlast the fence, and nobody hears of the candidate.
+		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool {
+			return to == s.primary || message.Announcement != nil
+		}
+		for _, voter := range s.others {
+			s.network.cutBothWays(s.primary.index, voter.index, 2*failureTimeout)
+		}
+		s.runFor(1500 * time.Millisecond)
+		s.expect(s.statistics[string(protocol.EventNominated)] == 2, "a candidate is nominated")
 		s.expectRecovery()
 	})
 }
@@ -81,7 +81,9 @@ func TestRestoredStoreIsRefusedUntilRecovered(t *testing.T) {
 				survivor := s.findVoterInOtherZone(s.primary)
 				removed := removeNodes(s.others, survivor)
 				if hasNewIdentity {
-					s.separateFromStore(removed...) // They see no revision beyond the backup.
+					// They see no revision beyond the backup.
+					s.separateFromStore(removed...)
+					s.network.interceptMessage = func(_, _ *node, _ protocol.Message) bool { return true }
 				}
 				for _, n := range removed {
 					s.separate(n, s.nodes...)

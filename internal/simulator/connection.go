@@ -76,8 +76,10 @@ func (s *socket) receivePacket() {
 	switch {
 	case s.isClosed:
 		s.inbox = nil
-	case n.network.isCut(s.peer.node.index, n.index) || n.isPoweredOff || n.process != nil && n.process.isPaused():
+	case n.network.isCut(s.peer.node.index, n.index) || n.isPoweredOff:
 		n.schedule(n.drawDuration(retransmitInterval/4, retransmitInterval), s.receive)
+	case n.process != nil && n.process.isPaused():
+		n.schedule(min(n.process.pausedUntil-n.now, retransmitInterval), s.receive)
 	case n.getRunningProcess() == nil || s.process != nil && s.process != n.process:
 		s.close() // The kernel answers for a process that is gone.
 	default:

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -89,11 +88,10 @@ func (n *node) flipBit(duration time.Duration) bool {
 	}
 	names := directory.listNames()
 	segment := directory.entries[drawElement(n.random, names[max(len(names)-3, 0):]...)]
-	size := bytes.LastIndex(segment.durableData, syncMarker)
-	if size <= 0 {
+	if segment.durableMarkerOffset == 0 {
 		return false
 	}
-	offset, mask := n.random.IntN(size), byte(1)<<n.random.IntN(8)
+	offset, mask := n.random.IntN(segment.durableMarkerOffset), byte(1)<<n.random.IntN(8)
 	segment.data[offset] ^= mask
 	segment.durableData[offset] ^= mask
 	if n.drawChance(0.7) {

@@ -104,7 +104,9 @@ func TestRestartedVotersWaitForMoreReplies(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.primary.die()
 		s.others[0].losePower(0)
-		s.expectNoEvent(protocol.EventNominated, func() { s.runFor(5 * time.Second) })
+		s.waitUntil("the primary is revoked", func() bool { return s.statistics[string(protocol.EventRevoked)] == 2 })
+		s.runFor(4 * time.Second)
+		s.expect(s.getPrimary() == s.primary, "no successor is published yet (F2)")
 		s.expectWrites()
 	}, useThreeVoters)
 }

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
 	"maps"
@@ -38,6 +39,8 @@ type inode struct {
 	// data differs from durableData only from dirtyStart to dirtyEnd.
 	data, durableData    []byte
 	dirtyStart, dirtyEnd int
+	// The offsets of the last sync marker written, and of the last one synced.
+	markerOffset, durableMarkerOffset int
 }
 
 func newDirectory() *inode { return &inode{entries: map[string]*inode{}} }
@@ -56,7 +59,7 @@ func (i *inode) clone() *inode {
 func (i *inode) sync() {
 	i.durableData = growTo(i.durableData, len(i.data))
 	copy(i.durableData[i.dirtyStart:i.dirtyEnd], i.data[i.dirtyStart:])
-	i.dirtyStart, i.dirtyEnd = 0, 0
+	i.dirtyStart, i.dirtyEnd, i.durableMarkerOffset = 0, 0, i.markerOffset
 }
 
 // tear keeps a random part of the unsynced sectors at and below i.
@@ -75,7 +78,7 @@ func (i *inode) tear(random *rand.Rand) {
 			copy(i.durableData[offset:min(offset+sectorSize, end)], i.data[offset:])
 		}
 	}
-	i.data, i.dirtyStart, i.dirtyEnd = slices.Clone(i.durableData), 0, 0
+	i.data, i.dirtyStart, i.dirtyEnd, i.markerOffset = slices.Clone(i.durableData), 0, 0, i.durableMarkerOffset
 }
 
 func growTo(data []byte, size int) []byte {
@@ -177,6 +180,7 @@ func (f *fileSystem) Rename(oldName, newName string) error {
 	if moved == nil {
 		return newNotExistError(oldName)
 	}
+	moved.markerOffset, moved.durableMarkerOffset = 0, 0 // A recycled segment's markers are void.
 	undoLink, err := f.link(newName, moved)
 	if err != nil {
 		return err
@@ -241,6 +245,9 @@ func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
 	i, start, end := f.inode, int(offset), int(offset)+len(buffer)
 	if f.fileSystem.isFull && end > len(i.data) {
 		return 0, syscall.ENOSPC
+	}
+	if bytes.HasPrefix(buffer, syncMarker) {
+		i.markerOffset = start
 	}
 	if i.dirtyEnd == 0 {
 		i.dirtyStart = start

@@ -207,6 +207,9 @@ func (p *process) maintainData() error {
 			p.tracef(p.id, "maintenance: %v", err)
 		}
 	}
+	if base := p.log.Base(); base > p.storage.durable {
+		p.failf("T6", "node=%s purged its log up to sequence=%d, but storage is durable only up to sequence=%d", p.id, base, p.storage.durable)
+	}
 	return nil
 }
 

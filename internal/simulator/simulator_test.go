@@ -26,8 +26,7 @@ var (
 
 func TestMain(m *testing.M) {
 	// A run's live heap is tiny, so the default would collect every few milliseconds.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(64+16*runtime.GOMAXPROCS(0)) << 20)
+	debug.SetGCPercent(1000)
 	os.Exit(m.Run())
 }
 

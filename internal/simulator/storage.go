@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"path"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 const (
 	checkpointName = "checkpoint"
+	maxApplySize   = 4096
 	// maxSnapshotDuration is the longest transfer of a snapshot, or wait for a donor.
 	maxSnapshotDuration = 500 * time.Millisecond
 )
@@ -31,7 +31,7 @@ type storage struct {
 func (s *storage) getApplied() gtid.Sequence { return s.applied.History.Last().Sequence }
 
 func (p *process) applyCommitted() {
-	frames, err := p.storage.cursor.Next(p.progress.Commit, math.MaxUint16)
+	frames, err := p.storage.cursor.Next(p.progress.Commit, maxApplySize)
 	if err != nil {
 		p.schedule(0, func() { p.exit(err) })
 	}

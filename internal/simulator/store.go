@@ -113,7 +113,10 @@ func (p *process) SwapBoot(record protocol.BootRecord) {
 			stored.Revision = p.store.revision
 		}
 		current := p.store.boots[p.index]
-		return func() { p.replica.HandleBootRecord(current) }
+		return func() {
+			p.replica.HandleBootRecord(current)
+			p.watchStore() // The replica ignored records until it had read its BootView.
+		}
 	})
 }
 

@@ -174,7 +174,7 @@ func (c *Cursor) openSegment(seekPoint location, sequence gtid.Sequence) error {
 	}
 	c.file, c.next = file, seekPoint
 	for c.next.position.Sequence < sequence {
-		if frames, err := c.next.readFrames(file, sequence, 2*seekInterval); err != nil || len(frames) == 0 {
+		if frames, err := c.next.readFrames(file, sequence, int(min(2*seekInterval, c.log.options.SegmentSize))); err != nil || len(frames) == 0 {
 			return err
 		}
 	}
