@@ -1,326 +1,250 @@
 package storage
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
-
-	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/writeset"
 )
-
-const (
-	elementPrefix = 'e'
-	keyPrefix     = 'k'
-	flushInterval = 10 * time.Second
-)
-
-var checkpointKey = []byte("checkpoint")
 
 // Engine is the committed state of one replica. As a Reader it is safe for
-// concurrent use, and each result is at least as new as an AppliedSequence
-// that was read before the call.
+// concurrent use and never waits for Apply. Each call reads one committed
+// prefix, at least as new as an AppliedSequence that was read before it.
 type Engine struct {
-	reader
 	options Options
-	db      *pebble.DB
-	applied atomic.Pointer[gtid.Checkpoint]
-	durable atomic.Uint64
-	stop    context.CancelFunc
+	files   *fileStore
+	catalog *catalog
+
+	// ctx ends at the first failure or at Close; its cause is the sticky error.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// workers counts the background goroutines.
 	workers sync.WaitGroup
+	// versions counts the sets of tables that views still use.
+	versions sync.WaitGroup
+
+	current  atomic.Pointer[view]
+	isClosed atomic.Bool
+	// flushWaiterCount is the number of goroutines that wait for a flush.
+	flushWaiterCount atomic.Int32
+	// applyRate is the rate, in bytes per second, at which the last memtable filled.
+	applyRate       atomic.Int64
+	stallTime       atomic.Int64
+	cacheUndersized chan struct{}
+
+	// Locks are taken in the order flushMutex, commitMutex, mutex.
+
+	// flushMutex is held during a flush, and guards records.
+	flushMutex sync.Mutex
+	records    recordWriter
+	// commitMutex serialises changes to the catalog.
+	commitMutex sync.Mutex
+	// mutex serialises changes to current, and guards active. It is never held
+	// during I/O.
+	mutex sync.Mutex
+	// changed is signalled when the tables of current change or ctx ends.
+	changed    sync.Cond
+	active     activeMemtable
+	flushTimer *time.Timer
 }
 
 // Open opens or creates the engine in options.Directory.
 func Open(options Options) (*Engine, error) {
-	options.FS = cmp.Or(options.FS, vfs.Default)
-	options.MemoryBudget = cmp.Or(options.MemoryBudget, DefaultMemoryBudget)
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	pebbleOptions := &pebble.Options{
-		FS:                          options.FS,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   options.MemoryBudget / 2,
-		MemTableSize:                uint64(min(options.MemoryBudget/8, 64<<20)),
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       48,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{options.Logger},
-		EventListener:               &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	e := &Engine{options: options.withDefaults(), cacheUndersized: make(chan struct{}, 1)}
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.changed.L = &e.mutex
+	if err := e.open(); err != nil {
+		e.cancel(ErrClosed)
+		return nil, fmt.Errorf("open storage directory=%s: %w", options.Directory, err)
 	}
-	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(options.Directory, pebbleOptions)
-	if err != nil {
-		return nil, fmt.Errorf("open storage directory=%s: %w", options.Directory, markCorruption(err))
+	context.AfterFunc(e.ctx, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.changed.Broadcast()
+	})
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runMaintenance} {
+		e.workers.Go(func() { e.fail(work()) })
 	}
-	engine := &Engine{reader: reader{db}, options: options, db: db}
-	checkpoint, err := engine.readCheckpoint()
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	engine.applied.Store(&checkpoint)
-	engine.durable.Store(uint64(checkpoint.Position().Sequence))
-	var ctx context.Context
-	ctx, engine.stop = context.WithCancel(context.Background())
-	engine.workers.Go(func() { engine.flushPeriodically(ctx) })
-	return engine, nil
+	return e, nil
 }
 
-func (e *Engine) flushPeriodically(ctx context.Context) {
-	for ticks := time.Tick(flushInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			if err := e.Flush(); err != nil {
-				e.options.Logger.Error("storage flush failed", "error", err)
-			}
-		}
+func (e *Engine) open() error {
+	options := e.options
+	if options.MemoryBudget < MinMemoryBudget {
+		return fmt.Errorf("memory_budget=%d is below the minimum of %d bytes", options.MemoryBudget, MinMemoryBudget)
 	}
-}
-
-// Flush makes everything that was applied before the call durable.
-func (e *Engine) Flush() error {
-	sequence := e.AppliedSequence()
-	if sequence == e.Durable() {
-		return nil
+	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
+		return err
 	}
-	if err := e.db.Flush(); err != nil {
-		return fmt.Errorf("flush storage to sequence=%d: %w", sequence, err)
+	db, err := openPebble(options, e.fail)
+	if err != nil {
+		return err
 	}
-	e.durable.Store(uint64(sequence))
+	e.files = &fileStore{fs: options.FS, directory: options.Directory, logger: options.Logger, fail: e.fail}
+	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
+	contents, err := e.catalog.load(e.ctx)
+	e.publishFirstView(contents)
+	if err == nil {
+		_, err = e.adjustSummaries()
+	}
+	if err != nil {
+		return errors.Join(err, e.releaseResources())
+	}
 	return nil
 }
 
-// Close flushes and closes the engine. Snapshots must be closed first.
+// publishFirstView takes over the references to the files of contents.
+func (e *Engine) publishFirstView(contents diskContents) {
+	if count := len(contents.recordFiles); count > 0 {
+		e.records.nextAddress = contents.recordFiles[count-1].Address + contents.recordFiles[count-1].Size
+	}
+	e.flushTimer = time.NewTimer(e.options.tuning.flushInterval)
+	first := &view{
+		checkpoint: contents.checkpoint,
+		sequence:   contents.checkpoint.Position().Sequence,
+		hasher:     e.options.tuning.keyHasher,
+		cache:      newCache(min(initialCacheSize, e.options.tuning.cacheSize), e.cacheUndersized),
+		active:     e.startMemtable(0),
+		disk:       e.newDiskState(contents),
+	}
+	e.retainTables(first)
+	e.current.Store(first)
+	for _, table := range first.listResources() {
+		table.release()
+	}
+	for _, file := range contents.listFiles() {
+		file.release()
+	}
+}
+
+// retainTables gives next a new reference count, which keeps its tables alive.
+func (e *Engine) retainTables(next *view) {
+	releaseTables := retainAll(next.listResources())
+	e.versions.Add(1)
+	next.resource = new(resource)
+	// The last release may be a reader's, which must not wait for munmap or unlink.
+	next.initialize(func() {
+		go func() {
+			defer e.versions.Done()
+			releaseTables()
+		}()
+	})
+}
+
+// replaceVersion publishes a view in which edit has replaced some tables. The
+// caller holds e.mutex.
+func (e *Engine) replaceVersion(edit func(next *view)) {
+	previous := e.current.Load()
+	next := *previous
+	edit(&next)
+	e.retainTables(&next)
+	e.current.Store(&next)
+	previous.release()
+	e.changed.Broadcast()
+}
+
+// acquireView returns the current view. The caller releases it.
+func (e *Engine) acquireView() (*view, error) {
+	for !e.isClosed.Load() {
+		if current := e.current.Load(); current.tryRetain() {
+			return current, nil
+		}
+	}
+	return nil, ErrClosed
+}
+
+// waitUntil waits with e.mutex held until isReady, a failure or Close.
+func (e *Engine) waitUntil(isReady func(*view) bool) error {
+	for e.ctx.Err() == nil && !isReady(e.current.Load()) {
+		e.changed.Wait()
+	}
+	return context.Cause(e.ctx)
+}
+
+// fail stops all writing. Nothing that failed is retried (D5).
+func (e *Engine) fail(err error) {
+	if e.ctx.Err() == nil {
+		e.options.Logger.Error("storage failed", "directory", e.options.Directory, "error", err)
+	}
+	e.cancel(err)
+}
+
+// Close flushes and closes the engine. It interrupts checksums, and waits for
+// reads in progress and for snapshots to be closed.
 func (e *Engine) Close() error {
-	e.stop()
+	if e.isClosed.Swap(true) {
+		return ErrClosed
+	}
+	err := e.Flush()
+	e.cancel(ErrClosed)
 	e.workers.Wait()
-	return errors.Join(e.Flush(), e.db.Close())
+	return errors.Join(err, e.releaseResources())
 }
 
-// Apply applies committed frames, which must continue from Applied. It may
-// block while background work catches up. Only one goroutine may call it.
-func (e *Engine) Apply(frames []frame.Frame) error {
-	batch := e.db.NewBatch()
-	checkpoint := e.Applied()
-	for _, next := range frames {
-		if next.Previous() != checkpoint.Position() {
-			return fmt.Errorf("apply frame with previous=%s to storage at applied=%s", next.Previous(), checkpoint.Position())
-		}
-		if next.Kind() == frame.KindTransactions {
-			if err := addWrites(batch, next.Payload()); err != nil {
-				return fmt.Errorf("apply frame at position=%s: %w", next.Position(), err)
-			}
-		}
-		checkpoint = checkpoint.Extend(next.Position())
-	}
-	encoded, err := json.Marshal(checkpoint)
-	if err := errors.Join(err, batch.Set(checkpointKey, encoded, nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
-		return fmt.Errorf("apply frames up to position=%s: %w", checkpoint.Position(), err)
-	}
-	e.applied.Store(&checkpoint)
-	return nil
-}
-
-func addWrites(batch *pebble.Batch, payload []byte) (err error) {
-	var key []byte
-	writes := writeset.NewIterator(payload)
-	for err == nil && writes.Next() {
-		switch writes.Kind {
-		case writeset.Put, writeset.PutRecord:
-			key = appendKey(key[:0], writes.Key)
-			err = batch.Set(key, writes.Value, nil)
-		case writeset.Delete:
-			err = batch.Delete(appendKey(nil, writes.Key), nil)
-		case writeset.PutElement:
-			err = batch.Set(encodeElement(writes.Key), writes.Value, nil)
-		case writeset.DeleteElement:
-			err = batch.Delete(encodeElement(writes.Key), nil)
-		case writeset.DeleteElementRange:
-			if bytes.Compare(writes.Key, writes.Value) < 0 {
-				err = batch.DeleteRange(encodeElement(writes.Key), encodeElement(writes.Value), nil)
-			}
-		case writeset.EndTransaction:
-		}
-	}
-	return errors.Join(err, writes.Err())
+func (e *Engine) releaseResources() error {
+	e.mutex.Lock() // Waits for an Apply that races with Close.
+	e.current.Load().release()
+	e.mutex.Unlock()
+	e.versions.Wait()
+	return errors.Join(e.records.seal(), e.catalog.db.Close())
 }
 
 // Applied returns the end of the last applied frame.
-func (e *Engine) Applied() gtid.Checkpoint { return *e.applied.Load() }
+func (e *Engine) Applied() gtid.Checkpoint { return e.current.Load().checkpoint }
 
 // AppliedSequence returns the last applied sequence.
-func (e *Engine) AppliedSequence() gtid.Sequence { return e.applied.Load().History.Last().Sequence }
+func (e *Engine) AppliedSequence() gtid.Sequence { return e.current.Load().sequence }
 
 // Durable returns a sequence that survives a crash. The log must be retained
-// after it.
-func (e *Engine) Durable() gtid.Sequence { return gtid.Sequence(e.durable.Load()) }
+// after it. It trails AppliedSequence by at most two memtables, and a write
+// starts to be flushed within 30 seconds.
+func (e *Engine) Durable() gtid.Sequence { return e.current.Load().disk.checkpoint.Position().Sequence }
 
-// View calls read with a Reader of one committed prefix. It must be short.
+// View calls read with a Reader of one committed prefix, which is valid until
+// read returns. A View costs two atomic operations and blocks nothing.
 func (e *Engine) View(read func(Reader) error) error {
-	snapshot := e.db.NewSnapshot()
-	return errors.Join(read(reader{snapshot}), snapshot.Close())
-}
-
-// Metrics returns the engine's resource use.
-func (e *Engine) Metrics() Metrics {
-	metrics := e.db.Metrics()
-	total := metrics.Total()
-	return Metrics{
-		DiskBytes:           metrics.DiskSpaceUsage(),
-		MemoryBytes:         metrics.MemTable.Size + uint64(metrics.BlockCache.Size),
-		WrittenBytes:        total.TableBytesFlushed + total.TableBytesCompacted,
-		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-	}
-}
-
-// Export creates directory as a self-contained copy that Open accepts, using
-// hard links, and returns its checkpoint. The copy holds at least what was
-// applied before the call. It is safe beside Apply.
-func (e *Engine) Export(directory string) (gtid.Checkpoint, error) {
-	if err := errors.Join(e.Flush(), e.db.Checkpoint(directory)); err != nil {
-		return gtid.Checkpoint{}, fmt.Errorf("export storage to directory=%s: %w", directory, err)
-	}
-	exported, err := pebble.Open(directory, &pebble.Options{FS: e.options.FS, ReadOnly: true, Logger: pebbleLogger{e.options.Logger}})
+	current, err := e.acquireView()
 	if err != nil {
-		return gtid.Checkpoint{}, fmt.Errorf("open exported directory=%s: %w", directory, markCorruption(err))
+		return err
 	}
-	checkpoint, err := reader{exported}.readCheckpoint()
-	return checkpoint, errors.Join(err, exported.Close())
-}
-
-// Snapshot is the state at one frame boundary, for long scans.
-type Snapshot struct{ snapshot *pebble.Snapshot }
-
-// NewSnapshot captures the current state. Call it between calls of Apply.
-func (e *Engine) NewSnapshot() (*Snapshot, error) { return &Snapshot{e.db.NewSnapshot()}, nil }
-
-// Checksum reads the whole snapshot.
-func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
-	var sum checksummer
-	state := reader{s.snapshot}
-	err := state.iterate([]byte{keyPrefix}, []byte{keyPrefix + 1}, false, func(key, value []byte) bool {
-		sum.addKey(key[9:], value)
-		return ctx.Err() == nil
-	})
-	err = errors.Join(err, state.IterateElements(nil, nil, false, func(key, value []byte) bool {
-		sum.addElement(key, value)
-		return ctx.Err() == nil
-	}))
-	return sum.getChecksum(), errors.Join(err, ctx.Err())
-}
-
-// Close releases the snapshot.
-func (s *Snapshot) Close() error { return s.snapshot.Close() }
-
-type reader struct{ source pebble.Reader }
-
-func (r reader) readCheckpoint() (checkpoint gtid.Checkpoint, err error) {
-	encoded, found, err := r.get(checkpointKey, nil)
-	if found {
-		err = json.Unmarshal(encoded, &checkpoint)
-	}
-	return checkpoint, err
+	defer current.release()
+	return read(current)
 }
 
 // Get implements Reader.
-func (r reader) Get(key, buffer []byte) ([]byte, bool, error) {
-	return r.get(appendKey(nil, key), buffer)
+func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
+	current, err := e.acquireView()
+	if err != nil {
+		return buffer, false, err
+	}
+	defer current.release()
+	return current.Get(key, buffer)
 }
 
 // GetElement implements Reader.
-func (r reader) GetElement(key, buffer []byte) ([]byte, bool, error) {
-	return r.get(encodeElement(key), buffer)
-}
-
-func (r reader) get(key, buffer []byte) ([]byte, bool, error) {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return buffer, false, markCorruption(err)
-	}
-	found := iterator.SeekPrefixGE(key)
-	if found {
-		buffer = append(buffer, iterator.Value()...)
-	}
-	return buffer, found, markCorruption(iterator.Close())
+func (e *Engine) GetElement(key, buffer []byte) (value []byte, found bool, err error) {
+	err = e.View(func(reader Reader) error {
+		buffer, found, err = reader.GetElement(key, buffer)
+		return err
+	})
+	return buffer, found, err
 }
 
 // IterateElements implements Reader.
-func (r reader) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	upperBound := []byte{elementPrefix + 1}
-	if upper != nil {
-		if bytes.Compare(lower, upper) >= 0 {
-			return nil
-		}
-		upperBound = encodeElement(upper)
-	}
-	return r.iterate(encodeElement(lower), upperBound, reverse, func(key, value []byte) bool { return visit(key[1:], value) })
+func (e *Engine) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return e.View(func(reader Reader) error { return reader.IterateElements(lower, upper, reverse, visit) })
 }
 
 // ScanKeys implements Reader.
-func (r reader) ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
-	lower := binary.BigEndian.AppendUint64([]byte{keyPrefix}, cursor)
-	count = max(count, 1)
-	err = r.iterate(lower, []byte{keyPrefix + 1}, false, func(key, value []byte) bool {
-		hash := binary.BigEndian.Uint64(key[1:])
-		if count <= 0 && hash != cursor {
-			next = hash
-			return false
-		}
-		visit(key[9:], value)
-		cursor = hash
-		count--
-		return true
+func (e *Engine) ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
+	err = e.View(func(reader Reader) error {
+		next, err = reader.ScanKeys(cursor, count, visit)
+		return err
 	})
 	return next, err
 }
-
-func (r reader) iterate(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return markCorruption(err)
-	}
-	start, advance := iterator.First, iterator.Next
-	if reverse {
-		start, advance = iterator.Last, iterator.Prev
-	}
-	for valid := start(); valid && visit(iterator.Key(), iterator.Value()); {
-		valid = advance()
-	}
-	return markCorruption(iterator.Close())
-}
-
-func appendKey(buffer, key []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(buffer, keyPrefix), xxh3.Hash(key)), key...)
-}
-
-func encodeElement(key []byte) []byte { return append([]byte{elementPrefix}, key...) }
-
-func markCorruption(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.logger.Error(fmt.Sprintf(format, args...))
-}
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

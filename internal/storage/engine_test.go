@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -16,8 +17,16 @@ import (
 	"example.com/cascade/internal/writeset"
 )
 
-func newTestOptions(fs vfs.FS, _ uint64) Options {
-	return Options{FS: fs, Directory: "node/storage", MemoryBudget: 4 << 20}
+// newTestOptions returns sizes at which a little data builds a deep tree. The
+// variant selects hash collisions, and whether summaries fit in memory.
+func newTestOptions(fs vfs.FS, variant uint64) Options {
+	options := Options{FS: fs, Directory: "node/storage", MemoryBudget: MinMemoryBudget}
+	options.tuning = tuning{memtableSize: 24 << 10, splitSize: 8 << 10, recordFileSize: 4 << 10, cacheSize: 4 << 10}
+	options.tuning.keyHasher = []keyHasher{math.MaxUint64, 0xff << 56, math.MaxUint64, 0xf0<<56 | 0x3f}[variant%4]
+	if variant%3 == 2 {
+		options.tuning.elementCacheSize = MinMemoryBudget - 53<<10
+	}
+	return options
 }
 
 func TestEngineMatchesModelAcrossCrashes(t *testing.T) {

@@ -57,7 +57,7 @@ func (m *model) applyFrame(next frame.Frame) {
 }
 
 func (m *model) computeChecksum() Checksum {
-	var sum checksummer
+	var sum digest
 	for key, value := range m.keys {
 		sum.addKey([]byte(key), []byte(value))
 	}

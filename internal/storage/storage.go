@@ -3,20 +3,46 @@
 // The replication log is the only write-ahead log: after a crash the engine
 // opens at an earlier frame boundary, and the caller replays the log from
 // Applied. Only committed frames may be applied (C4).
+//
+// Keys need no order, so they live in a log-structured merge tree sorted by
+// hash. A read tries these in turn:
+//
+//	cache.go     small mutable values, such as balances; written through
+//	memtable.go  the writes since the last flush, with every version
+//	tree.go      a trie of hash ranges, each with a few immutable runs (run.go)
+//	records.go   append-only files of payment records, which runs point into
+//
+// Elements need order, and live in Pebble under an in-memory overlay
+// (elements.go). Pebble also holds the catalog of files (catalog.go), so one
+// Pebble flush atomically commits both key spaces at one frame boundary.
+//
+// docs/storage.md has the file formats and the sizing.
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DefaultMemoryBudget is used when Options.MemoryBudget is zero.
-const DefaultMemoryBudget = 512 << 20
+const (
+	// DefaultMemoryBudget is used when Options.MemoryBudget is zero.
+	DefaultMemoryBudget = 512 << 20
+	// MinMemoryBudget is the smallest Options.MemoryBudget.
+	MinMemoryBudget = 1 << 20
+)
 
-// ErrCorrupt marks damaged data. The replica must be rebuilt from a snapshot.
-var ErrCorrupt = errors.New("corrupt storage")
+var (
+	// ErrCorrupt marks damaged data. Once any operation has found damage, Apply
+	// fails too, and the replica must be rebuilt from a snapshot.
+	ErrCorrupt = errors.New("corrupt storage")
+	// ErrClosed is returned by operations that follow Close.
+	ErrClosed = errors.New("storage is closed")
+)
 
 // Options configures an Engine.
 type Options struct {
@@ -29,6 +55,43 @@ type Options struct {
 	MemoryBudget int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
+
+	tuning tuning
+}
+
+// tuning holds the sizes that follow from the budget. Tests shrink them.
+type tuning struct {
+	// memtableSize is the size at which a memtable is flushed.
+	memtableSize int
+	// flushInterval is the longest time between a write and the start of its flush.
+	flushInterval time.Duration
+	// splitSize is the size at which a node's runs move to its children.
+	splitSize int64
+	// recordFileSize is the size at which a record file is sealed.
+	recordFileSize int64
+	// cacheSize is the size up to which the cache grows.
+	cacheSize int
+	// elementCacheSize is the size of Pebble's block cache.
+	elementCacheSize int64
+	// keyHasher lets tests force collisions.
+	keyHasher keyHasher
+}
+
+func (o Options) withDefaults() Options {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.MemoryBudget = cmp.Or(o.MemoryBudget, DefaultMemoryBudget)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.tuning = tuning{
+		// The cap bounds the log that a restart replays.
+		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(o.MemoryBudget/8, 256<<20))),
+		flushInterval:    cmp.Or(o.tuning.flushInterval, 30*time.Second),
+		splitSize:        cmp.Or(o.tuning.splitSize, 32<<20),
+		recordFileSize:   cmp.Or(o.tuning.recordFileSize, 256<<20),
+		cacheSize:        cmp.Or(o.tuning.cacheSize, int(o.MemoryBudget/4)),
+		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, min(o.MemoryBudget/16, 1<<30)),
+		keyHasher:        cmp.Or(o.tuning.keyHasher, math.MaxUint64),
+	}
+	return o
 }
 
 // Reader reads the two key spaces of package writeset. The slices passed to a
@@ -46,18 +109,4 @@ type Reader interface {
 	// continues with next until that is 0. It visits exactly once each key that
 	// exists throughout, and a cursor is valid on every replica.
 	ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error)
-}
-
-// Metrics describes an Engine's resource use.
-type Metrics struct {
-	// DiskBytes is the size of the live files.
-	DiskBytes uint64
-	// MemoryBytes is the size of the tables and caches.
-	MemoryBytes uint64
-	// WrittenBytes counts the bytes written to disk since Open.
-	WrittenBytes uint64
-	// CompactionDebtBytes estimates the background work that is outstanding.
-	CompactionDebtBytes uint64
-	// StallSeconds is the time for which Apply has waited for background work.
-	StallSeconds float64
 }

@@ -1,7 +1,5 @@
 package writeset
 
-import "encoding/binary"
-
 // Builder encodes a payload, copying its arguments. The zero Builder is empty
 // and ready to use.
 type Builder struct {
@@ -35,11 +33,7 @@ func (b *Builder) EndTransaction() { b.Add(Write{Kind: EndTransaction}) }
 
 // Add adds a write of any kind.
 func (b *Builder) Add(write Write) {
-	b.encoded = append(b.encoded, byte(write.Kind))
-	fields := [...][]byte{write.Key, write.Value}
-	for _, field := range fields[:kinds[write.Kind].fieldCount] {
-		b.encoded = append(binary.AppendUvarint(b.encoded, uint64(len(field))), field...)
-	}
+	b.encoded = write.Append(b.encoded)
 	if write.Kind == EndTransaction {
 		b.endedSize = len(b.encoded)
 		b.transactionCount++

@@ -1,9 +1,6 @@
 package writeset
 
-import (
-	"encoding/binary"
-	"fmt"
-)
+import "fmt"
 
 // Iterator decodes a payload without allocating:
 //
@@ -25,37 +22,13 @@ func NewIterator(payload []byte) Iterator { return Iterator{remaining: payload} 
 // Next advances to the next write. It returns false at the end of the payload
 // or at invalid bytes; Err tells them apart.
 func (i *Iterator) Next() bool {
-	if len(i.remaining) == 0 || i.err != nil {
-		return false
+	size := i.Decode(i.remaining)
+	if size == 0 && len(i.remaining) > 0 {
+		i.err = fmt.Errorf("%w: kind=%s is unknown or exceeds remaining_size=%d", ErrCorrupt, Kind(i.remaining[0]), len(i.remaining))
 	}
-	i.Write = Write{Kind: Kind(i.remaining[0])}
-	if int(i.Kind) >= len(kinds) {
-		i.err = fmt.Errorf("%w: unknown kind=%d", ErrCorrupt, i.Kind)
-		return false
-	}
-	i.remaining = i.remaining[1:]
-	fieldCount := kinds[i.Kind].fieldCount
-	if fieldCount > 0 {
-		i.Key = i.readField()
-	}
-	if fieldCount > 1 {
-		i.Value = i.readField()
-	}
-	return i.err == nil
+	i.remaining = i.remaining[size:]
+	return size > 0
 }
 
 // Err returns an error wrapping ErrCorrupt if Next stopped at invalid bytes.
 func (i *Iterator) Err() error { return i.err }
-
-func (i *Iterator) readField() []byte {
-	size, start := binary.Uvarint(i.remaining)
-	if start <= 0 || size > uint64(len(i.remaining)-start) {
-		i.err = fmt.Errorf("%w: field of kind=%s with size=%d exceeds remaining_size=%d",
-			ErrCorrupt, i.Kind, size, len(i.remaining))
-		return nil
-	}
-	end := start + int(size)
-	field := i.remaining[start:end:end]
-	i.remaining = i.remaining[end:]
-	return field
-}

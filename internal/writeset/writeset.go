@@ -6,13 +6,15 @@
 // collections.
 //
 // A payload is a series of writes, each transaction closed by an
-// EndTransaction marker. The frame's format version covers this encoding.
+// EndTransaction marker. The format versions of frames and of storage files
+// cover this encoding.
 //
 //	write: kind (1 byte), then as many fields as the kind has
 //	field: size (uvarint), bytes
 package writeset
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -68,4 +70,42 @@ type Write struct {
 	Kind  Kind
 	Key   []byte
 	Value []byte
+}
+
+// Append appends the encoding of w to buffer.
+func (w Write) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(w.Kind))
+	fields := [...][]byte{w.Key, w.Value}
+	for _, field := range fields[:kinds[w.Kind].fieldCount] {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+	}
+	return buffer
+}
+
+// Decode sets w to the write at the start of encoded and returns its encoded
+// size, or 0 if encoded does not start with a complete write.
+func (w *Write) Decode(encoded []byte) (size int) {
+	if len(encoded) == 0 || int(encoded[0]) >= len(kinds) {
+		return 0
+	}
+	w.Kind, w.Key, w.Value, size = Kind(encoded[0]), nil, nil, 1
+	fieldCount := kinds[w.Kind].fieldCount
+	if fieldCount > 0 {
+		w.Key, size = decodeField(encoded, size)
+	}
+	if fieldCount > 1 && size > 0 {
+		w.Value, size = decodeField(encoded, size)
+	}
+	return size
+}
+
+// decodeField returns the field at offset and its end, or 0 if it is incomplete.
+func decodeField(encoded []byte, offset int) (field []byte, end int) {
+	size, prefixSize := binary.Uvarint(encoded[offset:])
+	start := offset + prefixSize
+	if prefixSize <= 0 || size > uint64(len(encoded)-start) {
+		return nil, 0
+	}
+	end = start + int(size)
+	return encoded[start:end:end], end
 }

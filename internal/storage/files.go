@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// formatVersion covers the catalog, the runs and the record files.
+	formatVersion = 1
+	// fileHeader starts every run and record file.
+	fileHeader     = "cascade" + string(rune(formatVersion))
+	fileHeaderSize = 8
+	checksumSize   = 4
+
+	runSuffix    = ".run"
+	recordSuffix = ".records"
+)
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// computeCRC checksums data together with its position, so that valid bytes
+// from another position fail the check.
+func computeCRC(position uint64, data []byte) uint32 {
+	return crc32.Update(^uint32(position), crcTable, data)
+}
+
+// fileStore creates and opens the runs and record files of one directory.
+type fileStore struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+	// fail stops the engine.
+	fail        func(error)
+	lastNumber  atomic.Uint64
+	writtenSize atomic.Uint64
+}
+
+func formatFileName(number uint64, suffix string) string {
+	return fmt.Sprintf("%08d%s", number, suffix)
+}
+
+// listDataFiles returns the names of the runs and record files on disk.
+func (s *fileStore) listDataFiles() ([]string, error) {
+	names, err := s.fs.List(s.directory)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasSuffix(name, runSuffix) && !strings.HasSuffix(name, recordSuffix)
+	}), err
+}
+
+// removeOrphans removes the files that a crash left out of the catalog.
+func (s *fileStore) removeOrphans(liveFiles []*dataFile) error {
+	isLive := make(map[string]bool, len(liveFiles))
+	for _, file := range liveFiles {
+		isLive[file.name] = true
+	}
+	names, err := s.listDataFiles()
+	for _, name := range names {
+		if !isLive[name] {
+			err = errors.Join(err, s.fs.Remove(s.getPath(name)))
+		}
+	}
+	return err
+}
+
+func (s *fileStore) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
+
+// dataFile is a run or a record file that is open for reading.
+type dataFile struct {
+	resource
+	store  *fileStore
+	name   string
+	handle vfs.File
+	// isObsolete makes the last release remove the file.
+	isObsolete atomic.Bool
+}
+
+// openFile opens a file of which the catalog says that it has at least size bytes.
+func (s *fileStore) openFile(number uint64, suffix string, size int64) (*dataFile, error) {
+	file := &dataFile{store: s, name: formatFileName(number, suffix)}
+	var err error
+	if file.handle, err = s.fs.Open(s.getPath(file.name), vfs.RandomReadsOption); errors.Is(err, fs.ErrNotExist) {
+		return nil, file.reportCorruption("the file is missing")
+	} else if err != nil {
+		return nil, err
+	}
+	file.initialize(file.close)
+	if err := file.verifyHeader(size); err != nil {
+		file.release()
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f *dataFile) verifyHeader(expectedSize int64) error {
+	header := make([]byte, fileHeaderSize)
+	info, err := f.handle.Stat()
+	if err := errors.Join(err, f.readAt(header, 0)); err != nil {
+		return err
+	}
+	if string(header) != fileHeader || info.Size() < expectedSize {
+		return f.reportCorruption("header=%q size=%d, expected header=%q size>=%d", header, info.Size(), fileHeader, expectedSize)
+	}
+	return nil
+}
+
+func (f *dataFile) close() {
+	err := f.handle.Close()
+	if f.isObsolete.Load() {
+		err = errors.Join(err, f.store.fs.Remove(f.store.getPath(f.name)))
+	}
+	if err != nil {
+		f.store.logger.Warn("releasing a storage file failed", "file", f.name, "error", err)
+	}
+}
+
+// readAt fills buffer.
+func (f *dataFile) readAt(buffer []byte, offset int64) error {
+	size, err := f.handle.ReadAt(buffer, offset)
+	switch {
+	case size == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return f.reportCorruption("the file ends within size=%d bytes at offset=%d", len(buffer), offset)
+	default:
+		return fmt.Errorf("read size=%d bytes at offset=%d of file=%s: %w", len(buffer), offset, f.store.getPath(f.name), err)
+	}
+}
+
+// reportCorruption stops the engine and returns an error that wraps ErrCorrupt.
+func (f *dataFile) reportCorruption(format string, args ...any) error {
+	err := fmt.Errorf("%w: file=%s: %s", ErrCorrupt, f.store.getPath(f.name), fmt.Sprintf(format, args...))
+	f.store.fail(err)
+	return err
+}
+
+// resizeBuffer returns buffer, or a larger one, with length size.
+func resizeBuffer(buffer []byte, size int) []byte { return slices.Grow(buffer[:0], size)[:size] }

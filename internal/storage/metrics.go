@@ -1,0 +1,57 @@
+package storage
+
+import "time"
+
+// Metrics describes an Engine's resource use.
+type Metrics struct {
+	// DiskBytes is the size of the live files.
+	DiskBytes uint64
+	// MemoryBytes is the size of the tables and caches.
+	MemoryBytes uint64
+	// FilterBytes is the memory that the filters of all runs need.
+	FilterBytes uint64
+	// UnloadedFilterBytes is the part of FilterBytes that is not in memory. If
+	// it stays above zero, MemoryBudget is too small and lookups read the disk.
+	UnloadedFilterBytes uint64
+	// RunCount is the number of run files.
+	RunCount uint64
+	// WrittenBytes counts the bytes written to disk since Open.
+	WrittenBytes uint64
+	// CompactionDebtBytes estimates the background work that is outstanding.
+	CompactionDebtBytes uint64
+	// StallSeconds is the time for which Apply has waited for background work.
+	StallSeconds float64
+}
+
+// Metrics returns the engine's resource use, or zeros after Close.
+func (e *Engine) Metrics() Metrics {
+	current, err := e.acquireView()
+	if err != nil {
+		return Metrics{}
+	}
+	defer current.release()
+	catalog := e.catalog.db.Metrics()
+	written := catalog.Total()
+	metrics := Metrics{
+		DiskBytes:           catalog.DiskSpaceUsage(),
+		MemoryBytes:         uint64(current.getMemorySize()) + catalog.MemTable.Size + uint64(catalog.BlockCache.Size),
+		RunCount:            uint64(len(current.disk.runs)),
+		WrittenBytes:        e.files.writtenSize.Load() + written.TableBytesFlushed + written.TableBytesCompacted,
+		CompactionDebtBytes: uint64(current.disk.tree.debtSize) + catalog.Compact.EstimatedDebt,
+		StallSeconds:        time.Duration(e.stallTime.Load()).Seconds(),
+	}
+	for _, run := range current.disk.runs {
+		size := uint64(run.getSummarySize())
+		metrics.DiskBytes += uint64(run.getFileSize())
+		metrics.FilterBytes += size
+		if run.summary == nil {
+			metrics.UnloadedFilterBytes += size
+		} else {
+			metrics.MemoryBytes += size
+		}
+	}
+	for _, file := range current.disk.recordFiles {
+		metrics.DiskBytes += uint64(fileHeaderSize + file.Size)
+	}
+	return metrics
+}

@@ -1,0 +1,11 @@
+//go:build !linux || race
+
+package offheap
+
+// minSize keeps allocations out of the runtime's unaligned tiny size class.
+const minSize = 64
+
+func allocate(size int) []byte { return make([]byte, size, max(size, minSize)) }
+
+// free overwrites data so that the race detector reports a use after Free.
+func free(data []byte) { clear(data) }

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// openPebble opens the store of elements and of the catalog. It shares the
+// engine's directory, where it ignores the files that it does not know.
+func openPebble(options Options, fail func(error)) (*pebble.DB, error) {
+	pebbleOptions := &pebble.Options{
+		FS:                 options.FS,
+		Logger:             pebbleLogger{options.Logger},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// Every batch is flushed at once, so a log and large memtables have no use.
+		DisableWAL:            true,
+		MemTableSize:          256 << 10,
+		CacheSize:             options.tuning.elementCacheSize,
+		L0StopWritesThreshold: 24,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { fail(markCorruption(err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+		},
+	}
+	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(options.Directory, pebbleOptions)
+	return db, markCorruption(err)
+}
+
+func markCorruption(err error) error {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// pebbleReader is the bottom of a stack of element layers.
+type pebbleReader struct{ source pebble.Reader }
+
+func (r pebbleReader) getElement(key string, buffer []byte) ([]byte, bool, error) {
+	// Unlike Get, a prefix seek can use the filters of the bottom level.
+	iterator, err := r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return buffer, false, markCorruption(err)
+	}
+	found := iterator.SeekPrefixGE([]byte(key))
+	if found {
+		buffer = append(buffer, iterator.Value()...)
+	}
+	return buffer, found, markCorruption(iterator.Close())
+}
+
+func (r pebbleReader) iterateElements(bounds elementRange, reverse bool, visit func(key, value []byte) bool) (bool, error) {
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: []byte(bounds.start), UpperBound: []byte(bounds.end)})
+	if err != nil {
+		return false, markCorruption(err)
+	}
+	start, advance := iterator.First, iterator.Next
+	if reverse {
+		start, advance = iterator.Last, iterator.Prev
+	}
+	hasElement := start()
+	for hasElement && visit(iterator.Key(), iterator.Value()) {
+		hasElement = advance()
+	}
+	return !hasElement, markCorruption(iterator.Close())
+}
+
+// addOverlay adds the writes of overlay, which may be nil, to batch.
+func addOverlay(batch *pebble.Batch, overlay *elementOverlay) (err error) {
+	if overlay == nil {
+		return nil
+	}
+	for _, deleted := range overlay.findDeletedRanges(allElements) {
+		err = errors.Join(err, batch.DeleteRange([]byte(deleted.start), []byte(deleted.end), nil))
+	}
+	for point := range overlay.iteratePoints(allElements, false) {
+		if point.value == nil {
+			err = errors.Join(err, batch.Delete([]byte(point.key), nil))
+		} else {
+			err = errors.Join(err, batch.Set([]byte(point.key), point.value, nil))
+		}
+	}
+	return err
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+
+// Fatalf reports a failed write of Pebble's manifest, which ends the process (D5).
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
