@@ -150,12 +150,9 @@ func (e *Engine) rotateMemtable(payloadSize int) {
 
 // startMemtable replaces e.active. The caller releases the new table.
 func (e *Engine) startMemtable(payloadSize int) memtableView {
-	tuning, expectedKeyCount := e.options.tuning, 0
-	if previous := e.active.table; previous != nil {
-		expectedKeyCount = min(previous.keyCount, tuning.memtableSize/(8*slotSize))
-	}
+	tuning := e.options.tuning
 	e.active = activeMemtable{
-		table: newMemtable(max(tuning.memtableSize, maxArenaExpansion*payloadSize), expectedKeyCount),
+		table: e.memtables.acquire(payloadSize),
 		// Replicas receive the same frames. Random limits keep them from
 		// flushing at the same moment, which would slow a whole quorum.
 		sizeLimit: tuning.memtableSize - rand.N(tuning.memtableSize/4),

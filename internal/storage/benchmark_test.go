@@ -52,6 +52,7 @@ func (l *paymentLog) cutFrame() []frame.Frame {
 }
 
 func (l *paymentLog) generatePayments(paymentCount int, emit func([]frame.Frame)) {
+	start := time.Now()
 	source := rand.NewChaCha8([32]byte{})
 	random, record, balance := rand.New(source), make([]byte, 149), []byte(nil)
 	var next payment
@@ -64,6 +65,9 @@ func (l *paymentLog) generatePayments(paymentCount int, emit func([]frame.Frame)
 		l.builder.PutRecord(next.key, record)
 		l.builder.EndTransaction()
 		if l.builder.Count() == *frameSize || index == paymentCount-1 {
+			if *paymentRate > 0 {
+				time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(*paymentRate))))
+			}
 			emit(l.cutFrame())
 		}
 	}
@@ -122,16 +126,12 @@ func BenchmarkPayments(b *testing.B) {
 	}
 	requireNoError(b, engine.Flush())
 
-	sampleCount := min(b.N, 1_000_000)
+	sampleCount := b.N / 5
 	inputCPU, _ := measureCPU(b, sampleCount, func() { new(paymentLog).generatePayments(sampleCount, func([]frame.Frame) {}) })
 	before, start := engine.Metrics(), time.Now()
 	var slowestApply time.Duration
 	applyCPU, _ := measureCPU(b, b.N, func() {
-		appliedCount := 0
 		log.generatePayments(b.N, func(frames []frame.Frame) {
-			if appliedCount += *frameSize; *paymentRate > 0 {
-				time.Sleep(time.Until(start.Add(time.Duration(appliedCount) * time.Second / time.Duration(*paymentRate))))
-			}
 			applyStart := time.Now()
 			requireNoError(b, engine.Apply(frames))
 			slowestApply = max(slowestApply, time.Since(applyStart))
@@ -146,6 +146,7 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(b.N), "written-B")
 	b.ReportMetric(float64(after.DiskBytes)/float64(b.N), "disk-B")
 
+	sampleCount = min(b.N, 2_000_000)
 	inputCPU, _ = measureCPU(b, sampleCount, func() { readPayments(b, nil, sampleCount) })
 	readCPU, peakMiB := measureCPU(b, sampleCount, func() { readPayments(b, engine, sampleCount) })
 	b.ReportMetric(readCPU-inputCPU, "read-cpu-ns")

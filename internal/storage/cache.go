@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -11,7 +12,7 @@ import (
 
 const (
 	cacheSetSize     = 256
-	initialCacheSize = 256 << 10
+	minCacheSize     = 128 << 10
 	cacheGrowthRatio = 4
 	// cacheEntryHeaderSize covers one byte each for the key and value sizes.
 	cacheEntryHeaderSize = 2
@@ -27,6 +28,9 @@ type cache struct {
 	evictionCount atomic.Int64
 	// undersized is signalled at that point.
 	undersized chan<- struct{}
+	// successor, if set, is being filled to replace this cache, and receives
+	// every update too. Engine.mutex guards it.
+	successor *cache
 }
 
 // cacheSet packs entries, newest first, into adjacent CPU cache lines.
@@ -37,6 +41,14 @@ type cacheSet struct {
 	lastWrite gtid.Sequence
 	size      uint8
 	entries   [cacheSetSize - 17]byte
+}
+
+// getInitialCacheSize returns a small size that growth takes exactly to maxSize.
+func getInitialCacheSize(maxSize int) int {
+	for maxSize >= cacheGrowthRatio*minCacheSize {
+		maxSize /= cacheGrowthRatio
+	}
+	return maxSize
 }
 
 func newCache(size int, undersized chan<- struct{}) *cache {
@@ -84,17 +96,21 @@ func (c *cache) update(hash uint64, key, value []byte, isCacheable bool, sequenc
 		c.insertEntry(set, key, value)
 	}
 	set.mutex.Unlock()
+	if c.successor != nil {
+		c.successor.update(hash, key, value, isCacheable, sequence)
+	}
 }
 
 // prefetch starts loading the set of hash into the CPU cache.
 func (c *cache) prefetch(hash uint64) {
 	set := unsafe.Pointer(c.getSet(hash))
-	for offset := 0; offset < cacheSetSize; offset += cacheLineSize {
+	for offset := 0; offset < 2*cacheLineSize; offset += cacheLineSize {
 		prefetchLine(unsafe.Add(set, offset))
 	}
 }
 
-// copyTo fills destination, which only views at or after the last write may use.
+// copyTo fills the successor, beside updates. It holds the lock of a set while
+// it copies it, so an update either precedes the copy or overwrites it.
 func (c *cache) copyTo(destination *cache, hasher keyHasher) {
 	for index := range c.sets {
 		set := &c.sets[index]
@@ -102,7 +118,7 @@ func (c *cache) copyTo(destination *cache, hasher keyHasher) {
 		for start, end := 0, 0; start < int(set.size); start = end {
 			end = set.getEntryEnd(start)
 			entry, keySize := set.entries[start+cacheEntryHeaderSize:end], set.entries[start]
-			destination.fill(hasher.hashKey(entry[:keySize]), entry[:keySize], entry[keySize:], 0)
+			destination.fill(hasher.hashKey(entry[:keySize]), entry[:keySize], entry[keySize:], math.MaxUint64)
 		}
 		set.mutex.Unlock()
 	}

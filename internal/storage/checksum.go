@@ -59,7 +59,7 @@ func (d *digest) getChecksum() Checksum {
 // open it keeps that state's memtables and files, beyond the memory budget.
 type Snapshot struct {
 	engine *Engine
-	view   *view
+	view   pinnedView
 }
 
 // NewSnapshot captures the current state in constant time.
@@ -73,11 +73,11 @@ func (e *Engine) NewSnapshot() (*Snapshot, error) {
 
 // Close releases the snapshot, which must not be in use.
 func (s *Snapshot) Close() error {
-	if s.view == nil {
+	if s.view.view == nil {
 		return ErrClosed
 	}
 	s.view.release()
-	s.view = nil
+	s.view = pinnedView{}
 	return nil
 }
 
@@ -86,7 +86,7 @@ func (s *Snapshot) Close() error {
 // Following pointers would cost a random read for each payment. Instead it
 // adds every record file sequentially and subtracts the records that are dead.
 func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
-	if s.view == nil {
+	if s.view.view == nil {
 		return Checksum{}, ErrClosed
 	}
 	scan := checksumScan{ctx: ctx, Snapshot: s}

@@ -29,7 +29,7 @@ func (e *Engine) runCompactions() error {
 			return err
 		}
 		e.mutex.Lock()
-		err = e.waitUntil(func(current *view) bool { return hasLoaded || hasCompacted || current.resource != before.resource })
+		err = e.waitUntil(func(current *view) bool { return hasLoaded || hasCompacted || current.version != before.version })
 		e.mutex.Unlock()
 		if err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
 )
@@ -16,9 +18,11 @@ import (
 // concurrent use and never waits for Apply. Each call reads one committed
 // prefix, at least as new as an AppliedSequence that was read before it.
 type Engine struct {
-	options Options
-	files   *fileStore
-	catalog *catalog
+	options   Options
+	lock      *pebble.Lock
+	files     *fileStore
+	catalog   *catalog
+	memtables memtablePool
 
 	// ctx ends at the first failure or at Close; its cause is the sticky error.
 	ctx    context.Context
@@ -58,6 +62,7 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options.withDefaults(), cacheUndersized: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.changed.L = &e.mutex
+	e.memtables.arenaCapacity = e.options.tuning.memtableSize
 	if err := e.open(); err != nil {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage directory=%s: %w", options.Directory, err)
@@ -81,10 +86,15 @@ func (e *Engine) open() error {
 	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
 		return err
 	}
-	db, err := openPebble(options, e.fail)
+	lock, err := pebble.LockDirectory(options.Directory, options.FS)
 	if err != nil {
 		return err
 	}
+	db, err := openPebble(options, lock, e.fail)
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	e.lock = lock
 	e.files = &fileStore{fs: options.FS, directory: options.Directory, logger: options.Logger, fail: e.fail}
 	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
 	contents, err := e.catalog.load(e.ctx)
@@ -108,7 +118,7 @@ func (e *Engine) publishFirstView(contents diskContents) {
 		checkpoint: contents.checkpoint,
 		sequence:   contents.checkpoint.Position().Sequence,
 		hasher:     e.options.tuning.keyHasher,
-		cache:      newCache(min(initialCacheSize, e.options.tuning.cacheSize), e.cacheUndersized),
+		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
 		active:     e.startMemtable(0),
 		disk:       e.newDiskState(contents),
 	}
@@ -122,13 +132,12 @@ func (e *Engine) publishFirstView(contents diskContents) {
 	}
 }
 
-// retainTables gives next a new reference count, which keeps its tables alive.
+// retainTables gives next a new version, which keeps its tables alive.
 func (e *Engine) retainTables(next *view) {
 	releaseTables := retainAll(next.listResources())
 	e.versions.Add(1)
-	next.resource = new(resource)
 	// The last release may be a reader's, which must not wait for munmap or unlink.
-	next.initialize(func() {
+	next.version = newStripedResource(func() {
 		go func() {
 			defer e.versions.Done()
 			releaseTables()
@@ -144,18 +153,19 @@ func (e *Engine) replaceVersion(edit func(next *view)) {
 	edit(&next)
 	e.retainTables(&next)
 	e.current.Store(&next)
-	previous.release()
+	previous.version.retire()
 	e.changed.Broadcast()
 }
 
 // acquireView returns the current view. The caller releases it.
-func (e *Engine) acquireView() (*view, error) {
+func (e *Engine) acquireView() (pinnedView, error) {
 	for !e.isClosed.Load() {
-		if current := e.current.Load(); current.tryRetain() {
-			return current, nil
+		current := e.current.Load()
+		if reference := current.version.tryRetain(); reference != nil {
+			return pinnedView{current, reference}, nil
 		}
 	}
-	return nil, ErrClosed
+	return pinnedView{}, ErrClosed
 }
 
 // waitUntil waits with e.mutex held until isReady, a failure or Close.
@@ -188,10 +198,11 @@ func (e *Engine) Close() error {
 
 func (e *Engine) releaseResources() error {
 	e.mutex.Lock() // Waits for an Apply that races with Close.
-	e.current.Load().release()
+	e.current.Load().version.retire()
 	e.mutex.Unlock()
 	e.versions.Wait()
-	return errors.Join(e.records.seal(), e.catalog.db.Close())
+	e.memtables.replaceSpare(nil)
+	return errors.Join(e.records.seal(), e.catalog.db.Close(), e.lock.Close())
 }
 
 // Applied returns the end of the last applied frame.
@@ -213,7 +224,7 @@ func (e *Engine) View(read func(Reader) error) error {
 		return err
 	}
 	defer current.release()
-	return read(current)
+	return read(current.view)
 }
 
 // Get implements Reader.

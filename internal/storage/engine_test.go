@@ -23,10 +23,15 @@ func newTestOptions(fs vfs.FS, variant uint64) Options {
 	options := Options{FS: fs, Directory: "node/storage", MemoryBudget: MinMemoryBudget}
 	options.tuning = tuning{memtableSize: 24 << 10, splitSize: 8 << 10, recordFileSize: 4 << 10, cacheSize: 4 << 10}
 	options.tuning.keyHasher = []keyHasher{math.MaxUint64, 0xff << 56, math.MaxUint64, 0xf0<<56 | 0x3f}[variant%4]
-	if variant%3 == 2 {
-		options.tuning.elementCacheSize = MinMemoryBudget - 53<<10
+	return options.withSummaryBudget(variant%3 != 2)
+}
+
+// withSummaryBudget gives all spare memory to Pebble's cache unless hasBudget.
+func (o Options) withSummaryBudget(hasBudget bool) Options {
+	if !hasBudget {
+		o.tuning.elementCacheSize = o.MemoryBudget - int64(2*o.tuning.memtableSize+o.tuning.cacheSize)
 	}
-	return options
+	return o
 }
 
 func TestEngineMatchesModelAcrossCrashes(t *testing.T) {

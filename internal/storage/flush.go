@@ -129,6 +129,7 @@ func (e *Engine) runMaintenance() error {
 		case <-e.ctx.Done():
 			return context.Cause(e.ctx)
 		case <-e.flushTimer.C:
+			e.memtables.replaceSpare(nil) // The load is low.
 			e.expireMemtable()
 		case <-e.cacheUndersized:
 			e.growCache()
@@ -146,17 +147,22 @@ func (e *Engine) expireMemtable() {
 	}
 }
 
-// growCache blocks Apply while it copies, a few times in the life of a process.
+// growCache replaces the cache with a larger copy, without blocking Apply.
 func (e *Engine) growCache() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	current := e.current.Load()
-	size := min(cacheGrowthRatio*current.cache.getSize(), e.options.tuning.cacheSize)
-	if size < current.cache.getSize()+cacheSetSize {
+	previous := e.current.Load().cache // Only this goroutine replaces it.
+	size := cacheGrowthRatio * previous.getSize()
+	if size > e.options.tuning.cacheSize {
 		return
 	}
 	grown := newCache(size, e.cacheUndersized)
 	defer grown.release()
-	current.cache.copyTo(grown, current.hasher)
+	e.mutex.Lock()
+	previous.successor = grown
+	e.mutex.Unlock()
+
+	previous.copyTo(grown, e.options.tuning.keyHasher)
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.replaceVersion(func(next *view) { next.cache = grown })
 }

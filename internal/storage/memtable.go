@@ -3,7 +3,6 @@ package storage
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -39,8 +38,8 @@ type memtable struct {
 	keyCount  int
 	// inlineSize estimates the bytes that a flush keeps in the run itself.
 	inlineSize int64
-	// allocations includes outgrown indexes, which readers may still be using.
-	allocations [][]byte
+	// indexMemory includes outgrown indexes, which readers may still be using.
+	indexMemory [][]byte
 	indexSize   int
 }
 
@@ -57,24 +56,37 @@ func (s slotTable) getNextIndex(index int) int {
 	return index + 1
 }
 
-func newMemtable(arenaCapacity, expectedKeyCount int) *memtable {
-	m := &memtable{arena: offheap.Allocate(arenaCapacity)}
-	m.allocations = append(m.allocations, m.arena)
-	m.index.Store(m.allocateIndex(max(2*expectedKeyCount, minSlotCount)))
-	m.initialize(func() {
-		for _, allocation := range m.allocations {
-			offheap.Free(allocation)
-		}
-	})
+func newMemtable(arenaCapacity int) *memtable {
+	m := &memtable{arena: offheap.Reserve(arenaCapacity)}
+	m.index.Store(m.allocateIndex(minSlotCount))
 	return m
 }
 
 func (m *memtable) allocateIndex(slotCount int) *slotTable {
 	memory := offheap.Allocate(slotCount * slotSize)
-	m.allocations = append(m.allocations, memory)
+	m.indexMemory = append(m.indexMemory, memory)
 	m.indexSize += len(memory)
 	slots := slotTable(unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), slotCount))
 	return &slots
+}
+
+// recycle returns an empty memtable that takes over the arena and the index.
+// No reader may be using m.
+func (m *memtable) recycle() *memtable {
+	last := len(m.indexMemory) - 1
+	for _, outgrown := range m.indexMemory[:last] {
+		offheap.Free(outgrown)
+	}
+	clear(m.indexMemory[last])
+	recycled := &memtable{arena: m.arena, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
+	recycled.index.Store(m.index.Load())
+	return recycled
+}
+
+func (m *memtable) freeMemory() {
+	for _, memory := range append(m.indexMemory, m.arena) {
+		offheap.Free(memory)
+	}
 }
 
 // canHold reports whether the arena has room for the writes of any payload of payloadSize.
@@ -171,64 +183,4 @@ func (v *memtableView) get(hash uint64, key []byte, write *writeset.Write) (foun
 	_, offset := v.table.findSlot(hash, key)
 	offset = v.findVisible(offset)
 	return offset > 0 && write.Decode(v.table.arena[offset:]) > 0
-}
-
-// memtableCursor is a cursor over the newest write of each key in a view.
-type memtableCursor struct {
-	view      *memtableView
-	hasher    keyHasher
-	remaining hashRange
-	isDone    bool
-	slots     []uint64
-}
-
-func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
-	for len(entries) == 0 && !c.isDone && c.view.table != nil {
-		slots, batch := *c.view.table.index.Load(), c.remaining
-		if width := math.MaxUint64 / uint64(len(slots)) * 2 * prefetchBatchSize; width < batch.last-batch.first {
-			batch.last = batch.first + width
-		}
-		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
-		c.collectSlots(slots, batch)
-		for _, slot := range c.slots {
-			if offset := c.view.findVisible(int(uint32(slot))); offset > 0 {
-				var write writeset.Write
-				size := write.Decode(c.view.table.arena[offset:])
-				if hash := c.hasher.hashKey(write.Key); batch.contains(hash) {
-					entries = insertSorted(entries, entry{hash, c.view.table.arena[offset : offset+size]})
-				}
-			}
-		}
-	}
-	return entries, nil
-}
-
-// collectSlots sets c.slots to the slots whose tags may belong to batch. They
-// lie between the home of its first hash and the empty slot after that of its last.
-func (c *memtableCursor) collectSlots(slots slotTable, batch hashRange) {
-	c.slots = c.slots[:0]
-	tags := hashRange{batch.first & tagMask, batch.last | math.MaxUint32}
-	index := slots.getHomeIndex(batch.first)
-	homeCount := slots.getHomeIndex(batch.last) - index
-	for step := range slots {
-		slot := slots[index].Load()
-		if slot == 0 && step >= homeCount {
-			break
-		}
-		if slot != 0 && tags.contains(slot) {
-			c.slots = append(c.slots, slot)
-			prefetchBytes(c.view.table.arena[uint32(slot):], 4*cacheLineSize)
-		}
-		index = slots.getNextIndex(index)
-	}
-}
-
-// insertSorted adds next to entries in hash order. It is fast for input that
-// is nearly in order.
-func insertSorted(entries []entry, next entry) []entry {
-	index := len(entries)
-	for index > 0 && entries[index-1].hash > next.hash {
-		index--
-	}
-	return slices.Insert(entries, index, next)
 }

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"math"
+	"math/bits"
+	"slices"
 
 	"example.com/cascade/internal/writeset"
 )
@@ -27,10 +29,11 @@ type merger struct {
 }
 
 type mergeSource struct {
-	cursor    cursor
-	batch     []entry
-	nextIndex int
-	isDone    bool
+	cursor cursor
+	// remaining is the unvisited end of batch. It is empty only at the end of cursor.
+	batch, remaining []entry
+	// nextHash is the hash of remaining[0].
+	nextHash uint64
 }
 
 func (m *merger) addCursor(source cursor) { m.sources = append(m.sources, mergeSource{cursor: source}) }
@@ -43,53 +46,65 @@ func (m *merger) addRuns(runs []*run, hashes hashRange, hasher keyHasher) {
 
 // visitEntries visits the merged entries, deletions included, until visit fails.
 func (m *merger) visitEntries(visit func(entry) error) error {
-	for {
-		hash, err := m.findNextHash()
-		if err != nil {
-			return err
-		}
-		if m.collectGroup(hash); len(m.group) == 0 {
-			return nil
-		}
-		if len(m.group) > 1 {
-			if err := m.dropShadowed(); err != nil {
-				return err
-			}
-		}
-		for _, next := range m.group {
-			if err := visit(next); err != nil {
-				return err
-			}
+	err := m.loadBatches()
+	for err == nil && len(m.sources) > 0 {
+		source, isUnique := m.findLowestSource()
+		if isUnique && len(source.remaining) > 1 && source.remaining[1].hash != source.nextHash {
+			err = visit(source.remaining[0])
+			source.remaining, source.nextHash = source.remaining[1:], source.remaining[1].hash
+		} else if err = m.visitGroup(source.nextHash, visit); err == nil {
+			err = m.loadBatches()
 		}
 	}
+	return err
 }
 
-func (m *merger) findNextHash() (hash uint64, err error) {
-	hash = math.MaxUint64
-	for index := range m.sources {
+// findLowestSource returns the source with the lowest hash, and whether no other has that hash.
+func (m *merger) findLowestSource() (source *mergeSource, isUnique bool) {
+	lowestIndex, lowest, secondLowest := 0, m.sources[0].nextHash, uint64(math.MaxUint64)
+	for index := 1; index < len(m.sources); index++ {
+		// The order is random, so this loop must compile without branches.
+		hash := m.sources[index].nextHash
+		_, isLower := bits.Sub64(hash, lowest, 0)
+		lowestIndex += (index - lowestIndex) & -int(isLower)
+		lowest, secondLowest = min(lowest, hash), min(secondLowest, max(lowest, hash))
+	}
+	return &m.sources[lowestIndex], lowest < secondLowest
+}
+
+// loadBatches refills the sources whose batches are used up, and drops those at their end.
+func (m *merger) loadBatches() (err error) {
+	for index := len(m.sources) - 1; index >= 0; index-- {
 		source := &m.sources[index]
-		if source.nextIndex == len(source.batch) && !source.isDone {
+		if len(source.remaining) == 0 {
 			if source.batch, err = source.cursor.appendBatch(source.batch[:0]); err != nil {
-				return 0, err
+				return err
 			}
-			source.nextIndex, source.isDone = 0, len(source.batch) == 0
+			source.remaining = source.batch
 		}
-		if !source.isDone {
-			hash = min(hash, source.batch[source.nextIndex].hash)
+		if len(source.remaining) == 0 {
+			m.sources = slices.Delete(m.sources, index, index+1)
+		} else {
+			source.nextHash = source.remaining[0].hash
 		}
 	}
-	return hash, nil
+	return nil
 }
 
-// collectGroup moves the entries with hash to m.group, newest first.
-func (m *merger) collectGroup(hash uint64) {
+// visitGroup consumes all entries with hash, and visits the newest of each key.
+func (m *merger) visitGroup(hash uint64, visit func(entry) error) error {
 	m.group = m.group[:0]
 	for index := range m.sources {
 		source := &m.sources[index]
-		for ; source.nextIndex < len(source.batch) && source.batch[source.nextIndex].hash == hash; source.nextIndex++ {
-			m.group = append(m.group, source.batch[source.nextIndex])
+		for ; len(source.remaining) > 0 && source.remaining[0].hash == hash; source.remaining = source.remaining[1:] {
+			m.group = append(m.group, source.remaining[0])
 		}
 	}
+	err := m.dropShadowed()
+	for index := 0; index < len(m.group) && err == nil; index++ {
+		err = visit(m.group[index])
+	}
+	return err
 }
 
 // dropShadowed leaves the first entry of each key in m.group. Only here does

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -12,8 +13,13 @@ import (
 
 // openPebble opens the store of elements and of the catalog. It shares the
 // engine's directory, where it ignores the files that it does not know.
-func openPebble(options Options, fail func(error)) (*pebble.DB, error) {
+func openPebble(options Options, lock *pebble.Lock, fail func(error)) (*pebble.DB, error) {
+	// Peek fails on a format that is too new, which must not count as damage.
+	if _, err := pebble.Peek(options.Directory, options.FS); err != nil {
+		return nil, err
+	}
 	pebbleOptions := &pebble.Options{
+		Lock:               lock,
 		FS:                 options.FS,
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -29,6 +35,10 @@ func openPebble(options Options, fail func(error)) (*pebble.DB, error) {
 	}
 	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(options.Directory, pebbleOptions)
+	if errno := syscall.Errno(0); err != nil && !errors.As(err, &errno) {
+		// The operating system did not fail, so Pebble rejected the contents of its files.
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	return db, markCorruption(err)
 }
 

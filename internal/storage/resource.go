@@ -2,7 +2,9 @@ package storage
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 // resource counts the references to something that the garbage collector does
@@ -30,6 +32,53 @@ func (r *resource) release() {
 	// The swap fails if tryRetain intervenes; that caller then frees.
 	if r.referenceCount.Add(-1) == 0 && r.referenceCount.CompareAndSwap(0, math.MinInt64/2) {
 		r.free()
+	}
+}
+
+const stripeCount = 64
+
+// stripedResource spreads a reference count over CPU cache lines. A single
+// count, changed twice by every Get, would cost as much as the lookup.
+type stripedResource [stripeCount]struct {
+	resource
+	_ [cacheLineSize - unsafe.Sizeof(resource{})]byte
+}
+
+// stripeIndexes gives each processor its own stripe, most of the time.
+var stripeIndexes = sync.Pool{New: func() any {
+	index := lastStripeIndex.Add(1) % stripeCount
+	return &index
+}}
+
+var lastStripeIndex atomic.Uint32
+
+// newStripedResource calls free after retire, once every stripe has been released.
+func newStripedResource(free func()) *stripedResource {
+	whole, stripes := new(resource), new(stripedResource)
+	whole.initialize(free)
+	defer whole.release()
+	for index := range stripes {
+		whole.retain()
+		stripes[index].initialize(whole.release)
+	}
+	return stripes
+}
+
+// tryRetain returns a reference to release, or nil, which implies that retire was called.
+func (s *stripedResource) tryRetain() *resource {
+	index := stripeIndexes.Get().(*uint32)
+	stripe := &s[*index].resource
+	stripeIndexes.Put(index)
+	if !stripe.tryRetain() {
+		return nil
+	}
+	return stripe
+}
+
+// retire drops the creator's references.
+func (s *stripedResource) retire() {
+	for index := range s {
+		s[index].release()
 	}
 }
 

@@ -11,8 +11,9 @@ import (
 // view is the immutable state at one frame boundary, and a Reader of it. Apply
 // publishes a new view after each frame.
 type view struct {
-	// resource is shared by the consecutive views that use the same tables.
-	*resource
+	// version keeps the tables alive. Consecutive views share it until a table
+	// is replaced.
+	version    *stripedResource
 	checkpoint gtid.Checkpoint
 	sequence   gtid.Sequence
 	hasher     keyHasher
@@ -22,6 +23,12 @@ type view struct {
 	frozen           memtableView
 	frozenCheckpoint gtid.Checkpoint
 	disk             *diskState
+}
+
+// pinnedView is a view whose tables stay alive until release.
+type pinnedView struct {
+	*view
+	*resource
 }
 
 func (v *view) listResources() []*resource {

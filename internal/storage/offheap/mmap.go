@@ -10,7 +10,7 @@ import (
 
 const hugePageSize = 2 << 20
 
-func allocate(size int) []byte {
+func reserve(size int) []byte {
 	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("allocate size=%d bytes: %v", size, err))
@@ -20,6 +20,10 @@ func allocate(size int) []byte {
 		_ = unix.Madvise(data[hugePageSize:], unix.MADV_HUGEPAGE) // Only advice.
 	}
 	return data
+}
+
+func populate(data []byte) {
+	_ = unix.Madvise(data, unix.MADV_POPULATE_WRITE) // Kernels before 5.14 take the faults.
 }
 
 func free(data []byte) {

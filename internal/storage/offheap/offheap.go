@@ -6,9 +6,18 @@
 // shorten random accesses. Race builds and systems other than Linux use the heap.
 package offheap
 
-// Allocate returns size zeroed bytes, aligned for any type. Like make, it
-// panics if memory is exhausted. The caller must pass the result to Free.
-func Allocate(size int) []byte { return allocate(size) }
+// Reserve returns size zeroed bytes, aligned for any type, whose pages are
+// mapped as they are touched. Like make, it panics if memory is exhausted. The
+// caller must pass the result to Free.
+func Reserve(size int) []byte { return reserve(size) }
 
-// Free releases a slice that Allocate returned. It must not be used again.
+// Allocate is Reserve for a slice that will be used throughout. Mapping all
+// pages at once is cheaper than taking a fault for each.
+func Allocate(size int) []byte {
+	data := reserve(size)
+	populate(data)
+	return data
+}
+
+// Free releases a slice that Reserve or Allocate returned. It must not be used again.
 func Free(data []byte) { free(data) }
