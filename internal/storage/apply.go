@@ -68,6 +68,7 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 
 // applyPayload adds the writes of payload to the tables, and updates next to show them.
 func (a *activeMemtable) applyPayload(payload []byte, next *view) error {
+	a.table.populateArena(len(payload))
 	hasElements := false
 	for len(payload) > 0 {
 		var write writeset.Write

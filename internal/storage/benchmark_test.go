@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -10,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/gtid"
@@ -108,8 +111,8 @@ func readPayments(b *testing.B, reader Reader, paymentCount int) {
 	readers.Wait()
 }
 
-// BenchmarkPayments applies b.N payments, reads, and restarts. CPU figures are
-// per payment, include background work, and exclude generating the input. Run
+// BenchmarkPayments applies b.N payments, reads, takes a checksum and restarts.
+// CPU figures are per payment, include background work, and exclude generating the input. Run
 // it with a fixed count, such as -benchtime 10000000x.
 func BenchmarkPayments(b *testing.B) {
 	if b.N == 1 {
@@ -129,28 +132,41 @@ func BenchmarkPayments(b *testing.B) {
 	sampleCount := b.N / 5
 	inputCPU, _ := measureCPU(b, sampleCount, func() { new(paymentLog).generatePayments(sampleCount, func([]frame.Frame) {}) })
 	before, start := engine.Metrics(), time.Now()
-	var slowestApply time.Duration
+	applyMicroseconds := hdrhistogram.New(1, time.Minute.Microseconds(), 2)
 	applyCPU, _ := measureCPU(b, b.N, func() {
 		log.generatePayments(b.N, func(frames []frame.Frame) {
 			applyStart := time.Now()
 			requireNoError(b, engine.Apply(frames))
-			slowestApply = max(slowestApply, time.Since(applyStart))
+			requireNoError(b, applyMicroseconds.RecordValue(time.Since(applyStart).Microseconds()))
 		})
 	})
 	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "payments/s")
 	flushCPU, _ := measureCPU(b, b.N, func() { requireNoError(b, engine.Flush()) })
 	after := engine.Metrics()
 	b.ReportMetric(applyCPU+flushCPU-inputCPU, "apply-cpu-ns")
-	b.ReportMetric(slowestApply.Seconds()*1000, "max-apply-ms")
+	b.ReportMetric(float64(applyMicroseconds.ValueAtPercentile(99.9))/1000, "p99.9-apply-ms")
+	b.ReportMetric(float64(applyMicroseconds.Max())/1000, "max-apply-ms")
 	b.ReportMetric(after.StallSeconds-before.StallSeconds, "stall-s")
 	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/float64(b.N), "written-B")
 	b.ReportMetric(float64(after.DiskBytes)/float64(b.N), "disk-B")
+	b.ReportMetric(float64(after.FilterBytes)/(1<<20), "filter-MiB")
+	b.ReportMetric(float64(after.RunCount), "runs")
 
 	sampleCount = min(b.N, 2_000_000)
 	inputCPU, _ = measureCPU(b, sampleCount, func() { readPayments(b, nil, sampleCount) })
 	readCPU, peakMiB := measureCPU(b, sampleCount, func() { readPayments(b, engine, sampleCount) })
 	b.ReportMetric(readCPU-inputCPU, "read-cpu-ns")
 	b.ReportMetric(peakMiB, "peak-rss-MiB")
+
+	snapshot, err := engine.NewSnapshot()
+	requireNoError(b, err)
+	start = time.Now()
+	checksum, err := snapshot.Checksum(b.Context())
+	requireNoError(b, errors.Join(err, snapshot.Close()))
+	b.ReportMetric(time.Since(start).Seconds(), "checksum-s")
+	if expected := uint64(b.N + *accountCount); checksum.KeyCount != expected {
+		b.Errorf("key_count=%d, expected %d", checksum.KeyCount, expected)
+	}
 
 	requireNoError(b, engine.Close())
 	start = time.Now()

@@ -101,7 +101,7 @@ func (c *cache) update(hash uint64, key, value []byte, isCacheable bool, sequenc
 	}
 }
 
-// prefetch starts loading the set of hash into the CPU cache.
+// prefetch starts loading the front of the set of hash into the CPU cache.
 func (c *cache) prefetch(hash uint64) {
 	set := unsafe.Pointer(c.getSet(hash))
 	for offset := 0; offset < 2*cacheLineSize; offset += cacheLineSize {
@@ -115,9 +115,8 @@ func (c *cache) copyTo(destination *cache, hasher keyHasher) {
 	for index := range c.sets {
 		set := &c.sets[index]
 		set.mutex.Lock()
-		for start, end := 0, 0; start < int(set.size); start = end {
-			end = set.getEntryEnd(start)
-			entry, keySize := set.entries[start+cacheEntryHeaderSize:end], set.entries[start]
+		for start := 0; start < int(set.size); start = set.getEntryEnd(start) {
+			entry, keySize := set.entries[start+cacheEntryHeaderSize:set.getEntryEnd(start)], set.entries[start]
 			destination.fill(hasher.hashKey(entry[:keySize]), entry[:keySize], entry[keySize:], math.MaxUint64)
 		}
 		set.mutex.Unlock()

@@ -35,7 +35,10 @@ type memtable struct {
 
 	// The remaining fields belong to the inserting goroutine.
 	arenaSize int
-	keyCount  int
+	// populatedSize is the end of the arena's huge pages. They start after the
+	// first huge page's worth, so that a barely used memtable stays small.
+	populatedSize int
+	keyCount      int
 	// inlineSize estimates the bytes that a flush keeps in the run itself.
 	inlineSize int64
 	// indexMemory includes outgrown indexes, which readers may still be using.
@@ -57,7 +60,7 @@ func (s slotTable) getNextIndex(index int) int {
 }
 
 func newMemtable(arenaCapacity int) *memtable {
-	m := &memtable{arena: offheap.Reserve(arenaCapacity)}
+	m := &memtable{arena: offheap.Reserve(arenaCapacity), populatedSize: offheap.HugePageSize}
 	m.index.Store(m.allocateIndex(minSlotCount))
 	return m
 }
@@ -78,7 +81,7 @@ func (m *memtable) recycle() *memtable {
 		offheap.Free(outgrown)
 	}
 	clear(m.indexMemory[last])
-	recycled := &memtable{arena: m.arena, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
+	recycled := &memtable{arena: m.arena, populatedSize: m.populatedSize, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
 	recycled.index.Store(m.index.Load())
 	return recycled
 }
@@ -92,6 +95,13 @@ func (m *memtable) freeMemory() {
 // canHold reports whether the arena has room for the writes of any payload of payloadSize.
 func (m *memtable) canHold(payloadSize int) bool {
 	return m.arenaSize+maxArenaExpansion*payloadSize <= len(m.arena)
+}
+
+// populateArena maps the pages for the next payloadSize bytes.
+func (m *memtable) populateArena(payloadSize int) {
+	for ; m.populatedSize < m.arenaSize+payloadSize; m.populatedSize += offheap.HugePageSize {
+		offheap.Populate(m.arena[m.populatedSize:min(m.populatedSize+offheap.HugePageSize, len(m.arena))])
+	}
 }
 
 // prefetchSlot starts loading the slot for hash into the CPU cache.

@@ -11,8 +11,8 @@ import (
 
 const (
 	offsetSize = 8
-	// maxReadBucketCount bounds a sequential read to about 256 KiB.
-	maxReadBucketCount = 128
+	// maxReadSize is the average size of a cursor's reads, once they have grown.
+	maxReadSize = 128 << 10
 )
 
 // runInfo is a run's record in the catalog.
@@ -159,7 +159,8 @@ func (c *runCursor) appendBatch(entries []entry) ([]entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.nextIndex, c.readBucketCount = c.nextIndex+count, min(2*count, maxReadBucketCount)
+		c.nextIndex += count
+		c.readBucketCount = min(2*count, 1+int(maxReadSize*int64(c.run.BucketCount)/c.run.SummaryOffset))
 		for len(encoded) > 0 {
 			var next entry
 			if next, encoded = decodeEntry(encoded, c.hasher); c.hashes.contains(next.hash) {

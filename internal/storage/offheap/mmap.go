@@ -4,26 +4,29 @@ package offheap
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
-
-const hugePageSize = 2 << 20
 
 func reserve(size int) []byte {
 	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("allocate size=%d bytes: %v", size, err))
 	}
-	// The start keeps small pages, so that a barely used slice stays cheap.
-	if size >= 2*hugePageSize {
-		_ = unix.Madvise(data[hugePageSize:], unix.MADV_HUGEPAGE) // Only advice.
-	}
 	return data
 }
 
+// populate maps huge pages inside a system call. A fault on one can take
+// milliseconds, during which the runtime could not stop the goroutine for a
+// garbage collection, and every other goroutine would wait.
 func populate(data []byte) {
-	_ = unix.Madvise(data, unix.MADV_POPULATE_WRITE) // Kernels before 5.14 take the faults.
+	// Both calls are only advice, which older kernels refuse. Chunks bound the
+	// time for which other threads wait for the lock on the address space.
+	_ = unix.Madvise(data, unix.MADV_HUGEPAGE)
+	for chunk := range slices.Chunk(data, HugePageSize) {
+		_ = unix.Madvise(chunk, unix.MADV_POPULATE_WRITE)
+	}
 }
 
 func free(data []byte) {

@@ -2,20 +2,26 @@
 //
 // The garbage collector lets the heap grow in proportion to its live size, so
 // a gigabyte of tables on the heap costs two in the process. Memory from this
-// package costs only the pages that are touched, and uses huge pages, which
-// shorten random accesses. Race builds and systems other than Linux use the heap.
+// package costs only its pages. Race builds and systems other than Linux use
+// the heap.
 package offheap
+
+// HugePageSize is the unit in which Populate is most effective.
+const HugePageSize = 2 << 20
 
 // Reserve returns size zeroed bytes, aligned for any type, whose pages are
 // mapped as they are touched. Like make, it panics if memory is exhausted. The
 // caller must pass the result to Free.
 func Reserve(size int) []byte { return reserve(size) }
 
-// Allocate is Reserve for a slice that will be used throughout. Mapping all
-// pages at once is cheaper than taking a fault for each.
+// Populate maps part of a reserved slice, from a multiple of HugePageSize, as
+// huge pages where possible. These shorten random accesses.
+func Populate(data []byte) { populate(data) }
+
+// Allocate reserves and populates size bytes.
 func Allocate(size int) []byte {
-	data := reserve(size)
-	populate(data)
+	data := Reserve(size)
+	Populate(data)
 	return data
 }
 

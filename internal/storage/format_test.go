@@ -1,0 +1,37 @@
+package storage
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the current format version in testdata")
+
+// Every release must open the directories of earlier ones. A change of format
+// takes a new version and a new fixture, and leaves the old fixtures in place.
+func TestOpenFormatVersion1(t *testing.T) {
+	fixture := filepath.Join("testdata", "version1")
+	options := newTestOptions(nil, 0)
+	options.Directory = t.TempDir()
+	load, expected := newWorkload(7, 300), newModel()
+	for range 150 {
+		expected.applyFrame(load.generateFrame())
+	}
+	if *writeFixture {
+		engine := openEngine(t, options)
+		requireNoError(t, engine.Apply(load.log))
+		waitUntilCompacted(t, engine)
+		_, err := engine.Export(fixture)
+		requireNoError(t, errors.Join(err, engine.Close()))
+		return
+	}
+	requireNoError(t, os.CopyFS(options.Directory, os.DirFS(fixture)))
+	engine := openEngine(t, options)
+	requireNoError(t, load.compareEngine(t, engine, expected))
+	load.applyFrames(t, engine, expected, 100)
+	requireNoError(t, load.compareEngine(t, engine, expected))
+	requireNoError(t, engine.Close())
+}
