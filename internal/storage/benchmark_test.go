@@ -23,6 +23,7 @@ var (
 	accountCount = flag.Int("accounts", 1_000_000, "accounts in BenchmarkPayments")
 	budgetMiB    = flag.Int64("budget-mib", DefaultMemoryBudget>>20, "MemoryBudget in BenchmarkPayments")
 	frameSize    = flag.Int("frame-payments", 100, "payments per frame in BenchmarkPayments")
+	prefetchSize = flag.Int("prefetch-payments", 0, "payments per Prefetch in BenchmarkPayments; 0 calls only Get")
 	paymentRate  = flag.Int("rate", 0, "payments per second in BenchmarkPayments; 0 is unlimited")
 )
 
@@ -87,21 +88,29 @@ func measureCPU(b *testing.B, operationCount int, run func()) (nanoseconds, peak
 	return float64(elapsed) / float64(operationCount), float64(after.Maxrss) / 1024
 }
 
-// readPayments makes the three reads of paymentCount new payments on each of
-// four goroutines, or only generates their keys if reader is nil.
-func readPayments(b *testing.B, reader Reader, paymentCount int) {
+// readPayments makes the three reads of paymentCount new payments on four
+// goroutines, or only generates their keys if engine is nil.
+func readPayments(b *testing.B, engine *Engine, paymentCount int) {
 	var readers sync.WaitGroup
 	for range 4 {
 		readers.Go(func() {
 			random, buffer := rand.New(rand.NewPCG(rand.Uint64(), 0)), make([]byte, 0, 256)
-			var next payment
-			for range paymentCount / 4 {
-				if next.generate(random); reader == nil {
+			group, keys := make([]payment, max(*prefetchSize, 1)), [][]byte(nil)
+			for range paymentCount / 4 / len(group) {
+				keys = keys[:0]
+				for index := range group {
+					group[index].generate(random)
+					keys = append(keys, group[index].key, group[index].from, group[index].to)
+				}
+				if engine == nil {
 					continue
 				}
-				for index, key := range [...][]byte{next.key, next.from, next.to} {
-					if _, found, err := reader.Get(key, buffer); err != nil || found != (index > 0) {
-						b.Errorf("Get(%q) = %t, %v; expected found=%t", key, found, err, index > 0)
+				if *prefetchSize > 0 {
+					engine.Prefetch(keys)
+				}
+				for index, key := range keys {
+					if _, found, err := engine.Get(key, buffer); err != nil || found != (index%3 > 0) {
+						b.Errorf("Get(%q) = %t, %v; expected found=%t", key, found, err, index%3 > 0)
 						return
 					}
 				}

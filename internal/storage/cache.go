@@ -73,6 +73,14 @@ func (c *cache) get(hash uint64, key []byte, sequence gtid.Sequence, buffer []by
 	return buffer, found
 }
 
+func (c *cache) contains(hash uint64, key []byte) bool {
+	set := c.getSet(hash)
+	set.mutex.Lock()
+	start, end := set.findEntry(key)
+	set.mutex.Unlock()
+	return start < end
+}
+
 // fill caches the value that the view at sequence has read for key, unless a
 // later frame may have changed it.
 func (c *cache) fill(hash uint64, key, value []byte, sequence gtid.Sequence) {

@@ -237,6 +237,15 @@ func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
 	return current.Get(key, buffer)
 }
 
+// Prefetch starts loading into the CPU cache what a Get of each key will need,
+// so that the misses overlap. It reads no file and changes no result.
+func (e *Engine) Prefetch(keys [][]byte) {
+	if current, err := e.acquireView(); err == nil {
+		defer current.release()
+		current.prefetchKeys(keys)
+	}
+}
+
 // GetElement implements Reader.
 func (e *Engine) GetElement(key, buffer []byte) (value []byte, found bool, err error) {
 	err = e.View(func(reader Reader) error {

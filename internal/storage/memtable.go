@@ -177,6 +177,12 @@ type memtableView struct {
 	memorySize int
 }
 
+func (v *memtableView) prefetchSlot(hash uint64) {
+	if v.table != nil {
+		v.table.prefetchSlot(hash)
+	}
+}
+
 // findVisible follows links from offset to the newest write in the view, or to zero.
 func (v *memtableView) findVisible(offset int) int {
 	for offset > v.arenaSize {

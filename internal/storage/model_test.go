@@ -225,6 +225,7 @@ func (w *workload) compareEngine(t *testing.T, engine *Engine, expected *model) 
 	if actual := engine.Applied(); actual.Hash != expected.checkpoint.Hash || !actual.History.Equal(expected.checkpoint.History) {
 		return newMismatchError("Applied() = %v, expected %v", actual, expected.checkpoint)
 	}
+	engine.Prefetch([][]byte{formatKey(0), formatKey(1), formatKey(w.keyCount)})
 	if err := w.compareReader(engine, expected); err != nil {
 		return err
 	}

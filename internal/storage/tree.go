@@ -107,8 +107,18 @@ func (t *tree) findPath(hash uint64) (runs []*run, hashes hashRange) {
 	}
 }
 
-// appendCandidates appends the runs that may contain hash, newest first. It
-// probes all filters before any run is read, so that their cache misses overlap.
+// prefetchFilters starts loading the filter blocks for hash into the CPU cache.
+func (t *tree) prefetchFilters(hash uint64) {
+	for current := &t.root; current != nil; current = current.children[current.getChildIndex(hash)] {
+		for _, candidate := range current.runs {
+			if candidate.summary != nil {
+				prefetchBytes(candidate.summary.filter.getBlock(current.getSuffix(hash))[:], filterBlockSize)
+			}
+		}
+	}
+}
+
+// appendCandidates appends the runs that may contain hash, newest first.
 func (t *tree) appendCandidates(candidates []*run, hash uint64) []*run {
 	mask := newFilterMask(hash)
 	for current := &t.root; current != nil; current = current.children[current.getChildIndex(hash)] {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"example.com/cascade/internal/gtid"
@@ -43,17 +44,33 @@ func (v *view) getMemorySize() int {
 	return v.cache.getSize() + v.active.memorySize + v.frozen.memorySize
 }
 
+// prefetchKeys starts the memory loads that a Get of each key would wait for.
+func (v *view) prefetchKeys(keys [][]byte) {
+	var hashes [prefetchBatchSize]uint64
+	for batch := range slices.Chunk(keys, prefetchBatchSize) {
+		for index, key := range batch {
+			hashes[index] = v.hasher.hashKey(key)
+			v.cache.prefetch(hashes[index])
+		}
+		for index, key := range batch {
+			if hash := hashes[index]; !v.cache.contains(hash, key) {
+				v.active.prefetchSlot(hash)
+				v.frozen.prefetchSlot(hash)
+				v.disk.tree.prefetchFilters(hash)
+			}
+		}
+	}
+}
+
 // Get implements Reader.
 func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
 	hash := v.hasher.hashKey(key)
-	v.cache.prefetch(hash)
-	v.active.table.prefetchSlot(hash)
-	if v.frozen.table != nil {
-		v.frozen.table.prefetchSlot(hash)
-	}
 	if value, found := v.cache.get(hash, key, v.sequence, buffer); found {
 		return value, true, nil
 	}
+	v.active.prefetchSlot(hash)
+	v.frozen.prefetchSlot(hash)
+	v.disk.tree.prefetchFilters(hash)
 	var write writeset.Write
 	if v.active.get(hash, key, &write) || v.frozen.get(hash, key, &write) {
 		return v.appendValue(hash, &write, buffer)

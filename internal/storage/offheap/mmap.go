@@ -30,6 +30,9 @@ func populate(data []byte) {
 }
 
 func free(data []byte) {
+	for chunk := range slices.Chunk(data, 4*HugePageSize) {
+		_ = unix.Madvise(chunk, unix.MADV_DONTNEED) // Only shortens Munmap's hold of that lock.
+	}
 	if err := unix.Munmap(data); err != nil {
 		panic(fmt.Sprintf("free size=%d bytes: %v", len(data), err))
 	}
