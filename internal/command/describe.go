@@ -8,20 +8,15 @@ type Field struct {
 
 // DescribeValue decodes the stored value of key for an operator: a string, or
 // the fields of a payment as HGETALL shows them. It returns nil for other values.
-func DescribeValue(key, encoded []byte) (fields []Field) {
+func DescribeValue(key, encoded []byte) []Field {
 	value, err := decodeValue(encoded)
 	if err == nil && value.kind == kindString {
 		return []Field{{"string", value.payload}}
 	}
-	if err != nil || value.kind != kindPayment {
-		return nil
+	if err == nil && value.kind == kindPayment {
+		if fields, err := decodePaymentFields(key, value.payload); err == nil {
+			return fields
+		}
 	}
-	paymentFields, err := decodePaymentFields(key, value.payload)
-	if err != nil {
-		return nil
-	}
-	for _, field := range paymentFields {
-		fields = append(fields, Field{field.name, field.value})
-	}
-	return fields
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 // hashView gives read commands one view of a stored hash and of a payment record.
 type hashView struct {
 	*collection
-	paymentFields []hashField
+	paymentFields []Field
 }
 
 func (e *execution) openHash(key []byte) (hashView, error) {
@@ -39,8 +39,8 @@ func (e *execution) getField(hash hashView, name []byte) (value []byte, found bo
 		return e.getMember(hash.collection, name)
 	}
 	for _, field := range hash.paymentFields {
-		if field.name == string(name) {
-			return field.value, true, nil
+		if field.Name == string(name) {
+			return field.Value, true, nil
 		}
 	}
 	return nil, false, nil
@@ -58,7 +58,7 @@ func (e *execution) getRequestedField(call *Call) (value []byte, found bool, err
 func (e *execution) iterateFields(hash hashView, visit func(name, value []byte)) error {
 	if hash.paymentFields != nil {
 		for _, field := range hash.paymentFields {
-			visit([]byte(field.name), field.value)
+			visit([]byte(field.Name), field.Value)
 		}
 		return nil
 	}

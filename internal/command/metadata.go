@@ -75,9 +75,6 @@ func writeSpec(spec *Spec, reply *resp.Writer) {
 	if spec.Flags&FlagReadOnly != 0 {
 		flagNames = append(flagNames, "readonly")
 	}
-	if spec.Flags&flagCountedKeys != 0 {
-		flagNames = append(flagNames, "movablekeys")
-	}
 	reply.WriteArray(10)
 	reply.WriteBulkString(spec.Name)
 	reply.WriteInteger(int64(spec.Arity))
@@ -101,8 +98,10 @@ func writeKeys(spec *Spec, operands [][]byte, reply *resp.Writer) error {
 	if !spec.AcceptsArgumentCount(len(operands) + 1) {
 		return replyError("ERR Invalid number of arguments specified for command")
 	}
-	keys := spec.appendKeys(nil, operands)
-	if spec.Flags&flagCountedKeys != 0 {
+	var keys [][]byte
+	if spec.Flags&flagCountedKeys == 0 {
+		keys = spec.appendKeys(nil, operands)
+	} else {
 		keyCount, ok := resp.ParseInteger(operands[1])
 		if !ok || keyCount < 0 || keyCount > int64(len(operands)-2) {
 			return replyError("ERR Invalid arguments specified for command")

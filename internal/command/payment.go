@@ -75,14 +75,8 @@ func decodePaymentRecord(payload []byte) (paymentRecord, error) {
 	return record, input.err
 }
 
-// hashField is a field of a payment record as hash commands show it.
-type hashField struct {
-	name  string
-	value []byte
-}
-
 // decodePaymentFields copies the fields out of payload.
-func decodePaymentFields(paymentKey, payload []byte) ([]hashField, error) {
+func decodePaymentFields(paymentKey, payload []byte) ([]Field, error) {
 	record, err := decodePaymentRecord(payload)
 	if err != nil {
 		return nil, err
@@ -91,7 +85,7 @@ func decodePaymentFields(paymentKey, payload []byte) ([]hashField, error) {
 	amount := input.readUvarint()
 	from := input.readAccount(paymentKey)
 	to := input.readAccount(paymentKey)
-	return []hashField{
+	return []Field{
 		{"from", from},
 		{"to", to},
 		{"amount", strconv.AppendUint(nil, amount, 10)},

@@ -18,8 +18,10 @@ var (
 	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
 	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
 
-	fcallSpec         = &Spec{Name: "fcall", Arity: -3, Flags: FlagWrite | flagCountedKeys}
-	fcallReadOnlySpec = &Spec{Name: "fcall_ro", Arity: -3, Flags: FlagReadOnly | flagCountedKeys}
+	// Every function has a first key, and that suffices for routing. Told of movable keys,
+	// redis-py would ask one fixed node for them before each call, even after it has died.
+	fcallSpec         = &Spec{Name: "fcall", Arity: -3, Flags: FlagWrite | flagCountedKeys, FirstKey: 3, LastKey: 3, KeyStep: 1}
+	fcallReadOnlySpec = &Spec{Name: "fcall_ro", Arity: -3, Flags: FlagReadOnly | flagCountedKeys, FirstKey: 3, LastKey: 3, KeyStep: 1}
 )
 
 // specs lists every data command. docs/commands.md must list the same.
