@@ -61,9 +61,9 @@ type Archiver struct {
 	// newest is the newest snapshot, or zero.
 	newest Snapshot
 
-	// storedFiles holds the files that the next snapshot may share, from the
+	// storedParts holds the parts that the next snapshot may share, from the
 	// newest snapshot and from attempts that failed since.
-	storedFiles sync.Map // snapshot.File -> StoredFile
+	storedParts sync.Map // snapshot.Part -> StoredPart
 }
 
 // NewArchiver returns an archiver that continues what the repository holds.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/snapshot"
 )
 
 // ErrNotCovered means that a repository cannot restore to a target.
@@ -96,7 +97,7 @@ func (c Catalog) ListWindows() (windows []Window) {
 			if window.SnapshotCount == 0 {
 				window.FirstGTID, window.FirstTime = s.Checkpoint.Position().GTID, s.Time
 			}
-			window.SnapshotCount, window.SnapshotSize = window.SnapshotCount+1, s.SumSizes()
+			window.SnapshotCount, window.SnapshotSize = window.SnapshotCount+1, snapshot.SumSizes(s.Files)
 		}
 		if window.SnapshotCount > 0 {
 			windows = append(windows, window)

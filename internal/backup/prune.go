@@ -54,8 +54,8 @@ func (r Repository) deleteChunks(ctx context.Context, generation int, last gtid.
 func (r Repository) deleteUnusedFiles(ctx context.Context, kept []Snapshot, cutoff time.Time) error {
 	isUsed := map[string]bool{}
 	for _, s := range kept {
-		for _, file := range s.Files {
-			isUsed[file.Object] = true
+		for _, part := range s.Parts {
+			isUsed[part.Object] = true
 		}
 	}
 	objects, err := r.Store.List(ctx, r.formatName(filesDirectory))

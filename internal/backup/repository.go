@@ -8,7 +8,7 @@
 //	generations/SHARD/GENERATION.json     Generation: how far the log is archived
 //	log/SHARD/GENERATION/FIRST-LAST.zst   frames, concatenated and compressed
 //	snapshots/SHARD/SESSION.json          Snapshot: a checkpoint and its files
-//	files/SHARD/SESSION-INDEX             a storage file, shared between snapshots
+//	files/SHARD/SESSION-INDEX             a part of a file, shared between snapshots
 //
 // Each JSON object is written after the objects that it refers to.
 package backup
@@ -33,7 +33,7 @@ import (
 
 const (
 	formatVersion = 1
-	// streamCount is how many files of a snapshot are stored or read at once.
+	// streamCount is how many parts of a snapshot are stored or read at once.
 	streamCount = 8
 	// maxDocumentSize bounds the JSON objects that are read.
 	maxDocumentSize = 256 << 20
@@ -63,24 +63,17 @@ type Snapshot struct {
 	Generation int             `json:"generation"`
 	Checkpoint gtid.Checkpoint `json:"checkpoint"`
 	// Time is no earlier than the snapshot's last transaction.
-	Time  time.Time    `json:"time"`
-	Files []StoredFile `json:"files,omitempty"`
+	Time  time.Time       `json:"time"`
+	Files []snapshot.File `json:"files"`
+	Parts []StoredPart    `json:"parts"`
 }
 
-// StoredFile is a file of a snapshot.
-type StoredFile struct {
-	snapshot.File
+// StoredPart is a range of a snapshot's file.
+type StoredPart struct {
+	snapshot.Part
 	// Object is the name of its contents in the shard's files directory.
 	Object string `json:"object"`
 	SHA256 string `json:"sha256"`
-}
-
-// SumSizes returns the bytes of the snapshot's files.
-func (s Snapshot) SumSizes() (size int64) {
-	for _, file := range s.Files {
-		size += file.Size
-	}
-	return size
 }
 
 func (s Snapshot) getSequence() gtid.Sequence { return s.Checkpoint.Position().Sequence }

@@ -8,14 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
+	"slices"
 
 	"example.com/cascade/internal/datadir"
 	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/snapshot"
 	"example.com/cascade/internal/storage"
 	"example.com/cascade/internal/wal"
 )
@@ -50,7 +49,7 @@ func CheckEmpty(layout datadir.Layout) error {
 }
 
 // Restore creates a node's data directory, which must have no data, as planned.
-// It verifies each file's SHA-256 and the log's hash chain, and reads the whole
+// It verifies each object's SHA-256 and the log's hash chain, and reads the whole
 // resulting state. After a failure the directory still has no data.
 func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget int64) (result Result, err error) {
 	if err := CheckEmpty(datadir.Layout{FS: options.FS, Path: options.Path}); err != nil {
@@ -82,12 +81,7 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 }
 
 func (p Plan) restoreStaging(ctx context.Context, staging datadir.Layout, memoryBudget int64) (Result, error) {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(streamCount)
-	for _, file := range p.Snapshot.Files {
-		group.Go(func() error { return p.downloadFile(groupCtx, staging, file) })
-	}
-	if err := group.Wait(); err != nil {
+	if err := p.downloadSnapshot(ctx, staging); err != nil {
 		return Result{}, err
 	}
 	engine, err := storage.Open(storage.Options{FS: staging.FS, Directory: staging.StoragePath(), MemoryBudget: memoryBudget})
@@ -106,26 +100,31 @@ func (p Plan) restoreStaging(ctx context.Context, staging datadir.Layout, memory
 	return result, errors.Join(log.Reset(end), log.Close())
 }
 
-func (p Plan) downloadFile(ctx context.Context, staging datadir.Layout, stored StoredFile) error {
-	if err := errors.Join(ctx.Err(), stored.Validate()); err != nil {
+func (p Plan) downloadSnapshot(ctx context.Context, staging datadir.Layout) error {
+	target, err := snapshot.NewTarget(staging.FS, staging.StoragePath(), p.Snapshot.Files)
+	if err != nil {
 		return err
 	}
-	path := staging.FS.PathJoin(staging.StoragePath(), stored.Name)
-	if err := fsutil.CreateDirectory(staging.FS, staging.FS.PathDir(path)); err != nil {
-		return err
+	parts, isSame := p.Snapshot.Parts, func(stored StoredPart, part snapshot.Part) bool { return stored.Part == part }
+	if !slices.EqualFunc(parts, snapshot.Split(p.Snapshot.Files, snapshot.MaxPartSize), isSame) {
+		return fmt.Errorf("the parts of snapshot=%s do not match its files", p.Snapshot.ID)
 	}
-	return p.Repository.readObject(ctx, p.Repository.formatName(filesDirectory, stored.Object), func(contents io.Reader) error {
-		return fsutil.WriteAtomically(staging.FS, path, func(file vfs.File) error {
-			hash := sha256.New()
-			if _, err := io.CopyN(io.MultiWriter(hash, file), contents, stored.Size); err != nil {
-				return err
-			}
-			if actual := hex.EncodeToString(hash.Sum(nil)); actual != stored.SHA256 {
-				return fmt.Errorf("sha256=%s, expected %s", actual, stored.SHA256)
-			}
-			return nil
+	return snapshot.RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) error {
+		return p.Repository.readObject(ctx, p.Repository.formatName(filesDirectory, parts[index].Object), func(contents io.Reader) error {
+			return target.WritePart(parts[index].Part, func(output io.Writer) error { return parts[index].copyVerified(output, contents) })
 		})
 	})
+}
+
+func (p StoredPart) copyVerified(output io.Writer, contents io.Reader) error {
+	hash := sha256.New()
+	if _, err := io.CopyN(io.MultiWriter(hash, output), contents, p.Size); err != nil {
+		return err
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != p.SHA256 {
+		return fmt.Errorf("sha256=%s, expected %s", actual, p.SHA256)
+	}
+	return nil
 }
 
 // restoreState takes engine from the snapshot to the target, and checksums it.

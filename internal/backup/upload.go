@@ -28,33 +28,32 @@ func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor, startsGenerati
 			return fmt.Errorf("snapshot of donor=%s at sequence=%d precedes the archived log, which starts at sequence=%d",
 				donor.URL, sequence, a.generation.Start)
 		}
-		taken := Snapshot{
-			ID: session.SessionID, Generation: a.generation.Number, Checkpoint: session.Checkpoint, Time: session.Time,
-			Files: make([]StoredFile, len(session.Files)),
-		}
-		if err := a.uploadFiles(ctx, donor, session, taken.Files); err != nil {
+		parts, err := a.uploadParts(ctx, donor, session)
+		if err != nil {
 			return err
 		}
+		taken := Snapshot{session.SessionID, a.generation.Number, session.Checkpoint, session.Time, session.Files, parts}
 		repository := a.options.Repository
 		if err := repository.writeDocument(ctx, repository.formatSnapshotName(taken.ID), taken); err != nil {
 			return err
 		}
 		a.setNewest(taken)
 		a.options.Logger.Info("snapshot stored", "donor", donor.URL, "generation", taken.Generation,
-			"gtid", taken.Checkpoint.Position().GTID.String(), "size", taken.SumSizes())
+			"gtid", taken.Checkpoint.Position().GTID.String(), "size", snapshot.SumSizes(taken.Files))
 		return nil
 	})
 }
 
-// uploadFiles fills in stored. It ends with a read of the log from the same
-// donor, which proves that the snapshot lies on the generation's history.
-func (a *Archiver) uploadFiles(ctx context.Context, donor Donor, session *snapshot.Session, stored []StoredFile) error {
+// uploadParts stores a session's files. It ends with a read of the log from the
+// same donor, which proves that the snapshot lies on the generation's history.
+func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapshot.Session) ([]StoredPart, error) {
+	parts := snapshot.Split(session.Files, snapshot.MaxPartSize)
+	stored, filesDone := make([]StoredPart, len(parts)), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
-	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		return session.ForEachFile(ctx, streamCount, func(ctx context.Context, index int) (err error) {
-			stored[index], err = a.uploadFile(ctx, session, index)
+		return snapshot.RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) (err error) {
+			stored[index], err = a.uploadPart(ctx, session, parts[index], fmt.Sprintf("%s-%d", session.SessionID, index))
 			return err
 		})
 	})
@@ -70,41 +69,40 @@ func (a *Archiver) uploadFiles(ctx context.Context, donor Donor, session *snapsh
 			}
 		}
 	})
-	return group.Wait()
+	return stored, group.Wait()
 }
 
-// uploadFile stores a file, unless the repository already has its contents.
-func (a *Archiver) uploadFile(ctx context.Context, session *snapshot.Session, index int) (StoredFile, error) {
-	file := session.Files[index]
-	if candidate, found := a.storedFiles.Load(file); found {
-		digest, err := session.GetDigest(ctx, index, file.Size)
-		if stored := candidate.(StoredFile); err != nil || digest == stored.SHA256 {
+// uploadPart stores part as object, unless the repository already has its contents.
+func (a *Archiver) uploadPart(ctx context.Context, session *snapshot.Session, part snapshot.Part, object string) (StoredPart, error) {
+	if candidate, found := a.storedParts.Load(part); found {
+		digest, err := session.GetDigest(ctx, part)
+		if stored := candidate.(StoredPart); err != nil || digest == stored.SHA256 {
 			return stored, err
 		}
 	}
-	stored, hash := StoredFile{File: file, Object: fmt.Sprintf("%s-%d", session.SessionID, index)}, sha256.New()
+	stored, hash := StoredPart{Part: part, Object: object}, sha256.New()
 	reader, writer := io.Pipe()
 	copied := make(chan error, 1)
 	go func() {
-		err := session.CopyFile(ctx, index, 0, io.MultiWriter(hash, writer))
+		err := session.CopyPart(ctx, part, io.MultiWriter(hash, writer))
 		writer.CloseWithError(err)
 		copied <- err
 	}()
 	repository := a.options.Repository
-	err := repository.Store.Put(ctx, repository.formatName(filesDirectory, stored.Object), file.Size, reader)
+	err := repository.Store.Put(ctx, repository.formatName(filesDirectory, object), part.Size, reader)
 	reader.Close()
 	if copyErr := <-copied; err != nil || copyErr != nil {
-		return StoredFile{}, cmp.Or(err, copyErr)
+		return StoredPart{}, cmp.Or(err, copyErr)
 	}
 	stored.SHA256 = hex.EncodeToString(hash.Sum(nil))
-	a.storedFiles.Store(file, stored)
+	a.storedParts.Store(part, stored)
 	return stored, nil
 }
 
 func (a *Archiver) setNewest(newest Snapshot) {
 	a.newest = newest
-	a.storedFiles.Clear()
-	for _, stored := range newest.Files {
-		a.storedFiles.Store(stored.File, stored)
+	a.storedParts.Clear()
+	for _, stored := range newest.Parts {
+		a.storedParts.Store(stored.Part, stored)
 	}
 }

@@ -73,7 +73,7 @@ type Donor struct {
 
 // export is the donor's side of a session. Donor.mutex guards its fields.
 type export struct {
-	files []File
+	fileSizes map[string]int64
 	// retained is the sequence after which the receiver still needs the log.
 	retained gtid.Sequence
 	// maxLogSize is the log size above which retained is ignored.
@@ -92,8 +92,8 @@ func NewDonor(options DonorOptions) *Donor {
 	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
 	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))
 	d.mux.Handle("DELETE "+sessionsPath+"/{session}", jsonhttp.Handle(d.deleteSession))
-	d.mux.Handle("GET "+sessionsPath+"/{session}/digests/{index}", jsonhttp.Handle(d.getDigest))
-	d.mux.Handle("GET "+sessionsPath+"/{session}/files/{index}", handleStream(d.sendFile))
+	d.mux.Handle("GET "+sessionsPath+"/{session}/digest", jsonhttp.Handle(d.getDigest))
+	d.mux.Handle("GET "+sessionsPath+"/{session}/part", handleStream(d.sendPart))
 	d.mux.Handle("GET "+logPath, handleStream(d.sendLog))
 	d.removeDirectory(options.Directory)
 	return d
@@ -180,10 +180,10 @@ func (d *Donor) createSession(request *http.Request) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("export snapshot: %w", err)
 	}
 	d.options.Logger.Info("snapshot exported", "session", id, "receiver", request.RemoteAddr,
-		"gtid", manifest.Checkpoint.Position().GTID.String(), "size", manifest.SumSizes())
+		"gtid", manifest.Checkpoint.Position().GTID.String(), "size", SumSizes(manifest.Files))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	created.files = manifest.Files
+	created.fileSizes = mapSizes(manifest.Files)
 	created.expiry = time.AfterFunc(d.options.SessionTimeout, func() {
 		if d.startWork() {
 			defer d.work.Done()
@@ -243,8 +243,8 @@ func (d *Donor) deleteSession(request *http.Request) (struct{}, error) {
 }
 
 // useSession renews a session, records that its receiver has the log up to
-// spooled, and returns its files.
-func (d *Donor) useSession(id string, spooled gtid.Sequence) ([]File, error) {
+// spooled, and returns the sizes of its files.
+func (d *Donor) useSession(id string, spooled gtid.Sequence) (map[string]int64, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	found := d.exports[id]
@@ -253,7 +253,7 @@ func (d *Donor) useSession(id string, spooled gtid.Sequence) ([]File, error) {
 	}
 	found.expiry.Reset(d.options.SessionTimeout)
 	found.retained = max(found.retained, spooled)
-	return found.files, nil
+	return found.fileSizes, nil
 }
 
 func (d *Donor) endSession(id string) {

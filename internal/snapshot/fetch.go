@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"time"
@@ -14,15 +15,17 @@ import (
 
 	"example.com/cascade/internal/datadir"
 	"example.com/cascade/internal/frame"
-	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/wal"
 )
 
 const (
-	// streamCount is how many files travel at once. The streams hide the round
-	// trip between files, and the stall of one connection after a loss; see
+	// streamCount is how many parts travel at once. The streams hide the round
+	// trip between parts, and the stall of one connection after a loss; see
 	// journal/snapshots-and-backups.md.
 	streamCount = 32
+	// A small snapshot gets small parts, so that every stream has several.
+	minPartSize    = 4 << 20
+	partsPerStream = 4
 	// The delay between passes over the donors doubles, because each attempt
 	// makes a donor flush its storage.
 	minPassDelay  = 250 * time.Millisecond
@@ -30,8 +33,6 @@ const (
 	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
-	// writebackSize is how much of a file is written before its writeback starts.
-	writebackSize = 2 << 20
 )
 
 // FetchOptions configures Fetch.
@@ -60,8 +61,8 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 			start := time.Now()
 			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
 			err := client.WithSession(ctx, func(ctx context.Context, session *Session) error {
-				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", session.SumSizes())
-				return (&receiver{staging, session}).receive(ctx)
+				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
+				return (&receiver{Layout: staging, session: session}).receive(ctx)
 			})
 			if err == nil {
 				logger.Info("snapshot received", "donor", url, "duration", time.Since(start))
@@ -83,10 +84,12 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 type receiver struct {
 	datadir.Layout
 	session *Session
+	target  *Target
 }
 
-func (r *receiver) receive(ctx context.Context) error {
-	if err := errors.Join(r.removeUnlistedFiles(), r.FS.RemoveAll(r.LogPath())); err != nil {
+func (r *receiver) receive(ctx context.Context) (err error) {
+	r.target, err = NewTarget(r.FS, r.StoragePath(), r.session.Files)
+	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
 		return err
 	}
 	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})
@@ -100,7 +103,9 @@ func (r *receiver) receive(ctx context.Context) error {
 	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		return r.session.ForEachFile(ctx, streamCount, r.receiveFile)
+		partSize := min(max(SumSizes(r.session.Files)/(streamCount*partsPerStream), minPartSize), MaxPartSize)
+		parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
+		return RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
 	})
 	group.Go(func() error {
 		for {
@@ -133,72 +138,22 @@ func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bo
 	return hasProgress, err
 }
 
-func (r *receiver) removeUnlistedFiles() error {
-	isListed := map[string]bool{}
-	for _, file := range r.session.Files {
-		isListed[file.Name] = true
-	}
-	existing, err := listFiles(r.FS, r.StoragePath(), "")
-	for _, file := range existing {
-		if !isListed[file.Name] {
-			err = errors.Join(err, fsutil.RemoveAll(r.FS, r.FS.PathJoin(r.StoragePath(), file.Name)))
+// receivePart keeps the bytes of part that are on disk if the donor has the
+// same. A name proves nothing: each donor numbers its own files, and an
+// interrupted transfer leaves holes.
+func (r *receiver) receivePart(ctx context.Context, part Part) error {
+	if old := (Part{part.Name, part.Offset, min(part.Size, r.target.oldSizes[part.Name]-part.Offset)}); old.Size > 0 {
+		err := r.target.useFile(part.Name, func(file vfs.File) error {
+			expected, donorErr := r.session.GetDigest(ctx, old)
+			actual, localErr := old.computeDigest(file)
+			if actual == expected {
+				part = part.skip(old.Size)
+			}
+			return errors.Join(donorErr, localErr)
+		})
+		if err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (r *receiver) receiveFile(ctx context.Context, index int) error {
-	path := r.FS.PathJoin(r.StoragePath(), r.session.Files[index].Name)
-	if err := fsutil.CreateDirectory(r.FS, r.FS.PathDir(path)); err != nil {
-		return err
-	}
-	output, err := r.openMatchingPrefix(ctx, index, path)
-	if err != nil {
-		return err
-	}
-	if err = r.session.CopyFile(ctx, index, output.size, output); err == nil {
-		err = errors.Join(output.file.Sync(), fsutil.SyncDirectory(r.FS, r.FS.PathDir(path)))
-	}
-	return errors.Join(err, output.file.Close())
-}
-
-// openMatchingPrefix opens path for appending, and first empties it unless it is
-// a prefix of the donor's file. A name proves nothing: each donor numbers its
-// own files, and a crash can leave holes.
-func (r *receiver) openMatchingPrefix(ctx context.Context, index int, path string) (*appender, error) {
-	file, err := r.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	isPrefix := err == nil && info.Size() == 0
-	if err == nil && !isPrefix && info.Size() <= r.session.Files[index].Size {
-		expected, donorErr := r.session.GetDigest(ctx, index, info.Size())
-		actual, localErr := computeDigest(ctx, file, info.Size())
-		err = errors.Join(donorErr, localErr)
-		isPrefix = err == nil && actual == expected
-	}
-	if isPrefix {
-		return &appender{file: file, size: info.Size()}, nil
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, err
-	}
-	file, err = r.FS.Create(path, vfs.WriteCategoryUnspecified)
-	return &appender{file: file}, err
-}
-
-// appender extends a file, and overlaps its writeback with the transfer.
-type appender struct {
-	file vfs.File
-	size int64
-}
-
-func (a *appender) Write(data []byte) (int, error) {
-	oldSize := a.size
-	writtenSize, err := a.file.WriteAt(data, a.size)
-	if a.size += int64(writtenSize); err == nil && a.size/writebackSize > oldSize/writebackSize {
-		_, err = a.file.SyncTo(a.size)
-	}
-	return writtenSize, err
+	return r.target.WritePart(part, func(output io.Writer) error { return r.session.CopyPart(ctx, part, output) })
 }

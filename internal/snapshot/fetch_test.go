@@ -3,6 +3,7 @@ package snapshot_test
 import (
 	"context"
 	"errors"
+	"io"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -62,7 +63,7 @@ func requireCopy(t *testing.T, disk *vfs.MemFS, source *snapshottest.Replica) {
 	}
 }
 
-func isFileRequest(request *http.Request) bool { return strings.Contains(request.URL.Path, "/files/") }
+func isFileRequest(request *http.Request) bool { return strings.HasSuffix(request.URL.Path, "/part") }
 
 func recordResponse(donor http.Handler, request *http.Request) []byte {
 	recorder := httptest.NewRecorder()
@@ -147,7 +148,7 @@ func TestFetchSurvivesDonorDeath(t *testing.T) {
 
 func TestFetchKeepsTheFilesOfAnEarlierProcess(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	donor.Commit(1, 2000)
+	donor.Commit(1, 10_000)
 	disk := vfs.NewCrashableMem()
 	require(t, fetch(t.Context(), disk, donor.URL))
 	require(t, fsutil.WriteFile(disk, "/staging/storage/stale", nil))
@@ -160,7 +161,7 @@ func TestFetchKeepsTheFilesOfAnEarlierProcess(t *testing.T) {
 	require(t, fetch(t.Context(), disk, donor.URL))
 	requireCopy(t, disk, donor)
 	if hasStale, _ := fsutil.Exists(disk, "/staging/storage/stale"); hasStale || sentSize.Load() > 200_000 {
-		t.Fatalf("second fetch has stale_file=%t and received size=%d of 2 MB again", hasStale, sentSize.Load())
+		t.Fatalf("second fetch has stale_file=%t and received size=%d of 10 MB again", hasStale, sentSize.Load())
 	}
 }
 
@@ -180,6 +181,21 @@ func getStatusCode(err error) int {
 	return response.StatusCode
 }
 
+func TestDonorServesOnlyPartsOfTheExport(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	require(t, newClient(donor).WithSession(t.Context(), func(ctx context.Context, session *snapshot.Session) error {
+		file := session.Files[0]
+		for _, part := range []snapshot.Part{
+			{Name: "../../log/000000000001.log", Size: 1}, {Name: file.Name, Offset: -1, Size: 1}, {Name: file.Name, Offset: file.Size, Size: 1},
+		} {
+			if err := session.CopyPart(ctx, part, io.Discard); getStatusCode(err) != http.StatusBadRequest {
+				t.Errorf("CopyPart(%+v) returned %v", part, err)
+			}
+		}
+		return nil
+	}))
+}
+
 func TestDonorLimitsAndExpiresSessions(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{MaxTransfers: 1})
 	err := newClient(donor).WithSession(t.Context(), func(ctx context.Context, _ *snapshot.Session) error {
@@ -194,7 +210,7 @@ func TestDonorLimitsAndExpiresSessions(t *testing.T) {
 		for donor.Donor.RetainedSequence() != math.MaxUint64 {
 			runtime.Gosched()
 		}
-		_, err := session.GetDigest(ctx, 0, 0)
+		_, err := session.GetDigest(ctx, snapshot.Part{})
 		return err
 	})
 	if getStatusCode(err) != http.StatusNotFound {

@@ -5,20 +5,16 @@
 // committed log after the export, so a transfer converges however long it takes.
 // Every request has the query parameters version, cluster_id and shard.
 //
-//	POST   /v1/snapshot/sessions                        Manifest
-//	POST   /v1/snapshot/sessions/ID                     renews the session
+//	POST   /v1/snapshot/sessions                              Manifest
+//	POST   /v1/snapshot/sessions/ID                           renews the session
 //	DELETE /v1/snapshot/sessions/ID
-//	GET    /v1/snapshot/sessions/ID/files/INDEX?offset= checksummed chunks
-//	GET    /v1/snapshot/sessions/ID/digests/INDEX?size= SHA-256 of a prefix
-//	GET    /v1/log?after=GTID&hash=[&session=ID]        the committed frames so far
+//	GET    /v1/snapshot/sessions/ID/part?name=&offset=&size=  checksummed chunks
+//	GET    /v1/snapshot/sessions/ID/digest?(the same)         SHA-256
+//	GET    /v1/log?after=GTID&hash=[&session=ID]              the committed frames so far
 package snapshot
 
 import (
-	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
-	"io"
 	"regexp"
 	"time"
 
@@ -31,6 +27,8 @@ const (
 	sessionsPath    = "/v1/snapshot/sessions"
 	logPath         = "/v1/log"
 	maxNameSize     = 255
+	// maxSnapshotSize bounds the parts that a manifest can make a receiver list.
+	maxSnapshotSize = 1 << 48
 )
 
 // namePattern admits up to four components, none of which starts with a dot.
@@ -52,47 +50,41 @@ type File struct {
 	Size int64  `json:"size"`
 }
 
-// Validate rejects a file that could be written outside its directory. Names
-// come from another machine and are untrusted.
-func (f File) Validate() error {
-	if !namePattern.MatchString(f.Name) || len(f.Name) > maxNameSize || f.Size < 0 {
-		return fmt.Errorf("invalid snapshot file with name=%.200q and size=%d", f.Name, f.Size)
+func (m Manifest) validate() error {
+	if !namePattern.MatchString(m.SessionID) {
+		return fmt.Errorf("invalid manifest with session_id=%.200q", m.SessionID)
 	}
-	return nil
+	return validateFiles(m.Files)
 }
 
-func (m Manifest) validate() error {
-	if !namePattern.MatchString(m.SessionID) || len(m.Files) == 0 {
-		return fmt.Errorf("invalid manifest with session_id=%.200q and file_count=%d", m.SessionID, len(m.Files))
+// validateFiles rejects a file that could be written outside its directory.
+// Names come from another machine and are untrusted.
+func validateFiles(files []File) error {
+	remainingSize := int64(maxSnapshotSize)
+	for _, file := range files {
+		if !namePattern.MatchString(file.Name) || len(file.Name) > maxNameSize || file.Size < 0 || file.Size > remainingSize {
+			return fmt.Errorf("invalid snapshot file with name=%.200q and size=%d", file.Name, file.Size)
+		}
+		remainingSize -= file.Size
 	}
-	isListed := make(map[string]bool, len(m.Files))
-	for _, file := range m.Files {
-		if err := file.Validate(); err != nil {
-			return err
-		}
-		if isListed[file.Name] {
-			return fmt.Errorf("invalid manifest: file name=%q is listed twice", file.Name)
-		}
-		isListed[file.Name] = true
+	if nameCount := len(mapSizes(files)); nameCount == 0 || nameCount < len(files) {
+		return fmt.Errorf("invalid snapshot with file_count=%d and distinct name_count=%d", len(files), nameCount)
 	}
 	return nil
 }
 
 // SumSizes returns the bytes of all files.
-func (m Manifest) SumSizes() (size int64) {
-	for _, file := range m.Files {
+func SumSizes(files []File) (size int64) {
+	for _, file := range files {
 		size += file.Size
 	}
 	return size
 }
 
-// computeDigest returns the hexadecimal SHA-256 of the first size bytes of file.
-func computeDigest(ctx context.Context, file io.ReaderAt, size int64) (string, error) {
-	hash, prefix := sha256.New(), io.NewSectionReader(file, 0, size)
-	for ctx.Err() == nil {
-		if copiedSize, err := io.Copy(hash, io.LimitReader(prefix, 16*maxChunkSize)); err != nil || copiedSize == 0 {
-			return hex.EncodeToString(hash.Sum(nil)), err
-		}
+func mapSizes(files []File) map[string]int64 {
+	sizes := make(map[string]int64, len(files))
+	for _, file := range files {
+		sizes[file.Name] = file.Size
 	}
-	return "", ctx.Err()
+	return sizes
 }

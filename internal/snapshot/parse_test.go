@@ -10,7 +10,7 @@ import (
 func TestManifestRefusesUnsafeFiles(t *testing.T) {
 	for _, files := range [][]File{
 		nil, {{"", 1}}, {{"..", 1}}, {{"../state.0", 1}}, {{"a/../../b", 1}}, {{"/absolute", 1}}, {{"a//b", 1}},
-		{{`a\b`, 1}}, {{"a\x00", 1}}, {{"a\n", 1}}, {{"a/", 1}}, {{"negative", -1}}, {{"twice", 1}, {"twice", 1}},
+		{{`a\b`, 1}}, {{"a\x00", 1}}, {{"a\n", 1}}, {{"a/", 1}}, {{"negative", -1}}, {{"huge", 1 << 62}}, {{"twice", 1}, {"twice", 1}},
 	} {
 		if (Manifest{SessionID: "id", Files: files}).validate() == nil {
 			t.Errorf("manifest with files=%+v is valid", files)

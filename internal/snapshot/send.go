@@ -78,39 +78,38 @@ func (s *stream) send(data []byte, bandwidth *budget) error {
 	return nil
 }
 
-// openFile opens the exported file that request names. It returns the file's
-// size, and the query parameter with the given name, which is an offset in it.
-func (d *Donor) openFile(request *http.Request, parameter string) (file vfs.File, size, offset int64, err error) {
-	id := request.PathValue("session")
-	files, err := d.useSession(id, 0)
+// openPart returns the part that request names, and its exported file.
+func (d *Donor) openPart(request *http.Request) (vfs.File, Part, error) {
+	id, query := request.PathValue("session"), request.URL.Query()
+	fileSizes, err := d.useSession(id, 0)
 	if err != nil {
-		return nil, 0, 0, err
+		return nil, Part{}, err
 	}
-	indexText, offsetText := request.PathValue("index"), request.URL.Query().Get(parameter)
-	index, indexErr := strconv.Atoi(indexText)
-	offset, offsetErr := strconv.ParseInt(offsetText, 10, 64)
-	if indexErr != nil || index < 0 || index >= len(files) || offsetErr != nil || offset < 0 || offset > files[index].Size {
-		return nil, 0, 0, jsonhttp.Errorf(http.StatusBadRequest,
-			"file index=%.32q with %s=%.32q is outside the manifest", indexText, parameter, offsetText)
+	offset, offsetErr := strconv.ParseUint(query.Get("offset"), 10, 62)
+	size, sizeErr := strconv.ParseUint(query.Get("size"), 10, 62)
+	part := Part{query.Get("name"), int64(offset), int64(size)}
+	if offsetErr != nil || sizeErr != nil || size == 0 || size > MaxPartSize || part.Offset+part.Size > fileSizes[part.Name] {
+		return nil, Part{}, jsonhttp.Errorf(http.StatusBadRequest,
+			"name=%.200q offset=%.32q size=%.32q is not a part of the snapshot", part.Name, query.Get("offset"), query.Get("size"))
 	}
-	file, err = d.options.FS.Open(d.getPath(id, files[index].Name), vfs.SequentialReadsOption)
-	return file, files[index].Size, offset, err
+	file, err := d.options.FS.Open(d.getPath(id, part.Name), vfs.SequentialReadsOption)
+	return file, part, err
 }
 
-func (d *Donor) sendFile(response *stream, request *http.Request) error {
-	file, size, offset, err := d.openFile(request, "offset")
+func (d *Donor) sendPart(response *stream, request *http.Request) error {
+	file, part, err := d.openPart(request)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	remainder := io.NewSectionReader(file, offset, size-offset)
-	buffer := make([]byte, chunkHeaderSize+min(maxChunkSize, size-offset))
-	for ; offset < size; offset += maxChunkSize {
-		chunk := buffer[:chunkHeaderSize+min(maxChunkSize, size-offset)]
-		if _, err := io.ReadFull(remainder, chunk[chunkHeaderSize:]); err != nil {
+	contents := io.NewSectionReader(file, part.Offset, part.Size)
+	buffer := make([]byte, chunkHeaderSize+min(maxChunkSize, part.Size))
+	for sentSize := int64(0); sentSize < part.Size; sentSize += maxChunkSize {
+		chunk := buffer[:chunkHeaderSize+min(maxChunkSize, part.Size-sentSize)]
+		if _, err := io.ReadFull(contents, chunk[chunkHeaderSize:]); err != nil {
 			return err
 		}
-		sealChunk(chunk, offset)
+		sealChunk(chunk, part.Offset+sentSize)
 		if err := response.send(chunk, d.bandwidth); err != nil {
 			return err
 		}
@@ -119,12 +118,12 @@ func (d *Donor) sendFile(response *stream, request *http.Request) error {
 }
 
 func (d *Donor) getDigest(request *http.Request) (string, error) {
-	file, _, prefixSize, err := d.openFile(request, "size")
+	file, part, err := d.openPart(request)
 	if err != nil {
 		return "", err
 	}
 	defer file.Close()
-	return computeDigest(request.Context(), file, prefixSize)
+	return part.computeDigest(file)
 }
 
 // sendLog sends the frames that were committed when the request arrived (C4).

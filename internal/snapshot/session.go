@@ -1,17 +1,13 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/jsonhttp"
 )
@@ -67,54 +63,34 @@ func (s *Session) renewUntilDone(ctx context.Context) {
 	_, _ = call[struct{}](ctx, s.client, http.MethodDelete, s.getPath(), nil)
 }
 
-// ForEachFile calls transfer with the index of each file, streamCount at once,
-// and stops at the first error. It starts with the largest files, so that no
-// stream is left to finish one alone.
-func (s *Session) ForEachFile(ctx context.Context, streamCount int, transfer func(ctx context.Context, index int) error) error {
-	indexes := make([]int, len(s.Files))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(s.Files[b].Size, s.Files[a].Size) })
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(streamCount)
-	for _, index := range indexes {
-		if groupCtx.Err() == nil {
-			group.Go(func() error { return transfer(groupCtx, index) })
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
+// GetDigest returns the hexadecimal SHA-256 of the donor's bytes of part.
+func (s *Session) GetDigest(ctx context.Context, part Part) (digest string, err error) {
+	err = retry(ctx, func() (bool, error) {
+		digest, err = call[string](ctx, s.client, http.MethodGet, s.getPath()+"/digest", part.formatQuery())
+		return false, err
+	})
+	return digest, err
 }
 
-// GetDigest returns the hexadecimal SHA-256 of the first size bytes of a file.
-func (s *Session) GetDigest(ctx context.Context, index int, size int64) (string, error) {
-	path := s.getPath() + "/digests/" + strconv.Itoa(index)
-	return call[string](ctx, s.client, http.MethodGet, path, url.Values{"size": {strconv.FormatInt(size, 10)}})
-}
-
-// CopyFile writes the verified bytes of a file from offset to output. After a
-// broken connection or a corrupt chunk it resumes where it was.
-func (s *Session) CopyFile(ctx context.Context, index int, offset int64, output io.Writer) error {
-	file := s.Files[index]
-	if offset == file.Size {
+// CopyPart writes the verified bytes of part to output. After a broken
+// connection or a corrupt chunk it resumes where it was.
+func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) error {
+	if part.Size == 0 {
 		return nil
 	}
-	path, buffer := s.getPath()+"/files/"+strconv.Itoa(index), make([]byte, min(maxChunkSize, file.Size))
+	buffer := make([]byte, min(maxChunkSize, part.Size))
 	var writeErr error
 	err := retry(ctx, func() (hasProgress bool, err error) {
-		err = s.client.readStream(ctx, path, url.Values{"offset": {strconv.FormatInt(offset, 10)}}, func(body io.Reader) error {
-			for offset < file.Size {
-				data, err := readChunk(body, offset, buffer[:min(maxChunkSize, file.Size-offset)])
+		err = s.client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), func(body io.Reader) error {
+			for part.Size > 0 {
+				data, err := readChunk(body, part.Offset, buffer[:min(maxChunkSize, part.Size)])
 				if err != nil {
 					return err
 				}
 				if _, writeErr = output.Write(data); writeErr != nil {
 					return nil
 				}
-				offset, hasProgress = offset+int64(len(data)), true
+				part, hasProgress = part.skip(int64(len(data))), true
 			}
 			_, _ = body.Read(buffer) // Reading the end of the body lets the connection be reused.
 			return nil
@@ -122,9 +98,13 @@ func (s *Session) CopyFile(ctx context.Context, index int, offset int64, output 
 		return hasProgress, err
 	})
 	if err != nil {
-		return fmt.Errorf("read snapshot file=%s at offset=%d from donor=%s: %w", file.Name, offset, s.client.URL, err)
+		return fmt.Errorf("read snapshot file=%s at offset=%d from donor=%s: %w", part.Name, part.Offset, s.client.URL, err)
 	}
 	return writeErr
+}
+
+func (p Part) formatQuery() url.Values {
+	return url.Values{"name": {p.Name}, "offset": {strconv.FormatInt(p.Offset, 10)}, "size": {strconv.FormatInt(p.Size, 10)}}
 }
 
 func (s *Session) getPath() string { return sessionsPath + "/" + url.PathEscape(s.SessionID) }
