@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/gtid"
@@ -48,6 +49,7 @@ type Replicator interface {
 type Engine interface {
 	storage.Reader
 	View(read func(storage.Reader) error) error
+	Prefetch(keys [][]byte)
 	Applied() gtid.Checkpoint
 	AppliedSequence() gtid.Sequence
 }
@@ -108,6 +110,7 @@ type Executor struct {
 	// servingEpoch is the epoch that this node leads with every inherited frame applied, or 0.
 	servingEpoch     atomic.Uint64
 	checksumRequests chan chan<- checksumResult
+	prefetchHelpers  *semaphore.Weighted
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -133,6 +136,7 @@ func New(options Options) *Executor {
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
 		monitor:          monitor{wake: make(chan struct{}, 1), primaryChanged: make(chan struct{})},
+		prefetchHelpers:  semaphore.NewWeighted(maxHelpers),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}
 }

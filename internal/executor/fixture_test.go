@@ -120,6 +120,7 @@ func (c *client) prefetch(requests ...string) *testGroup {
 			}
 		}
 	}
+	c.executor.FinishPrefetch(&group.Group)
 	return group
 }
 

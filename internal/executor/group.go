@@ -14,9 +14,9 @@ const (
 	// A group is full at maxGroupRequests requests or maxGroupSize bytes. The
 	// executor looks for commits only between groups, so they must be short.
 	maxGroupRequests = 128
-	maxGroupSize     = 256 << 10
+	maxGroupSize     = 512 << 10
 	// requestOverhead approximates the memory of a request beyond its arguments.
-	requestOverhead = 512
+	requestOverhead = 768
 	// Reset keeps buffers up to maxRetainedBufferSize for reuse.
 	maxRetainedBufferSize = 64 << 10
 )
@@ -62,6 +62,10 @@ type Group struct {
 	prefetched   []prefetchedValue
 	prefetchedAt gtid.Sequence
 	valueBuffer  []byte
+	// deferred lists the indexes in prefetched that FinishPrefetch has to load,
+	// and batchKeys is its scratch memory.
+	deferred  []int
+	batchKeys [][]byte
 
 	// readEpoch, if not 0, says that Replies is already filled from committed
 	// state. It then needs only a confirmation of that epoch.
@@ -74,12 +78,6 @@ type request struct {
 	prefetchStart, prefetchEnd int
 	// isUncertain is set for a write whose outcome this node can no longer learn.
 	isUncertain bool
-}
-
-type prefetchedValue struct {
-	key  []byte
-	hash uint32
-	entry
 }
 
 // Len returns the number of requests.
@@ -98,9 +96,9 @@ func (g *Group) Reset() {
 	for _, request := range g.requests {
 		request.call.Reset()
 	}
-	clear(g.prefetched)
-	if cap(g.prefetched) > 4*maxGroupRequests {
-		g.prefetched = nil
+	// Stale entries point into the buffers, which matters only if those are large.
+	if g.getSize() > maxGroupSize/2 || cap(g.prefetched) > 8*maxGroupRequests {
+		g.prefetched, g.batchKeys = nil, nil
 	}
 	g.requests, g.prefetched = g.requests[:0], g.prefetched[:0]
 	g.valueBuffer, g.Replies.Buffer = recycleBuffer(g.valueBuffer), recycleBuffer(g.Replies.Buffer)

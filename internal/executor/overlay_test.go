@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/cascade/internal/executor/executortest"
 )
@@ -89,16 +90,36 @@ func TestScanInTransactionSeesOverlay(t *testing.T) {
 	})
 }
 
+func listPayments(count int) []string {
+	requests := make([]string, count)
+	for index := range requests {
+		requests[index] = fmt.Sprintf("TRANSFER {a}%d {a}from {a}to 1", index)
+	}
+	return requests
+}
+
+func TestSlowReadsOverlap(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("MSET {a}from 1000 {a}to 0")
+		f.Engine.ReadDelay = time.Millisecond
+		start := time.Now()
+		group := f.newClient().prefetch(listPayments(100)...)
+		// The clock is simulated. One at a time, the 300 reads would take 300 ms.
+		if elapsed := time.Since(start); elapsed > 25*time.Millisecond {
+			f.t.Errorf("prefetch took elapsed=%v, expected at most 25ms", elapsed)
+		}
+		if index := slices.IndexFunc(group.prefetched, func(value prefetchedValue) bool { return !value.isLoaded }); index >= 0 {
+			f.t.Errorf("value at index=%d was not loaded", index)
+		}
+	})
+}
+
 func TestPaymentAllocatesNothing(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.execute("MSET {a}from 1000000 {a}to 0")
 		synctest.Wait()
 		const paymentCount = 100
-		requests := make([]string, paymentCount)
-		for index := range requests {
-			requests[index] = fmt.Sprintf("TRANSFER {a}%d {a}from {a}to 1", index)
-		}
-		group, p := f.newClient().prefetch(requests...), newPipeline(f.executor)
+		group, p := f.newClient().prefetch(listPayments(paymentCount)...), newPipeline(f.executor)
 		p.epoch, p.progress = 1, f.executor.Progress()
 		p.updateOverlay()
 		allocationCount := testing.AllocsPerRun(10, func() {

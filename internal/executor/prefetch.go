@@ -3,6 +3,9 @@ package executor
 import (
 	"bytes"
 	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,8 +13,31 @@ import (
 	"example.com/cascade/internal/storage"
 )
 
-// maxPrefetchProbes bounds the search for a key among a request's prefetched values.
-const maxPrefetchProbes = 16
+const (
+	// maxPrefetchProbes bounds the search for a key among a request's prefetched values.
+	maxPrefetchProbes = 16
+	// maxDeferredValueSize covers a balance and a usual payment record. Values up
+	// to this size count as part of requestOverhead.
+	maxDeferredValueSize = 256
+	// deferredBatchSize keys are announced to the engine together.
+	deferredBatchSize = 30
+	// A payment's three keys take about 1 us from memory. Above slowReadDuration
+	// they came from the disk, and helpers read the rest of the group concurrently.
+	keysPerPayment     = 3
+	slowReadDuration   = 60 * time.Microsecond
+	maxHelpersPerGroup = 16
+	maxHelpers         = 128
+)
+
+type prefetchedValue struct {
+	key []byte
+	entry
+	hash uint32
+	// isLoaded is false until entry has been read.
+	isLoaded, isElement bool
+	// balance is the memory of a short value whose read was deferred.
+	balance [24]byte
+}
 
 // Add appends call to group and, on the primary, reads its keys from the engine
 // so that the executor's goroutine need not. The group takes call; Add returns
@@ -34,27 +60,109 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	return group.appendRequest(added), nil
 }
 
-// prefetch reads the keys of target into group. It reserves each value twice,
-// because the reply may repeat it. A failed read is left to the executor, which
-// repeats and reports it.
+// prefetch reads the keys and elements of target into group. Their size predicts
+// that of the reply, which lets the connection apply back-pressure in time. A
+// payment's reply is always short, so its reads are deferred to FinishPrefetch.
 func (e *Executor) prefetch(group *Group, target *request, requestSize int) error {
-	firstIndex, buffer := len(group.prefetched), group.valueBuffer
+	firstIndex, previousBuffer, keys := len(group.prefetched), group.valueBuffer, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
-	for _, key := range target.call.Keys() {
-		extended, exists, err := e.engine.Get(key, buffer)
-		if err != nil {
-			break
+	var err error
+	if target.call.Name() == "transfer" {
+		for _, key := range keys {
+			group.deferred = append(group.deferred, len(group.prefetched))
+			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key)})
 		}
-		if err := group.Memory.Grow(requestSize+2*len(extended), true); err != nil {
-			clear(group.prefetched[firstIndex:])
-			group.prefetched = group.prefetched[:firstIndex]
-			return err
-		}
-		value := extended[len(buffer):len(extended):len(extended)]
-		group.prefetched, buffer = append(group.prefetched, prefetchedValue{key, hashKey(key), entry{value, exists}}), extended
+	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
+		elementKeys := target.call.ListElementKeys(func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value })
+		err = e.prefetchValues(group, elementKeys, true, requestSize)
 	}
-	target.prefetchEnd, group.valueBuffer = len(group.prefetched), buffer
+	if err != nil {
+		clear(group.prefetched[firstIndex:])
+		group.prefetched, group.valueBuffer = group.prefetched[:firstIndex], previousBuffer
+		return err
+	}
+	target.prefetchEnd = len(group.prefetched)
 	return nil
+}
+
+// prefetchValues reserves each value twice, because the reply may repeat it. A
+// failed read is left to the executor, which repeats and reports it.
+func (e *Executor) prefetchValues(group *Group, keys [][]byte, isElement bool, requestSize int) error {
+	for _, key := range keys {
+		read := prefetchedValue{key: key, hash: hashKey(key), isElement: isElement}
+		if extended, exists, err := readValue(e.engine, key, group.valueBuffer, isElement); err == nil {
+			if err := group.Memory.Grow(requestSize+2*len(extended), true); err != nil {
+				return err
+			}
+			read.entry, read.isLoaded = entry{extended[len(group.valueBuffer):len(extended):len(extended)], exists}, true
+			group.valueBuffer = extended
+		}
+		group.prefetched = append(group.prefetched, read)
+	}
+	return nil
+}
+
+func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
+	if isElement {
+		return reader.GetElement(key, buffer)
+	}
+	return reader.Get(key, buffer)
+}
+
+// FinishPrefetch does the reads that Add has deferred, in batches, so that their
+// waits for memory or for the disk overlap. Call it before Submit.
+func (e *Executor) FinishPrefetch(group *Group) {
+	if len(group.deferred) == 0 {
+		return
+	}
+	start := time.Now()
+	var previousElapsed time.Duration
+	for position, index := range group.deferred {
+		if position%deferredBatchSize == 0 {
+			group.batchKeys = group.batchKeys[:0]
+			for _, index := range group.deferred[position:min(position+deferredBatchSize, len(group.deferred))] {
+				group.batchKeys = append(group.batchKeys, group.prefetched[index].key)
+			}
+			e.engine.Prefetch(group.batchKeys)
+		}
+		e.loadDeferred(&group.prefetched[index])
+		if position%keysPerPayment == keysPerPayment-1 {
+			elapsed := time.Since(start)
+			if elapsed-previousElapsed > slowReadDuration {
+				e.loadConcurrently(group, group.deferred[position+1:])
+				break
+			}
+			previousElapsed = elapsed
+		}
+	}
+	group.deferred = group.deferred[:0]
+}
+
+func (e *Executor) loadDeferred(target *prefetchedValue) {
+	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
+		target.entry, target.isLoaded = entry{value, exists}, true
+	}
+}
+
+// loadConcurrently loads group.prefetched at indexes with as many helpers as are free.
+func (e *Executor) loadConcurrently(group *Group, indexes []int) {
+	var takenCount atomic.Int64
+	loadRemaining := func() {
+		for count := takenCount.Add(1); count <= int64(len(indexes)); count = takenCount.Add(1) {
+			e.loadDeferred(&group.prefetched[indexes[count-1]])
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(len(indexes)/keysPerPayment-1, maxHelpersPerGroup) {
+		if e.prefetchHelpers.TryAcquire(1) {
+			helpers.Go(func() {
+				defer e.prefetchHelpers.Release(1)
+				loadRemaining()
+			})
+		}
+	}
+	loadRemaining()
+	helpers.Wait()
 }
 
 // refreshPrefetched prefetches again, in parallel, for the groups that were held
@@ -69,6 +177,7 @@ func (e *Executor) refreshPrefetched(groups []*Group) {
 			for index := range group.requests {
 				_ = e.prefetch(group, &group.requests[index], group.requestSize) // Without memory, the executor reads the engine itself.
 			}
+			e.FinishPrefetch(group)
 			return nil
 		})
 	}
@@ -85,8 +194,16 @@ type prefetchedReader struct {
 }
 
 func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
+	return r.findValue(key, buffer, false)
+}
+
+func (r *prefetchedReader) GetElement(key, buffer []byte) ([]byte, bool, error) {
+	return r.findValue(key, buffer, true)
+}
+
+func (r *prefetchedReader) findValue(key, buffer []byte, isElement bool) ([]byte, bool, error) {
 	for range min(len(r.values), maxPrefetchProbes) {
-		if candidate := &r.values[r.index]; bytes.Equal(candidate.key, key) {
+		if candidate := &r.values[r.index]; candidate.isLoaded && candidate.isElement == isElement && bytes.Equal(candidate.key, key) {
 			return candidate.value, candidate.exists, nil
 		}
 		if r.index++; r.index == len(r.values) {
@@ -94,5 +211,5 @@ func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 		}
 	}
 	r.missCount++
-	return r.Reader.Get(key, buffer)
+	return readValue(r.Reader, key, buffer, isElement)
 }

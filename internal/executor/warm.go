@@ -19,6 +19,7 @@ func (o *overlay) warmCache(group *Group) {
 		if len(value.key) > 0 {
 			sum += int(value.key[0]) + int(value.key[len(value.key)-1])
 		}
+		sum += int(value.balance[len(value.balance)-1])
 		if len(value.value) > 0 {
 			sum += int(value.value[0])
 		}

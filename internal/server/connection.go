@@ -198,6 +198,9 @@ func (c *connection) handleRequest() {
 // flush submits the open group and queues the local replies behind it. It must
 // precede every wait of the reader goroutine.
 func (c *connection) flush() {
+	if c.group != nil {
+		c.server.executor.FinishPrefetch(&c.group.Group)
+	}
 	c.releaseStorageReader()
 	c.view = nodeView{}
 	if c.requestCount > 0 {

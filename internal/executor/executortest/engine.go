@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/storage"
@@ -17,7 +18,9 @@ const UnreadableKey = "{a}unreadable"
 // Engine is an in-memory executor.Engine. It starts no goroutine, so it works
 // under testing/synctest. The zero Engine is empty.
 type Engine struct {
-	current atomic.Pointer[state]
+	// ReadDelay is the duration of each Get.
+	ReadDelay time.Duration
+	current   atomic.Pointer[state]
 }
 
 // state is immutable, and a storage.Reader.
@@ -64,8 +67,14 @@ func (e *Engine) AppliedSequence() gtid.Sequence { return e.Applied().Position()
 // View implements executor.Engine.
 func (e *Engine) View(read func(storage.Reader) error) error { return read(e.getState()) }
 
+// Prefetch implements executor.Engine. It is only a hint.
+func (e *Engine) Prefetch([][]byte) {}
+
 // Get implements storage.Reader.
-func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) { return e.getState().Get(key, buffer) }
+func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
+	time.Sleep(e.ReadDelay)
+	return e.getState().Get(key, buffer)
+}
 
 // GetElement implements storage.Reader.
 func (e *Engine) GetElement(key, buffer []byte) ([]byte, bool, error) {
