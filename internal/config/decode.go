@@ -114,18 +114,22 @@ func (d *decoder) decodeScalar(key string, node *yaml.Node, target reflect.Value
 		}
 		return nil
 	}
+	if target.Kind() != reflect.String && node.Kind == yaml.ScalarNode {
+		// Templating tools quote every value, so resolve the type from the text alone.
+		node = &yaml.Node{Kind: node.Kind, Value: node.Value, Line: node.Line}
+	}
 	// The library would truncate 1.5 to 1 and read 010 as 8.
-	isMisreadInteger := target.CanInt() && (node.Tag == "!!float" || len(node.Value) > 1 && node.Tag == "!!int" && node.Value[0] == '0')
-	if err := node.Decode(pointer); err == nil && !isMisreadInteger {
+	isMisreadInteger := target.CanInt() && (node.ShortTag() == "!!float" || len(node.Value) > 1 && node.ShortTag() == "!!int" && node.Value[0] == '0')
+	if err := node.Decode(pointer); err == nil && !isMisreadInteger && node.ShortTag() != "!!null" {
 		return nil
 	}
 	switch pointer.(type) {
 	case *time.Duration:
 		return d.newError(key, node, "expected a duration such as 300ms or 10s")
 	case *int:
-		return d.newError(key, node, "expected an unquoted integer without leading zeros")
+		return d.newError(key, node, "expected an integer without leading zeros")
 	case *float64:
-		return d.newError(key, node, "expected an unquoted number")
+		return d.newError(key, node, "expected a number")
 	case *bool:
 		return d.newError(key, node, "expected true or false")
 	default:

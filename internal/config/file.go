@@ -63,7 +63,7 @@ func decodeFile(path string, contents []byte, target any) (map[string]int, error
 	if err := parser.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty", path)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w (YAML allows only plain spaces for indentation and after a colon)", path, err)
 	}
 	if err := parser.Decode(&extraDocument); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: expected one YAML document, found more", path)

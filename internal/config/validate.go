@@ -74,7 +74,11 @@ func (v *validator) check(isValid bool, key string, value any, format string, ar
 	for presentKey != "" && v.lines[presentKey] == 0 {
 		presentKey = presentKey[:max(strings.LastIndexAny(presentKey, ".["), 0)]
 	}
-	v.errors = append(v.errors, &keyError{v.path, v.lines[presentKey], key, fmt.Sprint(value), fmt.Sprintf(format, arguments...)})
+	problem := fmt.Sprintf(format, arguments...)
+	if presentKey != key && value == "" {
+		problem = "the key is missing; " + problem
+	}
+	v.errors = append(v.errors, &keyError{v.path, v.lines[presentKey], key, fmt.Sprint(value), problem})
 }
 
 func (v *validator) checkUnique(scope, key, value string) {

@@ -52,7 +52,7 @@ func IssueCertificates(cluster *config.Cluster, renewAll bool) ([]string, error)
 	var issued []string
 	for _, identity := range slices.Sorted(maps.Keys(hostsByIdentity)) {
 		// etcd dials its own listener, and operators probe health, over loopback.
-		hosts := append(hostsByIdentity[identity], "localhost", "127.0.0.1", "::1")
+		hosts := append([]string{"localhost", "127.0.0.1", "::1"}, hostsByIdentity[identity]...)
 		hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
 		if !renewAll && authority.HasIssued(identity, hosts, time.Now().Add(renewalMargin)) {
 			continue

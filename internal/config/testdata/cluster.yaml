@@ -16,7 +16,7 @@ controllers:
 nodes:
   - &voter
     id: v1
-    shard: 0
+    shard: "0"
     role: voter
     host: db1
     zone: a

@@ -21,7 +21,7 @@ import (
 const (
 	// BinaryVariable names a prebuilt binary to use instead of building one.
 	BinaryVariable = "CASCADE_TEST_BINARY"
-	// KeepVariable, when set, keeps the directory of a failed test's cluster.
+	// KeepVariable set to any value keeps the directory of a failed test's cluster.
 	KeepVariable = "CASCADE_TEST_KEEP"
 
 	startTimeout = 2 * time.Minute

@@ -19,7 +19,8 @@ const describeChange = (event) =>
  */
 export function renderTimeline(events) {
   // An operator's request has the same kind as the change that it causes, and an outcome.
-  const changes = events.filter((event) => !event.outcome);
+  // A shard's first primary replaces none, so its event has no duration.
+  const changes = events.filter((event) => !event.outcome && event.duration_ms);
   const times = changes.map((event) => Date.parse(event.time));
   const endTime = Math.max(Date.now(), ...times);
   const spanMs = Math.max(minSpanMs, 1.05 * (endTime - Math.min(endTime, ...times)));

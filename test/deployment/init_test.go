@@ -1,0 +1,42 @@
+package deployment_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/config"
+)
+
+func TestInitWritesAClusterFromMachines(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, config.FileName)
+	expectRefusal(t, `machine="db1": expected REGION/ZONE/HOST`, "init", "--dir", directory, "--voter", "db1", "--controller", "r/a/db1")
+	expectRefusal(t, "span too few zones", "init", "--dir", directory, "--voter", "r/a/db1,r/a/db2", "--controller", "r/a/db1")
+	expectSuccess(t, "issued 8 certificates", "init", "--dir", directory, "--shards", "2", "--data-dir", "/var/lib/cascade",
+		"--voter", "r/a/db1.test,r/b/db2=192.0.2.2", "--reader", "s/c/read1.test", "--controller", "r/a/db1.test")
+	expectSuccess(t, "issued 0 certificates", "init", "--dir", directory)
+	expectRefusal(t, "--shards applies only to a new cluster", "init", "--dir", directory, "--shards", "3")
+
+	cluster, err := config.Load(path)
+	requireNoError(t, err)
+	node, err := cluster.FindNode("s1-voter1")
+	expectedClient := config.Endpoint{Address: "db1.test:7001", Listen: "0.0.0.0:7001"}
+	if err != nil || node.Client != expectedClient || node.DataDirectory != "/var/lib/cascade/s1-voter1" {
+		t.Errorf("node is %+v with error %v; expected client=%v", node, err, expectedClient)
+	}
+	for _, secret := range []string{"tls/ca.key", "tls/s1-voter1.key", "passwords/admin"} {
+		if info, err := os.Stat(filepath.Join(directory, secret)); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s has info=%v, error %v; expected mode 0600", secret, info, err)
+		}
+	}
+
+	contents, err := os.ReadFile(path)
+	requireNoError(t, err)
+	withoutSecurity, _, _ := strings.Cut(string(contents), "security:")
+	requireNoError(t, os.WriteFile(path, []byte(withoutSecurity), 0o600))
+	expectRefusal(t, `nodes[0].client="0.0.0.0:7000" is not a loopback address`, "node", "--config", path, "--id", "s0-voter1")
+	expectRefusal(t, `controllers[0].admin="0.0.0.0:10000" is not a loopback address`, "controller", "--config", path, "--id", "c1")
+	expectRefusal(t, `no node or controller with id="s7-voter1"`, "node", "--config", path, "--id", "s7-voter1")
+}

@@ -1,0 +1,204 @@
+package deployment_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/transport"
+)
+
+// deployment is a cluster from `cascade init` whose processes run without a
+// supervisor or emulation. They advertise a host name and bind an IP address.
+type deployment struct {
+	directory string
+	cluster   *config.Cluster
+	processes map[string]backgroundProcess
+	// anonymousTLS trusts the cluster, and has no certificate of its own.
+	anonymousTLS *tls.Config
+}
+
+func startDeployment(t *testing.T) deployment {
+	// A dev cluster's file supplies free ports and small budgets.
+	cluster, err := devcluster.Prepare(devcluster.Options{Directory: t.TempDir(), Configure: func(cluster *config.Cluster) {
+		cluster.Nodes = cluster.Nodes[2:5]
+	}})
+	requireNoError(t, err)
+	useHostName := func(endpoints ...*config.Endpoint) {
+		for _, endpoint := range endpoints {
+			endpoint.Address = strings.Replace(endpoint.Listen, "127.0.0.1", "localhost", 1)
+		}
+	}
+	for index := range cluster.Controllers {
+		controller := &cluster.Controllers[index]
+		useHostName(&controller.Admin, &controller.StoreClient, &controller.StorePeer)
+	}
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		useHostName(&node.Client, &node.Peer, &node.Admin)
+	}
+	d := deployment{directory: t.TempDir(), processes: make(map[string]backgroundProcess)}
+	requireNoError(t, cluster.Create(d.getConfigPath()))
+	expectSuccess(t, "created account admin", "init", "--dir", d.directory)
+	d.cluster, err = config.Load(d.getConfigPath())
+	requireNoError(t, err)
+	authorities, err := transport.LoadAuthorities(transport.NewFiles(d.cluster.Security.TLSDirectory, "").Authority)
+	requireNoError(t, err)
+	d.anonymousTLS = &tls.Config{RootCAs: authorities}
+
+	for _, controller := range cluster.Controllers {
+		d.startProcess(t, "controller", controller.ID)
+	}
+	for _, node := range cluster.Nodes {
+		d.startProcess(t, "node", node.ID)
+	}
+	expectSuccess(t, "", "bootstrap", "--dir", d.directory)
+	d.waitUntilHealthy(t)
+	return d
+}
+
+func (d deployment) getConfigPath() string { return filepath.Join(d.directory, config.FileName) }
+
+func (d deployment) startProcess(t *testing.T, kind, id string) {
+	d.processes[id] = startCascade(t, kind, "--config", d.getConfigPath(), "--id", id, "--log-level", "debug")
+}
+
+func (d deployment) waitUntilHealthy(t *testing.T) {
+	waitUntil(t, "the shard is healthy", func() bool { return readShardStatus(t, d.directory).Healthy })
+}
+
+func (d deployment) readPassword(t *testing.T, account string) string {
+	password, err := config.ReadPassword(config.GetPasswordPath(d.directory, account))
+	requireNoError(t, err)
+	return password
+}
+
+// sendCommands returns the first line of the reply to the last command. Each
+// command is a space-separated list of arguments.
+func (d deployment) sendCommands(t *testing.T, address string, commands ...string) (reply string) {
+	connection, err := tls.Dial("tcp", address, d.anonymousTLS)
+	requireNoError(t, err)
+	defer connection.Close()
+	requireNoError(t, connection.SetDeadline(time.Now().Add(commandTimeout)))
+	reader := bufio.NewReader(connection)
+	for _, command := range commands {
+		arguments := strings.Fields(command)
+		request := fmt.Sprintf("*%d\r\n", len(arguments))
+		for _, argument := range arguments {
+			request += fmt.Sprintf("$%d\r\n%s\r\n", len(argument), argument)
+		}
+		_, err = connection.Write([]byte(request))
+		requireNoError(t, err)
+		reply, err = reader.ReadString('\n')
+		requireNoError(t, err)
+	}
+	return reply
+}
+
+// getStatusCode returns 0 if the request fails without a response.
+func (d deployment) getStatusCode(t *testing.T, url, account string) int {
+	var roundTripper http.RoundTripper = &http.Transport{TLSClientConfig: d.anonymousTLS, DisableKeepAlives: true}
+	if account != "" {
+		roundTripper = transport.WithBasicAuth(roundTripper, account, d.readPassword(t, account))
+	}
+	response, err := (&http.Client{Transport: roundTripper, Timeout: commandTimeout}).Get(url)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func (d deployment) readSerialNumber(t *testing.T, address string) string {
+	connection, err := tls.Dial("tcp", address, d.anonymousTLS)
+	requireNoError(t, err)
+	defer connection.Close()
+	return connection.ConnectionState().PeerCertificates[0].SerialNumber.String()
+}
+
+func TestSecureDeployment(t *testing.T) {
+	d := startDeployment(t)
+	controller := d.cluster.Controllers[0]
+	primary, err := d.cluster.FindNode(readShardStatus(t, d.directory).Primary)
+	requireNoError(t, err)
+	const secretValue = "confidential-memo"
+
+	t.Run("users", func(t *testing.T) {
+		authenticate := func(account string) string { return "AUTH " + account + " " + d.readPassword(t, account) }
+		for _, testCase := range []struct{ authentication, command, expected string }{
+			{"PING", "GET key", "-NOAUTH"},
+			{"AUTH application wrong", "GET key", "-NOAUTH"},
+			{authenticate(config.DefaultOperator), "GET key", "-NOAUTH"},
+			{authenticate(config.DefaultReadOnlyUser), "SET key other", "-NOPERM"},
+			{authenticate(config.DefaultUser), "SET key " + secretValue, "+OK"},
+			{authenticate(config.DefaultReadOnlyUser), "EXISTS key", ":1"},
+		} {
+			if reply := d.sendCommands(t, primary.Client.Address, testCase.authentication, testCase.command); !strings.HasPrefix(reply, testCase.expected) {
+				t.Errorf("%q returned %q; expected %s", testCase.command, reply, testCase.expected)
+			}
+		}
+	})
+
+	t.Run("HTTP listeners without a certificate", func(t *testing.T) {
+		for _, testCase := range []struct {
+			url, account string
+			expected     int
+		}{
+			{controller.Admin.Address + "/healthz", "", http.StatusOK},
+			{controller.Admin.Address + "/", "", http.StatusUnauthorized},
+			{controller.Admin.Address + "/v1/status", config.DefaultUser, http.StatusUnauthorized},
+			{controller.Admin.Address + "/v1/status", config.DefaultViewer, http.StatusOK},
+			{controller.StoreClient.Address + "/version", "", 0},
+			{controller.StorePeer.Address + "/version", "", 0},
+			{primary.Admin.Address + "/readyz", "", http.StatusOK},
+			{primary.Admin.Address + "/metrics", "", http.StatusUnauthorized},
+			{primary.Admin.Address + "/metrics", config.DefaultViewer, http.StatusOK},
+			{primary.Admin.Address + "/v1/log", config.DefaultOperator, http.StatusUnauthorized},
+		} {
+			if actual := d.getStatusCode(t, "https://"+testCase.url, testCase.account); actual != testCase.expected {
+				t.Errorf("GET %s as %q returned status=%d; expected %d", testCase.url, testCase.account, actual, testCase.expected)
+			}
+		}
+		expectRefusal(t, "role=viewer", "switchover", "0", "--dir", d.directory, "--operator", config.DefaultViewer)
+	})
+
+	t.Run("renewed certificates need no restart", func(t *testing.T) {
+		previous := make(map[string]string)
+		for _, address := range []string{primary.Client.Address, primary.Admin.Address, controller.Admin.Address, controller.StoreClient.Address} {
+			previous[address] = d.readSerialNumber(t, address)
+		}
+		expectSuccess(t, "issued 7 certificates", "init", "--dir", d.directory, "--renew")
+		for address, serialNumber := range previous {
+			if d.readSerialNumber(t, address) == serialNumber {
+				t.Errorf("address=%s still presents its old certificate", address)
+			}
+		}
+	})
+
+	// The handover and the rejoin open new connections, with the renewed certificates.
+	stopped := d.processes[primary.ID]
+	requireNoError(t, stopped.Process.Signal(syscall.SIGTERM))
+	requireNoError(t, stopped.Wait())
+	logs := stopped.readOutput()
+	d.startProcess(t, "node", primary.ID)
+	waitUntil(t, "another voter is the primary", func() bool { return readShardStatus(t, d.directory).Primary != primary.ID })
+	d.waitUntilHealthy(t)
+	expectSuccess(t, "", "verify", "--dir", d.directory)
+
+	for _, process := range d.processes {
+		logs += process.readOutput()
+	}
+	for _, secret := range []string{secretValue, d.readPassword(t, config.DefaultUser), d.readPassword(t, config.DefaultOperator)} {
+		if strings.Contains(logs, secret) {
+			t.Errorf("a log holds the secret %q", secret)
+		}
+	}
+}
