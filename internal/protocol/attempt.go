@@ -203,12 +203,36 @@ func (r *Replica) handleLogReport(from string, report LogReport) {
 		return
 	}
 	r.report(EventDivergence, a.record.Epoch, "the log of voter=%s conflicts with those of %v", from, report.Conflicts)
-	a.excluded = append(a.excluded, from)
-	if len(report.Conflicts) == 1 && slices.ContainsFunc(a.replies, func(reply FenceReply) bool {
-		return reply.Member.ID == report.Conflicts[0] && reply.IsRestarted
-	}) {
-		a.excluded = append(a.excluded, report.Conflicts[0]) // Either of the two may be the errant one.
+	a.excluded, a.vetting = append(a.excluded, a.listSuspects(from, report.Conflicts)...), ""
+}
+
+// listSuspects returns the side of a conflict that is probably errant, or both.
+func (a *attempt) listSuspects(owner string, conflicts []string) []string {
+	var ownerLog gtid.Set
+	var conflictEnd gtid.Sequence
+	for _, reply := range a.replies {
+		switch {
+		case reply.Member.ID == owner:
+			ownerLog = reply.Log.History
+		case !slices.Contains(conflicts, reply.Member.ID):
+		case !reply.IsRestarted:
+			return []string{owner}
+		default:
+			conflictEnd = max(conflictEnd, reply.Log.History.Last().Sequence)
+		}
 	}
+	// A third log that agrees with the owner's beyond the conflict decides it.
+	isCorroborated := slices.ContainsFunc(a.listTrustedReplies(), func(reply FenceReply) bool {
+		id, last := reply.Member.ID, reply.Log.History.Last()
+		return id != owner && !slices.Contains(conflicts, id) && last.Sequence >= conflictEnd && ownerLog.Contains(last)
+	})
+	switch {
+	case isCorroborated:
+		return conflicts
+	case len(conflicts) == 1:
+		return []string{owner, conflicts[0]}
+	}
+	return []string{owner}
 }
 
 func (a *attempt) listTrustedReplies() []FenceReply {

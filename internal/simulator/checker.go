@@ -54,6 +54,16 @@ func (c *checker) isCommitted(position gtid.Position) bool {
 	return int(position.Sequence) < len(c.history) && c.history[position.Sequence] == position
 }
 
+// findEpoch returns the epoch in which sequence was committed, or 0.
+func (c *checker) findEpoch(sequence gtid.Sequence) gtid.Epoch {
+	for _, position := range c.history[min(int(sequence), len(c.history)):] {
+		if position.Epoch > 0 {
+			return position.Epoch
+		}
+	}
+	return 0
+}
+
 // findAncestor returns the end of the last frame at or before sequence, in the log that ends at position.
 func (c *checker) findAncestor(position gtid.Position, sequence gtid.Sequence) gtid.Position {
 	for position.Sequence > sequence {
@@ -214,16 +224,16 @@ func (c *checker) checkEvent(p *process, event protocol.Event) {
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
 		c.checkDurability()
 	}
-	// Once a failover has adopted forged frames, genuine ones can conflict with them.
-	if event.Kind == protocol.EventErrant && !p.isErrant() && (c.adoptedFrameCount == 0 || c.isCommitted(p.log.Last())) {
+	if event.Kind == protocol.EventErrant && !p.isErrant() {
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}
 }
 
-// hasForgedFrame reports whether the log that ends at position has a forged frame outside the history.
-func (c *checker) hasForgedFrame(position gtid.Position) bool {
+// hasErrantFrame reports whether the log that ends at position has a forged frame
+// outside the history, or a genuine one whose GTID an adopted frame has taken.
+func (c *checker) hasErrantFrame(position gtid.Position) bool {
 	for ; !c.isCommitted(position); position = c.previous[position] {
-		if c.isForged[position] {
+		if c.isForged[position] || c.adoptedFrameCount > 0 && c.findEpoch(position.Sequence) == position.Epoch {
 			return true
 		}
 	}

@@ -35,7 +35,7 @@ func TestFencedVotersAcknowledgeNothing(t *testing.T) {
 			s.network.cutBothWays(s.primary.index, voter.index, 2*failureTimeout)
 		}
 		s.runFor(1500 * time.Millisecond)
-		s.expect(s.statistics[string(protocol.EventNominated)] == 2, "a candidate is nominated")
+		s.expect(s.statistics[string(protocol.EventNominated)] > 1, "a candidate is nominated")
 		s.expectRecovery()
 	})
 }

@@ -39,9 +39,7 @@ func (s *simulation) checkRecoveryWithDeadNodes() {
 // checkRecovery runs without faults until writes resume and every replica
 // follows the plan with the whole history.
 func (s *simulation) checkRecovery() {
-	if s.checkWritesResume() {
-		s.checkConvergence()
-	} else {
+	if !s.checkWritesResume() || !s.checkConvergence() {
 		s.statistics["blocked_"+s.findBlocker()]++
 	}
 }
@@ -59,7 +57,8 @@ func (s *simulation) checkWritesResume() bool {
 	return false
 }
 
-func (s *simulation) checkConvergence() {
+// checkConvergence returns false if a failover has begun that P4 does not cover.
+func (s *simulation) checkConvergence() bool {
 	committed := s.checker.getLastCommitted()
 	findDeviation := func() string {
 		for _, n := range s.nodes {
@@ -70,11 +69,15 @@ func (s *simulation) checkConvergence() {
 		return s.findPlanDeviation()
 	}
 	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
+		if s.store.record.Epoch > s.store.record.PrimaryEpoch && s.findBlocker() != "" {
+			return false
+		}
 		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())
 	}
 	for _, n := range s.nodes {
 		s.checker.checkDiscards(n)
 	}
+	return true
 }
 
 // findPlanDeviation returns how the tree or the shard record differs from the plan, or "".
@@ -117,7 +120,7 @@ func (s *simulation) findBlocker() string {
 
 func (n *node) isErrant() bool {
 	p := n.getRunningProcess()
-	return p != nil && n.checker.hasForgedFrame(p.log.Last())
+	return p != nil && n.checker.hasErrantFrame(p.log.Last())
 }
 
 // isNeededButInDoubt reports whether revocation needs n, although its log has

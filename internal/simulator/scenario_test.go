@@ -86,7 +86,7 @@ func (s *scenario) expectRecovery() {
 		n.revive()
 	}
 	s.expectWrites()
-	s.checkConvergence()
+	s.expect(s.checkConvergence(), "the shard follows the plan")
 }
 
 // expectNoEvent runs action, and expects no event of kind on any node meanwhile.
