@@ -97,11 +97,11 @@ type Announcement struct {
 	IsAbdicating bool
 }
 
-// StreamID names a stream at its child, and FeedID at its parent.
-type (
-	StreamID uint64
-	FeedID   uint64
-)
+// StreamID names a stream at its child.
+type StreamID uint64
+
+// FeedID names a stream at its parent.
+type FeedID uint64
 
 // Mode says which frames a stream carries.
 type Mode uint8

@@ -41,10 +41,10 @@ func drawConfig(random *rand.Rand) config {
 		cacheSize:       drawElement[int64](random, 256, 4096, 65536),
 		retentionSize:   drawElement[int64](random, 2048, 16384, 1<<20, 1<<20),
 		maxShipmentSize: drawElement(random, 1, 256, 4096),
-		requestInterval: drawElement[time.Duration](random, 40, 100, 250) * time.Millisecond,
-		syncLatency:     drawElement[time.Duration](random, 1, 1, 4, 10) * time.Millisecond,
-		zoneLatency:     drawElement[time.Duration](random, 1, 1, 3) * time.Millisecond,
-		regionLatency:   drawElement[time.Duration](random, 5, 20, 35) * time.Millisecond,
+		requestInterval: drawMilliseconds(random, 40, 100, 250),
+		syncLatency:     drawMilliseconds(random, 1, 1, 4, 10),
+		zoneLatency:     drawMilliseconds(random, 1, 1, 3),
+		regionLatency:   drawMilliseconds(random, 5, 20, 35),
 	}
 	c.hasRemoteVoter = c.rule == durability.CrossRegion || random.IntN(8) == 0
 	return c

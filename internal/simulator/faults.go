@@ -22,7 +22,7 @@ var faults = []fault{
 	{"power_loss_everywhere", (*node).losePowerEverywhere},
 	{"pause", (*node).pause},
 	{"clock_jump", func(n *node, duration time.Duration) {
-		n.clockOffset += duration * drawElement[time.Duration](n.random, -600, -1, 1, 600)
+		n.clockOffset += drawElement(n.random, -600*duration, -duration, duration, 600*duration)
 	}},
 
 	{"isolate", (*node).isolate},
@@ -88,7 +88,7 @@ func (s *simulation) injectFaults() {
 			s.schedule(s.drawSkewedDuration(4*s.config.syncLatency), func() { inject(n) })
 		}
 	}
-	interval := drawElement[time.Duration](s.random, 200, 600, 1500) * time.Millisecond
+	interval := drawMilliseconds(s.random, 200, 600, 1500)
 	for end := s.now + s.drawDuration(2*time.Second, 8*time.Second); s.now < end; s.runFor(s.drawDuration(0, interval)) {
 		s.drawNode().captureImage()
 		inject(s.drawNode())

@@ -78,11 +78,13 @@ func (p *process) schedule(delay time.Duration, action func()) {
 	p.events.push(event{time: p.now + delay, process: p, action: action})
 }
 
+func (p *process) isAlive() bool { return p.process == p }
+
 func (p *process) isPaused() bool { return p.now < p.pausedUntil }
 
 // step runs action, and then the goroutines that its effects would wake.
 func (p *process) step(action func()) {
-	if p.node.process != p {
+	if !p.isAlive() {
 		return
 	}
 	if p.isPaused() {
@@ -90,7 +92,7 @@ func (p *process) step(action func()) {
 		return
 	}
 	action()
-	if p.node.process != p || p.replica == nil {
+	if !p.isAlive() || p.replica == nil {
 		return
 	}
 	for _, c := range p.feeds {

@@ -18,25 +18,25 @@ import (
 // Statistics counts what happened in one or more runs, by name.
 type Statistics map[string]int
 
-// Violation is a promise or an invariant that a run has broken.
-type Violation struct {
+// ViolationError is a promise or an invariant that a run has broken.
+type ViolationError struct {
 	// Check names the promise ("P1") or the protocol rule ("C5").
 	Check  string
 	Time   time.Duration
 	Detail string
 }
 
-func (v *Violation) Error() string {
+func (v *ViolationError) Error() string {
 	return fmt.Sprintf("%s violated at time=%s: %s", v.Check, v.Time, v.Detail)
 }
 
 // IsSafety is false if the shard only failed to make progress in time.
-func (v *Violation) IsSafety() bool {
+func (v *ViolationError) IsSafety() bool {
 	return v.Check != "P4" && v.Check != "P5" && v.Check != "convergence"
 }
 
 // Run simulates seed, and writes each step to trace unless that is nil. The
-// error, if any, is a *Violation.
+// error, if any, is a *ViolationError.
 func Run(seed uint64, trace io.Writer) (Statistics, error) {
 	random := newRandom(seed)
 	s := newSimulation(drawConfig(random), random, trace)
@@ -92,10 +92,10 @@ func (s *simulation) run(script func()) (err error) {
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
-		case *Violation:
+		case *ViolationError:
 			err = recovered
 		default:
-			err = &Violation{"panic", s.now, fmt.Sprintf("%v\n%s", recovered, debug.Stack())}
+			err = &ViolationError{"panic", s.now, fmt.Sprintf("%v\n%s", recovered, debug.Stack())}
 		}
 		if err != nil {
 			s.tracef("checker", "%v", err)
@@ -118,7 +118,7 @@ func (s *simulation) run(script func()) (err error) {
 
 // failf ends the run with a violation of check.
 func (s *simulation) failf(check, format string, arguments ...any) {
-	panic(&Violation{check, s.now, fmt.Sprintf(format, arguments...)})
+	panic(&ViolationError{check, s.now, fmt.Sprintf(format, arguments...)})
 }
 
 func (s *simulation) schedule(delay time.Duration, action func()) {
@@ -183,4 +183,8 @@ func (s *simulation) drawSkewedDuration(high time.Duration) time.Duration {
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
+}
+
+func drawMilliseconds(random *rand.Rand, counts ...int) time.Duration {
+	return time.Duration(drawElement(random, counts...)) * time.Millisecond
 }

@@ -45,7 +45,7 @@ func TestSeeds(t *testing.T) {
 			totals[name] += count
 		}
 		totals["seeds"]++
-		if violation, ok := errors.AsType[*Violation](err); ok && (!*isSafetyOnly || violation.IsSafety()) {
+		if violation, ok := errors.AsType[*ViolationError](err); ok && (!*isSafetyOnly || violation.IsSafety()) {
 			totals["failed_seeds"]++
 			t.Errorf("seed=%d: %v\nreplay: go test ./internal/simulator -run TestSeeds -first-seed %[1]d -seed-count 1 -trace-steps", seed, err)
 		}
