@@ -32,7 +32,7 @@ func (s *Server) getRoute(routes *topology.Routes, shard int) topology.ShardRout
 	route := routes.Shards[shard]
 	if shard == s.options.Shard {
 		if progress := s.executor.Progress(); progress.PrimaryEpoch > route.Epoch {
-			route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary
+			route.SetPrimary(progress.PrimaryEpoch, progress.Primary)
 		}
 	}
 	return route
@@ -61,12 +61,15 @@ func (c *connection) listShards(routes *topology.Routes) []shardView {
 // selectReplicas prefers readers, which have no other duty. Different values of
 // clientHash spread clients over the replicas, and the same value gets the same
 // answer from every node.
+//
+// The previous primary is left out: clients reload the topology right after a
+// failover, before it is reported unavailable, and some never reload again.
 func selectReplicas(route topology.ShardRoute, region string, clientHash uint64) []topology.NodeSpec {
 	var selected []topology.NodeSpec
 	for _, role := range []protocol.Role{protocol.RoleReader, protocol.RoleRelay, protocol.RoleVoter} {
 		candidates := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
 			return node.Role != role || node.Region != region || node.Drained || node.ID == route.Primary ||
-				slices.Contains(route.Unavailable, node.ID)
+				node.ID == route.PreviousPrimary || slices.Contains(route.Unavailable, node.ID)
 		})
 		for index := range min(len(candidates), maxListedReplicas-len(selected)) {
 			selected = append(selected, candidates[(clientHash%uint64(len(candidates))+uint64(index))%uint64(len(candidates))])

@@ -24,6 +24,8 @@ type ShardRoute struct {
 	// Primary is the ID of the primary published in Epoch, or empty if none is.
 	Epoch   gtid.Epoch
 	Primary string
+	// PreviousPrimary is the one that this process saw before Primary, if any.
+	PreviousPrimary string
 	// Nodes holds every member, the primary included, sorted by ID.
 	Nodes []NodeSpec
 	// Unavailable lists the members that the controller finds unable to serve reads.
@@ -39,6 +41,14 @@ func NewRoutes(shardCount int) *Routes {
 		routes.Shards[shard].LastSlot = (shard+1)*SlotCount/shardCount - 1
 	}
 	return routes
+}
+
+// SetPrimary records that the node with the given ID was published in epoch.
+func (r *ShardRoute) SetPrimary(epoch gtid.Epoch, id string) {
+	if id != r.Primary {
+		r.PreviousPrimary = r.Primary
+	}
+	r.Epoch, r.Primary = epoch, id
 }
 
 // FindNode returns the member with the given ID.

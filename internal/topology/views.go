@@ -74,7 +74,7 @@ func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
 	case primaryName:
 		var route primaryRoute
 		err = decode(entry, &route)
-		r.Epoch, r.Primary = route.Epoch, route.Primary
+		r.SetPrimary(route.Epoch, route.Primary)
 	case nodesName:
 		r.Nodes = nil // Earlier routes share the old slice.
 		err = decode(entry, &r.Nodes)
