@@ -1,0 +1,159 @@
+//go:build compat
+
+package compat
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/resp"
+	"example.com/cascade/internal/transport"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listSeeds returns the voters' addresses, as an application in their region would have them.
+func listSeeds(cluster *devcluster.Cluster) []string {
+	var addresses []string
+	for _, node := range cluster.Config.Nodes {
+		if node.Role == protocol.RoleVoter {
+			addresses = append(addresses, node.Client.Address)
+		}
+	}
+	return addresses
+}
+
+func connectToPrimary(t *testing.T, cluster *devcluster.Cluster, shard int) connectFunc {
+	primary, err := cluster.WaitForPrimary(t.Context(), shard)
+	requireNoError(t, err)
+	return newSocketConnector("tcp", primary.Client.Address)
+}
+
+// startGateway runs `cascade gateway` and returns its address.
+func startGateway(t *testing.T, cluster *devcluster.Cluster, flags ...string) string {
+	arguments := []string{"gateway", "--listen", "127.0.0.1:0", "--address", strings.Join(listSeeds(cluster), ",")}
+	gateway := exec.CommandContext(t.Context(), devtest.BuildBinary(t), append(arguments, flags...)...)
+	log, err := gateway.StderrPipe()
+	requireNoError(t, errors.Join(err, gateway.Start()))
+	t.Cleanup(func() { _ = gateway.Wait() }) // The error is the kill signal from t.Context.
+	line, _ := bufio.NewReader(log).ReadString('\n')
+	match := regexp.MustCompile(`msg=serving address=(\S+)`).FindStringSubmatch(line)
+	if match == nil {
+		t.Fatalf("the gateway did not start: %s", line)
+	}
+	return match[1]
+}
+
+// TestClusterMatchesValkey adds the overlay, the storage engine and the gateway to the comparison.
+func TestClusterMatchesValkey(t *testing.T) {
+	cluster, connectToValkey := devtest.Start(t, devcluster.Options{HasNoDelay: true}), startValkey(t)
+	for name, connect := range map[string]connectFunc{
+		"primary": connectToPrimary(t, cluster, 0),
+		"gateway": newSocketConnector("tcp", startGateway(t, cluster)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeed; seed < *firstSeed+2; seed++ {
+				compareWithValkey(t, seed, connectToValkey, connect)
+			}
+		})
+	}
+}
+
+func TestGatewayOnSecureCluster(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, HasNoDelay: true, IsSecure: true})
+	address := startGateway(t, cluster, "--ca-file", transport.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
+		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser))
+	execute := newSocketConnector("tcp", address)(t, resp.Version2)
+	// Keys a and b are on different shards. The gateway's own account grants the client nothing.
+	for _, step := range []struct{ request, expected string }{
+		{"INCR a", "-NOAUTH"}, {"INCR b", "-NOAUTH"},
+		{"AUTH " + config.DefaultUser + " wrong", "-WRONGPASS"}, {"GET a", "-NOAUTH"},
+		{"AUTH " + config.DefaultUser + " " + cluster.ReadPassword(config.DefaultUser), "+OK"},
+		{"INCR a", ":1"}, {"INCR b", ":1"}, {"HELLO 3", "%"}, {"GET {a}none", "_"}, {"GET {b}none", "_"},
+	} {
+		if reply := mustExecute(t, execute, strings.Fields(step.request)...); !strings.HasPrefix(reply, step.expected) {
+			t.Errorf("%.8s: reply=%q, expected %s", step.request, reply, step.expected)
+		}
+	}
+
+	output, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "gateway", "--listen", ":0", "--address", listSeeds(cluster)[0]).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "expected a loopback") {
+		t.Errorf("gateway on all interfaces: error=%v output=%q, expected a refusal", err, output)
+	}
+}
+
+func countReplicaRequests(t *testing.T, cluster *devcluster.Cluster) (total int) {
+	primary, err := cluster.WaitForPrimary(t.Context(), 0)
+	requireNoError(t, err)
+	for _, node := range cluster.Config.Nodes {
+		if node.ID == primary.ID {
+			continue
+		}
+		response, err := cluster.Network.HTTPClient().Get(cluster.Network.URL(node.Admin.Address) + "/metrics")
+		requireNoError(t, err)
+		metrics, err := io.ReadAll(response.Body)
+		requireNoError(t, errors.Join(err, response.Body.Close()))
+		count, err := strconv.Atoi(string(regexp.MustCompile(`(?m)^cascade_requests_total\S* (\d+)`).FindSubmatch(metrics)[1]))
+		requireNoError(t, err)
+		total += count
+	}
+	return total
+}
+
+func TestLibrariesReadFromReplicas(t *testing.T) {
+	const readCount = 200
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	for _, l := range libraries {
+		t.Run(l.name, func(t *testing.T) {
+			send := executeFunc(l.connect(t, settingsDefault, listSeeds(cluster)))
+			_, token, _ := strings.Cut(mustExecute(t, send, "FCALL", "withgtid", "1", "key", "SET", "key", l.name), " ")
+			previousCount := countReplicaRequests(t, cluster)
+			for range readCount {
+				if value := mustExecute(t, send, "FCALL_RO", "readafter", "1", "key", token, "GET", "key"); value != l.name {
+					t.Fatalf("value=%q, expected %q", value, l.name)
+				}
+			}
+			// node-redis also gives the primary its share.
+			if count := countReplicaRequests(t, cluster) - previousCount; count < readCount/2 {
+				t.Errorf("replicas received request_count=%d for read_count=%d", count, readCount)
+			}
+		})
+	}
+}
+
+func TestCommandLineTools(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 3, HasNoDelay: true})
+	host, port, err := net.SplitHostPort(listSeeds(cluster)[1])
+	requireNoError(t, err)
+	for _, testCase := range []struct{ command, expected string }{
+		{"valkey-cli -c MSET {a}from 100 {a}to 0", `^OK`},
+		{"valkey-cli -c TRANSFER {a}p {a}from {a}to 30", `^ok\n2:\d+:\d+`},
+		{"valkey-cli -c -3 HGET {a}p amount", `^30`},
+		{"valkey-cli --scan --pattern none*", `^$`},
+		{"valkey-benchmark --cluster -n 600 -c 6 -r 100 --csv -t set,get,incr,hset,zadd,zpopmin,mset", `(?s)"SET".*"GET".*"INCR".*"HSET".*"ZADD".*"ZPOPMIN".*"MSET`},
+		{"valkey-benchmark --cluster -n 600 -c 6 -P 4 --csv WITHGTID {tag} INCR {tag}counter", `"WITHGTID`},
+	} {
+		words := strings.Fields(testCase.command)
+		output, err := exec.CommandContext(t.Context(), words[0], append([]string{"-h", host, "-p", port}, words[1:]...)...).CombinedOutput()
+		if err != nil || !regexp.MustCompile(testCase.expected).Match(output) {
+			t.Errorf("%s: error=%v, expected output to match %s:\n%s", testCase.command, err, testCase.expected, output)
+		}
+	}
+}

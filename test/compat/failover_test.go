@@ -1,0 +1,176 @@
+//go:build compat
+
+package compat
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"text/tabwriter"
+	"time"
+
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/resp"
+)
+
+var pauseDuration = flag.Duration("pause", 15*time.Second, "how long TestLibrariesThroughFailovers pauses the primary")
+
+const (
+	// applicationRetryDelay separates an application's attempts after an error.
+	applicationRetryDelay = 100 * time.Millisecond
+	paymentInterval       = 20 * time.Millisecond
+	// Tuned clients must leave a paused primary well before it resumes.
+	maxTunedDelay  = 12 * time.Second
+	openingBalance = 1_000_000
+)
+
+// application pays through one library, and reads each payment back with its token.
+type application struct {
+	name string
+	send sendFunc
+	// isBounded is set if the application must not depend on a paused primary's return.
+	isBounded bool
+	// isBehindGateway adds a plain INCR to each round, and forbids errors.
+	isBehindGateway bool
+
+	mutex        sync.Mutex
+	paymentCount int
+	errorCount   int
+	longestDelay map[string]time.Duration // By command.
+}
+
+// formatKey returns a key in the slot of "b", which shard 0 of 2 owns.
+func (a *application) formatKey(name string) string { return "{b}" + a.name + ":" + name }
+
+// sendUntilAnswered repeats command after any error, as an application may for an idempotent one.
+func (a *application) sendUntilAnswered(t *testing.T, command ...string) string {
+	for start := time.Now(); t.Context().Err() == nil; time.Sleep(applicationRetryDelay) {
+		reply, err := a.send(command...)
+		a.mutex.Lock()
+		a.longestDelay[command[0]] = max(a.longestDelay[command[0]], time.Since(start))
+		if err != nil {
+			if a.errorCount++; a.errorCount == 1 {
+				t.Logf("%s: first error: %v", a.name, err)
+			}
+		}
+		a.mutex.Unlock()
+		if err == nil {
+			return reply
+		}
+	}
+	return ""
+}
+
+func (a *application) runPayments(ctx context.Context, t *testing.T) {
+	from, to := a.formatKey("from"), a.formatKey("to")
+	a.sendUntilAnswered(t, "MSET", from, strconv.Itoa(openingBalance), to, "0")
+	for count := 1; ctx.Err() == nil; count++ {
+		expected := strconv.Itoa(count)
+		status, token, _ := strings.Cut(a.sendUntilAnswered(t, "FCALL", "transfer", "3", a.formatKey(expected), from, to, "1"), " ")
+		balance := a.sendUntilAnswered(t, "FCALL_RO", "readafter", "1", to, token, "GET", to)
+		counter := expected
+		if a.isBehindGateway {
+			counter = a.sendUntilAnswered(t, "INCR", a.formatKey("counter"))
+		}
+		if t.Context().Err() != nil {
+			return // The test has failed elsewhere.
+		}
+		if status != "ok" && status != "duplicate" || balance != expected || counter != expected {
+			t.Errorf("%s: payment %d has status=%q, then balance=%q counter=%q", a.name, count, status, balance, counter)
+			return
+		}
+		a.mutex.Lock()
+		a.paymentCount = count
+		a.mutex.Unlock()
+		time.Sleep(paymentInterval)
+	}
+}
+
+func (a *application) getPaymentCount() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.paymentCount
+}
+
+// finishPhase waits for more payments, then checks and resets the figures since the previous call.
+func (a *application) finishPhase(t *testing.T, phase string) string {
+	const additionalPaymentCount = 20
+	targetCount := a.getPaymentCount() + additionalPaymentCount
+	waitUntil(t, a.name+" pays after "+phase, func() bool { return a.getPaymentCount() >= targetCount })
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	paymentDelay, readDelay := max(a.longestDelay["FCALL"], a.longestDelay["INCR"]), a.longestDelay["FCALL_RO"]
+	if a.isBounded && max(paymentDelay, readDelay) > maxTunedDelay || a.isBehindGateway && a.errorCount > 0 {
+		t.Errorf("%s in %s: payment_delay=%v read_delay=%v error_count=%d", a.name, phase, paymentDelay, readDelay, a.errorCount)
+	}
+	summary := fmt.Sprintf("%.2f / %.2f s, %d errors", paymentDelay.Seconds(), readDelay.Seconds(), a.errorCount)
+	a.errorCount = 0
+	clear(a.longestDelay)
+	return summary
+}
+
+func TestLibrariesThroughFailovers(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
+	seeds, gateway := listSeeds(cluster), []string{startGateway(t, cluster)}
+	var applications []*application
+	for _, l := range libraries {
+		applications = append(applications,
+			&application{name: l.name + "/default", send: l.connect(t, settingsDefault, seeds)},
+			&application{name: l.name + "/tuned", send: l.connect(t, settingsTuned, seeds), isBounded: true},
+			&application{name: l.name + "/gateway", send: l.connect(t, settingsDefault, gateway), isBounded: true, isBehindGateway: true})
+	}
+	ctx, stopPayments := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	rows := make([]string, len(applications))
+	for index, a := range applications {
+		rows[index], a.longestDelay = a.name, map[string]time.Duration{}
+		running.Go(func() { a.runPayments(ctx, t) })
+	}
+
+	header := "longest payment / read"
+	for _, phase := range []struct {
+		name   string
+		inject func(primaryID string)
+	}{
+		{"start", func(string) {}},
+		{"switchover", func(string) {
+			_, err := cluster.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}, nil)
+			requireNoError(t, err)
+		}},
+		{"crash", func(primaryID string) { requireNoError(t, cluster.Kill(primaryID)) }},
+		{"pause", func(primaryID string) {
+			requireNoError(t, cluster.Pause(primaryID))
+			time.Sleep(*pauseDuration)
+			requireNoError(t, cluster.Resume(primaryID))
+		}},
+	} {
+		primary, err := cluster.WaitForPrimary(ctx, 0)
+		requireNoError(t, err)
+		phase.inject(primary.ID)
+		header += "\t" + phase.name
+		for index, a := range applications {
+			rows[index] += "\t" + a.finishPhase(t, phase.name)
+		}
+		requireNoError(t, cluster.StartProcesses(primary.ID))
+		requireNoError(t, cluster.WaitUntilHealthy(ctx))
+	}
+	stopPayments()
+	running.Wait()
+
+	table := tabwriter.NewWriter(t.Output(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header+"\n"+strings.Join(rows, "\n"))
+	requireNoError(t, table.Flush())
+	primary := connectToPrimary(t, cluster, 0)(t, resp.Version2)
+	for _, a := range applications {
+		if reply := mustExecute(t, primary, "INCRBY", a.formatKey("from"), "0"); reply != fmt.Sprintf(":%d\r\n", openingBalance-a.paymentCount) {
+			t.Errorf("%s: final balance=%q after payment_count=%d", a.name, reply, a.paymentCount)
+		}
+	}
+}
