@@ -77,11 +77,10 @@ type limits struct {
 	overlaySize int
 	// uncommittedSize bounds the payload that is ahead of heartbeats on a link.
 	uncommittedSize int
-	// frameSize is the payload at which a frame is cut without waiting for the
-	// previous one's fsync. With the largest transaction it fits frame.MaxPayloadSize.
-	frameSize int
-	// roundCount bounds the confirmation rounds in flight.
-	roundCount int
+	// batchInterval is the least time between batches that are in flight together,
+	// unless the payload reaches frameSize (journal/batch-pacing.md).
+	batchInterval time.Duration
+	frameSize     int
 }
 
 var defaultLimits = limits{
@@ -90,7 +89,7 @@ var defaultLimits = limits{
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
-	roundCount:      4,
+	batchInterval:   time.Millisecond,
 }
 
 // timeoutCheckInterval is the resolution of the timeouts in limits.
@@ -146,9 +145,10 @@ func New(options Options) *Executor {
 func (e *Executor) Run(ctx context.Context) error {
 	p := newPipeline(e)
 	defer p.stop()
-	timer := time.NewTimer(timeoutCheckInterval)
+	timer := time.NewTimer(0)
 	defer timer.Stop()
-	isTimerSet := true
+	// The timer is reset only to an earlier time, which spares most steps the call.
+	var timerDeadline time.Time
 	for ctx.Err() == nil {
 		hasMore := p.step()
 		if p.failure != nil {
@@ -157,14 +157,14 @@ func (e *Executor) Run(ctx context.Context) error {
 		if hasMore {
 			continue
 		}
-		if !isTimerSet && p.hasWaitingRequests() {
-			timer.Reset(timeoutCheckInterval)
-			isTimerSet = true
+		if timeout := p.getTimeout(); timeout > 0 && (timerDeadline.IsZero() || p.now.Add(timeout).Before(timerDeadline)) {
+			timerDeadline = p.now.Add(timeout)
+			timer.Reset(timeout)
 		}
 		select {
 		case <-e.monitor.wake:
 		case <-timer.C:
-			isTimerSet = false
+			timerDeadline = time.Time{}
 		case <-ctx.Done():
 		}
 	}

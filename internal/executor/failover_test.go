@@ -41,8 +41,7 @@ func TestCommitOfLaterEpochReleasesNothing(t *testing.T) {
 }
 
 func TestUnproposedWriteIsRedirected(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
-		f.SetBehavior(executortest.Behavior{IsDiskStalled: true})
+	runWithPacing(t, func(f *fixture) {
 		proposed, unproposed := f.newClient().submit("INCR {a}"), f.newClient().submit("INCR {a}")
 		f.Follow(2, "other")
 		proposed.expectReplies("-UNCERTAIN")
@@ -51,9 +50,8 @@ func TestUnproposedWriteIsRedirected(t *testing.T) {
 }
 
 func TestPartlyProposedGroupDoesNotRunTwice(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
+	runWithPacing(t, func(f *fixture) {
 		requests := f.listAmplifiedWrites()
-		f.SetBehavior(executortest.Behavior{IsDiskStalled: true})
 		group := f.newClient().submit(requests[0], requests[1], "INCR {a}count")
 		f.Follow(2, "other")
 		group.expectReplies("-UNCERTAIN", "-UNCERTAIN", movedToOther)
@@ -76,8 +74,7 @@ func TestSwitchoverFailsNoWrite(t *testing.T) {
 }
 
 func TestAbandonedSwitchoverResumesInOrder(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
-		f.SetBehavior(executortest.Behavior{IsDiskStalled: true})
+	runWithPacing(t, func(f *fixture) {
 		c := f.newClient()
 		proposed, executed := c.submit("APPEND {a} 1"), c.submit("APPEND {a} 2")
 		f.setAccepting(false)
@@ -173,7 +170,7 @@ func TestRefusalExtendsToRequestsAlreadySent(t *testing.T) {
 }
 
 func TestBacklogStopsExecution(t *testing.T) {
-	smallOverlay, smallWindow := defaultLimits, defaultLimits
+	smallOverlay, smallWindow := getUnpacedLimits(), getUnpacedLimits()
 	smallOverlay.overlaySize, smallWindow.uncommittedSize = 1000, 1000
 	largeWrite := "SET {a} " + strings.Repeat("x", 1000)
 

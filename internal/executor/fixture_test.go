@@ -33,7 +33,17 @@ type fixture struct {
 
 // runOnPrimary runs test against the primary of epoch 1, whose log ends at sequence 1.
 func runOnPrimary(t *testing.T, test func(f *fixture)) {
-	runWithLimits(t, defaultLimits, test)
+	runWithLimits(t, getUnpacedLimits(), test)
+}
+
+// runWithPacing is runOnPrimary, except that a batch stays open while another is
+// in flight and the clock stands still.
+func runWithPacing(t *testing.T, test func(f *fixture)) { runWithLimits(t, defaultLimits, test) }
+
+func getUnpacedLimits() limits {
+	unpaced := defaultLimits
+	unpaced.batchInterval = 0
+	return unpaced
 }
 
 func runWithLimits(t *testing.T, limits limits, test func(f *fixture)) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/cascade/internal/executor/executortest"
 	"example.com/cascade/internal/gtid"
@@ -75,32 +76,33 @@ func TestLaterCommitConfirmsRead(t *testing.T) {
 	})
 }
 
-func TestConfirmationRoundsAreShared(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
-		var reads []*testGroup
-		for range defaultLimits.roundCount + 3 {
-			reads = append(reads, f.newClient().submit("GET {a}"))
+func TestOverlappingRequestsShareBatch(t *testing.T) {
+	runWithPacing(t, func(f *fixture) {
+		first := f.newClient().submit("INCR {a}")
+		f.newClient().submit("INCR {a}")
+		last := f.newClient().submit("INCR {a}", "GET {a}")
+		if count := f.GetFrameCount(); count != 1 {
+			f.t.Fatalf("frame_count=%d before the interval has passed, expected 1", count)
 		}
-		f.Confirm()
-		reads[defaultLimits.roundCount-1].expectReplies("nil")
-		reads[defaultLimits.roundCount].expectNoReply()
-		f.Confirm()
-		reads[len(reads)-1].expectReplies("nil")
+		time.Sleep(defaultLimits.batchInterval)
+		synctest.Wait()
+		if count := f.GetFrameCount(); count != 2 {
+			f.t.Fatalf("frame_count=%d after the interval, expected 2", count)
+		}
+		f.Commit()
+		first.expectReplies("1")
+		last.expectReplies("3", "3")
 	})
 }
 
-func TestWritesShareFrameWhileLogSyncs(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
-		f.SetBehavior(executortest.Behavior{IsDiskStalled: true})
-		var last *testGroup
-		for range 5 {
-			last = f.newClient().submit("INCR {a}")
-		}
-		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		last.expectReplies("5")
-		if count := f.GetFrameCount(); count != 2 {
-			f.t.Errorf("frame_count=%d, expected 2", count)
-		}
+func TestOpenBatchIsNotConfirmedByEarlierRound(t *testing.T) {
+	runWithPacing(t, func(f *fixture) {
+		first, second := f.newClient().submit("GET {a}"), f.newClient().submit("GET {a}")
+		f.Confirm()
+		first.expectReplies("nil")
+		second.expectNoReply()
+		f.Confirm()
+		second.expectReplies("nil")
 	})
 }
 

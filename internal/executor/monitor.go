@@ -68,9 +68,9 @@ func (e *Executor) Observe(progress protocol.Progress) {
 
 // selectActionableFields clears the fields whose changes need not wake the executor.
 func selectActionableFields(progress protocol.Progress) protocol.Progress {
-	progress.Last, progress.CurrentAt = 0, time.Time{}
+	progress.Last, progress.Synced, progress.CurrentAt = 0, 0, time.Time{}
 	if progress.LeaderEpoch == 0 {
-		progress.Synced, progress.Commit = 0, 0
+		progress.Commit = 0
 	}
 	return progress
 }

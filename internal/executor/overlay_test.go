@@ -44,7 +44,7 @@ func TestRepliesDoNotDependOnStorageLag(t *testing.T) {
 			requests[index] = generateRequests(random)
 		}
 		var expected []string
-		withoutOverlay := defaultLimits
+		withoutOverlay := getUnpacedLimits()
 		withoutOverlay.overlaySize = 1
 		runWithLimits(t, withoutOverlay, func(f *fixture) {
 			for _, request := range requests {

@@ -40,9 +40,9 @@ type pipeline struct {
 	queue  []*Group
 	open   *batch
 	sealed []*batch
-	// uncommittedSize and roundCount are sums over sealed.
-	uncommittedSize, roundCount int
-	unusedBatches               []*batch
+	// uncommittedSize is the payload of sealed.
+	uncommittedSize int
+	unusedBatches   []*batch
 	// wasRefused is set for the rest of a step in which the Replicator refused.
 	wasRefused bool
 	// failure is an error of the Replicator that ends Run.
@@ -68,10 +68,6 @@ func newPipeline(executor *Executor) *pipeline {
 	return &pipeline{Executor: executor, transaction: newTransaction(executor.engine), open: new(batch)}
 }
 
-func (p *pipeline) hasWaitingRequests() bool {
-	return len(p.queue) > 0 || len(p.open.groups) > 0 || len(p.sealed) > 0
-}
-
 // step advances every stage once, and reports whether it could do more at once.
 func (p *pipeline) step() (hasMore bool) {
 	p.wasRefused = false
@@ -80,7 +76,7 @@ func (p *pipeline) step() (hasMore bool) {
 	p.updateOverlay()
 	p.refuseQueued()
 	hasMore = p.executeQueued()
-	if p.shouldSeal() {
+	if len(p.open.groups) > 0 && p.getSealDelay() <= 0 {
 		p.seal()
 	}
 	if len(p.checksumRequests) > 0 {
@@ -143,9 +139,6 @@ func (p *pipeline) removeSealed(count int, settle func(*batch)) {
 	for _, sealed := range p.sealed[:count] {
 		settle(sealed)
 		p.uncommittedSize -= sealed.payloadSize
-		if !sealed.hasFrame() {
-			p.roundCount--
-		}
 		clear(sealed.groups)
 		*sealed = batch{groups: sealed.groups[:0]}
 		p.unusedBatches = append(p.unusedBatches, sealed)
@@ -288,16 +281,25 @@ func (p *pipeline) executeRequest(group *Group, request *request) {
 	}
 }
 
-// shouldSeal implements group commit: a batch grows while the log syncs the
-// previous frame, which it would have to wait for anyway.
-func (p *pipeline) shouldSeal() bool {
+// getSealDelay returns how much longer the open batch should grow. Every batch
+// costs each voter system calls, and a frame an fsync, so batches that overlap
+// are spaced. A request that finds nothing in flight never waits.
+func (p *pipeline) getSealDelay() time.Duration {
+	if len(p.sealed) == 0 || p.transaction.Size() >= p.limits.frameSize {
+		return 0
+	}
+	return p.limits.batchInterval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
+}
+
+// getTimeout returns the time after which step has work without any event, or 0 for never.
+func (p *pipeline) getTimeout() time.Duration {
 	switch {
-	case len(p.open.groups) == 0:
-		return false
-	case p.transaction.Size() >= p.limits.frameSize:
-		return true
+	case len(p.open.groups) > 0:
+		return max(p.getSealDelay(), 1)
+	case len(p.queue) > 0 || len(p.sealed) > 0:
+		return timeoutCheckInterval
 	default:
-		return p.progress.Synced >= p.proposed && (p.transaction.Count() > 0 || p.roundCount < p.limits.roundCount)
+		return 0
 	}
 }
 
@@ -327,8 +329,6 @@ func (p *pipeline) finishSeal(err error) {
 	}
 	if p.open.hasFrame() {
 		p.proposed = p.open.last
-	} else {
-		p.roundCount++
 	}
 	p.uncommittedSize += p.open.payloadSize
 	p.open.sealedAt = p.now

@@ -53,6 +53,8 @@ func TestRangeReadsKeepTheirPositionInPipeline(t *testing.T) {
 		resume := f.pauseReplication()
 		c.send("HGETALL {a}", "HSET {a} field 1", "HGETALL {a}", "HSET {a} field 2", "ZREM {a}large m001",
 			"ZRANGE {a}large 0 -1", "HGETALL {a}", "DEL {a}large", "SCAN 0", "DEL {a}").expectNoReply()
+		time.Sleep(batchTimeout)
+		synctest.Wait()
 		if count := f.GetFrameCount(); count < 2 {
 			f.t.Errorf("frame_count=%d: a small range read stalled the pipeline", count)
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,9 @@ const (
 	movedToOther   = "-MOVED 15495 other:6379"
 	movedToForeign = "-MOVED 3300 foreign:6379"
 )
+
+// batchTimeout exceeds the time for which the executor keeps a batch open.
+const batchTimeout = 10 * time.Millisecond
 
 func newNodeSpec(id string, role protocol.Role, region string) topology.NodeSpec {
 	return topology.NodeSpec{ID: id, Role: role, Region: region, ClientAddress: id + ":6379"}

@@ -114,6 +114,7 @@ func TestPrimaryConfirmsReadsThatAllowReplica(t *testing.T) {
 			c.send("READONLY", request).expectReplies("OK")
 			clients = append(clients, c)
 		}
+		time.Sleep(batchTimeout)
 		f.Confirm()
 		for index, expected := range []string{"nil", "[]", "[0 []]", "nil"} {
 			clients[index].expectReplies(expected)

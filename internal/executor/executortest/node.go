@@ -39,8 +39,6 @@ type Node struct {
 type Behavior struct {
 	// IsAutomatic commits, confirms and applies everything at once.
 	IsAutomatic bool
-	// IsDiskStalled leaves new frames unsynced.
-	IsDiskStalled bool
 	// Err, if not nil, is returned by every method of the Replicator.
 	Err error
 }
@@ -64,9 +62,6 @@ func (n *Node) Update(change func(*protocol.Progress)) {
 }
 
 func (n *Node) report() {
-	if !n.behavior.IsDiskStalled {
-		n.progress.Synced = n.progress.Last
-	}
 	if n.behavior.IsAutomatic {
 		n.progress.Commit, n.progress.ConfirmedRound = n.progress.Last, n.lastRound
 	}
