@@ -23,6 +23,9 @@ const (
 	powerLossTimeout = 30 * time.Second
 	// maxLogSize is the size above which a start rotates a process's log.
 	maxLogSize = 32 << 20
+
+	maxNodesPerCore = 4
+	crowdedNiceness = 10
 )
 
 // Kind is the subcommand that a process runs.
@@ -175,16 +178,22 @@ func (c *child) buildCommand() *exec.Cmd {
 		"--emulation-dir", filepath.Join(s.directory, EmulationDirectoryName),
 	})
 	command := exec.Command(arguments[0], arguments[1:]...)
-	// Idle Ps spin and cost memory, so the nodes of a large cluster get few.
 	// Later entries win: the caller's GOMAXPROCS overrides this one.
 	maxProcs := 8
-	if c.kind == KindNode && s.cluster.ShardCount > 4 {
-		maxProcs = 2
+	if c.isCrowded() {
+		maxProcs = 1
 	}
 	defaults := []string{fmt.Sprint("GOMAXPROCS=", min(maxProcs, runtime.GOMAXPROCS(0)))}
 	command.Env = slices.Concat(defaults, os.Environ(), s.options.Environment)
 	command.SysProcAttr = newProcessAttributes()
 	return command
+}
+
+// isCrowded reports whether the child is a node that shares each core with many
+// others. Such a node gets one P, because idle Ps spin at every wakeup, and a
+// lower priority than the controllers, which would otherwise starve with the store.
+func (c *child) isCrowded() bool {
+	return c.kind == KindNode && len(c.supervisor.cluster.Nodes) > maxNodesPerCore*runtime.GOMAXPROCS(0)
 }
 
 // run starts command, reports the outcome on started, and waits for the exit.
@@ -196,6 +205,9 @@ func (c *child) run(command *exec.Cmd, started chan<- error) {
 	if err := command.Start(); err != nil {
 		started <- err
 		return
+	}
+	if c.isCrowded() {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, crowdedNiceness) // It fails if the supervisor's is higher already.
 	}
 	current := &execution{process: command.Process, exited: make(chan struct{}), state: StateRunning}
 	c.current.Store(current)
