@@ -54,6 +54,9 @@ type Settings struct {
 	MinAckSetSize int `yaml:"min_ack_set_size"`
 	// MaxConnections bounds the client connections of a node.
 	MaxConnections int `yaml:"max_connections"`
+	// ClientBufferSize bounds the requests and replies that a node holds for all
+	// its clients, in addition to MemoryBudget. One reply may take a quarter of it.
+	ClientBufferSize Size `yaml:"client_buffer_size"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.
@@ -74,6 +77,7 @@ func NewCluster() *Cluster {
 			FailureTimeout:   300 * time.Millisecond,
 			MinAckSetSize:    2,
 			MaxConnections:   20_000,
+			ClientBufferSize: 256 * MiB,
 
 			StoreElectionTimeout: 400 * time.Millisecond,
 		},

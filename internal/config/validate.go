@@ -99,6 +99,7 @@ func (v *validator) checkSettings(s Settings) {
 	v.check(s.FailureTimeout >= 10*time.Millisecond, "settings.failure_timeout", s.FailureTimeout, "expected at least 10ms")
 	v.check(s.MinAckSetSize >= 2, "settings.min_ack_set_size", s.MinAckSetSize, "expected at least 2")
 	v.check(s.MaxConnections >= 1, "settings.max_connections", s.MaxConnections, "expected at least 1")
+	v.check(s.ClientBufferSize >= 16*MiB, "settings.client_buffer_size", s.ClientBufferSize, "expected at least 16MiB")
 	v.check(s.StoreElectionTimeout >= 100*time.Millisecond && s.StoreElectionTimeout <= 50*time.Second,
 		"settings.store_election_timeout", s.StoreElectionTimeout, "expected 100ms to 50s")
 }

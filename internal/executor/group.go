@@ -15,8 +15,9 @@ const (
 	// executor looks for commits only between groups, so they must be short.
 	maxGroupRequests = 128
 	maxGroupSize     = 512 << 10
-	// requestOverhead approximates the memory of a request beyond its arguments.
-	requestOverhead = 768
+	// These approximate the memory of a request, and of each key, beyond the arguments.
+	requestOverhead = 512
+	keyOverhead     = 160
 	// Reset keeps buffers up to maxRetainedBufferSize for reuse.
 	maxRetainedBufferSize = 64 << 10
 )
@@ -128,4 +129,6 @@ func (g *Group) appendRequest(added request) *command.Call {
 	return spare
 }
 
-func getRequestSize(call *command.Call) int { return call.Size() + requestOverhead }
+func getRequestSize(call *command.Call) int {
+	return call.Size() + requestOverhead + keyOverhead*len(call.Keys())
+}

@@ -17,7 +17,7 @@ const (
 	// maxPrefetchProbes bounds the search for a key among a request's prefetched values.
 	maxPrefetchProbes = 16
 	// maxDeferredValueSize covers a balance and a usual payment record. Values up
-	// to this size count as part of requestOverhead.
+	// to this size count as part of keyOverhead.
 	maxDeferredValueSize = 256
 	// deferredBatchSize keys are announced to the engine together.
 	deferredBatchSize = 30

@@ -111,7 +111,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Routes: n.routes.Load,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
-		Registerer: i.registry, Logger: n.Logger,
+		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
 	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
 		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit,

@@ -67,13 +67,20 @@ func (c *connection) listShards(routes *topology.Routes) []shardView {
 func selectReplicas(route topology.ShardRoute, region string, clientHash uint64) []topology.NodeSpec {
 	var selected []topology.NodeSpec
 	for _, role := range []protocol.Role{protocol.RoleReader, protocol.RoleRelay, protocol.RoleVoter} {
-		candidates := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
-			return node.Role != role || node.Region != region || node.Drained || node.ID == route.Primary ||
-				node.ID == route.PreviousPrimary || slices.Contains(route.Unavailable, node.ID)
-		})
+		candidates := make([]*topology.NodeSpec, 0, 32)
+		for index := range route.Nodes {
+			if node := &route.Nodes[index]; node.Role == role && node.Region == region && isListable(route, node) {
+				candidates = append(candidates, node)
+			}
+		}
 		for index := range min(len(candidates), maxListedReplicas-len(selected)) {
-			selected = append(selected, candidates[(clientHash%uint64(len(candidates))+uint64(index))%uint64(len(candidates))])
+			selected = append(selected, *candidates[(clientHash%uint64(len(candidates))+uint64(index))%uint64(len(candidates))])
 		}
 	}
 	return selected
+}
+
+// isListable reports whether clients should send reads to node.
+func isListable(route topology.ShardRoute, node *topology.NodeSpec) bool {
+	return !node.Drained && node.ID != route.Primary && node.ID != route.PreviousPrimary && !slices.Contains(route.Unavailable, node.ID)
 }
