@@ -65,7 +65,7 @@ func BenchmarkFetch(b *testing.B) {
 	}
 	measure("direct", func(directory string) {
 		var group errgroup.Group
-		group.SetLimit(8)
+		group.SetLimit(32)
 		for index := range benchmarkFileCount {
 			group.Go(func() error {
 				return fsutil.WriteFile(vfs.Default, filepath.Join(directory, fmt.Sprint(index)), contents)
