@@ -125,6 +125,7 @@ type Event struct {
 
 // The kinds of events that the controller causes or observes itself.
 const (
+	EventFirstPrimary    = "first_primary"
 	EventTreeRepaired    = "tree_repaired"
 	EventNodeUnreachable = "node_unreachable"
 	EventNodeReachable   = "node_reachable"

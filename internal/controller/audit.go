@@ -129,8 +129,12 @@ func isAudited(event protocol.Event) bool {
 }
 
 func convertNodeEvent(node topology.NodeSpec, event protocol.Event) adminapi.Event {
+	kind := string(event.Kind)
+	if event.Kind == protocol.EventFailover && event.Epoch == 1 {
+		kind = adminapi.EventFirstPrimary
+	}
 	return adminapi.Event{
-		Time: event.Time, Kind: string(event.Kind), Shards: []int{node.Shard}, Actor: node.ID,
+		Time: event.Time, Kind: kind, Shards: []int{node.Shard}, Actor: node.ID,
 		Detail: event.Detail, Epoch: event.Epoch, DurationMs: convertToMilliseconds(event.Duration),
 	}
 }

@@ -103,7 +103,7 @@ func (c *controller) cancel(ctx context.Context, id, actor string) (adminapi.Ope
 }
 
 func (c *controller) recordOperation(operation adminapi.Operation) {
-	c.Logger.Info("operation "+string(operation.State), "id", operation.Request.ID, "actor", operation.Actor,
+	c.Logger.Info("operation "+string(operation.State), "operation", operation.Request.ID, "actor", operation.Actor,
 		"request", operation.Summary, "result", operation.Result)
 	if operation.State != adminapi.StateRunning {
 		c.metrics.operations.WithLabelValues(string(operation.Request.Kind), string(operation.State)).Inc()

@@ -41,7 +41,6 @@ func chooseFirstPrimary(shard Shard) string {
 // buildTree places every node that has no working parent, for a shard whose
 // nodes wait for its record and so cannot report that they serve.
 func buildTree(shard Shard, willServe func(id string) bool) topology.Layout {
-	shard.Record.Primary = ""
 	shard.Health = make(map[string]Health)
 	for id := range shard.Layout.Nodes {
 		shard.Health[id] = Health{Condition: Down}

@@ -49,8 +49,8 @@ func DescribeChanges(before, after Shard) []string {
 // DescribeRecovery lists what plan does to shard, and what it may lose.
 func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	report, recovered := plan.Report, shard
-	lines := []string{fmt.Sprintf("fence the reachable nodes and continue after epoch %d from %s, which has %s",
-		plan.Record.Epoch, report.Source, cmp.Or(report.History.String(), "no transactions"))}
+	lines := []string{fmt.Sprintf("fence the reachable nodes and continue from %s, which has %s",
+		report.Source, cmp.Or(report.History.String(), "no transactions"))}
 	recovered.Layout = plan.Layout
 	recovered.Layout.Parents = shard.Layout.Parents // The new tree would hide what matters.
 	lines = append(lines, DescribeChanges(shard, recovered)...)

@@ -30,7 +30,7 @@ func newShard(id int) Shard {
 			addNode(fmt.Sprintf("%s-relay%d", region, index+1), protocol.RoleRelay, fmt.Sprint(region, index), region)
 		}
 		for index := range 10 {
-			addNode(fmt.Sprintf("%s-reader%d", region, index), protocol.RoleReader, fmt.Sprint(region, index%2), region)
+			addNode(fmt.Sprintf("%s-reader%d", region, index), protocol.RoleReader, fmt.Sprint(region, index/5), region)
 		}
 	}
 	shard := Shard{ID: id, MinAckSetSize: 2, Health: map[string]Health{}}

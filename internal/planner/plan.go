@@ -161,7 +161,7 @@ func (s Shard) assumeCompliance(before Shard) Shard {
 	}
 	s.Record.AckSet = convertToMembers(s.selectNodes(func(node topology.NodeSpec) bool {
 		isJoining := !before.belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
-		return s.belongsInAckSet(node) && (isJoining || s.isInAckSet(node.ID))
+		return s.belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
 	}))
 	return s
 }

@@ -67,7 +67,7 @@ func (s Shard) checkSuccessor(id string) error {
 		return fmt.Errorf("target=%s is drained", id)
 	case !s.isUsable(id):
 		return fmt.Errorf("target %s", s.describeState(id))
-	case !s.isInAckSet(id) || !s.belongsInAckSet(node):
+	case !s.isAcknowledging(id) || !s.belongsInAckSet(node):
 		return fmt.Errorf("target=%s is not in the ack set", id)
 	}
 	return nil

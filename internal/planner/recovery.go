@@ -103,17 +103,17 @@ func PlanRecovery(request adminapi.Request, shard Shard, watermarks protocol.Wat
 		}
 	}
 
-	shard.Layout = shard.Layout.Clone()
-	if err := shard.replaceVoters(source, request.To); err != nil {
-		return plan, err
-	}
-	shard.Layout.RecoveryEpoch, shard.Layout.Paused = epoch+1, false
-	plan.Layout = buildTree(shard, func(id string) bool { return shard.Health[id].Reachable })
 	plan.Record = protocol.ShardRecord{
 		Revision: shard.Record.Revision, Epoch: epoch + 1, PrimaryEpoch: epoch + 1,
 		Configuration:  durability.Configuration{Rule: shard.Layout.Rule},
 		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
 	}
+	shard.Record, shard.Layout = plan.Record, shard.Layout.Clone()
+	if err := shard.replaceVoters(source, request.To); err != nil {
+		return plan, err
+	}
+	shard.Layout.RecoveryEpoch, shard.Layout.Paused = epoch+1, false
+	plan.Layout = buildTree(shard, func(id string) bool { return shard.Health[id].Reachable })
 	return plan, nil
 }
 
@@ -168,7 +168,7 @@ func (s *Shard) replaceVoters(source topology.NodeSpec, target string) error {
 			setRole(s.Layout, node, protocol.RoleReader)
 		}
 	}
-	s.Record, s.Layout.PreferredPrimary = protocol.ShardRecord{}, anchor.ID
+	s.Layout.PreferredPrimary = anchor.ID
 	listVoters := func() []topology.NodeSpec { return s.selectNodes(s.belongsInAckSet) }
 	isRelocating := anchor.Role != protocol.RoleVoter || !s.canMeetRule(listVoters())
 	for _, node := range []topology.NodeSpec{source, anchor} {

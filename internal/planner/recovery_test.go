@@ -62,8 +62,8 @@ func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
 	if report := plan.Report; report.Source != "east-relay2" || report.KnownLostCount != 30 || !slices.Equal(report.MissingVoters, voterIDs) {
 		t.Errorf("report=%+v; expected source east-relay2, 30 lost transactions and five missing voters", report)
 	}
-	if plan.Record.Epoch <= unfencedEpochMargin {
-		t.Errorf("epoch=%d could have been used by the missing voters", plan.Record.Epoch)
+	if plan.Record.Epoch <= unfencedEpochMargin || plan.Record.Revision != shard.Record.Revision {
+		t.Errorf("record=%+v; expected the old revision, and an epoch that the missing voters cannot have used", plan.Record)
 	}
 	recovered := Shard{Shard: topology.Shard{Record: plan.Record, Layout: plan.Layout}, Health: shard.Health, MinAckSetSize: 2}
 	recovered.Record.StoreID = "recovered"

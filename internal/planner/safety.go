@@ -29,7 +29,7 @@ func convertToMembers(voters []topology.NodeSpec) []durability.Member {
 // listAvailableVoters returns the working members of the ack set that the layout keeps in it.
 func (s Shard) listAvailableVoters() []topology.NodeSpec {
 	return s.selectNodes(func(node topology.NodeSpec) bool {
-		return s.belongsInAckSet(node) && s.isInAckSet(node.ID) && s.isUsable(node.ID)
+		return s.belongsInAckSet(node) && s.isAcknowledging(node.ID) && s.isUsable(node.ID)
 	})
 }
 

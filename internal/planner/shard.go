@@ -64,6 +64,13 @@ func (s Shard) belongsInAckSet(node topology.NodeSpec) bool {
 	return node.Role == protocol.RoleVoter && !node.Drained && (parent == "" || parent == s.Record.Primary)
 }
 
+// isAcknowledging reports whether id is in the ack set, or is current with the
+// primary and so about to be added, as a slower voter is just after a switchover.
+func (s Shard) isAcknowledging(id string) bool {
+	status := s.Health[id].Status
+	return s.isInAckSet(id) || status.State == protocol.StateStreaming && status.Parent == s.Record.Primary
+}
+
 // isUsable reports whether id serves now.
 func (s Shard) isUsable(id string) bool {
 	return s.Health[id].Condition >= Recovering

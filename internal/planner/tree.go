@@ -175,25 +175,42 @@ func (t *tree) findBestParent(child topology.NodeSpec, isEligible func(id string
 	var bestID string
 	var bestCost []int
 	for _, parent := range t.nodes {
-		if parent.Drained || !isEligible(parent.ID) || !t.isConnected(child, parent.ID) {
+		if parent.Drained || !isEligible(parent.ID) || !t.isConnected(child, parent.ID) ||
+			bestID != "" && int(t.getTier(child, parent)) > bestCost[0] {
 			continue
 		}
-		parentTier := int(t.getTier(child, parent))
-		if bestID != "" && parentTier > bestCost[0] {
-			continue
-		}
-		cost := []int{parentTier, len(t.listPath(parent.ID)), t.countChildren(parent.ID, child.ID), t.countZoneOverlap(child, parent)}
-		if bestID == "" || slices.Compare(cost, bestCost) < 0 {
+		if cost := t.getCost(child, parent); bestID == "" || slices.Compare(cost, bestCost) < 0 {
 			bestID, bestCost = parent.ID, cost
 		}
 	}
 	return bestID
 }
 
+// isImprovement lets a repair move a child only for a better tier.
 func (t *tree) isImprovement(child topology.NodeSpec, current, candidate string) bool {
-	currentTier, candidateTier := t.getTier(child, t.Layout.Nodes[current]), t.getTier(child, t.Layout.Nodes[candidate])
-	isLighter := t.countChildren(candidate, child.ID) < t.countChildren(current, child.ID)
-	return candidateTier < currentTier || t.isBalancing && candidateTier == currentTier && isLighter
+	currentCost, candidateCost := t.getCost(child, t.Layout.Nodes[current]), t.getCost(child, t.Layout.Nodes[candidate])
+	return candidateCost[0] < currentCost[0] || t.isBalancing && slices.Compare(candidateCost, currentCost) < 0
+}
+
+// getCost orders parents by tier, depth, load and zone. A relay of a reader's
+// own zone counts as unloaded until it has its share of the region's readers.
+func (t *tree) getCost(child, parent topology.NodeSpec) []int {
+	parentTier, load := t.getTier(child, parent), t.countChildren(parent.ID, child.ID)
+	if parentTier == tierLocalRelay && parent.Zone == child.Zone &&
+		load*t.countInRegion(protocol.RoleRelay, child.Region) < t.countInRegion(protocol.RoleReader, child.Region) {
+		load = 0
+	}
+	return []int{int(parentTier), len(t.listPath(parent.ID)), load, t.countZoneOverlap(child, parent)}
+}
+
+func (t *tree) countInRegion(role protocol.Role, region string) int {
+	count := 0
+	for _, node := range t.nodes {
+		if node.Role == role && node.Region == region && !node.Drained {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *tree) getTier(child, parent topology.NodeSpec) tier {

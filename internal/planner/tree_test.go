@@ -32,6 +32,11 @@ func TestFirstTreeSparesPrimaryAndLongLinks(t *testing.T) {
 			t.Errorf("region=%s is fed by %s and %s; expected two voters in different zones", region, first, second)
 		}
 	}
+	for id, parent := range shard.Layout.Parents {
+		if node := shard.Layout.Nodes[id]; node.Role == protocol.RoleReader && shard.Layout.Nodes[parent].Zone != node.Zone {
+			t.Errorf("%s is under %s, in another zone", id, parent)
+		}
+	}
 	if warnings := ListWarnings(shard); len(warnings) > 0 {
 		t.Errorf("ListWarnings() = %v; expected none", warnings)
 	}
