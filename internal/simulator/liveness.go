@@ -69,7 +69,9 @@ func (s *simulation) checkConvergence() bool {
 		return s.findPlanDeviation()
 	}
 	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
-		if s.store.record.Epoch > s.store.record.PrimaryEpoch && s.findBlocker() != "" {
+		primary := s.findNode(s.store.record.Primary).getRunningProcess()
+		isFailingOver := primary == nil || primary.progress.LeaderEpoch != s.store.record.Epoch
+		if isFailingOver && s.findBlocker() != "" {
 			return false
 		}
 		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())

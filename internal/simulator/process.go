@@ -244,6 +244,9 @@ func (p *process) Report(event protocol.Event) {
 	if event.Kind == protocol.EventBooted {
 		p.incarnation, p.pinnedWatermark = p.directory.State().Incarnation, protocol.Watermark{}
 	}
+	if event.Kind == protocol.EventErrant {
+		p.destroyedIncarnation = p.incarnation // It answers no more fences (T4).
+	}
 	p.checker.checkEvent(p, event)
 	if p.observeEvent != nil {
 		p.observeEvent(p.node, event)

@@ -1,8 +1,8 @@
 package simulator
 
 import (
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"path"
 	"time"
@@ -46,12 +46,8 @@ func readStorage(disk *fileSystem, directory string) (checkpoint gtid.Checkpoint
 	if errors.Is(err, fs.ErrNotExist) {
 		return checkpoint, nil
 	}
-	var history string
 	if err == nil {
-		_, err = fmt.Sscan(string(contents), &checkpoint.Hash, &history)
-	}
-	if err == nil {
-		checkpoint.History, err = gtid.ParseSet(history)
+		err = json.Unmarshal(contents, &checkpoint)
 	}
 	return checkpoint, err
 }
@@ -62,7 +58,11 @@ func writeStorage(disk *fileSystem, directory string, checkpoint gtid.Checkpoint
 			return err
 		}
 	}
-	return fsutil.WriteFile(disk, path.Join(directory, checkpointName), fmt.Append(nil, checkpoint.Hash, " ", checkpoint.History))
+	contents, err := json.Marshal(checkpoint)
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFile(disk, path.Join(directory, checkpointName), contents)
 }
 
 // Rebuild implements protocol.Effects. The snapshot is of the first reachable
@@ -71,7 +71,7 @@ func (p *process) Rebuild(donors []string) {
 	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
 		for _, id := range donors {
 			donor := p.findNode(id).getRunningProcess()
-			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && donor.storage.getApplied() > 0 && p.network.isConnected(p.index, donor.index) {
+			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
 				p.installSnapshot(donor)
 				return
 			}
