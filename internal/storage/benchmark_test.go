@@ -4,15 +4,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/gtid"
@@ -24,6 +29,7 @@ var (
 	budgetMiB    = flag.Int64("budget-mib", DefaultMemoryBudget>>20, "MemoryBudget in BenchmarkPayments")
 	frameSize    = flag.Int("frame-payments", 100, "payments per frame in BenchmarkPayments")
 	prefetchSize = flag.Int("prefetch-payments", 0, "payments per Prefetch in BenchmarkPayments; 0 calls only Get")
+	probesSync   = flag.Bool("probe-sync", false, "time a log's fdatasync beside BenchmarkPayments; inflates apply-cpu-ns")
 	paymentRate  = flag.Int("rate", 0, "payments per second in BenchmarkPayments; 0 is unlimited")
 )
 
@@ -120,6 +126,38 @@ func readPayments(b *testing.B, engine *Engine, paymentCount int) {
 	readers.Wait()
 }
 
+// startSyncProbe overwrites and syncs part of a file every millisecond, as the
+// log does. The function that it returns stops it and reports the latency.
+func startSyncProbe(b *testing.B) (stop func()) {
+	const writeSize, writeCount = 8 << 10, 1024
+	file, err := vfs.Default.OpenReadWrite(filepath.Join(b.TempDir(), "log"), vfs.WriteCategoryUnspecified)
+	requireNoError(b, err)
+	microseconds, data := hdrhistogram.New(1, time.Minute.Microseconds(), 2), make([]byte, writeSize)
+	for range writeCount {
+		_, err = file.Write(data)
+		requireNoError(b, err)
+	}
+	requireNoError(b, file.Sync())
+	var isStopped atomic.Bool
+	var prober errgroup.Group
+	prober.Go(func() (err error) {
+		for index := 0; err == nil && !isStopped.Load(); index++ {
+			time.Sleep(time.Millisecond)
+			start := time.Now()
+			_, err = file.WriteAt(data, int64(index%writeCount*writeSize))
+			err = errors.Join(err, file.SyncData(), microseconds.RecordCorrectedValue(time.Since(start).Microseconds(), 1000))
+		}
+		return errors.Join(err, file.Close())
+	})
+	return func() {
+		isStopped.Store(true)
+		requireNoError(b, prober.Wait())
+		for _, percentile := range []float64{50, 99, 99.9} {
+			b.ReportMetric(float64(microseconds.ValueAtPercentile(percentile))/1000, fmt.Sprintf("p%g-sync-ms", percentile))
+		}
+	}
+}
+
 // BenchmarkPayments applies b.N payments, reads, takes a checksum and restarts.
 // CPU figures are per payment, include background work, and exclude generating the input. Run
 // it with a fixed count, such as -benchtime 10000000x.
@@ -140,6 +178,10 @@ func BenchmarkPayments(b *testing.B) {
 
 	sampleCount := b.N / 5
 	inputCPU, _ := measureCPU(b, sampleCount, func() { new(paymentLog).generatePayments(sampleCount, func([]frame.Frame) {}) })
+	stopProbe := func() {}
+	if *probesSync {
+		stopProbe = startSyncProbe(b)
+	}
 	before, start := engine.Metrics(), time.Now()
 	applyMicroseconds := hdrhistogram.New(1, time.Minute.Microseconds(), 2)
 	applyCPU, _ := measureCPU(b, b.N, func() {
@@ -150,6 +192,7 @@ func BenchmarkPayments(b *testing.B) {
 		})
 	})
 	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "payments/s")
+	stopProbe()
 	flushCPU, _ := measureCPU(b, b.N, func() { requireNoError(b, engine.Flush()) })
 	after := engine.Metrics()
 	b.ReportMetric(applyCPU+flushCPU-inputCPU, "apply-cpu-ns")
