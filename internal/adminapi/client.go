@@ -169,11 +169,16 @@ func call[Response any](ctx context.Context, c *Client, method, path string, req
 		TargetCount: len(c.urls), Preferred: &c.preferred, Delay: hedgeDelay,
 		MaxAttempts: len(c.urls), IsFinal: jsonhttp.IsRefusal,
 	}
-	response, err := hedge.Do(ctx, policy, func(ctx context.Context, index int) (Response, error) {
-		return jsonhttp.Call[Response](ctx, c.httpClient, method, c.urls[index]+path, request)
-	})
-	if err != nil && !jsonhttp.IsRefusal(err) {
-		err = fmt.Errorf("no controller of urls=%v served the request: %w", c.urls, err)
+	for {
+		response, err := hedge.Do(ctx, policy, func(ctx context.Context, index int) (Response, error) {
+			return jsonhttp.Call[Response](ctx, c.httpClient, method, c.urls[index]+path, request)
+		})
+		if err == nil || jsonhttp.IsRefusal(err) {
+			return response, err
+		}
+		// A controller that answers at all is waiting for the store, which is worth a retry.
+		if _, isAnswered := errors.AsType[*jsonhttp.Error](err); !isAnswered || !wakeup.Sleep(ctx, MaxPollDuration) {
+			return response, fmt.Errorf("no controller of urls=%v served the request: %w", c.urls, err)
+		}
 	}
-	return response, err
 }

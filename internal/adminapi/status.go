@@ -87,8 +87,8 @@ type NodeStatus struct {
 	AppliedGTID string  `json:"applied_gtid"`
 	LagMs       float64 `json:"lag_ms"`
 	// PID and DataDirectory locate the node on its host.
-	PID           int    `json:"pid,omitempty"`
-	DataDirectory string `json:"data_directory,omitempty"`
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_directory"`
 
 	AdminAddress string `json:"admin_address"`
 	// PlannedParent is where the tree puts the node.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/devcluster"
 )
 
 // maxTreeCount is the number of shards above which status prints a line for each.
@@ -33,11 +34,34 @@ func newStatusCommand() *cobra.Command {
 			return err
 		}
 		if flags.isJSON {
+			locateDevProcesses(status, flags.directory)
 			return writeJSON(command.OutOrStdout(), status)
 		}
 		return printStatus(command.OutOrStdout(), status, *showsTrees || len(status.Shards) <= maxTreeCount)
 	})
 	return command
+}
+
+// locateDevProcesses takes each node's process ID and directory from the
+// supervisor of the dev cluster in directory, if there is one. Unlike a
+// controller, it knows them for a node that does not answer.
+func locateDevProcesses(status adminapi.Status, directory string) {
+	if directory == "" {
+		return
+	}
+	cluster, err := devcluster.Attach(directory)
+	if err != nil {
+		return
+	}
+	defer cluster.Close()
+	processes, _ := cluster.ListProcesses() // Without them the nodes' own reports stand.
+	for _, process := range processes {
+		for _, shard := range status.Shards {
+			if index := slices.IndexFunc(shard.Nodes, func(node adminapi.NodeStatus) bool { return node.ID == process.ID }); index >= 0 {
+				shard.Nodes[index].PID, shard.Nodes[index].DataDirectory = process.PID, process.DataDirectory
+			}
+		}
+	}
 }
 
 func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) error {

@@ -89,6 +89,8 @@ func (t *task) fenceNodes(ctx context.Context, shard planner.Shard, storeID stri
 		group.Go(func() {
 			status, err := t.adoptStore(ctx, shard.Layout.Nodes[id], storeID)
 			if health.Reachable = err == nil; health.Reachable {
+				// Adoption restarts the replica, which forgets how current it was.
+				status.CurrentAt, status.Commit = health.Status.CurrentAt, max(status.Commit, health.Status.Commit)
 				health.Status = status
 			}
 			mutex.Lock()

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/adminapi"
+)
+
+func TestTreePrintsEveryNodeOnce(t *testing.T) {
+	shard := adminapi.ShardStatus{Primary: "p"}
+	for _, edge := range [][2]string{
+		{"cycle1", "cycle2"}, {"cycle2", "cycle1"}, {"leaf", "orphan"}, {"orphan", ""},
+		{"p", ""}, {"r10", "v1"}, {"r2", "v1"}, {"v1", "p"}, {"v2", "p"},
+	} {
+		shard.Nodes = append(shard.Nodes, adminapi.NodeStatus{ID: edge[0], Parent: edge[1]})
+	}
+	var output strings.Builder
+	printTree(&output, shard)
+
+	var firstColumn []string
+	for line := range strings.Lines(output.String()) {
+		if cell, _, isRow := strings.Cut(line, "\t"); isRow {
+			firstColumn = append(firstColumn, cell)
+		}
+	}
+	const expected = `NODE
+p
+├─ v1
+│  ├─ r2
+│  └─ r10
+└─ v2
+orphan
+└─ leaf
+cycle1
+└─ cycle2`
+	if actual := strings.Join(firstColumn, "\n"); actual != expected {
+		t.Errorf("printTree drew\n%s\nexpected\n%s", actual, expected)
+	}
+}

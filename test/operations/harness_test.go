@@ -1,0 +1,202 @@
+package operations
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/storemember/storetest"
+)
+
+const (
+	testTimeout    = 3 * time.Minute
+	initialBalance = 1_000_000_000
+	// paymentInterval paces each payer, to leave a small machine's CPU to the cluster.
+	paymentInterval = 5 * time.Millisecond
+)
+
+// harness is a dev cluster and the commands of an operator.
+type harness struct {
+	testing.TB
+	*devcluster.Cluster
+	ctx context.Context
+}
+
+func startHarness(t testing.TB, options devcluster.Options) *harness {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return &harness{TB: t, Cluster: devtest.Start(t, options), ctx: ctx}
+}
+
+func (h *harness) check(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+// try runs `cascade COMMAND_LINE --dir DIRECTORY`. An error holds its standard error.
+func (h *harness) try(commandLine string) (string, error) {
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(h.ctx, devtest.BuildBinary(h), append(strings.Fields(commandLine), "--dir", h.Directory)...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("cascade %s: %w\n%s%s", commandLine, err, output, errorOutput.String())
+	}
+	return string(output), err
+}
+
+// run runs a command that must succeed and print each of the expected texts.
+func (h *harness) run(commandLine string, expectedTexts ...string) string {
+	h.Helper()
+	output, err := h.try(commandLine)
+	h.check(err)
+	h.Logf("$ cascade %s\n%s", commandLine, output)
+	for _, expected := range expectedTexts {
+		if !strings.Contains(output, expected) {
+			h.Errorf("cascade %s did not print %q", commandLine, expected)
+		}
+	}
+	return output
+}
+
+func (h *harness) expectRefusal(commandLine, expectedReason string) {
+	h.Helper()
+	if _, err := h.try(commandLine); err == nil || !strings.Contains(err.Error(), expectedReason) {
+		h.Errorf("cascade %s returned %v; expected a failure with %q", commandLine, err, expectedReason)
+	}
+}
+
+func (h *harness) runJSON(commandLine string, target any) {
+	h.Helper()
+	output, err := h.try(commandLine + " --json")
+	h.check(err)
+	h.check(json.Unmarshal([]byte(output), target))
+}
+
+func (h *harness) getShard(shard int) adminapi.ShardStatus {
+	h.Helper()
+	status, err := h.Admin.GetShardStatus(h.ctx, shard)
+	h.check(err)
+	return status
+}
+
+func (h *harness) getNode(shard int, id string) adminapi.NodeStatus {
+	h.Helper()
+	node, _ := h.getShard(shard).FindNode(id)
+	return node
+}
+
+func (h *harness) waitForShard(shard int, isExpected func(adminapi.ShardStatus) bool) adminapi.ShardStatus {
+	h.Helper()
+	status, err := h.WaitForShard(h.ctx, shard, isExpected)
+	h.check(err)
+	return status
+}
+
+// destroy kills processes and deletes their data.
+func (h *harness) destroy(ids ...string) {
+	h.Helper()
+	h.check(h.Kill(ids...))
+	for _, id := range ids {
+		process, err := h.GetProcess(id)
+		h.check(err)
+		h.check(os.RemoveAll(process.DataDirectory))
+	}
+}
+
+func (h *harness) connect() *client.Client {
+	h.Helper()
+	options := client.Options{Addresses: h.ListClientAddresses(), TLS: h.NewClientTLS()}
+	if users := h.Config.Security.Users; len(users) > 0 {
+		options.Username, options.Password = users[0].Name, h.ReadPassword(users[0].Name)
+	}
+	connected, err := client.Connect(h.ctx, options)
+	h.check(err)
+	h.Cleanup(connected.Close)
+	return connected
+}
+
+// payer sends payments of 1 between two accounts of one hash tag.
+type payer struct {
+	tag string
+	// paidCount counts the acknowledged payments.
+	paidCount   int
+	longestWait time.Duration
+	err         error
+}
+
+func (p *payer) formatKey(name any) string { return fmt.Sprintf("{%s}%v", p.tag, name) }
+
+func (p *payer) pay(ctx context.Context, connected *client.Client) {
+	start := time.Now()
+	_, err := connected.Transfer(ctx, client.Payment{Key: p.formatKey(p.paidCount), From: p.formatKey("from"), To: p.formatKey("to"), Amount: 1})
+	if p.err = err; err != nil {
+		return
+	}
+	p.paidCount, p.longestWait = p.paidCount+1, max(p.longestWait, time.Since(start))
+}
+
+// startPayments sends payments to every shard. The function that it returns
+// stops them, fails the test if any failed or is missing, and returns the
+// longest time that one took.
+func (h *harness) startPayments() (finish func() time.Duration) {
+	h.Helper()
+	const payersPerShard = 2
+	connected, stop := h.connect(), make(chan struct{})
+	var payers []*payer
+	var group sync.WaitGroup
+	for index := 0; len(payers) < payersPerShard*h.Config.ShardCount; index++ {
+		p := &payer{tag: fmt.Sprint(time.Now().UnixNano(), index)}
+		if connected.ShardIndex(p.formatKey("")) != len(payers)/payersPerShard {
+			continue
+		}
+		reply, _ := connected.Write(h.ctx, "MSET", p.formatKey("from"), fmt.Sprint(initialBalance), p.formatKey("to"), "0")
+		h.check(reply.Error())
+		payers = append(payers, p)
+		group.Go(func() {
+			for p.pay(h.ctx, connected); p.err == nil; p.pay(h.ctx, connected) {
+				select {
+				case <-stop:
+					return
+				case <-time.After(paymentInterval):
+				}
+			}
+		})
+	}
+	return func() (longestWait time.Duration) {
+		h.Helper()
+		close(stop)
+		group.Wait()
+		for _, p := range payers {
+			balance, err := connected.Read(h.ctx, "GET", p.formatKey("to")).AsInt64()
+			if p.err != nil || err != nil || balance != int64(p.paidCount) {
+				h.Errorf("payer has error=%v after paid_count=%d, and balance=%d, %v", p.err, p.paidCount, balance, err)
+			}
+			longestWait = max(longestWait, p.longestWait)
+		}
+		h.Logf("the slowest payment took %v", longestWait.Round(time.Millisecond))
+		return longestWait
+	}
+}
+
+// waitForController returns once controller's etcd member serves with a quorum.
+func (h *harness) waitForController(controller config.Controller) {
+	h.Helper()
+	cluster := *h.Config
+	cluster.Controllers = []config.Controller{controller}
+	storetest.Connect(h, &cluster, nil)
+}

@@ -1,0 +1,205 @@
+//go:build faults
+
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/protocol"
+)
+
+var controllerIDs = []string{"c1", "c2", "c3"}
+
+func (h *harness) startControllers() {
+	h.Helper()
+	h.check(h.StartProcesses(controllerIDs...))
+	for _, controller := range h.Config.Controllers {
+		h.waitForController(controller)
+	}
+}
+
+// expectFailover kills shard 0's primary and waits for it to be replaced and to rejoin.
+func (h *harness) expectFailover() {
+	h.Helper()
+	before := h.getShard(0)
+	h.check(h.Kill(before.Primary))
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable && shard.Epoch > before.Epoch })
+	h.check(h.StartProcesses(before.Primary))
+	h.check(h.WaitUntilHealthy(h.ctx))
+}
+
+func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
+	h := startHarness(t, devcluster.Options{ShardCount: 2})
+	finishPayments := h.startPayments()
+	h.run("switchover 0")
+	h.destroy(controllerIDs...)
+	h.check(h.Kill("s0-reader1", "s1-voter5"))
+	h.startControllers()
+
+	h.run("status", "cascade recover-store")
+	h.expectRefusal("bootstrap", "the shard is not new")
+	h.expectRefusal("recover-store", "voters=[s1-voter5] cannot be fenced")
+	h.check(h.StartProcesses("s1-voter5")) // It cannot finish starting, but it can be fenced.
+	h.waitForShard(1, func(shard adminapi.ShardStatus) bool {
+		node, _ := shard.FindNode("s1-voter5")
+		return node.State == protocol.StateStarting && node.GTIDSet.Last().Sequence > 0
+	})
+	h.run("recover-store", "no acknowledged write is lost")
+	h.run("recover-store", "nothing to change")
+
+	h.check(h.StartProcesses("s0-reader1"))
+	h.check(h.WaitUntilHealthy(h.ctx))
+	h.expectFailover()
+	finishPayments()
+	h.run("verify", "all 16 replicas match")
+	h.run("events --kind node_fenced", "s0-reader1")
+}
+
+func TestStoreFromOldBackupIsRefusedAndRecovered(t *testing.T) {
+	h := startHarness(t, devcluster.Options{})
+	finishPayments := h.startPayments()
+	backup := t.TempDir()
+	h.check(h.Stop(controllerIDs...))
+	for _, controller := range h.Config.Controllers {
+		h.check(os.CopyFS(filepath.Join(backup, controller.ID), os.DirFS(controller.DataDirectory)))
+	}
+	h.startControllers()
+	h.run("switchover 0 --to s0-voter3")
+	h.run("drain home-a")
+
+	h.destroy(controllerIDs...)
+	for _, controller := range h.Config.Controllers {
+		h.check(os.CopyFS(controller.DataDirectory, os.DirFS(filepath.Join(backup, controller.ID))))
+	}
+	h.startControllers()
+	h.run("recover-store", "no acknowledged write is lost")
+	h.check(h.WaitUntilHealthy(h.ctx))
+	h.expectFailover()
+	finishPayments()
+	h.run("verify", "all 8 replicas match")
+}
+
+func TestForcedFailoverFencesReturningRegion(t *testing.T) {
+	h := startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml")})
+	home := []string{"s0-voter1", "s0-voter2", "s0-voter3"}
+	write := func(connected *client.Client, key string) {
+		reply, _ := connected.Write(h.ctx, "SET", key, "value")
+		h.check(reply.Error())
+	}
+	oldClient := h.connect()
+	write(oldClient, "replicated")
+	h.run("verify")
+	h.check(h.Partition([]string{"home"}, nil))
+	write(oldClient, "lost") // The home region needs neither the store nor the replicas.
+	h.check(h.Pause(home...))
+
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
+	h.expectRefusal("force-failover 0", "--accept-data-loss")
+	h.run("force-failover 0 --dry-run", "s0-voter1, s0-voter2, s0-voter3 cannot be fenced", "may be lost")
+	h.run("force-failover 0 --accept-data-loss --to s0-reader2", "every write acknowledged before")
+	if shard := h.getShard(0); shard.Primary != "s0-reader2" {
+		t.Fatalf("primary=%s; expected s0-reader2", shard.Primary)
+	}
+
+	// The old primary returns still believing that it leads.
+	h.check(h.Resume(home...))
+	h.check(h.Heal())
+	h.check(h.WaitUntilHealthy(h.ctx))
+	if shard := h.getShard(0); slices.ContainsFunc(home, func(id string) bool { return slices.Contains(shard.AckSet, id) }) {
+		t.Errorf("ack_set=%v has an old voter", shard.AckSet)
+	}
+	newClient := h.connect()
+	write(oldClient, "later")
+	for key, expectedCount := range map[string]int64{"replicated": 1, "lost": 0, "later": 1} {
+		if count, err := newClient.Read(h.ctx, "EXISTS", key).AsInt64(); count != expectedCount || err != nil {
+			t.Errorf("EXISTS %s = %d, %v; expected %d", key, count, err, expectedCount)
+		}
+	}
+	h.run("verify", "all 7 replicas match")
+	h.run("events", "node_fenced", "errant")
+
+	// Moving back is routine.
+	h.run("set-role s0-voter1 s0-voter2 s0-voter3 voter")
+	h.run("switchover 0 --to s0-voter1")
+}
+
+func TestForcedFailoverWithoutStore(t *testing.T) {
+	h := startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml")})
+	reply, _ := h.connect().Write(h.ctx, "SET", "replicated", "value")
+	h.check(reply.Error())
+	h.run("verify")
+	h.destroy("s0-voter1", "s0-voter2", "s0-voter3", "c1", "c2", "c3")
+	// The survivors restart, as they would to learn new controllers' addresses.
+	h.check(h.Stop("east"))
+	h.check(h.StartProcesses("east"))
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool {
+		return !slices.ContainsFunc(shard.Nodes, func(node adminapi.NodeStatus) bool {
+			return node.Region == "east" && node.GTIDSet.Last().Sequence == 0
+		})
+	})
+
+	h.expectRefusal("recover-store", "--accept-data-loss")
+	h.run("recover-store --accept-data-loss", "may be lost")
+	if value, err := h.connect().Read(h.ctx, "GET", "replicated").ToString(); value != "value" || err != nil {
+		t.Errorf("GET replicated = %q, %v", value, err)
+	}
+	h.run("remove-node s0-voter1 s0-voter2 s0-voter3")
+	h.check(h.WaitUntilHealthy(h.ctx))
+	h.expectFailover()
+	h.run("verify", "all 4 replicas match")
+}
+
+func TestOperationSurvivesDeadAndPausedControllers(t *testing.T) {
+	h := startHarness(t, devcluster.Options{})
+	finishPayments := h.startPayments()
+	getLeader := func() string {
+		status, err := h.Admin.GetStatus(h.ctx)
+		h.check(err)
+		return status.Leader
+	}
+
+	h.run("drain s0-voter2")
+	h.check(h.Kill("s0-voter2"))
+	h.run("undrain s0-voter2 --no-wait --id undrain", "running")
+	h.run("operations", "undrain target=s0-voter2")
+	leader := getLeader()
+	h.destroy(leader)
+	h.check(h.StartProcesses("s0-voter2"))
+	h.run("operations wait undrain", "undrain s0-voter2")
+
+	// The destroyed controller rejoins with an empty disk, and completes a quorum.
+	h.check(h.StartProcesses(leader))
+	controller, err := h.Config.FindController(leader)
+	h.check(err)
+	h.waitForController(controller)
+	h.check(h.Pause(getLeader()))
+	h.run("switchover 0")
+	h.run("events", "undrain", "bootstrap")
+	h.check(h.Resume(controllerIDs...))
+	finishPayments()
+}
+
+func TestPausedShardDoesNotFailOver(t *testing.T) {
+	h := startHarness(t, devcluster.Options{})
+	before := h.getShard(0)
+	h.run("pause 0")
+	h.run("verify") // Every node has seen the pause by the time this returns.
+	h.check(h.Kill(before.Primary))
+	h.expectRefusal("drain "+before.Primary, "automatic failover is paused")
+	// The audit log reports a node after planner.RepairDelay, ten failure timeouts.
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		events, _ := h.Admin.ListEvents(h.ctx, adminapi.EventFilter{Kinds: []string{adminapi.EventNodeUnreachable}})
+		return len(events) > 0
+	})
+	if shard := h.getShard(0); shard.Epoch != before.Epoch {
+		t.Errorf("the paused shard failed over to epoch=%d", shard.Epoch)
+	}
+	h.run("resume 0")
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable })
+}
