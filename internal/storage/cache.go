@@ -24,10 +24,9 @@ const (
 type cache struct {
 	resource
 	sets []cacheSet
-	// evictionCount stops mattering once it has reached a quarter of len(sets).
+	// undersized is signalled when evictionCount reaches a quarter of len(sets).
+	undersized    chan<- struct{}
 	evictionCount atomic.Int64
-	// undersized is signalled at that point.
-	undersized chan<- struct{}
 	// successor, if set, is being filled to replace this cache, and receives
 	// every update too. Engine.mutex guards it.
 	successor *cache

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -99,8 +98,12 @@ func (e *Engine) flushMemtable(source *view) error {
 // writeMemtable appends the records of the frozen memtable to the record file,
 // and writes a run of pointers to them and of its other writes.
 func (e *Engine) writeMemtable(source *view) (*run, error) {
+	// The last hash written measures the flush's progress. If the load rises,
+	// the flush speeds up so as to end before the next memtable is 5/8 full.
+	var lastHash uint64
 	pacer := e.newPacer(func(current *view) bool {
-		return e.flushWaiterCount.Load() > 0 || current.active.memorySize > e.options.tuning.memtableSize*5/8
+		size := e.options.tuning.memtableSize
+		return e.flushWaiterCount.Load() > 0 || current.active.memorySize > size/8+scaleHash(lastHash, size/2)
 	})
 	table := source.frozen.table
 	plan := runPlan{sequence: source.frozenCheckpoint.Position().Sequence, estimatedEntryCount: table.keyCount, estimatedSize: table.inlineSize}
@@ -109,6 +112,7 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 	return e.files.writeRun(plan, pacer, func(add func(entry) error) error {
 		var pointer []byte
 		return entries.visitEntries(func(next entry) error {
+			lastHash = next.hash
 			if next.hasKind(writeset.PutRecord) {
 				location, err := e.records.appendRecord(next.encoded, pacer)
 				if err != nil {
@@ -120,49 +124,4 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 			return add(next)
 		})
 	})
-}
-
-// runMaintenance flushes old writes and grows the cache until the engine stops.
-func (e *Engine) runMaintenance() error {
-	for {
-		select {
-		case <-e.ctx.Done():
-			return context.Cause(e.ctx)
-		case <-e.flushTimer.C:
-			e.memtables.replaceSpare(nil) // The load is low.
-			e.expireMemtable()
-		case <-e.cacheUndersized:
-			e.growCache()
-		}
-	}
-}
-
-func (e *Engine) expireMemtable() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if current := e.current.Load(); current.frozen.table == nil && current.sequence > e.Durable() {
-		e.rotateMemtable(0)
-	} else {
-		e.flushTimer.Reset(e.options.tuning.flushInterval / 2)
-	}
-}
-
-// growCache replaces the cache with a larger copy, without blocking Apply.
-func (e *Engine) growCache() {
-	previous := e.current.Load().cache // Only this goroutine replaces it.
-	size := cacheGrowthRatio * previous.getSize()
-	if size > e.options.tuning.cacheSize {
-		return
-	}
-	grown := newCache(size, e.cacheUndersized)
-	defer grown.release()
-	e.mutex.Lock()
-	previous.successor = grown
-	e.mutex.Unlock()
-
-	previous.copyTo(grown, e.options.tuning.keyHasher)
-
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.replaceVersion(func(next *view) { next.cache = grown })
 }
