@@ -5,7 +5,7 @@
 #           [--listen ADDRESS] [--failure-timeout-ms 1000]
 #
 # --members lists every member's client address; peers connect to PORT+1.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "$0")/../common.sh"
 prefix=required data=required index=required members=required listen=127.0.0.1 failure_timeout_ms=1000
 parse_options "$@"
 create_data_directory "$data"

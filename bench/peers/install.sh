@@ -6,7 +6,7 @@
 # It needs Go and micromamba. Each subdirectory is self-contained and can be
 # copied to another path or machine; the largest, mysql, has about 330 MiB. A
 # copy of postgres creates a symbolic link at its original path when it starts.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "$0")/../common.sh"
 prefix=required peers="postgres mysql valkey etcd"
 parse_options "$@"
 prefix=$(realpath -m "$prefix")

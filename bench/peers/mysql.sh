@@ -6,7 +6,7 @@
 #
 # Index 0 is the primary. A commit waits for two semi-synchronous replicas. They
 # acknowledge before their fsync (the default sync_relay_log), which favours MySQL.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "$0")/../common.sh"
 prefix=required data=required port=required listen=127.0.0.1 index=0 primary="" memory_mib=4096
 parse_options "$@"
 base=$(realpath "$prefix")/mysql

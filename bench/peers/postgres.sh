@@ -5,7 +5,7 @@
 #               [--index N --primary HOST:PORT] [--memory-mib 4096] [--wal-mib 768]
 #
 # Index 0 is the primary. A commit waits for the fsync of two of the standbys 1-4.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "$0")/../common.sh"
 prefix=required data=required port=required listen=127.0.0.1 index=0 primary="" memory_mib=4096 wal_mib=768
 parse_options "$@"
 base=$(realpath "$prefix")/postgres

@@ -1,39 +1,24 @@
 #!/usr/bin/env bash
-# Measures one system on this machine, as a new primary with four replicas:
+# Measures one peer on this machine, as a new primary with four replicas:
 #
 #   run.sh --prefix DIRECTORY --data DIRECTORY --system SYSTEM [--scenario SCENARIO]
 #          [--base-port 12000] [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST]
-#          [--failure-timeout-ms MS] [-- flags of peerbench or cascade bench]
+#          [--failure-timeout-ms MS] [-- flags of peerbench run]
 #
-# SYSTEM is cascade, postgres, postgres-barrier, mysql, valkey or etcd.
+# SYSTEM is postgres, postgres-barrier, mysql, valkey or etcd.
 # SCENARIO is steady, capacity or search, with three replicas behind a 1 ms round
 # trip; or, for valkey and etcd, kill or pause, which signal the primary 5 s into
 # a steady run without link delay. The data directory is removed after a success.
-source "$(dirname "$0")/common.sh"
-all_cores=$(awk '/Cpus_allowed_list/ {print $2}' /proc/self/status)
+source "$(dirname "$0")/../common.sh"
 prefix=required data=required system=required scenario=search base_port=12000 failure_timeout_ms=500
 primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
 parse_options "$@"
 scripts=$(dirname "$0") peerbench=$prefix/bin/peerbench
 create_data_directory "$data"
 
-pids=() addresses=()
-stop_processes() {
-	local status=$? signal=KILL
-	# These two must stop their own child processes.
-	[[ $system == postgres* ]] && signal=QUIT
-	[[ $system == cascade ]] && signal=TERM
-	{ kill -"$signal" "${pids[@]}" || true; wait; } 2>/dev/null
-	if ((status == 0)); then rm -rf "$data"; else echo "logs are in $data" >&2; fi
-}
-trap stop_processes EXIT
-trap 'exit 1' INT TERM
-
-# start_process NAME CORES COMMAND... appends the process's id to pids.
-start_process() {
-	taskset -c "$2" "${@:3}" >"$data/$1.log" 2>&1 &
-	pids+=($!)
-}
+# PostgreSQL must stop its own child processes.
+if [[ $system == postgres* ]]; then clean_up_on_exit QUIT; else clean_up_on_exit KILL; fi
+addresses=()
 
 # start_node INDEX OPTION... runs node INDEX of the system.
 start_node() {
@@ -44,16 +29,6 @@ start_node() {
 
 run_client() {
 	taskset -c "$client_cores" "$@" "${extra_arguments[@]}"
-}
-
-measure_cascade() {
-	local cascade=$prefix/bin/cascade primary_pid
-	start_process dev "$replica_cores" "$cascade" dev --dir "$data/cluster" --topology "$scripts/voters.yaml" --base-port "$base_port"
-	wait_until grep -q '^ready' "$data/dev.log"
-	primary_pid=$("$cascade" status --dir "$data/cluster" --json |
-		awk '/"role"/ {is_primary = /primary/} is_primary && /"pid"/ {print $2 + 0}')
-	taskset --all-tasks --pid --cpu-list "$primary_cores" "$primary_pid" >/dev/null
-	run_client "$cascade" bench "$scenario" --dir "$data/cluster"
 }
 
 measure_throughput() {
@@ -92,10 +67,9 @@ for index in {0..6}; do
 	addresses+=("127.0.0.1:$((base_port + 2 * index))")
 done
 case $system:$scenario in
-cascade:*) measure_cascade ;;
 valkey:kill | etcd:kill) measure_failover KILL ;;
 valkey:pause | etcd:pause) measure_failover STOP ;;
 etcd:* | *:kill | *:pause) fail "system=$system has no scenario=$scenario" ;;
 postgres:* | postgres-barrier:* | mysql:* | valkey:*) measure_throughput ;;
-*) fail "system=$system: expected cascade, postgres, postgres-barrier, mysql, valkey or etcd" ;;
+*) fail "system=$system: expected postgres, postgres-barrier, mysql, valkey or etcd" ;;
 esac

@@ -7,7 +7,7 @@
 # Index 0 is the primary and 1-4 are its replicas. --failure-timeout-ms turns on
 # cluster mode, with a bus on PORT+1. It also needs nodes 5 and 6: primaries
 # with one unused slot each, because only primaries vote.
-source "$(dirname "$0")/common.sh"
+source "$(dirname "$0")/../common.sh"
 prefix=required data=required port=required listen=127.0.0.1 index=0 primary="" failure_timeout_ms=""
 parse_options "$@"
 bin=$prefix/valkey/bin

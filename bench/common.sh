@@ -1,6 +1,10 @@
-# Shared by the scripts in this directory.
+# Shared by the scripts in this directory and in peers/.
 # shellcheck shell=bash
 set -euo pipefail
+
+# shellcheck disable=SC2034 # The default of the callers' --*-cores options.
+all_cores=$(awk '/Cpus_allowed_list/ {print $2}' /proc/self/status)
+pids=()
 
 fail() {
 	echo "$(basename "$0"): $*" >&2
@@ -32,11 +36,31 @@ wait_until() {
 	local deadline=$((SECONDS + 120))
 	until "$@" >/dev/null 2>&1; do
 		((SECONDS < deadline)) || fail "timeout waiting for: $*"
-		sleep 0.2
+		sleep 0.1
 	done
 }
 
 create_data_directory() {
 	[[ ! -e $1 ]] || fail "data directory=$1 exists; every run needs a new one"
 	mkdir -p "$1"
+}
+
+# start_process NAME CORES COMMAND... logs to $data and appends the id to pids.
+start_process() {
+	taskset -c "$2" "${@:3}" >"$data/$1.log" 2>&1 &
+	pids+=($!)
+}
+
+# clean_up_on_exit SIGNAL makes the script stop the processes in pids when it
+# exits, and remove $data unless it failed.
+clean_up_on_exit() {
+	# shellcheck disable=SC2064 # The signal is fixed now.
+	trap "clean_up $1" EXIT
+	trap 'exit 1' INT TERM
+}
+
+clean_up() {
+	local status=$?
+	{ kill "-$1" "${pids[@]}" || true; wait; } 2>/dev/null
+	if ((status == 0)); then rm -rf "$data"; else echo "logs are in $data" >&2; fi
 }

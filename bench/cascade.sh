@@ -1,0 +1,111 @@
+#!/usr/bin/env bash
+# Runs one experiment on a new Cascade dev cluster with the production defaults:
+#
+#   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology voters|regions]
+#              [--rule majority] [--relay-parent auto|primary] [--secure false] [--memory-budget 4GiB]
+#              [--log-retention 64GiB]
+#              [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
+#
+# The experiments are the scenarios of cascade bench, and:
+#   stalls    steady, while the primary's process, its disk and two voters in turn stall for 200 ms
+#   bad-link  steady, while the link between the primary and one voter is cut for 3 s at a time
+#   catch-up  times a relay 140 ms away that missed a closed-loop run (needs --topology regions)
+#   restart   times a voter's restart after kill -9, and then its rebuild from an empty disk, under load
+source "$(dirname "$0")/common.sh"
+data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
+memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
+parse_options "$@"
+create_data_directory "$data"
+clean_up_on_exit TERM
+
+call_cascade() { "$binary" "$@" --dir "$data/cluster"; }
+inject_fault() { call_cascade dev fault "$@" >/dev/null; }
+run_bench() { taskset -c "$client_cores" "$binary" bench "$@" "${extra_arguments[@]}"; }
+
+# list_nodes FIELD PATTERN OUTPUT_FIELD prints OUTPUT_FIELD of each node whose FIELD matches.
+list_nodes() {
+	call_cascade status --json | tr -d '",' | awk -v field="$1:" -v pattern="^$2\$" -v output="$3:" '
+		{ node[$1] = $2 }
+		$1 == "counters:" && node[field] ~ pattern { print node[output] }'
+}
+
+get_applied_sequence() { list_nodes id "$1" applied_gtid | cut -d: -f2; }
+has_applied() { (($(get_applied_sequence "$1") >= $2)); }
+
+# time_recovery NODE LABEL starts NODE and prints how long it takes to apply
+# what the primary had applied at that moment.
+time_recovery() {
+	local sequence start
+	sequence=$(get_applied_sequence "$primary") start=$EPOCHREALTIME
+	inject_fault start "$1"
+	wait_until has_applied "$1" "$sequence"
+	awk -v label="$2" "BEGIN { printf \"%s: %.2f s\n\", label, $EPOCHREALTIME - $start }"
+}
+
+inject_stalls() {
+	local voter_pids
+	mapfile -t voter_pids < <(list_nodes role voter pid)
+	while sleep 1; do
+		kill -STOP "$primary_pid" && sleep 0.2 && kill -CONT "$primary_pid" && sleep 1
+		inject_fault slow-disk "$primary" --freeze && sleep 0.2 && inject_fault slow-disk "$primary" && sleep 1
+		kill -STOP "${voter_pids[@]:0:2}" && sleep 0.2 && kill -CONT "${voter_pids[@]:0:2}"
+		[[ ! -e $data/done ]] || return 0
+	done
+}
+
+inject_bad_link() {
+	while sleep 3 && [[ ! -e $data/done ]]; do
+		inject_fault partition "$primary" "$voter" && sleep 3 && inject_fault heal
+	done
+}
+
+inject_restarts() {
+	local directory
+	directory=$(list_nodes id "$voter" data_directory)
+	sleep 15
+	inject_fault kill "$voter"
+	time_recovery "$voter" restart
+	sleep 5
+	inject_fault kill "$voter"
+	local size_mib
+	size_mib=$(du -sm "$directory" | cut -f1)
+	rm -rf "$directory"
+	time_recovery "$voter" "rebuild of $size_mib MiB"
+}
+
+# run_with_faults FUNCTION runs the steady scenario while FUNCTION injects faults.
+run_with_faults() {
+	"$1" &
+	local injector=$! status=0
+	run_bench --dir "$data/cluster" || status=$?
+	touch "$data/done"
+	wait "$injector"
+	return "$status"
+}
+
+measure_catch_up() {
+	local relay first_sequence
+	relay=$(list_nodes region west id | grep -m1 relay) || fail "experiment=catch-up needs --topology regions"
+	first_sequence=$(get_applied_sequence "$relay")
+	inject_fault stop "$relay"
+	run_bench capacity --address "$(list_nodes role primary address)"
+	time_recovery "$relay" "catch-up of $(($(get_applied_sequence "$primary") - first_sequence)) transactions"
+}
+
+start_process dev "$replica_cores" "$binary" dev --dir "$data/cluster" --rule "$rule" --secure="$secure" \
+	--topology "$(dirname "$0")/topologies/$topology.yaml" --memory-budget "$memory_budget" --log-retention "$log_retention"
+wait_until grep -q '^ready' "$data/dev.log"
+primary=$(list_nodes role primary id) primary_pid=$(list_nodes role primary pid) voter=$(list_nodes role voter id | tail -1)
+taskset --all-tasks --pid --cpu-list "$primary_cores" "$primary_pid" >/dev/null
+if [[ $relay_parent != auto ]]; then
+	mapfile -t relays < <(list_nodes role relay id)
+	call_cascade reparent "${relays[@]}" --to "$relay_parent" >/dev/null
+fi
+
+case $experiment in
+stalls) run_with_faults inject_stalls ;;
+bad-link) run_with_faults inject_bad_link ;;
+restart) run_with_faults inject_restarts ;;
+catch-up) measure_catch_up ;;
+*) run_bench "$experiment" --dir "$data/cluster" ;;
+esac
