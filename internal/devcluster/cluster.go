@@ -38,8 +38,10 @@ const (
 )
 
 const (
-	statusPollInterval = 50 * time.Millisecond
-	supervisorTimeout  = 2 * time.Minute
+	statusPollInterval    = 50 * time.Millisecond
+	maxStatusPollInterval = 2 * time.Second
+	supervisorTimeout     = 2 * time.Minute
+	maxStartingShardCount = 4
 )
 
 // ErrNotRunning means that no supervisor serves the directory.
@@ -94,7 +96,31 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 	if err := c.Bootstrap(ctx); err != nil {
 		return err
 	}
+	if c.supervisor.isStaggered {
+		if err := c.startShards(ctx); err != nil {
+			return err
+		}
+	}
 	return c.WaitUntilHealthy(ctx)
+}
+
+// startShards starts the nodes shard by shard, a few shards ahead of the last writable one.
+func (c *Cluster) startShards(ctx context.Context) error {
+	nodeIDs := make([][]string, c.Config.ShardCount)
+	for _, node := range c.Config.Nodes {
+		nodeIDs[node.Shard] = append(nodeIDs[node.Shard], node.ID)
+	}
+	for shard := range nodeIDs {
+		if shard >= maxStartingShardCount {
+			if _, err := c.WaitForPrimary(ctx, shard-maxStartingShardCount); err != nil {
+				return err
+			}
+		}
+		if err := c.StartProcesses(nodeIDs[shard]...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Attach connects to the supervisor of directory. Without one it returns an
@@ -254,10 +280,12 @@ func (c *Cluster) WaitForPrimary(ctx context.Context, shard int) (config.Node, e
 	return c.Config.FindNode(status.Primary)
 }
 
-// retry calls attempt until it succeeds or ctx ends.
+// retry calls attempt until it succeeds or ctx ends. It waits longer after a slow
+// attempt, because a large cluster's status is costly.
 func retry(ctx context.Context, attempt func() error) error {
 	var lastError error
 	for {
+		startTime := time.Now()
 		err := attempt()
 		if err == nil {
 			return nil
@@ -268,7 +296,7 @@ func retry(ctx context.Context, attempt func() error) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), lastError)
-		case <-time.After(statusPollInterval):
+		case <-time.After(min(max(statusPollInterval, 2*time.Since(startTime)), maxStatusPollInterval)):
 		}
 	}
 }

@@ -23,8 +23,7 @@ const (
 	powerLossTimeout = 30 * time.Second
 	// maxLogSize is the size above which a start rotates a process's log.
 	maxLogSize = 32 << 20
-
-	maxNodesPerCore = 4
+	// crowdedNiceness is the nice value of a crowded cluster's nodes.
 	crowdedNiceness = 10
 )
 
@@ -74,6 +73,7 @@ func (p Process) ReadLogTail(lineCount int) string {
 
 // execution is one run of a child.
 type execution struct {
+	// process is nil before the first run.
 	process *os.Process
 	exited  chan struct{}
 
@@ -106,7 +106,9 @@ func (e *execution) signal(signal syscall.Signal) {
 
 func (e *execution) kill() {
 	e.isEnding.Store(true)
-	e.signal(syscall.SIGKILL)
+	if e.process != nil {
+		e.signal(syscall.SIGKILL)
+	}
 	<-e.exited
 }
 
@@ -124,7 +126,11 @@ type child struct {
 }
 
 func (s *supervisor) newChild(process config.Process, kind Kind) *child {
-	return &child{supervisor: s, process: process, kind: kind, logPath: filepath.Join(s.directory, logDirectoryName, process.ID+".log")}
+	c := &child{supervisor: s, process: process, kind: kind, logPath: filepath.Join(s.directory, logDirectoryName, process.ID+".log")}
+	notStarted := &execution{exited: make(chan struct{}), state: StateStopped}
+	close(notStarted.exited)
+	c.current.Store(notStarted)
+	return c
 }
 
 func (c *child) describe() Process {
@@ -139,12 +145,11 @@ func (c *child) describe() Process {
 func (c *child) start() error {
 	c.actionMutex.Lock()
 	defer c.actionMutex.Unlock()
-	if previous := c.current.Load(); previous != nil {
-		if state := previous.getState(); state == StateRunning || state == StatePaused {
-			return nil
-		}
-		previous.kill()
+	previous := c.current.Load()
+	if state := previous.getState(); state == StateRunning || state == StatePaused {
+		return nil
 	}
+	previous.kill()
 	if c.isRetired.Load() {
 		return errors.New("the dev cluster is stopping")
 	}
@@ -189,12 +194,7 @@ func (c *child) buildCommand() *exec.Cmd {
 	return command
 }
 
-// isCrowded reports whether the child is a node that shares each core with many
-// others. Such a node gets one P, because idle Ps spin at every wakeup, and a
-// lower priority than the controllers, which would otherwise starve with the store.
-func (c *child) isCrowded() bool {
-	return c.kind == KindNode && len(c.supervisor.cluster.Nodes) > maxNodesPerCore*runtime.GOMAXPROCS(0)
-}
+func (c *child) isCrowded() bool { return c.kind == KindNode && c.supervisor.isCrowded }
 
 // run starts command, reports the outcome on started, and waits for the exit.
 func (c *child) run(command *exec.Cmd, started chan<- error) {
@@ -228,9 +228,7 @@ func (c *child) run(command *exec.Cmd, started chan<- error) {
 }
 
 func (c *child) kill() error {
-	if current := c.current.Load(); current != nil {
-		current.kill()
-	}
+	c.current.Load().kill()
 	return nil
 }
 

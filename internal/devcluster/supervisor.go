@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +22,12 @@ import (
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/emulation"
 	"example.com/cascade/internal/jsonhttp"
+)
+
+// A cluster is crowded if it exceeds both of these.
+const (
+	maxNodesPerCore     = 4
+	minCrowdedNodeCount = 32
 )
 
 // supervisorContact is the contents of the supervisor file. Only users who can
@@ -38,6 +46,12 @@ type supervisor struct {
 	lockFile    *os.File
 	servers     []*http.Server
 	children    []*child
+	// isCrowded is set if each core has many nodes. They then get one P each,
+	// because idle Ps spin at every wakeup, and a lower priority than the
+	// controllers, which would otherwise starve the store.
+	isCrowded bool
+	// isStaggered is set if start leaves the nodes to Cluster.startShards.
+	isStaggered bool
 
 	// firstCrash ends, with a cause, when a process first exits unasked.
 	firstCrash  context.Context
@@ -99,7 +113,12 @@ func (s *supervisor) start() (err error) {
 	for _, node := range s.cluster.Nodes {
 		s.children = append(s.children, s.newChild(node.Process, KindNode))
 	}
+	s.isCrowded = len(s.cluster.Nodes) > max(maxNodesPerCore*runtime.GOMAXPROCS(0), minCrowdedNodeCount)
+	s.isStaggered = s.isCrowded && !s.options.SkipWait && !slices.ContainsFunc(s.cluster.Nodes, isRestored)
 	for _, child := range s.children {
+		if s.isStaggered && child.kind == KindNode {
+			continue
+		}
 		if err := child.start(); err != nil {
 			return err
 		}
