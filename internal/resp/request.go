@@ -68,8 +68,7 @@ func (r *Request) Reset() {
 // AppendArgument adds a copy of argument to the request.
 func (r *Request) AppendArgument(argument []byte) {
 	start := len(r.buffer)
-	r.growBuffer(len(argument))
-	r.buffer = append(r.buffer, argument...)
+	r.appendChunk(argument, start+len(argument))
 	r.endArgument(start)
 }
 
@@ -77,13 +76,20 @@ func (r *Request) endArgument(start int) {
 	r.Arguments = append(r.Arguments, slices.Clip(r.buffer[start:]))
 }
 
-// growBuffer makes room for size more bytes. It moves the finished arguments
-// along with the buffer, so that they do not keep the old one alive.
-func (r *Request) growBuffer(size int) {
-	if cap(r.buffer)-len(r.buffer) >= size {
-		return
+// appendChunk appends part of an argument that will end at argumentEnd. The
+// buffer doubles, but stops soon after the end of a large argument, which is usually the last.
+func (r *Request) appendChunk(chunk []byte, argumentEnd int) {
+	if size := len(r.buffer) + len(chunk); size > cap(r.buffer) {
+		const minCapacity = 256
+		r.growBuffer(max(minCapacity, min(2*size, argumentEnd+argumentEnd/8)))
 	}
-	r.buffer = slices.Grow(r.buffer, max(size, 256))
+	r.buffer = append(r.buffer, chunk...)
+}
+
+// growBuffer moves the finished arguments along with the buffer, so that they
+// do not keep the old one alive.
+func (r *Request) growBuffer(capacity int) {
+	r.buffer = append(make([]byte, 0, capacity), r.buffer...)
 	offset := 0
 	for index, argument := range r.Arguments {
 		r.Arguments[index] = slices.Clip(r.buffer[offset : offset+len(argument)])
@@ -160,10 +166,7 @@ func (r *Reader) readArgument(request *Request) error {
 	if length > int64(MaxRequestSize-start) {
 		return newProtocolError("bulk_length=%d exceeds the limit of %d bytes per request", length, MaxRequestSize)
 	}
-	err = r.readBulk(int(length), func(chunk []byte) {
-		request.growBuffer(len(chunk))
-		request.buffer = append(request.buffer, chunk...)
-	})
+	err = r.readBulk(int(length), func(chunk []byte) { request.appendChunk(chunk, start+int(length)) })
 	if err != nil {
 		return err
 	}
