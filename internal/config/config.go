@@ -57,6 +57,9 @@ type Settings struct {
 	// ClientBufferSize bounds the requests and replies that a node holds for all
 	// its clients, in addition to MemoryBudget. One reply may take a quarter of it.
 	ClientBufferSize Size `yaml:"client_buffer_size"`
+	// FrameInterval is the least time between a busy primary's frames. It trades
+	// commit latency for the voters' processor time and fsyncs.
+	FrameInterval time.Duration `yaml:"frame_interval"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.
@@ -78,6 +81,7 @@ func NewCluster() *Cluster {
 			MinAckSetSize:    2,
 			MaxConnections:   20_000,
 			ClientBufferSize: 256 * MiB,
+			FrameInterval:    time.Millisecond,
 
 			StoreElectionTimeout: 400 * time.Millisecond,
 		},

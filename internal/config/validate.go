@@ -100,6 +100,7 @@ func (v *validator) checkSettings(s Settings) {
 	v.check(s.MinAckSetSize >= 2, "settings.min_ack_set_size", s.MinAckSetSize, "expected at least 2")
 	v.check(s.MaxConnections >= 1, "settings.max_connections", s.MaxConnections, "expected at least 1")
 	v.check(s.ClientBufferSize >= 16*MiB, "settings.client_buffer_size", s.ClientBufferSize, "expected at least 16MiB")
+	v.check(s.FrameInterval > 0 && s.FrameInterval <= 100*time.Millisecond, "settings.frame_interval", s.FrameInterval, "expected 1ns to 100ms")
 	v.check(s.StoreElectionTimeout >= 100*time.Millisecond && s.StoreElectionTimeout <= 50*time.Second,
 		"settings.store_election_timeout", s.StoreElectionTimeout, "expected 100ms to 50s")
 }

@@ -17,6 +17,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -59,6 +60,10 @@ type Options struct {
 	Shard      int
 	Engine     Engine
 	Replicator Replicator
+	// BatchInterval is the least time between batches that are in flight together.
+	// A longer one saves the voters processor time and adds half of itself to the
+	// mean latency (journal/batch-pacing.md). It defaults to 1 ms.
+	BatchInterval time.Duration
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Logger defaults to discarding.
@@ -77,8 +82,7 @@ type limits struct {
 	overlaySize int
 	// uncommittedSize bounds the payload that is ahead of heartbeats on a link.
 	uncommittedSize int
-	// batchInterval is the least time between batches that are in flight together,
-	// unless the payload reaches frameSize (journal/batch-pacing.md).
+	// A batch is sealed after batchInterval, or when its payload reaches frameSize.
 	batchInterval time.Duration
 	frameSize     int
 }
@@ -126,11 +130,13 @@ func New(options Options) *Executor {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	limits := defaultLimits
+	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
 	return &Executor{
 		shard:            options.Shard,
 		engine:           options.Engine,
 		replicator:       options.Replicator,
-		limits:           defaultLimits,
+		limits:           limits,
 		metrics:          newMetrics(options.Registerer),
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
