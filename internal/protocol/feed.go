@@ -101,6 +101,7 @@ func (r *Replica) admitFeed(f *feed) {
 	if f.Mode == ModeCommitted {
 		limit = r.commit
 	}
+	r.isChosen = r.isChosen || f.Mode == ModeCopy
 	// A leader's log ends the history. Any other node knows only its prefix.
 	compared := child.Sequence
 	if r.leadership == nil {

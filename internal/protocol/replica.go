@@ -125,7 +125,7 @@ type Replica struct {
 	isVerified bool
 	// hasFollowedPrimary is true once that primary was this node or its parent (F2).
 	hasFollowedPrimary bool
-	// isChosen is true once the log has matched the one that a failover chose (F3).
+	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
 	isChosen     bool
 	isReadable   bool
 	readableFrom gtid.Sequence

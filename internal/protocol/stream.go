@@ -152,14 +152,15 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 		return
 	}
 	r.failStream(s, string(refusal.Reason))
+	if refusal.Reason == RefusalPurged {
+		r.upstream.recordPurge(s.parent)
+	}
 	switch {
 	case s.mode == ModeCopy:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
-	case refusal.Reason == RefusalPurged:
-		r.upstream.recordPurge(s.parent)
-	case s.mode == ModeTail:
+	case s.mode == ModeTail && refusal.Reason != RefusalPurged:
 		r.observeLeaderLost()
 	}
 	r.advance()

@@ -44,17 +44,21 @@ func (s *simulation) checkRecovery() {
 	}
 }
 
-// checkWritesResume checks P4, and returns false if its conditions do not hold.
+// checkWritesResume checks P4 from the time that its conditions hold, and
+// returns false if they do not.
 func (s *simulation) checkWritesResume() bool {
-	startedAt := s.now
-	if s.runUntil(resumeTimeout, func() bool { return s.clients.lastWriteSentAt > startedAt }) {
-		s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-startedAt)/(5*time.Second))))]++
-		return true
+	startedAt, blockedAt := s.now, s.now
+	for !s.runUntil(time.Second, func() bool { return s.clients.lastWriteSentAt > startedAt }) {
+		if s.findBlocker() != "" {
+			if blockedAt = s.now; s.now-startedAt >= resumeTimeout {
+				return false
+			}
+		} else if s.now-blockedAt >= resumeTimeout {
+			s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
+		}
 	}
-	if s.findBlocker() == "" {
-		s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
-	}
-	return false
+	s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-blockedAt)/(5*time.Second))))]++
+	return true
 }
 
 // checkConvergence returns false if a failover has begun that P4 does not cover.

@@ -14,11 +14,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/cascade/internal/protocol"
 )
+
+const defaultSeedCount = 300
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
-	seedCount       = flag.Uint64("seed-count", 300, "number of seeds that TestSeeds runs")
+	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds that TestSeeds runs")
 	maxFailureCount = flag.Int("max-failures", 5, "number of failed seeds at which TestSeeds stops")
 	isSafetyOnly    = flag.Bool("safety-only", false, "ignore violations of liveness, so that only a safety check can catch a mutant")
 	isTraced        = flag.Bool("trace-steps", false, "print every step; use it with one seed or scenario")
@@ -64,10 +68,34 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&report, "\n%-28s %d", name, totals[name])
 	}
 	t.Log(report.String())
+	if totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
+		requireCoverage(t, totals)
+	}
+}
+
+// requireCoverage fails if the seeds passed without reaching the hard cases.
+func requireCoverage(t *testing.T, totals Statistics) {
+	names := []string{
+		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "reparenting_run", "resumed_with_dead_nodes",
+		string(protocol.EventSwitchover), string(protocol.EventAckSetChanged), string(protocol.EventErrant), string(protocol.EventRebuild),
+	}
+	for _, f := range faults {
+		names = append(names, "fault_"+f.name)
+	}
+	for _, name := range names {
+		if totals[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+	// Most runs must end in a state in which P4 promises writes.
+	blockedCount := totals["blocked_by_lost_disks"] + totals["blocked_by_errant_voters"] + totals["blocked_by_ambiguous_conflict"]
+	if blockedCount > totals["seeds"]/10 {
+		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a tenth", blockedCount, totals["seeds"])
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range 2 * *scenarioSeedCount {
 		var firstTrace, secondTrace bytes.Buffer
 		first, _ := Run(seed, &firstTrace)
 		_, _ = Run(seed, &secondTrace)

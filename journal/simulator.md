@@ -1,0 +1,77 @@
+# The simulator's design, and what it found
+
+## Problem
+
+An abstract model had checked the commit, ack set and failover rules. The code, the boot rules, the tree and all of liveness had
+only been reasoned about.
+
+## Design choices
+
+**Blocking disk code in a deterministic run.** Calling `wal.Sync` atomically at a scheduled time is simplest, but then nothing is
+appended during an fsync and no crash falls inside `Truncate` or recovery. Each disk goroutine is therefore an `iter.Pull`
+coroutine that sleeps in the fake fsync. Only this was built. It also let `datadir` run unchanged.
+
+**An invariant, not only the promises.** P1 fails only when a write is really lost, which takes a bug and then two or three more
+faults. The checker also requires at every step that the holders of the history satisfy the published rule; most mutants of C, A
+and D fail that within 100 seeds. A second invariant, that the publishable candidate has the whole history, came later: F6's
+refusal to truncate committed frames turns several broken F2 and F3 rules into a stuck failover, not a loss.
+
+**Seeds and scenarios.** In the first run, 2,000 seeds and the liveness scenarios left 23 of 76 mutants alive. Seven were
+redundant. Nearly all the rest need a long exact sequence, such as a CAS that lands after the ack set has gone ABC, AC, ABC, and
+got a script. Scripts also outlive changes to the code, which renumber the seeds.
+
+**Speed.** A seed is about 5,900 events and 10 to 13 ms of CPU. `wal` read 512 KiB for every seek, even in a 512-byte segment; the
+read is now capped at the segment size (that and the applier's buffer were 16% of the profile). 4,000 seeds took 7.8 s in one
+process with 16 threads and 4.3 s in 16 processes, on a busy machine, so long runs use processes.
+
+## Bugs found
+
+Fault-free runs, crashes and partitions passed from the start. No seed lost a write without forged frames.
+
+| finding | fix |
+|---|---|
+| A primary published a voter's old incarnation, dropped the follower of the new one, and panicked on its next acknowledgement. | Publication keeps a follower of the same ID. |
+| An epoch boundary inside an errant frame made `Truncate` fail, so the node exited at every start. | `Truncate` rounds down to a frame boundary. |
+| Voters took the commit sequence of an unpublished candidate, whose storage could be errant. | Only a published primary's counts. |
+| **D2 was too weak.** The watermark was a sequence, so an old disk with a longer, discarded suffix passed. | It is a GTID. |
+| **D2 was too strict.** A member behind every retained log was needed to revoke and then to follow, but a rebuild cost its incarnation. Failover waited for the dead primary for good. | See below. |
+| No node could donate a snapshot while there was no primary, and the candidate needed rebuilt voters. | A node whose log was chosen may donate. |
+| A candidate whose source had purged what it needed gave up, but never fetched a snapshot. | It does, and the source may donate. |
+| A rebuild took the nearest donor, which could be as stale as the node, in an endless loop. | Nodes that answered "purged" come first. |
+| A candidate with a flipped bit in its unapplied log answered "purged", and its followers rebuilt in a loop. | The node restarts, and recovery finds the damage. |
+| Voters excluded for a log conflict did not count as followers either. One errant witness also excluded every healthy log in turn. | They may follow, and a third log decides the conflict. |
+| Errant voters were nominated for their longer logs, refused, and cost 5 s each. | The candidate closest to the chosen log wins. |
+| A recalled voter never heard that it could leave again. | Such voters keep getting announcements. |
+| P5: the primary added a voter that had just moved away. Under `all`, writes stalled for 66 and 179 ms (2 of 100,000 seeds). | A new member needs an open stream. |
+| A restarted voter that streamed from another replica counted as having followed a primary, which skipped F2's wait. | Separate flags. |
+| A recovery source that the plan made a reader was never fenced. | It counts as the ack set. |
+
+### Rebuilding an ack set member
+
+The first fix let the leader consent to the loss of the incarnation when the other voters could repeat the revocation. That was
+the wrong guess: once seeds kept nodes dead, 4 of 10,000 deadlocked, since with three voters there is no other. The cause was the
+rule. A snapshot is a prefix of the committed history, so one that ends at or after the old log holds every frame of that log that
+can ever commit, and the promise stays in the state file. The voter now saves where its log ended, answers fences during the
+transfer, and keeps its incarnation unless the snapshot is older. The consent message is gone.
+
+## Failures that were the simulator's
+
+Each changed the fault model or a model of the environment, and is listed so that it can be judged.
+
+- A bit flip before a torn sync marker looked like a torn tail. D2 excludes that, so flips now precede a marker known to be durable.
+- A forged log whose fork point was unreadable won F3 and lost a committed write, because a purged position proves no conflict.
+  From the replies alone this is the same as a healthy voter with a witness far behind. Forged logs are now neither purged nor flipped. In
+  production it takes an errant suffix longer than `log_retention`, or damage at the fork, on a voter that the failover needs.
+- Forged frames padded an old disk up to its watermark. The two faults no longer combine.
+- Packets for a paused process waited for a retransmission, which stretched a 200 ms stall and caused one failover.
+- The model lacked three things that the node does: it redelivers the record after boot, quarantines a corrupt log, and takes a snapshot of an empty donor.
+- The conditions of P4 missed errant members, blockers that appear after writes have resumed, and one that ended just before the
+  deadline. The 30 s now count from when the conditions hold, as the promise says.
+
+## Known limits
+
+F2's 5 s wait repeats in each attempt, so several failed attempts with a member missing add up. docs/simulator.md has the
+distribution of recovery times.
+
+A log is compared only with the replies that have arrived. A voter outside the ack set is not awaited, so the same conflict can
+block one attempt and go unseen in the next. That risks adopting forged frames, never a committed write.
