@@ -11,7 +11,7 @@ Timeouts were expected to be the whole story. The first three runs of the failov
 because of what the server told the clients:
 
 1. **Dead replicas stayed in `CLUSTER SLOTS`.** Libraries kept sending a share of their reads to the killed node: in a
-   minute, node-redis completed about 20 payments, where it otherwise does 2,500. The controller now publishes the unavailable nodes.
+   minute, node-redis completed about 20 payments, where it otherwise does about 2,000. The controller now publishes the unavailable nodes.
 2. **redis-py still never recovered.** `FCALL` was advertised with movable keys, as in Valkey, so redis-py sent `COMMAND GETKEYS`
    to its default node before every call, and does not replace that node when the lookup fails. Every Cascade function has a
    key in position 3, so `COMMAND` now says that. It also saves a round trip per call.
