@@ -22,6 +22,10 @@ import (
 	"example.com/cascade/internal/wakeup"
 )
 
+// maxTailBacklog is about 12 MB of payments, and several times what a voter
+// that streams from another voter trails the primary by at full load.
+const maxTailBacklog = 50_000
+
 // instance is one life of a replica, from opening its data to closing it.
 type instance struct {
 	*node
@@ -104,6 +108,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FailureTimeout: settings.FailureTimeout,
 		MinAckSetSize:  settings.MinAckSetSize,
+		MaxTailBacklog: maxTailBacklog,
 	})
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,

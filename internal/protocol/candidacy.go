@@ -98,7 +98,7 @@ func (r *Replica) copyChosenLog() {
 	case last.Sequence >= chosen.Sequence:
 		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
 	case r.upstream.current == nil && r.upstream.retry.isDue(r.now, reconnectInterval):
-		r.upstream.current = r.openStream(source{c.nomination.Source, ModeCopy, r.state.PromisedEpoch})
+		r.upstream.current = r.openStream(source{parent: c.nomination.Source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
 	}
 }
 

@@ -67,6 +67,10 @@ func (r *Replica) advanceFeeds() {
 	// Backwards, since a refusal removes its feed.
 	for index := len(r.feeds) - 1; index >= 0; index-- {
 		f := r.feeds[index]
+		if f.IsStandby && !f.isStarted && r.isActive() && !r.isVerified {
+			r.deferFeed(f) // Sibling relays often start together.
+			continue
+		}
 		if !r.canServe(f) {
 			r.refuseFeed(f, Refusal{Reason: RefusalUnavailable})
 			continue
@@ -111,11 +115,11 @@ func (r *Replica) admitFeed(f *feed) {
 	case r.log.History().CommonPrefix(f.Log.History) < compared:
 		r.markConflict(f)
 	case child.Sequence > limit:
-		if f.notice.isDue(r.now, FeedHeartbeatInterval) {
-			r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
-		}
+		r.deferFeed(f)
 	case child.Sequence < r.log.Base():
 		r.refuseFeed(f, Refusal{Reason: RefusalPurged})
+	case r.shouldRedirect(f):
+		r.refuseFeed(f, Refusal{Reason: RefusalFarBehind})
 	default:
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
@@ -127,6 +131,22 @@ func (r *Replica) admitFeed(f *feed) {
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
 	}
+}
+
+// deferFeed keeps the child waiting.
+func (r *Replica) deferFeed(f *feed) {
+	if f.notice.isDue(r.now, FeedHeartbeatInterval) {
+		r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
+	}
+}
+
+// shouldRedirect reports whether a returning voter should catch up from another
+// node, because that transfer would delay the frames that commits wait for
+// (T5). A voter that reaches no other node gets a committed feed from this one.
+func (r *Replica) shouldRedirect(f *feed) bool {
+	l := r.leadership
+	return f.Mode == ModeTail && l.isPublished && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
+		!containsIncarnation(l.configuration.AckSet, f.Child) && r.getBlockedDuration() <= r.options.FailureTimeout
 }
 
 func (r *Replica) markConflict(f *feed) {

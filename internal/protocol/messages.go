@@ -124,6 +124,8 @@ type Subscription struct {
 	Epoch gtid.Epoch
 	// Log is the child's log. The stream continues after it.
 	Log gtid.Checkpoint
+	// IsStandby marks a second stream, on which the child does not depend.
+	IsStandby bool
 }
 
 // Stamp is a moment at which a primary was confirmed. It travels down the
@@ -179,6 +181,7 @@ const (
 	RefusalBehind      RefusalReason = "parent is behind"
 	RefusalUnavailable RefusalReason = "parent is unavailable"
 	RefusalPurged      RefusalReason = "parent has purged the next frame"
+	RefusalFarBehind   RefusalReason = "catch up from another voter first"
 	RefusalConflict    RefusalReason = "histories conflict"
 )
 

@@ -94,6 +94,9 @@ type Options struct {
 	// FailureTimeout is the silence after which a peer counts as lost.
 	FailureTimeout time.Duration
 	MinAckSetSize  int
+	// MaxTailBacklog is the number of transactions by which a voter outside the
+	// ack set may be behind and still catch up from the primary.
+	MaxTailBacklog gtid.Sequence
 }
 
 // Replica is the protocol state of one node of any role.

@@ -62,7 +62,7 @@ func (r *Replica) GetStatus() Status {
 		status.Parent = r.upstream.current.parent
 	}
 	for _, f := range r.feeds {
-		if f.isStarted {
+		if f.isStarted && !f.IsStandby {
 			status.Children = append(status.Children, f.Child.ID)
 		}
 	}

@@ -11,9 +11,10 @@ import (
 
 // source is what a stream subscribes to.
 type source struct {
-	parent string
-	mode   Mode
-	epoch  gtid.Epoch
+	parent    string
+	mode      Mode
+	epoch     gtid.Epoch
+	isStandby bool
 }
 
 // stream is the child's end of a subscription. One that is not in
@@ -28,7 +29,8 @@ type stream struct {
 	// equals the parent's up to it.
 	received   gtid.Position
 	isAccepted bool
-	isBehind   bool // received is short of the parent's commit sequence
+	isBehind   bool  // received is short of the parent's commit sequence
+	stamp      Stamp // the newest received
 	round      uint64
 	lastAck    Ack
 
@@ -39,7 +41,9 @@ func (r *Replica) openStream(from source) *stream {
 	u := &r.upstream
 	u.lastStreamID++
 	log := r.getCheckpoint()
-	r.effects.OpenStream(u.lastStreamID, from.parent, Subscription{Child: r.getMember(), Mode: from.mode, Epoch: from.epoch, Log: log})
+	r.effects.OpenStream(u.lastStreamID, from.parent, Subscription{
+		Child: r.getMember(), Mode: from.mode, Epoch: from.epoch, Log: log, IsStandby: from.isStandby,
+	})
 	return &stream{
 		id: u.lastStreamID, source: from, start: log.Position(), startStamp: r.stamp, received: log.Position(),
 		openedAt: r.now, heardAt: r.now, progressAt: r.now,
@@ -90,8 +94,8 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 			r.markCurrent(shipment.Stamp)
 		}
 	}
-	if shipment.Stamp.isAfter(s.startStamp) && !r.stamp.isAfter(shipment.Stamp) && shipment.Stamp != r.upstream.lastStamp {
-		s.progressAt, r.upstream.lastStamp = r.now, shipment.Stamp
+	if shipment.Stamp.isAfter(s.stamp) {
+		s.progressAt, s.stamp = r.now, shipment.Stamp
 	}
 	if s.mode == ModeTail {
 		s.round, s.progressAt = shipment.Round, r.now
@@ -156,6 +160,9 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 		r.upstream.recordPurge(s.parent)
 	}
 	switch {
+	case s.isStandby:
+	case refusal.Reason == RefusalFarBehind:
+		r.upstream.isRedirected = true
 	case s.mode == ModeCopy:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
@@ -198,7 +205,7 @@ func (r *Replica) failStream(s *stream, reason string) {
 }
 
 func (r *Replica) closeStreams(isSelected func(*stream) bool) {
-	for _, slot := range []**stream{&r.upstream.current, &r.upstream.probe} {
+	for _, slot := range []**stream{&r.upstream.current, &r.upstream.probe, &r.upstream.standby} {
 		if s := *slot; s != nil && isSelected(s) {
 			*slot = nil
 			r.effects.CloseStream(s.id)

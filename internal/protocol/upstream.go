@@ -16,7 +16,9 @@ type upstream struct {
 	// ancestors lists the nodes above this one, the parent last. It is shared
 	// with feeds, and so replaced rather than modified.
 	ancestors []string
-	lastStamp Stamp
+	// standby is a relay's second stream. See advanceStandby.
+	standby      *stream
+	standbyRetry pacer
 
 	planned source
 	// plannedError is the last failure of a stream from the planned parent.
@@ -34,10 +36,12 @@ type upstream struct {
 	isSearchNext bool
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
 	needsPrimary bool
+	// isRedirected is true if the primary has sent this voter to catch up elsewhere.
+	isRedirected bool
 }
 
 func (u *upstream) findStream(id StreamID) *stream {
-	for _, s := range []*stream{u.current, u.probe} {
+	for _, s := range []*stream{u.current, u.probe, u.standby} {
 		if s != nil && s.id == id {
 			return s
 		}
@@ -73,7 +77,7 @@ func (r *Replica) getPlannedSource() source {
 		if r.leader.epoch != r.state.PromisedEpoch || !r.isPromiseSaved() {
 			return source{}
 		}
-		planned = source{r.leader.id, ModeTail, r.leader.epoch}
+		planned = source{parent: r.leader.id, mode: ModeTail, epoch: r.leader.epoch}
 	}
 	if planned.parent == r.options.ID {
 		return source{}
@@ -94,8 +98,9 @@ func (r *Replica) advanceUpstream() {
 	}
 	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
 	if isWorking {
-		u.workingAt, u.tried, u.purged, u.needsPrimary = r.now, nil, nil, false
+		u.workingAt, u.tried, u.purged, u.needsPrimary, u.isRedirected = r.now, nil, nil, false, false
 	}
+	r.advanceStandby(isWorking)
 	r.expireProbe(isWorking)
 	if u.probe != nil {
 		return
@@ -144,7 +149,7 @@ func (r *Replica) considerProbe(stamp Stamp) {
 	if probe.mode != ModeTail && u.current != nil && !r.isSilent(u.current) && !stamp.isAfter(probe.startStamp) {
 		return
 	}
-	r.closeStreams(func(s *stream) bool { return s != probe })
+	r.closeStreams(func(s *stream) bool { return s == u.current })
 	u.current, u.probe, probe.progressAt = probe, nil, r.now
 	if probe.source == u.planned {
 		u.plannedError = ""
@@ -157,7 +162,7 @@ func (r *Replica) considerProbe(stamp Stamp) {
 func (r *Replica) shouldSearch() bool {
 	u := &r.upstream
 	return r.now >= u.search.dueAt &&
-		(len(u.purged) > 0 || r.record.PrimaryEpoch > 0 && (!r.isVoter() || r.now-u.workingAt >= parentTimeout))
+		(len(u.purged) > 0 || u.isRedirected || r.record.PrimaryEpoch > 0 && (!r.isVoter() || r.now-u.workingAt >= parentTimeout))
 }
 
 // probeNextParent tries each other node once. If some lack the next frame and
