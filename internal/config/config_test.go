@@ -50,6 +50,18 @@ func TestLoadAppliesDefaultsAndMerges(t *testing.T) {
 	}
 }
 
+func TestDocumentedExampleIsValid(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, example, _ := strings.Cut(string(manual), "```yaml\n")
+	example, _, _ = strings.Cut(example, "```")
+	if _, err := parse(FileName, []byte(example)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestCreateRoundTrips(t *testing.T) {
 	expected, path := loadSample(t), filepath.Join(t.TempDir(), FileName)
 	if err := expected.Create(path); err != nil {

@@ -175,7 +175,7 @@ func (s *supervisor) close() {
 		}
 		_ = runOnAll(s.children, (*child).retire)
 		_ = os.Remove(filepath.Join(s.directory, supervisorFileName))
-		_ = s.lockFile.Close()
+		unlockDirectory(s.lockFile)
 	})
 }
 
@@ -203,11 +203,17 @@ func lockDirectory(directory string) (*os.File, error) {
 	return file, nil
 }
 
+// unlockDirectory does not rely on Close, as a concurrent fork may hold a copy of the descriptor.
+func unlockDirectory(file *os.File) {
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+	_ = file.Close()
+}
+
 // isLocked tells a running supervisor from the files of one that was killed.
 func isLocked(directory string) bool {
 	file, err := lockDirectory(directory)
 	if err == nil {
-		_ = file.Close()
+		unlockDirectory(file)
 	}
 	return errors.Is(err, syscall.EWOULDBLOCK)
 }

@@ -138,3 +138,30 @@ func TestHasIssued(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkTLS measures the cost of TLS. With -cpu 1, its times are the CPU time of both ends.
+func BenchmarkTLS(b *testing.B) {
+	plain, err := New(Options{})
+	requireNoError(b, err)
+	networks := map[string]*Network{"plain": plain, "tls": createNetwork(b, createAuthority(b), "node", loopbackHosts)}
+	for _, name := range []string{"plain", "tls"} {
+		network := networks[name]
+		address := startEchoServer(b, network.Listen)
+		b.Run(name+"/connect", func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, checkEcho(network.Dial(b.Context(), address)))
+			}
+		})
+		b.Run(name+"/echo-16KiB", func(b *testing.B) {
+			connection, err := network.Dial(b.Context(), address)
+			requireNoError(b, err)
+			defer connection.Close()
+			message := make([]byte, 16<<10)
+			for b.Loop() {
+				_, writeErr := connection.Write(message)
+				_, readErr := io.ReadFull(connection, message)
+				requireNoError(b, errors.Join(writeErr, readErr))
+			}
+		})
+	}
+}

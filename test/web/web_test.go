@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/bench"
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/devcluster"
 	"example.com/cascade/internal/devcluster/devtest"
@@ -190,11 +191,19 @@ func TestViewerSeesNoActions(t *testing.T) {
 
 var screenshotPath = flag.String("screenshot", "", "file for the documentation's screenshot, which TestFullTopology takes")
 
-// TestFullTopology draws all 29 nodes after a few changes of primary.
+// TestFullTopology draws all 29 nodes under load, after a few changes of primary.
 func TestFullTopology(t *testing.T) {
 	const shardCount = 4
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: shardCount, Topology: devcluster.TopologyFull})
 	page := openPage(t, cluster, "")
+	options := bench.NewDevOptions(cluster)
+	options.AccountCount = 1000
+	payments, err := bench.Open(t.Context(), options)
+	requireNoError(t, err)
+	defer payments.Close()
+	run, err := payments.Start(t.Context(), bench.Schedule{Rate: 100})
+	requireNoError(t, err)
+	defer run.Stop()
 	for shard := range shardCount {
 		_, err := cluster.Admin.Execute(t.Context(), adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &shard, Reason: "kernel upgrade"}, nil)
 		requireNoError(t, err)
@@ -212,7 +221,7 @@ func TestFullTopology(t *testing.T) {
 	page.click(`[data-node="s0-relay1"] rect`)
 	page.waitForText("#node h3", "s0-relay1")
 	if *screenshotPath != "" {
-		page.run("resize the window", chromedp.EmulateViewport(1440, 1120))
+		page.run("resize the window", chromedp.EmulateViewport(1440, 1000))
 		image, err := chromedp.Run(page.ctx, chromedp.CaptureScreenshot())
 		requireNoError(t, err)
 		requireNoError(t, os.WriteFile(*screenshotPath, image, 0o644))
