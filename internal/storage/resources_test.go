@@ -3,13 +3,20 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/fsutil"
+	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/writeset"
 )
 
@@ -121,6 +128,79 @@ func TestCacheGrowsAndStaysWarmWithoutReads(t *testing.T) {
 		t.Errorf("the cache holds %d of %d written keys, expected 95%%", hitCount, load.keyCount)
 	}
 	requireNoError(t, engine.Close())
+}
+
+func TestCacheSuccessorReceivesUpdatesAfterTheCopy(t *testing.T) {
+	hasher := keyHasher(math.MaxUint64)
+	previous, grown := newCache(4*cacheSetSize, nil), newCache(16*cacheSetSize, nil)
+	defer previous.release()
+	defer grown.release()
+	update := func(key, value string, sequence gtid.Sequence) {
+		previous.update(hasher.hashKey([]byte(key)), []byte(key), []byte(value), value != "", sequence)
+	}
+	for _, key := range []string{"unchanged", "overwritten", "deleted"} {
+		update(key, "old", 1)
+	}
+	previous.successor = grown
+	previous.copyTo(grown, hasher)
+	update("overwritten", "new", 2)
+	update("deleted", "", 2)
+	for key, expected := range map[string]string{"unchanged": "old", "overwritten": "new", "deleted": ""} {
+		if actual, _ := grown.get(hasher.hashKey([]byte(key)), []byte(key), 2, nil); string(actual) != expected {
+			t.Errorf("successor has value=%q for key=%s, expected %q", actual, key, expected)
+		}
+	}
+}
+
+func TestApplyWaitsWhileCompactionIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Only compaction reads buckets here, and it does so at offsets above zero.
+		unblocked := make(chan struct{})
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset > 0 && strings.HasSuffix(operation.Path, runSuffix) {
+				<-unblocked
+			}
+			return nil
+		}))
+		engine, load, expected := openEngine(t, newTestOptions(fs, 0)), newWorkload(0, 300), newModel()
+		var applier sync.WaitGroup
+		applier.Go(func() { load.applyFrames(t, engine, expected, 600) })
+		time.Sleep(time.Minute)
+		if metrics := engine.Metrics(); metrics.RunCount != stallRunCount || metrics.CompactionDebtBytes == 0 {
+			t.Errorf("Metrics() = %+v, expected run_count=%d and compaction debt", metrics, stallRunCount)
+		}
+		close(unblocked)
+		applier.Wait()
+		if stallSeconds := engine.Metrics().StallSeconds; stallSeconds < time.Minute.Seconds() {
+			t.Errorf("stall_seconds=%g, expected the minute for which compaction was blocked", stallSeconds)
+		}
+		requireNoError(t, load.compareEngine(t, engine, expected))
+		requireNoError(t, engine.Close())
+	})
+}
+
+func TestExportedFilesNeverChange(t *testing.T) {
+	options, load := newTestOptions(vfs.NewMem(), 0), newWorkload(0, 10)
+	engine := openEngine(t, options)
+	readExport := func() (contents [][]byte) {
+		names, err := fsutil.ListSorted(options.FS, "export")
+		requireNoError(t, err)
+		for _, name := range names {
+			data, err := fsutil.ReadFile(options.FS, options.FS.PathJoin("export", name))
+			requireNoError(t, err)
+			contents = append(contents, data)
+		}
+		return contents
+	}
+	load.applyToKeys(t, engine, writeset.PutRecord, 0, 5, []byte("record"))
+	_, err := engine.Export("export")
+	requireNoError(t, err)
+	expected := readExport()
+	load.applyToKeys(t, engine, writeset.PutRecord, 5, 10, []byte("record"))
+	requireNoError(t, engine.Close())
+	if !slices.EqualFunc(readExport(), expected, bytes.Equal) {
+		t.Error("an exported file changed when the engine flushed more records")
+	}
 }
 
 func TestFrameLargerThanTheMemtable(t *testing.T) {

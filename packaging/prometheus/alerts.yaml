@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "Storage on {{ $labels.instance }} spends over 10% of its time waiting for background work."
 
+      - alert: CascadeFiltersExceedMemoryBudget
+        expr: cascade_node_storage_unloaded_filter_bytes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The filters on {{ $labels.instance }} do not fit in memory, so payments read the disk. Raise memory_budget."
+
       - alert: CascadeCertificateExpiring
         expr: cascade_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
