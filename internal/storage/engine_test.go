@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ import (
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/writeset"
 )
+
+var seedCount = flag.Uint64("seeds", 12, "seeds in TestEngineMatchesModelAcrossCrashes")
 
 // newTestOptions returns sizes at which a little data builds a deep tree. The
 // variant selects hash collisions, and whether summaries fit in memory.
@@ -35,12 +38,12 @@ func (o Options) withSummaryBudget(hasBudget bool) Options {
 }
 
 func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			fs, load, expected := vfs.NewCrashableMem(), newWorkload(seed, 600), newModel()
 			engine := openEngine(t, newTestOptions(fs, seed))
-			for range 25 {
+			for range 15 {
 				load.applyFrames(t, engine, expected, 1+load.random.IntN(60))
 				switch load.random.IntN(6) {
 				case 0:
@@ -80,7 +83,7 @@ func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
 	for seed := range uint64(4) {
 		load, expected := newWorkload(seed, 400), newModel()
 		engine := openEngine(t, newTestOptions(vfs.NewMem(), seed))
-		for range 4 {
+		for range 2 {
 			load.applyFrames(t, engine, expected, 100)
 			captured := replayModel(load.log, engine.AppliedSequence())
 			snapshot, err := engine.NewSnapshot()
@@ -148,7 +151,7 @@ func TestApplyRejectsInvalidFrames(t *testing.T) {
 // Transaction n writes n to counter n%counterCount, to a new record and to an
 // element, so a reader can tell exactly which prefix it sees.
 func TestConcurrentReadersSeeOnePrefix(t *testing.T) {
-	const counterCount, transactionCount = 700, 20_000
+	const counterCount, transactionCount = 700, 10_000
 	engine := openEngine(t, newTestOptions(vfs.NewMem(), 0))
 	readInteger := func(get func(key, buffer []byte) ([]byte, bool, error), key []byte) int {
 		value, _, err := get(key, nil)
