@@ -15,11 +15,15 @@ import (
 )
 
 const (
-	// pollTimeout allows for a TLS handshake over a long, lossy link.
-	pollTimeout = 2 * time.Second
-	// A caller stops waiting for a poll sooner, so that silent nodes cannot keep
-	// a status from taking under a second. The poll goes on for the next caller.
-	reachableWait   = 700 * time.Millisecond
+	pollTimeout = 4 * time.Second
+	// A caller gives up on a node sooner, once it has heard from no node for
+	// silenceTimeout. Silent nodes then cannot hold a status up for a second, and
+	// a controller that is itself slow does not blame the nodes.
+	silenceTimeout = 600 * time.Millisecond
+	// A node's first poll includes a TLS handshake, perhaps over a long, lossy link.
+	firstSilenceTimeout = 2 * time.Second
+	// unreachableWait is all that a node gets which did not answer last time.
+	// Its poll goes on, for the next caller.
 	unreachableWait = 50 * time.Millisecond
 )
 
@@ -40,12 +44,20 @@ type observedNode struct {
 	trend  planner.Trend
 	// polledAt is when the last poll ended.
 	polledAt time.Time
-	// pollDone is nil unless a poll is in flight, which callers await until waitDeadline.
-	pollDone     chan struct{}
-	waitDeadline time.Time
+	// poll is nil unless one is in flight.
+	poll *poll
 	// events holds the node's events that takeEvents has not returned.
 	events        []protocol.Event
 	lastEventTime time.Time
+}
+
+// poll is one request for a node's status, which concurrent callers share.
+type poll struct {
+	node      *observedNode
+	startedAt time.Time
+	// endedAt is zero until done is closed.
+	endedAt time.Time
+	done    chan struct{}
 }
 
 func newObserver(client *nodeapi.Client, minAckSetSize int) *observer {
@@ -55,28 +67,17 @@ func newObserver(client *nodeapi.Client, minAckSetSize int) *observer {
 // observe returns shards, sorted by ID, with the health of their nodes. It polls,
 // all at once, the nodes that were last polled more than maxAge ago.
 func (o *observer) observe(ctx context.Context, shards fleet, maxAge time.Duration) []planner.Shard {
-	type poll struct {
-		done     chan struct{}
-		deadline time.Time
-	}
-	var polls []poll
+	var polls []*poll
 	o.mutex.Lock()
 	for _, shard := range shards {
 		for _, spec := range shard.Layout.Nodes {
 			if node := o.getNode(spec); time.Since(node.polledAt) >= maxAge {
-				o.startPoll(spec, node)
-				polls = append(polls, poll{node.pollDone, node.waitDeadline})
+				polls = append(polls, o.startPoll(spec, node))
 			}
 		}
 	}
 	o.mutex.Unlock()
-	for _, poll := range polls {
-		select {
-		case <-poll.done:
-		case <-time.After(time.Until(poll.deadline)):
-		case <-ctx.Done():
-		}
-	}
+	o.waitForPolls(ctx, polls)
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -87,6 +88,47 @@ func (o *observer) observe(ctx context.Context, shards fleet, maxAge time.Durati
 	return observed
 }
 
+func (o *observer) waitForPolls(ctx context.Context, polls []*poll) {
+	var answeredAt time.Time
+	for len(polls) > 0 && ctx.Err() == nil {
+		o.mutex.Lock()
+		for _, p := range polls {
+			if p.endedAt.After(answeredAt) {
+				answeredAt = p.endedAt
+			}
+		}
+		polls = slices.DeleteFunc(polls, func(p *poll) bool { return p.isSettled(answeredAt) })
+		o.mutex.Unlock()
+		// Checking at intervals, and not after each answer, keeps a fleet-wide poll linear.
+		timeout, cancel := context.WithTimeout(ctx, unreachableWait)
+		for _, p := range polls {
+			select {
+			case <-p.done:
+			case <-timeout.Done():
+			}
+		}
+		cancel()
+	}
+}
+
+// isSettled reports whether a caller that last heard from any node at answeredAt
+// should stop waiting, and if so marks a silent node. The caller holds the mutex.
+func (p *poll) isSettled(answeredAt time.Time) bool {
+	silence := min(time.Since(p.startedAt), time.Since(answeredAt))
+	switch node := p.node; {
+	case !p.endedAt.IsZero():
+	case node.polledAt.IsZero():
+		return silence >= firstSilenceTimeout
+	case !node.health.Reachable:
+		return time.Since(p.startedAt) >= unreachableWait
+	case silence < silenceTimeout:
+		return false
+	default:
+		node.health.Reachable, node.health.Error = false, fmt.Sprintf("no answer within timeout=%v", silenceTimeout)
+	}
+	return true
+}
+
 func (o *observer) getNode(spec topology.NodeSpec) *observedNode {
 	key := nodeKey{spec.ID, spec.AdminAddress}
 	if o.nodes[key] == nil {
@@ -95,18 +137,12 @@ func (o *observer) getNode(spec topology.NodeSpec) *observedNode {
 	return o.nodes[key]
 }
 
-// startPoll starts a poll of node unless one is in flight. The caller holds the mutex.
-func (o *observer) startPoll(spec topology.NodeSpec, node *observedNode) {
-	if node.pollDone != nil {
-		return
+// startPoll returns node's poll in flight, or a new one. The caller holds the mutex.
+func (o *observer) startPoll(spec topology.NodeSpec, node *observedNode) *poll {
+	if node.poll != nil {
+		return node.poll
 	}
-	wait := unreachableWait
-	if node.polledAt.IsZero() {
-		wait = pollTimeout
-	} else if node.health.Reachable {
-		wait = reachableWait
-	}
-	node.pollDone, node.waitDeadline = make(chan struct{}), time.Now().Add(wait)
+	node.poll = &poll{node: node, startedAt: time.Now(), done: make(chan struct{})}
 	go func(eventsAfter time.Time) {
 		ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 		defer cancel()
@@ -118,6 +154,7 @@ func (o *observer) startPoll(spec topology.NodeSpec, node *observedNode) {
 		defer o.mutex.Unlock()
 		node.finishPoll(status, err)
 	}(node.lastEventTime)
+	return node.poll
 }
 
 func checkIdentity(spec topology.NodeSpec, status nodeapi.NodeStatus) error {
@@ -128,8 +165,10 @@ func checkIdentity(spec topology.NodeSpec, status nodeapi.NodeStatus) error {
 }
 
 func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
-	close(n.pollDone)
-	n.pollDone, n.polledAt = nil, time.Now()
+	n.polledAt = time.Now()
+	n.poll.endedAt = n.polledAt
+	close(n.poll.done)
+	n.poll = nil
 	if err != nil {
 		n.health.Reachable, n.health.Error = false, err.Error()
 		return
@@ -148,12 +187,7 @@ func (o *observer) assess(id int, stored topology.Shard) planner.Shard {
 	now := time.Now()
 	shard := planner.Shard{ID: id, Shard: stored, MinAckSetSize: o.minAckSetSize, Health: make(map[string]planner.Health)}
 	for _, spec := range stored.Layout.Nodes {
-		node := o.getNode(spec)
-		health := node.health
-		if health.Reachable && node.pollDone != nil && now.After(node.waitDeadline) {
-			health.Reachable, health.Error = false, fmt.Sprintf("no answer within timeout=%v", reachableWait)
-		}
-		shard.Health[spec.ID] = health
+		shard.Health[spec.ID] = o.getNode(spec).health
 	}
 	for _, spec := range stored.Layout.Nodes {
 		node, health := o.getNode(spec), shard.Health[spec.ID]
