@@ -68,7 +68,11 @@ func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
 		return fmt.Errorf("apply frames up to gtid=%s: %w", last.Position().GTID, err)
 	}
 	i.executor.ObserveApplied()
-	i.applier.appliedAt.Store(time.Now().UnixNano())
+	now := time.Now()
+	for _, f := range frames {
+		i.metrics.applyDelay.Observe(now.Sub(f.Time()).Seconds())
+	}
+	i.applier.appliedAt.Store(now.UnixNano())
 	i.applier.frameTime.Store(last.Time().UnixNano())
 	if needsChecksum {
 		return i.startChecksum(last.Position().GTID)

@@ -19,6 +19,7 @@ type metrics struct {
 	registry         *prometheus.Registry
 	events           *prometheus.CounterVec
 	failoverDuration *prometheus.HistogramVec
+	applyDelay       prometheus.Histogram
 	storeFailures    prometheus.Counter
 }
 
@@ -35,6 +36,10 @@ func newMetrics(n *node) *metrics {
 			Name: "cascade_node_promotion_seconds", Help: "Time from the old primary's last heartbeat to this node's publication.",
 			Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
 		}, []string{"kind"}),
+		applyDelay: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "cascade_node_apply_delay_seconds", Help: "Time from a frame's creation, on the primary's clock, to its application here.",
+			Buckets: prometheus.ExponentialBucketsRange(0.002, 2, 32),
+		}),
 		storeFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_node_store_failures_total", Help: "Store requests without a result.",
 		}),

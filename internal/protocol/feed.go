@@ -67,8 +67,9 @@ func (r *Replica) advanceFeeds() {
 	// Backwards, since a refusal removes its feed.
 	for index := len(r.feeds) - 1; index >= 0; index-- {
 		f := r.feeds[index]
-		if f.IsStandby && !f.isStarted && r.isActive() && !r.isVerified {
-			r.deferFeed(f) // Sibling relays often start together.
+		if f.Mode == ModeCommitted && !r.isVerified && !r.state.Errant && !r.needsSnapshot() {
+			// When a region starts, a refusal would send every reader across the long link.
+			r.deferFeed(f)
 			continue
 		}
 		if !r.canServe(f) {
