@@ -84,17 +84,22 @@ func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
 }
 
 func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
-			n.die()
-		}
-		s.separateFromStore(s.primary) // The dead voter stays in the ack set.
-		s.runFor(5 * time.Second)
-		s.primary.die()
-		s.others[0].revive()
-		s.expectWrites()
-		s.expect(s.statistics[string(protocol.EventRebuild)] == 1, "the voter was behind the retained log")
-	}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
+	for name, promotableIndex := range map[string]int{"as_candidate": 0, "as_follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.allowPromotionOf(s.others[promotableIndex])
+				for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
+					n.die()
+				}
+				s.separateFromStore(s.primary) // The dead voter stays in the ack set.
+				s.runFor(5 * time.Second)
+				s.primary.die()
+				s.others[0].revive()
+				s.expectWrites()
+				s.expect(s.statistics[string(protocol.EventRebuild)] == 1, "the voter was behind the retained log")
+			}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
+		})
+	}
 }
 
 func TestErrantReplicaIsRebuilt(t *testing.T) {
