@@ -23,6 +23,8 @@ const (
 	authenticationTimeout = 30 * time.Second
 )
 
+var errAborted = errors.New("connection aborted")
+
 // connection is one client. Its fields belong to the reader goroutine, unless
 // their type synchronizes.
 type connection struct {
@@ -30,7 +32,7 @@ type connection struct {
 	socket net.Conn
 	// ctx ends when the server stops or the connection is aborted.
 	ctx    context.Context
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	id     int64
 	output output
 	stream executor.Stream
@@ -72,7 +74,7 @@ type connection struct {
 
 func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, call: new(command.Call), account: server.budget.NewAccount()}
-	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.replyMemory.Account, c.inputMemory.Account = c.account, c.account
 	c.stream.FindAddress = server.findPeerAddress
 	c.output.initialize(c.account)
@@ -92,8 +94,13 @@ func (c *connection) resetState() {
 // run serves the connection until the client leaves or ctx ends.
 func (c *connection) run() {
 	stop := context.AfterFunc(c.ctx, func() {
+		// Unlike Close, a deadline never waits to send a TLS alert.
+		writeDeadline := time.Now()
+		if !errors.Is(context.Cause(c.ctx), errAborted) {
+			writeDeadline = writeDeadline.Add(closeTimeout)
+		}
 		_ = c.socket.SetReadDeadline(time.Now()) // A failure means that the socket is closed.
-		_ = c.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+		_ = c.socket.SetWriteDeadline(writeDeadline)
 	})
 	defer stop()
 	var writer sync.WaitGroup
@@ -115,11 +122,7 @@ func (c *connection) run() {
 }
 
 // abort closes the connection without sending its outstanding replies.
-func (c *connection) abort() {
-	c.cancel()
-	_ = c.socket.SetDeadline(time.Now()) // Unlike Close, this never waits to send a TLS alert.
-	c.output.discard()
-}
+func (c *connection) abort() { c.cancel(errAborted) }
 
 // discardInput lets the client read the last replies. Closing a socket that has
 // unread input resets the connection, which can destroy them.

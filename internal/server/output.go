@@ -67,8 +67,8 @@ type output struct {
 	// chunks are ready to be written, and spareChunk is a buffer for the next one.
 	chunks     [][]byte
 	spareChunk []byte
-	// isClosed means that no more requests come, and isDiscarding that no more replies go.
-	isClosed, isDiscarding bool
+	// isClosed means that no more requests come.
+	isClosed bool
 }
 
 func (o *output) initialize(account *memory.Account) {
@@ -130,7 +130,7 @@ func (o *output) completeExchange(completed *exchange) {
 
 // appendChunk makes replies ready to be written, and returns an empty buffer for reuse.
 func (o *output) appendChunk(replies []byte) []byte {
-	if len(replies) == 0 || o.isDiscarding {
+	if len(replies) == 0 {
 		return recycleChunk(replies)
 	}
 	o.account.Add(len(replies))
@@ -192,13 +192,6 @@ func (o *output) close() {
 	defer o.mutex.Unlock()
 	o.isClosed = true
 	o.hasChunks.Signal()
-}
-
-// discard drops all replies that are not ready yet.
-func (o *output) discard() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.isDiscarding = true
 }
 
 // writeReplies is the writer goroutine. After a failed write it goes on releasing memory.

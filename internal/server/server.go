@@ -144,7 +144,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	defer socket.Close()
 	c := newConnection(ctx, s, socket)
-	defer c.cancel()
+	defer c.cancel(nil)
 	if !s.addConnection(c) {
 		s.metrics.closedConnections.WithLabelValues("max_connections").Inc()
 		_ = socket.SetDeadline(time.Now().Add(closeTimeout)) // The connection is closed either way.
