@@ -19,7 +19,7 @@ type localCommand struct {
 	// run is given the arguments after the name.
 	run                           func(c *connection, operands [][]byte)
 	isAllowedBeforeAuthentication bool
-	// endsTransaction marks the commands that MULTI does not queue.
+	// endsTransaction marks the commands that are allowed after MULTI.
 	endsTransaction bool
 }
 

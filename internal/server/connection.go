@@ -191,7 +191,10 @@ func (c *connection) handleRequest() {
 	switch {
 	case c.role == "" && (local == nil || !local.isAllowedBeforeAuthentication):
 		c.replies.WriteError("NOAUTH Authentication required.")
-	case local != nil && (local.endsTransaction || !c.session.InTransaction()):
+	case local != nil && !local.endsTransaction && c.session.InTransaction():
+		c.session.Abort()
+		c.writeErrorf("ERR Command '%s' not allowed inside a transaction", local.name)
+	case local != nil:
 		c.runLocalCommand(local, arguments)
 	case c.session.Prepare(c.call, &c.replies):
 		c.routeCall()

@@ -71,6 +71,7 @@ func TestTransactions(t *testing.T) {
 		f.connect().send("INCR {a}").expectReplies("2")
 		c.send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", "QUEUED", "nil")
 		c.send("MULTI", "INCR {b}", "EXEC").expectReplies("OK", "QUEUED", movedToForeign)
+		c.send("MULTI", "PING", "INCR {a}", "EXEC").expectReplies("OK", "-ERR Command 'ping' not allowed", "QUEUED", "-EXECABORT")
 		c.send("MULTI", "INCR {a}", "RESET", "GET {a}").expectReplies("OK", "QUEUED", "RESET", "2")
 	})
 }
