@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/wakeup"
 )
 
 // The keys in Pebble. Those of the catalog hold JSON.
@@ -165,10 +167,24 @@ func (c *catalog) commit(ctx context.Context, previous, next *diskContents, elem
 	if err := fsutil.SyncDirectory(c.files.fs, c.files.directory); err != nil {
 		return err
 	}
+	if err := c.waitForCompactions(ctx); err != nil {
+		return err
+	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	return c.flush(ctx)
+}
+
+// waitForCompactions bounds the sublevels of Pebble's L0, each of which a read consults.
+func (c *catalog) waitForCompactions(ctx context.Context) error {
+	const maxSublevelCount, pollInterval = 24, 10 * time.Millisecond
+	for c.db.Metrics().Levels[0].Sublevels >= maxSublevelCount {
+		if !wakeup.Sleep(ctx, pollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // flush waits for Pebble's flush, or for a failure, which Pebble would retry forever.

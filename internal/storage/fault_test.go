@@ -15,8 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/writeset"
 )
 
 // The crashes fall inside flushes, compactions and removals of files.
@@ -155,6 +157,27 @@ func TestWriteErrorStopsTheEngineAndLosesNothingDurable(t *testing.T) {
 				requireNoError(t, engine.Close())
 			})
 		}
+	}
+}
+
+// Pebble retries a failed flush or compaction forever, and its write stalls
+// cannot be cancelled. A stalled engine would block Close, and with it D5.
+func TestWriteErrorInterruptsABatchLargerThanPebblesMemtable(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	engine := openEngine(t, newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 0))
+	isFull.Store(true)
+	var builder writeset.Builder
+	builder.PutElement([]byte("large"), make([]byte, 1<<20))
+	builder.EndTransaction()
+	requireNoError(t, engine.Apply([]frame.Frame{newWorkload(1, 1).appendTransactions(&builder)}))
+	if err := engine.Close(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("Close() = %v, expected ENOSPC", err)
 	}
 }
 

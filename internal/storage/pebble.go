@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,10 +25,13 @@ func openPebble(options Options, lock *pebble.Lock, fail func(error)) (*pebble.D
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Every batch is flushed at once, so a log and large memtables have no use.
-		DisableWAL:            true,
-		MemTableSize:          256 << 10,
-		CacheSize:             options.tuning.elementCacheSize,
-		L0StopWritesThreshold: 24,
+		DisableWAL:   true,
+		MemTableSize: 256 << 10,
+		CacheSize:    options.tuning.elementCacheSize,
+		// Pebble's write stalls cannot be cancelled, and last forever on a full
+		// disk. The catalog waits for flushes and compactions itself.
+		MemTableStopWritesThreshold: math.MaxInt32,
+		L0StopWritesThreshold:       math.MaxInt32,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { fail(markCorruption(err)) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
