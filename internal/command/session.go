@@ -57,8 +57,12 @@ func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) 
 		reply.WriteError(err.Error())
 	case status != "":
 		reply.WriteSimpleString(status)
+	case call.spec.Flags&flagStateless != 0:
+		_ = ExecuteRead(call, nil, reply) // Only a Reader can fail.
+	default:
+		return true
 	}
-	return err == nil && status == ""
+	return false
 }
 
 // applyCall returns the status reply, or "" if the call needs execution.

@@ -14,6 +14,8 @@ const (
 	flagElementRange
 	// flagKeyScan marks a command that calls Reader.ScanKeys.
 	flagKeyScan
+	// flagStateless marks a command that reads nothing. Outside a transaction, Session.Prepare runs it.
+	flagStateless
 )
 
 // Spec describes a command. Positions count from the command name, which is 0.

@@ -28,6 +28,8 @@ var (
 var specs = []*Spec{
 	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec,
+	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
+	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
 
 	newMultiKeySpec("del", -2, FlagWrite, 1, runDelete),
 	newMultiKeySpec("unlink", -2, FlagWrite, 1, runDelete),
