@@ -1,0 +1,52 @@
+# How the protocol is structured
+
+**Problem.** The simulator must run the code that runs in production, and that code must also commit a frame every few hundred
+microseconds. Failover, ack set changes and re-parenting interleave freely, so a bug is most likely in a transition that nobody listed.
+
+Only the chosen option in each section was built. The others were rejected by reasoning, and have no numbers.
+
+## One level-triggered state machine
+
+| option | verdict |
+|---|---|
+| A goroutine for each procedure, with blocking calls | Easy to read, but cannot be simulated deterministically. |
+| Separate machines for commit, failover and tree, wired together by the node | The dangerous interactions (a fence during a truncation, a probe during a candidacy) would be in the wiring, which the simulator would have to imitate. |
+| `Step` returning a list of effects | An allocation for each acknowledgement, and effects that run after later state changes. |
+| **One `Replica` for every role, with an `Effects` interface; each input records a fact, then `advance` re-evaluates every activity** | Chosen. |
+
+A precondition such as "reply to a fence once the promise and the log are durable" is written once, in `advanceFence`, whichever of
+the three inputs arrives last. The node calls the replica under a mutex rather than through a channel, which saves a goroutine
+hand-off for each acknowledgement. Frames do not pass through the replica on their way out: a `Shipper` reads a log cursor.
+
+## Unknown outcomes of a compare-and-swap
+
+The first design settled an unknown outcome with a second write that bumps the revision. Repeating the identical swap does the same
+with no second kind of request: either copy advances the revision, and the record says who won. Records from watches, swaps and other voters'
+messages then all go through one function.
+
+## Pre-votes are broadcast, not requested
+
+With request and reply, the first voter to see a closed socket asks the others before they have seen it, is refused, and retries
+after a backoff. That backoff would be most of a crash's write gap. Instead each voter announces that it has lost the primary, and
+every voter that hears enough announcements tries F1. etcd picks one. The cost is up to four swaps in place of one. On separate
+machines with a 2 ms round trip, one crash went from the first voter's detection to publication in 59 ms, of which the two swaps took 31 ms.
+
+## A switchover allocates its epoch before it holds writes
+
+Allocation does not stop the old primary, so that swap is outside the write gap. If the switchover then fails, the primary must
+switch over to itself, which F0 needs anyway.
+
+## Log retention is a size, not a position
+
+The design retained the log back to the slowest replica, up to a cap. That needs every replica's position at every node, and a dead
+replica holds the log at the cap anyway. Always keeping the cap retains at least as much, with no messages. The cost is disk: a
+healthy shard uses its whole `log_retention`.
+
+## What was wrong at first
+
+[simulator.md](simulator.md) and [fault-findings.md](fault-findings.md) list the bugs. Two wrong guesses were in this design itself:
+
+- A voter that needed a snapshot was to take a new incarnation, and so had to leave the ack set first. With `min_ack_set_size` equal to
+  the number of voters it never could. A catch-up snapshot now keeps the incarnation.
+- The search for a substitute parent yielded to each retry of the planned one. Beyond a 100 ms round trip a retry was always due, so a distant
+  relay never searched. They now alternate.
