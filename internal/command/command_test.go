@@ -163,7 +163,7 @@ func getCommandReply(request string) string {
 		call.AppendArgument([]byte(word))
 	}
 	var reply resp.Writer
-	command.WriteCommandReply(call.Arguments, []command.Spec{{Name: "ping", Arity: -1}}, &reply)
+	command.WriteCommandReply(call.Arguments, []command.Spec{{Name: "info", Arity: -1}}, &reply)
 	return strings.Join(strings.Fields(string(reply.Buffer)), " ")
 }
 
@@ -172,7 +172,7 @@ func TestCommandMetadata(t *testing.T) {
 		"COMMAND INFO TRANSFER missing":              "*2 *10 $8 transfer :-5 *1 +write :1 :3 :1 *0 *0 *0 *0 $-1",
 		"COMMAND INFO fcall_ro":                      "*1 *10 $8 fcall_ro :-3 *1 +readonly :3 :3 :1 *0 *0 *0 *0",
 		"COMMAND GETKEYS FCALL transfer 0":           "-ERR The command has no key arguments",
-		"COMMAND INFO ping":                          "*1 *10 $4 ping :-1 *0 :0 :0 :0 *0 *0 *0 *0",
+		"COMMAND INFO info":                          "*1 *10 $4 info :-1 *0 :0 :0 :0 *0 *0 *0 *0",
 		"COMMAND GETKEYS MSET a 1 b 2":               "*2 $1 a $1 b",
 		"COMMAND GETKEYS FCALL transfer 3 p a b 10":  "*3 $1 p $1 a $1 b",
 		"COMMAND GETKEYS FCALL transfer 5 p a b 10":  "-ERR Invalid arguments specified for command",

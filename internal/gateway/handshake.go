@@ -17,9 +17,9 @@ const nodeID = "0000000000000000000000000000000000000001"
 // connectionCommands handles the commands that concern no data.
 var connectionCommands = map[string]func(*connection){
 	"auth": (*connection).changeHandshake, "hello": (*connection).changeHandshake,
-	"cluster": (*connection).describeCluster, "ping": (*connection).answerPing, "quit": (*connection).quit,
+	"cluster": (*connection).describeCluster, "quit": (*connection).quit,
 	"client": (*connection).forwardRequest, "command": (*connection).forwardRequest, "config": (*connection).forwardRequest,
-	"echo": (*connection).forwardRequest, "info": (*connection).forwardRequest, "select": (*connection).forwardRequest,
+	"info": (*connection).forwardRequest, "select": (*connection).forwardRequest,
 	// Every read goes to a primary, which satisfies READONLY too.
 	"readonly": (*connection).answerOK, "readwrite": (*connection).answerOK,
 }
@@ -39,15 +39,6 @@ func (c *connection) answerOK() {
 func (c *connection) quit() {
 	c.isQuitting = true
 	c.answerOK()
-}
-
-// answerPing does not involve a shard, so that health checks pass during its failover.
-func (c *connection) answerPing() {
-	if len(c.call.Arguments) > 1 {
-		c.forwardRequest()
-		return
-	}
-	c.addReply(func(reply *resp.Writer) { reply.WriteSimpleString("PONG") })
 }
 
 // changeHandshake runs AUTH or HELLO alone. If the node accepts it, connections

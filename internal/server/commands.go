@@ -31,10 +31,8 @@ var localCommands = []localCommand{
 	{name: "cluster", arity: -2, run: (*connection).runCluster},
 	{name: "command", arity: -1, run: (*connection).runCommand},
 	{name: "config", arity: -2, run: (*connection).runConfig},
-	{name: "echo", arity: 2, run: (*connection).runEcho},
 	{name: "hello", arity: -1, run: (*connection).runHello, isAllowedBeforeAuthentication: true},
 	{name: "info", arity: -1, run: (*connection).runInfo},
-	{name: "ping", arity: -1, run: (*connection).runPing},
 	{name: "quit", arity: -1, run: (*connection).runQuit, isAllowedBeforeAuthentication: true, endsTransaction: true},
 	{name: "readonly", arity: 1, run: (*connection).runReadOnly},
 	{name: "readwrite", arity: 1, run: (*connection).runReadWrite},
@@ -67,7 +65,7 @@ func listLocalSpecs() []command.Spec {
 func (c *connection) runLocalCommand(local *localCommand, arguments [][]byte) {
 	if spec := (command.Spec{Arity: local.arity}); !spec.AcceptsArgumentCount(len(arguments)) {
 		c.session.Abort()
-		c.writeArityError(local.name)
+		c.writeErrorf("ERR wrong number of arguments for '%s' command", local.name)
 		return
 	}
 	local.run(c, arguments[1:])
@@ -77,10 +75,6 @@ func (c *connection) writeOK() { c.replies.WriteSimpleString("OK") }
 
 func (c *connection) writeErrorf(format string, values ...any) {
 	c.replies.WriteError(fmt.Sprintf(format, values...))
-}
-
-func (c *connection) writeArityError(name string) {
-	c.writeErrorf("ERR wrong number of arguments for '%s' command", name)
 }
 
 func (c *connection) writeSubcommandError(name string, subcommand []byte) {
@@ -97,19 +91,6 @@ func (c *connection) writeValues(values ...any) {
 		}
 	}
 }
-
-func (c *connection) runPing(operands [][]byte) {
-	switch len(operands) {
-	case 0:
-		c.replies.WriteSimpleString("PONG")
-	case 1:
-		c.runEcho(operands)
-	default:
-		c.writeArityError("ping")
-	}
-}
-
-func (c *connection) runEcho(operands [][]byte) { c.replies.WriteBulk(operands[0]) }
 
 func (c *connection) runQuit([][]byte) {
 	c.isQuitting = true
