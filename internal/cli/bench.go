@@ -16,7 +16,6 @@ import (
 	"example.com/cascade/internal/bench/load"
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/transport"
 )
 
 const benchHelp = `Send payments, measure them at the client, then check every acknowledged
@@ -93,7 +92,7 @@ func (c *benchCommand) run(command *cobra.Command, scenario string) error {
 	defer load.ReduceGarbageCollection()()
 	ctx := command.Context()
 	c.options.Log = command.ErrOrStderr()
-	if err := errors.Join(c.resolveCredentials(), c.resolveCluster()); err != nil {
+	if err := errors.Join(c.admin.resolveClientCredentials(&c.options.Client, c.passwordFile), c.resolveCluster()); err != nil {
 		return err
 	}
 	c.applyScenario(command, scenario)
@@ -151,24 +150,6 @@ func (c *benchCommand) resolveCluster() error {
 	dial, err := c.churn.Cluster.NewZoneDialer(c.zone)
 	c.options.Client.Dial = dial
 	return err
-}
-
-// resolveCredentials sets the client's TLS configuration and password.
-func (c *benchCommand) resolveCredentials() error {
-	options, authorityFile := &c.options.Client, cmp.Or(c.admin.authorityFile, os.Getenv(authorityVariable))
-	if c.admin.directory != "" {
-		cluster, err := c.admin.loadCluster()
-		if err != nil {
-			return err
-		}
-		if authorityFile = c.admin.authorityFile; cluster.Security.TLSDirectory != "" {
-			authorityFile = cmp.Or(authorityFile, transport.NewFiles(cluster.Security.TLSDirectory, "").Authority)
-		}
-		if len(cluster.Security.Users) > 0 {
-			c.passwordFile = cmp.Or(c.passwordFile, config.GetPasswordPath(c.admin.directory, options.Username))
-		}
-	}
-	return loadClientCredentials(options, authorityFile, c.passwordFile)
 }
 
 // applyScenario fills in the defaults that depend on the scenario.

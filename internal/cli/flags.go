@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/transport"
 )
@@ -118,4 +119,23 @@ func (f *adminFlags) readPassword(operator string) (string, error) {
 		return "", nil
 	}
 	return password, err
+}
+
+// resolveClientCredentials sets the TLS configuration and password of the client
+// account options.Username. An empty passwordFile means the one in --dir, if any.
+func (f *adminFlags) resolveClientCredentials(options *client.Options, passwordFile string) error {
+	authorityFile := cmp.Or(f.authorityFile, os.Getenv(authorityVariable))
+	if f.directory != "" {
+		cluster, err := f.loadCluster()
+		if err != nil {
+			return err
+		}
+		if authorityFile = f.authorityFile; cluster.Security.TLSDirectory != "" {
+			authorityFile = cmp.Or(authorityFile, transport.NewFiles(cluster.Security.TLSDirectory, "").Authority)
+		}
+		if len(cluster.Security.Users) > 0 {
+			passwordFile = cmp.Or(passwordFile, config.GetPasswordPath(f.directory, options.Username))
+		}
+	}
+	return loadClientCredentials(options, authorityFile, passwordFile)
 }

@@ -43,6 +43,7 @@ func NewRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newDevCommand(),
 		newBenchCommand(),
+		newCheckCommand(),
 	)
 	addGroup(root, "Deploy:",
 		newInitCommand(),

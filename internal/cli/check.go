@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/history"
+	"example.com/cascade/internal/wakeup"
+)
+
+const checkHelp = `Send payments and reads to every node, record each request and reply, and check
+the record against the promises of docs/guarantees.md. Inject faults meanwhile by
+any means, and end them before --duration does. An interrupt ends the load early.
+
+The exit status is 0 if all promises held. The run leaves its payments behind,
+under a new hash tag {check-...}.`
+
+const checkExamples = `  cascade check --dir D --duration 60s & cascade dev fault --dir D pause s0-voter1
+  cascade check --controller 10.0.0.1:7100 --duration 10m --record run.json.gz
+  cascade check --from run.json.gz`
+
+// checkTimeout bounds the creation of the accounts, and the final read of the payments.
+const checkTimeout = 5 * time.Minute
+
+// checkCommand holds the flags of `cascade check`.
+type checkCommand struct {
+	admin                                          *adminFlags
+	options                                        history.Options
+	limits                                         history.Limits
+	credentials                                    client.Options
+	shards                                         []int
+	duration, convergenceTimeout, reparentInterval time.Duration
+	passwordFile, recordPath, inputPath            string
+}
+
+func newCheckCommand() *cobra.Command {
+	c := &checkCommand{limits: history.DefaultLimits}
+	command := &cobra.Command{
+		Use:     "check",
+		Short:   "Record clients' requests during faults and check every promise",
+		Long:    checkHelp,
+		Example: checkExamples,
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return c.run(command) },
+	}
+	c.admin = addAdminFlags(command)
+	flags := command.Flags()
+	flags.DurationVar(&c.duration, "duration", 30*time.Second, "time under load")
+	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the operations (default: random)")
+	flags.IntVar(&c.options.Rate, "rate", history.DefaultRate, "operations per second for each primary; the record takes 1 KiB of memory for each")
+	flags.IntVar(&c.options.MemoSize, "memo-size", 100, "`bytes` in each payment's memo")
+	flags.IntSliceVar(&c.shards, "shards", nil, "`indexes` of the shards to check (default: all)")
+	flags.DurationVar(&c.reparentInterval, "reparent-interval", 0, "time between moves of a random relay or reader (default: none)")
+	flags.DurationVar(&c.limits.MaxWriteGap, "max-write-gap", c.limits.MaxWriteGap, "longest time without an acknowledged write (P4), or 0 for no limit")
+	flags.DurationVar(&c.limits.MaxReparentGap, "max-reparent-gap", c.limits.MaxReparentGap, "the same during a re-parent (P5); use 0 if faults overlap them")
+	flags.DurationVar(&c.limits.MaxStaleness, "max-staleness", c.limits.MaxStaleness, "oldest write that a replica read may lack, or 0 for no limit")
+	flags.DurationVar(&c.convergenceTimeout, "convergence-timeout", 30*time.Second, "time for every node to serve the last write; later ones are listed")
+	flags.StringVar(&c.credentials.Username, "user", config.DefaultUser, "client account `name`")
+	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with the client account's password (default: the one in --dir)")
+	flags.StringVar(&c.recordPath, "record", "check-record.json.gz", "`file` for the record")
+	flags.StringVar(&c.inputPath, "from", "", "check the record in `file` instead of making one")
+	return command
+}
+
+func (c *checkCommand) run(command *cobra.Command) (err error) {
+	var records []*history.Record
+	if c.inputPath != "" {
+		records, err = history.LoadRecords(c.inputPath)
+	} else {
+		records, err = c.recordShards(command)
+	}
+	if err != nil {
+		return err
+	}
+	var reports []*history.Report
+	for _, record := range records {
+		report := history.Check(record, c.limits)
+		reports = append(reports, report)
+		if len(report.Violations) > 0 {
+			err = errors.Join(err, fmt.Errorf("shard=%d broke its promises: violation_counts=%v", report.Shard, report.ViolationCounts))
+		}
+		if !c.admin.isJSON {
+			fmt.Fprintln(command.OutOrStdout(), report)
+		}
+	}
+	if c.admin.isJSON {
+		return errors.Join(err, writeJSON(command.OutOrStdout(), reports))
+	}
+	return err
+}
+
+// recordShards records all shards at once, and saves the records even if one is incomplete.
+func (c *checkCommand) recordShards(command *cobra.Command) ([]*history.Record, error) {
+	urls, httpClient, err := c.admin.resolveControllers()
+	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.credentials, c.passwordFile)); err != nil {
+		return nil, err
+	}
+	admin := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
+	status, err := admin.GetStatus(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	if len(c.shards) == 0 {
+		for _, shard := range status.Shards {
+			c.shards = append(c.shards, shard.ID)
+		}
+	}
+	if len(c.shards) == 0 || slices.Min(c.shards) < 0 || slices.Max(c.shards) >= len(status.Shards) {
+		return nil, fmt.Errorf("cannot check shards=%v of a cluster with shard_count=%d", c.shards, len(status.Shards))
+	}
+	if c.options.Seed == 0 {
+		c.options.Seed = rand.Uint64()
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "recording shards=%v for duration=%v with seed=%d into %s\n", c.shards, c.duration, c.options.Seed, c.recordPath)
+	records, errs := make([]*history.Record, len(c.shards)), make([]error, len(c.shards))
+	var group sync.WaitGroup
+	for index, shard := range c.shards {
+		options := c.options
+		options.Shard, options.ShardCount = shard, len(status.Shards)
+		options.TLS, options.Username, options.Password = c.credentials.TLS, c.credentials.Username, c.credentials.Password
+		for _, node := range status.Shards[shard].Nodes {
+			options.Nodes = append(options.Nodes, history.Node{ID: node.ID, Address: node.Address})
+		}
+		group.Go(func() { records[index], errs[index] = c.recordShard(command.Context(), admin, options) })
+	}
+	group.Wait()
+	records = slices.DeleteFunc(records, func(record *history.Record) bool { return record == nil })
+	return records, errors.Join(errors.Join(errs...), history.SaveRecords(c.recordPath, records))
+}
+
+func (c *checkCommand) recordShard(ctx context.Context, admin *adminapi.Client, options history.Options) (*history.Record, error) {
+	startContext, cancelStart := context.WithTimeout(ctx, checkTimeout)
+	defer cancelStart()
+	recorder, err := history.StartRecorder(startContext, options)
+	if err != nil {
+		return nil, err
+	}
+	loadContext, cancelLoad := context.WithTimeout(ctx, c.duration)
+	defer cancelLoad()
+	var movedNodes []string
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	for c.reparentInterval > 0 && wakeup.Sleep(loadContext, c.reparentInterval) {
+		// A fault may make a move fail, which breaks no promise.
+		if nodeID, _ := recorder.ReparentRandomNode(loadContext, admin, random); nodeID != "" && !slices.Contains(movedNodes, nodeID) {
+			movedNodes = append(movedNodes, nodeID)
+		}
+	}
+	<-loadContext.Done()
+	ctx, cancelFinish := context.WithTimeout(context.WithoutCancel(ctx), c.convergenceTimeout+checkTimeout)
+	defer cancelFinish()
+	for _, nodeID := range movedNodes {
+		// The planner refuses this for a node that is down, and repairs that one itself.
+		_, _ = admin.Submit(ctx, adminapi.Request{Kind: adminapi.KindReparent, Nodes: []string{nodeID}, To: adminapi.ToAuto})
+	}
+	return recorder.Finish(ctx, c.convergenceTimeout)
+}
