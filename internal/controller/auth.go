@@ -2,10 +2,7 @@ package controller
 
 import (
 	"context"
-	"net"
 	"net/http"
-	"net/url"
-	"strings"
 
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/config"
@@ -31,12 +28,8 @@ func (c *controller) authenticate(next http.Handler) http.Handler {
 func (c *controller) identify(request *http.Request) (adminapi.Identity, error) {
 	operators := c.Cluster.Security.Operators
 	if len(operators) == 0 {
-		// With no password to stop it, another site could point its own name at
-		// this address and so pass for the same origin (DNS rebinding).
-		host := extractHost(request.Host)
-		if net.ParseIP(host) == nil && host != "localhost" && host != extractHost(c.self.Admin.Address) {
-			return adminapi.Identity{}, jsonhttp.Errorf(http.StatusForbidden,
-				"host=%.64q is not a name of this controller; use its address, or configure security.operators", host)
+		if err := jsonhttp.CheckHost(request, c.self.Admin.Address); err != nil {
+			return adminapi.Identity{}, err
 		}
 		return adminapi.Identity{Name: "anonymous", Operator: true}, nil
 	}
@@ -46,10 +39,6 @@ func (c *controller) identify(request *http.Request) (adminapi.Identity, error) 
 		return adminapi.Identity{}, jsonhttp.Errorf(http.StatusUnauthorized, "the operator name or password is missing or wrong")
 	}
 	return adminapi.Identity{Name: account.Name, Operator: account.Role == config.RoleOperator}, nil
-}
-
-func extractHost(address string) string {
-	return strings.ToLower((&url.URL{Host: address}).Hostname())
 }
 
 // getIdentity returns the caller of a request that passed authenticate.

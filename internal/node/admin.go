@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/jsonhttp"
 	"example.com/cascade/internal/nodeapi"
 	"example.com/cascade/internal/protocol"
 )
@@ -50,11 +51,19 @@ func (n *node) authorizeAdmin(next http.Handler) http.Handler {
 		name, password, _ := request.BasicAuth()
 		_, hasAccount := n.Cluster.Security.Operators.Authenticate(name, password)
 		path := request.URL.Path
-		if n.Network.IsPeer(request) || path == "/healthz" || path == "/readyz" || path == "/metrics" && hasAccount {
-			next.ServeHTTP(writer, request)
+		var err error
+		switch {
+		case path == "/healthz", path == "/readyz", path == "/metrics" && hasAccount:
+		case !n.Network.IsPeer(request):
+			err = jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
+		case request.TLS == nil:
+			err = jsonhttp.CheckHost(request, n.spec.Admin.Address)
+		}
+		if err != nil {
+			jsonhttp.WriteError(writer, err)
 			return
 		}
-		http.Error(writer, "expected a certificate of this cluster, or an operator account for /metrics", http.StatusUnauthorized)
+		next.ServeHTTP(writer, request)
 	})
 }
 

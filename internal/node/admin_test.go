@@ -1,0 +1,33 @@
+package node
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/transport"
+)
+
+func TestPlaintextAdminListenerRefusesForeignHost(t *testing.T) {
+	network, err := transport.New(transport.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &node{Options: Options{Cluster: &config.Cluster{}, Network: network}}
+	n.spec.Admin.Address = "voter1.example:7002"
+	handler := n.authorizeAdmin(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for url, expectedCode := range map[string]int{
+		"http://127.0.0.1:7002/v1/log":      http.StatusOK,
+		"http://[::1]:7002/v1/log":          http.StatusOK,
+		"http://voter1.example:7002/v1/log": http.StatusOK,
+		"http://other.example:7002/healthz": http.StatusOK,
+		"http://other.example:7002/v1/log":  http.StatusForbidden,
+	} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+		if response.Code != expectedCode {
+			t.Errorf("GET %s: status=%d, expected %d", url, response.Code, expectedCode)
+		}
+	}
+}
