@@ -9,6 +9,7 @@
 # The experiments are the scenarios of cascade bench, and:
 #   stalls    steady, while the primary's process, its disk and two voters in turn stall for 200 ms
 #   bad-link  steady, while the link between the primary and one voter is cut for 3 s at a time
+#   uncached  steady, while the nodes' files are evicted from the page cache every second
 #   catch-up  times a relay 140 ms away that missed a closed-loop run (needs --topology regions)
 #   restart   times a voter's restart after kill -9, and then its rebuild from an empty disk, under load
 source "$(dirname "$0")/common.sh"
@@ -59,6 +60,15 @@ inject_bad_link() {
 	done
 }
 
+evict_page_cache() {
+	while sleep 1 && [[ ! -e $data/done ]]; do
+		# Files come and go during the walk.
+		find "$data/cluster" -type f -size +1M -print0 2>/dev/null |
+			taskset -c "$client_cores" xargs -0 -P 2 -I FILE dd if=FILE iflag=nocache count=0 status=none 2>/dev/null || true
+	done
+	echo "size of a node: $(du -sm "$(list_nodes id "$voter" data_directory)" | cut -f1) MiB"
+}
+
 inject_restarts() {
 	local directory
 	directory=$(list_nodes id "$voter" data_directory)
@@ -105,6 +115,7 @@ fi
 case $experiment in
 stalls) run_with_faults inject_stalls ;;
 bad-link) run_with_faults inject_bad_link ;;
+uncached) run_with_faults evict_page_cache ;;
 restart) run_with_faults inject_restarts ;;
 catch-up) measure_catch_up ;;
 *) run_bench "$experiment" --dir "$data/cluster" ;;

@@ -47,7 +47,7 @@ create_data_directory() {
 
 # start_process NAME CORES COMMAND... logs to $data and appends the id to pids.
 start_process() {
-	taskset -c "$2" "${@:3}" >"$data/$1.log" 2>&1 &
+	taskset -c "$2" "${@:3}" >"${data:?}/$1.log" 2>&1 &
 	pids+=($!)
 }
 

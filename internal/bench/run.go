@@ -18,7 +18,7 @@ const (
 	// due requests wait in the schedule and then leave in full batches.
 	openLoopWorkerCount = 1024
 	// defaultPipelineDepth is the number of batches per connection in a closed loop.
-	defaultPipelineDepth = 4
+	defaultPipelineDepth = 16
 	// unlimitedDuration stands for a run that lasts until it is stopped.
 	unlimitedDuration = 24 * time.Hour
 	progressInterval  = 5 * time.Second
@@ -29,7 +29,7 @@ type Schedule struct {
 	// Rate is in requests per second and shard. 0 means a closed loop.
 	Rate float64
 	// PipelineDepth is the number of batches in flight per connection in a
-	// closed loop. The default is 4.
+	// closed loop. The default is 16.
 	PipelineDepth int
 	// Warmup precedes Duration and is not measured. With Start, a Duration of
 	// 0 means until Stop.

@@ -74,7 +74,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the payments and faults; use each once per cluster (default: random)")
 	flags.IntVar(&c.options.Client.ConnectionCount, "connections", 8, "connections per primary")
 	flags.IntVar(&c.options.MaxBatchSize, "batch-size", 0, "most requests sent together; 1 turns pipelining off (default: up to 128)")
-	flags.IntVar(&c.schedule.PipelineDepth, "pipeline-depth", 4, "batches in flight per connection in a closed loop")
+	flags.IntVar(&c.schedule.PipelineDepth, "pipeline-depth", 16, "batches in flight per connection in a closed loop")
 	flags.Float64Var(&c.schedule.Rate, "rate", 0, "requests per second and shard (default 5000; churn: 40000)")
 	flags.DurationVar(&c.schedule.Duration, "duration", 0, "measured time (default 10s; churn: 600s)")
 	flags.DurationVar(&c.schedule.Warmup, "warmup", 2*time.Second, "unmeasured time before each run")
