@@ -44,13 +44,15 @@ type Trend struct {
 	// outcome is the condition that the node reaches if nothing changes.
 	outcome   Condition
 	isPrimary bool
-	since     time.Time
+	// storeID restarts the trend after a bootstrap or a recovery, for which every node was waiting.
+	storeID string
+	since   time.Time
 }
 
 // Assess returns the condition of node id at time now, and the trend to pass
 // next time. It ignores the Condition fields in shard.Health.
 func Assess(shard Shard, id string, previous Trend, now time.Time) (Condition, Trend) {
-	trend := Trend{outcome: findOutcome(shard, id), isPrimary: id == shard.Record.Primary, since: previous.since}
+	trend := Trend{outcome: findOutcome(shard, id), isPrimary: id == shard.Record.Primary, storeID: shard.Record.StoreID, since: previous.since}
 	if trend != previous || previous.since.IsZero() {
 		trend.since = now
 	}

@@ -68,7 +68,7 @@ func (s Shard) checkSuccessor(id string) error {
 	case !s.isUsable(id):
 		return fmt.Errorf("target %s", s.describeState(id))
 	case !s.isAcknowledging(id) || !s.belongsInAckSet(node):
-		return fmt.Errorf("target=%s is not in the ack set", id)
+		return fmt.Errorf("target=%s is not in the ack set; let it catch up or, if it was moved, run `cascade reparent %[1]s --to primary`", id)
 	}
 	return nil
 }

@@ -29,7 +29,16 @@ type primaryRoute struct {
 }
 
 // ReadBoot returns, from one linearizable read, what a starting node needs (D1, D2).
-func (s *Store) ReadBoot(ctx context.Context, shard int, nodeID string) (protocol.BootView, error) {
+// It and SwapBoot fail at once while either is in flight or backing off.
+func (s *Store) ReadBoot(ctx context.Context, shard int, nodeID string) (view protocol.BootView, err error) {
+	err = s.bootThrottle.call(func() error {
+		view, err = s.readBoot(ctx, shard, nodeID)
+		return err
+	})
+	return view, err
+}
+
+func (s *Store) readBoot(ctx context.Context, shard int, nodeID string) (protocol.BootView, error) {
 	response, err := s.run(ctx,
 		clientv3.OpGet(s.formatKey(shardsPrefix, shard, recordName)),
 		clientv3.OpGet(s.formatKey(bootPrefix, shard, nodeID)),
@@ -49,7 +58,11 @@ func (s *Store) ReadBoot(ctx context.Context, shard int, nodeID string) (protoco
 // SwapBoot writes record if the stored one is at record.Revision, and returns
 // the current record in either case. After an error the outcome is unknown.
 func (s *Store) SwapBoot(ctx context.Context, shard int, nodeID string, record protocol.BootRecord) (protocol.BootRecord, error) {
-	response, err := s.commit(ctx, routineDelay, buildSwap(s.formatKey(bootPrefix, shard, nodeID), record.Revision, encode(record)))
+	var response *clientv3.TxnResponse
+	err := s.bootThrottle.call(func() (err error) {
+		response, err = s.commit(ctx, routine, buildSwap(s.formatKey(bootPrefix, shard, nodeID), record.Revision, encode(record)))
+		return err
+	})
 	if err != nil {
 		return protocol.BootRecord{}, fmt.Errorf("swap boot record of node=%s: %w", nodeID, err)
 	}
@@ -64,7 +77,7 @@ func (s *Store) SwapShard(ctx context.Context, shard int, record protocol.ShardR
 	// Revisions of a rebuilt store can coincide with those of the lost one.
 	identity := clientv3.Value(s.formatKey(shardsPrefix, shard, identityName))
 	swap.conditions = append(swap.conditions, clientv3.Compare(identity, "=", record.StoreID))
-	response, err := s.commit(ctx, urgentDelay, swap)
+	response, err := s.commit(ctx, urgent, swap)
 	if err != nil {
 		return protocol.ShardRecord{}, fmt.Errorf("swap record of shard=%d at revision=%d: %w", shard, record.Revision, err)
 	}

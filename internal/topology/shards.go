@@ -102,7 +102,7 @@ func (s *Store) SwapLayout(ctx context.Context, shard int, layout Layout) error 
 // commitSwap returns the revision of value, or ErrConflict if the key has
 // another value. An attempt that lost to an earlier attempt is no conflict.
 func (s *Store) commitSwap(ctx context.Context, swap transaction, value string) (int64, error) {
-	response, err := s.commit(ctx, routineDelay, swap)
+	response, err := s.commit(ctx, routine, swap)
 	if err != nil {
 		return 0, err
 	}
@@ -116,7 +116,7 @@ func (s *Store) commitSwap(ctx context.Context, swap transaction, value string) 
 // InitializeCluster records shardCount, or checks it against the recorded one.
 // It returns the store identity to give shards, which ends in nonce.
 func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce string) (storeID string, err error) {
-	response, err := s.commit(ctx, routineDelay, buildSwap(s.prefix+clusterKey, 0, encode(clusterRecord{shardCount, rand.Text()})))
+	response, err := s.commit(ctx, routine, buildSwap(s.prefix+clusterKey, 0, encode(clusterRecord{shardCount, rand.Text()})))
 	if err != nil {
 		return "", fmt.Errorf("initialize cluster: %w", err)
 	}

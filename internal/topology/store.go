@@ -26,13 +26,22 @@ import (
 	"example.com/cascade/internal/hedge"
 )
 
-const (
+// schedule says how long after one attempt the next starts, and how many do.
+type schedule struct {
+	delay       time.Duration
+	maxAttempts int
+}
+
+var (
 	// A follower forwards a proposal to the leader that it knows, and etcd
 	// never re-sends it. When that leader dies, only a new attempt succeeds,
-	// so urgentDelay bounds what a failover loses after etcd's own election.
-	urgentDelay = 60 * time.Millisecond
-	// routineDelay keeps other requests from multiplying the load of a slow store.
-	routineDelay = 300 * time.Millisecond
+	// so this delay bounds what a failover loses after etcd's own election.
+	urgent = schedule{60 * time.Millisecond, 50}
+	// Other requests outlast one election, and add little to a slow store's load.
+	routine = schedule{350 * time.Millisecond, 4}
+)
+
+const (
 	// requestTimeout bounds a request over all its attempts.
 	requestTimeout = 3 * time.Second
 
@@ -58,9 +67,10 @@ type Options struct {
 type Store struct {
 	members []*grpc.ClientConn
 	// preferred is the index of the member that answered last.
-	preferred atomic.Int32
-	prefix    string
-	logger    *slog.Logger
+	preferred    atomic.Int32
+	prefix       string
+	logger       *slog.Logger
+	bootThrottle throttle
 }
 
 // Connect returns a Store without waiting for any member. It keeps a
@@ -140,14 +150,14 @@ type transaction struct {
 	onSuccess, onFailure []clientv3.Op
 }
 
-// commit runs request with a new attempt after each delay. After an error the
+// commit runs request with hedged attempts. After an error the
 // outcome is unknown.
-func (s *Store) commit(ctx context.Context, delay time.Duration, request transaction) (*clientv3.TxnResponse, error) {
+func (s *Store) commit(ctx context.Context, attempts schedule, request transaction) (*clientv3.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	policy := hedge.Policy{
 		TargetCount: len(s.members), Preferred: &s.preferred,
-		Delay: delay, MaxAttempts: int(requestTimeout / delay),
+		Delay: attempts.delay, MaxAttempts: attempts.maxAttempts,
 	}
 	return hedge.Do(ctx, policy, func(ctx context.Context, index int) (*clientv3.TxnResponse, error) {
 		client := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(s.members[index]), nil)
@@ -157,7 +167,7 @@ func (s *Store) commit(ctx context.Context, delay time.Duration, request transac
 
 // run commits operations unconditionally. Reads are linearizable.
 func (s *Store) run(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
-	return s.commit(ctx, routineDelay, transaction{onSuccess: operations})
+	return s.commit(ctx, routine, transaction{onSuccess: operations})
 }
 
 // buildSwap returns a transaction that applies writes if key is at revision

@@ -23,6 +23,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 			}
 		}
 		if current.CheckRecord() == nil {
+			s.bootThrottle.allowRetry()
 			onChange(ShardView{Record: current.Record, Plan: current.Layout.BuildPlan(), Nodes: current.Layout.Nodes})
 		}
 		return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,7 +18,6 @@ const (
 	// watchProbeInterval is how often a quiet watch asks its member for a sign
 	// of progress. The watch moves on if one interval passes without an answer.
 	watchProbeInterval = time.Second
-	maxWatchRetryDelay = 200 * time.Millisecond
 )
 
 // update is a set of changes below a watched prefix, at one or more whole revisions.
@@ -46,20 +44,18 @@ type watcher struct {
 // order, until ctx ends.
 func (s *Store) watch(ctx context.Context, prefix string, apply func(update) error) {
 	w := watcher{store: s, prefix: prefix, apply: apply}
-	isFailing := false
-	for {
+	for failureCount := 0; ; failureCount++ {
 		err := w.synchronize(ctx)
 		if err == nil {
-			isFailing = false
+			failureCount = 0
 			err = w.follow(ctx)
 		}
-		if !wakeup.Sleep(ctx, rand.N(maxWatchRetryDelay)) {
+		if !wakeup.Sleep(ctx, getRetryDelay(failureCount)) {
 			return
 		}
-		if !isFailing {
+		if failureCount == 0 {
 			s.logger.Info("store watch interrupted; retrying", "prefix", prefix, "error", err)
 		}
-		isFailing = true
 	}
 }
 

@@ -78,7 +78,7 @@ func Connect(t testing.TB, cluster *config.Cluster, dial transport.DialFunc) *to
 // WaitForQuorum returns once store serves a linearizable read.
 func WaitForQuorum(t testing.TB, store *topology.Store) {
 	t.Helper()
-	const maxAttempts = 10 // Each takes up to the store's request timeout.
+	const maxAttempts = 30 // Each takes a second or more.
 	var err error
 	for range maxAttempts {
 		if _, err = store.ReadShard(t.Context(), 0); err == nil {
