@@ -17,11 +17,14 @@ import (
 )
 
 const (
+	// The leader polls the fleet at every monitorInterval, or as often as
+	// maxPollRate nodes a second allows. It shares its CPU with an etcd member.
 	monitorInterval = time.Second
-	// followerPollInterval keeps the other controllers' connections open and
-	// their metrics current, so that any of them can give a status quickly.
-	followerPollInterval = 5 * time.Second
-	pruneInterval        = 5 * time.Minute
+	maxPollRate     = 600
+	// The others poll followerSlowdown times less often. That keeps their
+	// connections open and their metrics current.
+	followerSlowdown = 5
+	pruneInterval    = 5 * time.Minute
 )
 
 // shardMemory is what a leader remembers of a shard from one round to the next.
@@ -40,10 +43,13 @@ func (c *controller) monitor(ctx context.Context) {
 	memories := make(map[int]*shardMemory)
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
+		interval := time.Duration(c.observer.countNodes()) * time.Second / maxPollRate
 		if !c.election.isLeader() {
-			if clear(memories); time.Since(polledAt) < followerPollInterval {
-				continue
-			}
+			clear(memories)
+			interval = followerSlowdown * max(interval, monitorInterval)
+		}
+		if time.Since(polledAt) < interval {
+			continue
 		}
 		polledAt = time.Now()
 		stored, err := c.fleet.readAll(ctx)
@@ -77,28 +83,37 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 			continue
 		}
 		if memories[shard.ID] == nil {
-			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool), unavailable: planner.ListUnavailable(shard)}
+			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool)}
 		}
 		memory := memories[shard.ID]
 		group.Go(func() error {
 			c.auditNodes(shard, memory.isReportedDown)
-			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.publishUnavailable(ctx, shard, memory))
+			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard))
 		})
 	}
-	return group.Wait()
+	return errors.Join(group.Wait(), c.publishUnavailable(ctx, shards, memories))
 }
 
 // publishUnavailable steers clients away from the replicas that failed in two
 // rounds in a row. The delay keeps this fleet-wide change out of the way of the
 // failovers that the same fault causes.
-func (c *controller) publishUnavailable(ctx context.Context, shard planner.Shard, memory *shardMemory) error {
-	current := planner.ListUnavailable(shard)
-	confirmed := slices.DeleteFunc(slices.Clone(current), func(id string) bool { return !slices.Contains(memory.unavailable, id) })
-	if memory.unavailable = current; memory.isPublished && slices.Equal(confirmed, memory.published) {
-		return nil
+func (c *controller) publishUnavailable(ctx context.Context, shards []planner.Shard, memories map[int]*shardMemory) error {
+	changes := make(map[int][]string)
+	for _, shard := range shards {
+		memory := memories[shard.ID]
+		if memory == nil {
+			continue
+		}
+		current := planner.ListUnavailable(shard)
+		confirmed := slices.DeleteFunc(slices.Clone(current), func(id string) bool { return !slices.Contains(memory.unavailable, id) })
+		if memory.unavailable = current; !memory.isPublished || !slices.Equal(confirmed, memory.published) {
+			changes[shard.ID] = confirmed
+		}
 	}
-	err := c.store.PutUnavailable(ctx, shard.ID, confirmed)
-	memory.published, memory.isPublished = confirmed, err == nil
+	err := c.store.PutUnavailable(ctx, changes)
+	for id, confirmed := range changes {
+		memories[id].published, memories[id].isPublished = confirmed, err == nil
+	}
 	return err
 }
 

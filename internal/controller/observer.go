@@ -207,6 +207,12 @@ func (o *observer) takeEvents(spec topology.NodeSpec) []protocol.Event {
 	return events
 }
 
+func (o *observer) countNodes() int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.nodes)
+}
+
 // forgetRemoved drops the nodes that are no longer members of shards.
 func (o *observer) forgetRemoved(shards fleet) {
 	isMember := make(map[nodeKey]bool)

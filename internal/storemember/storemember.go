@@ -11,8 +11,10 @@ import (
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/topology"
 	"example.com/cascade/internal/transport"
 )
 
@@ -98,6 +100,9 @@ func buildSettings(options Options) (settings *embed.Config, err error) {
 	settings.PreVote = true // A member that returns from a partition deposes nobody.
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention
 	settings.EnableGRPCGateway = false // A web page must not be able to reach the store.
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(topology.WindowSize), grpc.StaticConnWindowSize(topology.WindowSize),
+	}
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(options.Logger))
 	return settings, nil
 }

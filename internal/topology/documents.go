@@ -3,14 +3,10 @@ package topology
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
-
-// maxTransactionSize stays below etcd's default limit of 128 operations.
-const maxTransactionSize = 100
 
 // Document is a record of the controllers, whose format is theirs.
 type Document struct {
@@ -67,10 +63,8 @@ func (s *Store) SwapDocument(ctx context.Context, document Document, attachments
 // WriteDocuments writes documents with distinct keys, and deletes those whose
 // Value is nil. It is neither conditional nor atomic.
 func (s *Store) WriteDocuments(ctx context.Context, documents []Document) error {
-	for batch := range slices.Chunk(documents, maxTransactionSize) {
-		if _, err := s.run(ctx, s.buildWrites(batch)...); err != nil {
-			return fmt.Errorf("write store key=%s: %w", batch[0].Key, err)
-		}
+	if err := s.runInBatches(ctx, s.buildWrites(documents)); err != nil {
+		return fmt.Errorf("write store key=%s: %w", documents[0].Key, err)
 	}
 	return nil
 }

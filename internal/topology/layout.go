@@ -8,7 +8,7 @@
 //	shards/N/layout         Layout
 //	routes/cluster          the shard count
 //	routes/N/primary        the published primary, written with the record
-//	routes/N/nodes          the members, written with the layout
+//	routes/N/nodes          the members in S2 compression, written with the layout
 //	routes/N/unavailable    the members that cannot serve reads
 //	boot/N/NODE             protocol.BootRecord
 //	watermarks/N/           protocol.Watermarks

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -151,19 +152,25 @@ func (s *Store) ReplaceShard(ctx context.Context, shard int, record protocol.Sha
 	return nil
 }
 
-// PutUnavailable sets the shard's ShardRoute.Unavailable.
-func (s *Store) PutUnavailable(ctx context.Context, shard int, nodeIDs []string) error {
-	key := s.formatKey(routesPrefix, shard, unavailableName)
-	write := clientv3.OpDelete(key) // Deleting an absent key wakes no watcher.
-	if len(nodeIDs) > 0 {
-		write = putIfChanged(key, encode(nodeIDs))
+// PutUnavailable sets ShardRoute.Unavailable of the given shards, in as few
+// transactions as possible: each one sends a message to every node.
+func (s *Store) PutUnavailable(ctx context.Context, nodeIDs map[int][]string) error {
+	var writes []clientv3.Op
+	for shard, ids := range nodeIDs {
+		if key := s.formatKey(routesPrefix, shard, unavailableName); len(ids) == 0 {
+			writes = append(writes, clientv3.OpDelete(key)) // Deleting an absent key wakes no watcher.
+		} else {
+			writes = append(writes, putIfChanged(key, encode(ids)))
+		}
 	}
-	if _, err := s.run(ctx, write); err != nil {
-		return fmt.Errorf("put unavailable nodes of shard=%d: %w", shard, err)
+	if err := s.runInBatches(ctx, writes); err != nil {
+		return fmt.Errorf("put unavailable nodes: %w", err)
 	}
 	return nil
 }
 
+// buildNodesRoute compresses the members, because draining a zone sends
+// those of every shard to every node.
 func (s *Store) buildNodesRoute(shard int, layout Layout) clientv3.Op {
-	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), encode(layout.ListNodes()))
+	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListNodes())))))
 }

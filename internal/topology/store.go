@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,12 @@ const (
 	requestTimeout = 3 * time.Second
 
 	maxResponseSize = 256 << 20
+	// maxTransactionSize stays below etcd's default limit of 128 operations.
+	maxTransactionSize = 100
+
+	// WindowSize is the gRPC flow control window for both ends of a connection to
+	// the store. A dynamic window costs a ping and its reply for each small message.
+	WindowSize = 1 << 20
 )
 
 // Options configures Connect.
@@ -71,6 +78,8 @@ type Store struct {
 	prefix       string
 	logger       *slog.Logger
 	bootThrottle throttle
+	// shardCount is the cluster's, once WatchRoutes has read it.
+	shardCount atomic.Int32
 }
 
 // Connect returns a Store without waiting for any member. It keeps a
@@ -107,6 +116,8 @@ func DialMember(address string, options Options) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(WindowSize),
+		grpc.WithStaticConnWindowSize(WindowSize),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: requestTimeout,
@@ -168,6 +179,16 @@ func (s *Store) commit(ctx context.Context, attempts schedule, request transacti
 // run commits operations unconditionally. Reads are linearizable.
 func (s *Store) run(ctx context.Context, operations ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	return s.commit(ctx, routine, transaction{onSuccess: operations})
+}
+
+// runInBatches is run for any number of writes, which are then not atomic.
+func (s *Store) runInBatches(ctx context.Context, writes []clientv3.Op) error {
+	for batch := range slices.Chunk(writes, maxTransactionSize) {
+		if _, err := s.run(ctx, batch...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildSwap returns a transaction that applies writes if key is at revision

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
@@ -41,6 +42,7 @@ func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
 			if err := decode(changes.entries[index], &cluster); err != nil {
 				return err
 			}
+			s.shardCount.Store(int32(cluster.ShardCount))
 			next = NewRoutes(cluster.ShardCount)
 			// While a lost store is rebuilt, the shards that it does not have
 			// yet still serve, on their last known routes.
@@ -78,7 +80,9 @@ func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
 		r.SetPrimary(route.Epoch, route.Primary)
 	case nodesName:
 		r.Nodes = nil // Earlier routes share the old slice.
-		err = decode(entry, &r.Nodes)
+		if entry.Value, err = s2.Decode(nil, entry.Value); err == nil {
+			err = decode(entry, &r.Nodes)
+		}
 	case unavailableName:
 		r.Unavailable = nil
 		err = decode(entry, &r.Unavailable)

@@ -15,9 +15,12 @@ import (
 )
 
 const (
-	// watchProbeInterval is how often a quiet watch asks its member for a sign
-	// of progress. The watch moves on if one interval passes without an answer.
-	watchProbeInterval = time.Second
+	// A quiet watch asks its member for a sign of progress at an interval, and
+	// moves on if probeTimeout passes without one. The interval grows with the
+	// fleet, so that the probes' total rate does not.
+	minProbeInterval      = time.Second
+	probeIntervalPerShard = 125 * time.Millisecond
+	probeTimeout          = 2 * time.Second
 )
 
 // update is a set of changes below a watched prefix, at one or more whole revisions.
@@ -96,8 +99,8 @@ func (w *watcher) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
 	member := w.store.members[w.store.preferred.Load()]
-	silence := time.AfterFunc(2*watchProbeInterval, func() {
-		cancel(fmt.Errorf("member=%s did not answer within timeout=%v", member.Target(), 2*watchProbeInterval))
+	silence := time.AfterFunc(w.getProbeInterval()+probeTimeout, func() {
+		cancel(fmt.Errorf("member=%s did not answer within timeout=%v", member.Target(), probeTimeout))
 	})
 	defer silence.Stop()
 
@@ -111,11 +114,15 @@ func (w *watcher) follow(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
-		silence.Reset(2 * watchProbeInterval)
+		silence.Reset(w.getProbeInterval() + probeTimeout)
 		if err := w.handleResponse(response); err != nil {
 			return err
 		}
 	}
+}
+
+func (w *watcher) getProbeInterval() time.Duration {
+	return max(minProbeInterval, time.Duration(w.store.shardCount.Load())*probeIntervalPerShard)
 }
 
 // sendRequests creates the watch and then probes it. The receiver reports errors.
@@ -125,7 +132,7 @@ func (w *watcher) sendRequests(ctx context.Context, stream etcdserverpb.Watch_Wa
 			Key: []byte(w.prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(w.prefix)), StartRevision: startRevision,
 		},
 	}}
-	for stream.Send(request) == nil && wakeup.Sleep(ctx, watchProbeInterval) {
+	for stream.Send(request) == nil && wakeup.Sleep(ctx, w.getProbeInterval()) {
 		request = &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{
 			ProgressRequest: &etcdserverpb.WatchProgressRequest{},
 		}}
