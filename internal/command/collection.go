@@ -32,9 +32,9 @@ const (
 	memberHashSize       = 4
 )
 
-// collection is the header of a hash or sorted set, stored under its key as id
-// and count. Each member is an element of its own, so the cost of a write does
-// not depend on the count.
+// collection is the header of a hash or sorted set, stored under its key as id,
+// count and, for a sorted set, bounds. Each member is an element of its own, so
+// the cost of a write does not depend on the count.
 //
 // The id is the sequence of the creating transaction and a counter within that
 // transaction. It is never reused, so a new collection cannot see the elements
@@ -47,22 +47,32 @@ type collection struct {
 	// storedCount is count as loaded. It is 0 if the key is absent.
 	storedCount int64
 	isModified  bool
+
+	bounds, storedBounds scoreBounds
+	// isFirstRemoved and isLastRemoved mark the bounds that saveCollection must narrow.
+	isFirstRemoved, isLastRemoved bool
 }
 
 // openCollection treats an absent key as an empty collection.
 func openCollection(key []byte, value storedValue, kind valueKind) (*collection, error) {
-	c := &collection{key: key, kind: kind}
+	c, headerSize := &collection{key: key, kind: kind}, collectionHeaderSize
+	if kind == kindSortedSet {
+		headerSize += 2 * boundSize
+	}
 	switch {
 	case value.kind == kindAbsent:
 		return c, nil
 	case value.kind != kind:
 		return nil, errWrongType
-	case len(value.payload) != collectionHeaderSize:
-		return nil, fmt.Errorf("decode collection header: size=%d, expected %d", len(value.payload), collectionHeaderSize)
+	case len(value.payload) != headerSize:
+		return nil, fmt.Errorf("decode collection header: size=%d, expected %d", len(value.payload), headerSize)
 	}
 	c.id = [collectionIDSize]byte(value.payload)
 	c.count = int64(binary.BigEndian.Uint64(value.payload[collectionIDSize:]))
-	c.storedCount = c.count
+	if bounds := value.payload[collectionHeaderSize:]; kind == kindSortedSet {
+		c.bounds = scoreBounds{bound(bounds), bound(bounds[boundSize:])}
+	}
+	c.storedCount, c.storedBounds = c.count, c.bounds
 	return c, nil
 }
 
@@ -114,17 +124,27 @@ func (e *execution) deleteMember(c *collection, member []byte) {
 }
 
 // saveCollection updates the header, and deletes the key of an empty collection.
-func (e *execution) saveCollection(c *collection) {
-	switch {
-	case !c.isModified:
-	case c.count == 0:
-		e.deleteKey(c.key)
-	case c.count == c.storedCount:
-		e.markModified(c.key)
-	default:
-		header := append(e.startValue(c.kind), c.id[:]...)
-		e.putValue(c.key, binary.BigEndian.AppendUint64(header, uint64(c.count)))
+func (e *execution) saveCollection(c *collection) error {
+	if !c.isModified {
+		return nil
 	}
+	if c.count == 0 {
+		e.deleteKey(c.key)
+		return nil
+	}
+	if err := e.narrowBounds(c); err != nil {
+		return err
+	}
+	if c.count == c.storedCount && c.bounds == c.storedBounds {
+		e.markModified(c.key)
+		return nil
+	}
+	header := binary.BigEndian.AppendUint64(append(e.startValue(c.kind), c.id[:]...), uint64(c.count))
+	if c.kind == kindSortedSet {
+		header = append(append(header, c.bounds.first[:]...), c.bounds.last[:]...)
+	}
+	e.putValue(c.key, header)
+	return nil
 }
 
 // deleteElements deletes the elements of value, if it is a collection, in constant time.
@@ -192,7 +212,6 @@ func (e *execution) removeMembers(c *collection, members [][]byte) error {
 			e.deleteMember(c, member)
 		}
 	}
-	e.saveCollection(c)
 	e.reply.WriteInteger(c.storedCount - c.count)
-	return nil
+	return e.saveCollection(c)
 }

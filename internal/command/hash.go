@@ -192,8 +192,7 @@ func (e *execution) setFields(call *Call) (addedCount int64, err error) {
 		}
 		e.putMember(hash, pair[0], pair[1], exists)
 	}
-	e.saveCollection(hash)
-	return hash.count - hash.storedCount, nil
+	return hash.count - hash.storedCount, e.saveCollection(hash)
 }
 
 // updateField runs a call with the operands "key field ...". update writes the
@@ -216,8 +215,7 @@ func (e *execution) updateField(call *Call, update func(previous []byte, exists 
 		return err
 	}
 	e.putMember(hash, name, value, exists)
-	e.saveCollection(hash)
-	return nil
+	return e.saveCollection(hash)
 }
 
 func runHashSetIfAbsent(e *execution, call *Call) error {

@@ -16,6 +16,11 @@ func (c *collection) appendScoreKey(buffer []byte, entry scoredMember) []byte {
 	return append(appendScore(c.appendIndexPrefix(buffer, indexByScore), entry.score), entry.member...)
 }
 
+// decodeScoreKey returns a member that points into key.
+func decodeScoreKey(key []byte) scoredMember {
+	return scoredMember{member: key[indexPrefixSize+scoreSize:], score: decodeScore(key[indexPrefixSize:])}
+}
+
 func (e *execution) openSortedSet(key []byte) (*collection, error) {
 	value, err := e.getValue(key)
 	if err != nil {
@@ -34,18 +39,24 @@ func (e *execution) getScore(set *collection, member []byte) (score float64, fou
 
 // putScoredMember adds a member that is absent.
 func (e *execution) putScoredMember(set *collection, entry scoredMember) {
+	set.includeMember(entry)
 	e.putMember(set, entry.member, appendScore(e.writeBuffer[:0], entry.score), false)
 	e.transaction.PutElement(set.appendScoreKey(e.elementKeyBuffer[:0], entry), nil)
 }
 
 func (e *execution) changeScore(set *collection, entry scoredMember, previousScore float64) {
-	e.transaction.DeleteElement(set.appendScoreKey(e.elementKeyBuffer[:0], scoredMember{entry.member, previousScore}))
+	e.deleteScoreKey(set, scoredMember{entry.member, previousScore})
 	set.count--
 	e.putScoredMember(set, entry)
 }
 
 func (e *execution) deleteScoredMember(set *collection, entry scoredMember) {
 	e.deleteMember(set, entry.member)
+	e.deleteScoreKey(set, entry)
+}
+
+func (e *execution) deleteScoreKey(set *collection, entry scoredMember) {
+	set.excludeMember(entry)
 	e.transaction.DeleteElement(set.appendScoreKey(e.elementKeyBuffer[:0], entry))
 }
 
@@ -188,13 +199,12 @@ func (e *execution) addScoredMembers(call *Call, options addOptions) error {
 			reportedCount++
 		}
 	}
-	e.saveCollection(set)
 	if options.increments {
 		e.writeOptionalScore(entries[0].score, outcome != memberSkipped)
 	} else {
 		e.writeCount(reportedCount)
 	}
-	return nil
+	return e.saveCollection(set)
 }
 
 type addOutcome uint8

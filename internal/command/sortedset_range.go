@@ -1,7 +1,7 @@
 package command
 
 import (
-	"encoding/binary"
+	"bytes"
 	"slices"
 
 	"example.com/cascade/internal/resp"
@@ -75,15 +75,11 @@ func parseIntegerPair(firstText, secondText []byte) (first, second int64, err er
 
 // iterateScores visits the members in scores. A visited member is valid only during the visit.
 func (e *execution) iterateScores(set *collection, scores scoreRange, order sortOrder, visit func(scoredMember) bool) error {
-	if set.count == 0 || scores.lower >= scores.upper {
+	lower, upper := set.getScoreKeyRange(scores)
+	if set.count == 0 || bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	lower := binary.BigEndian.AppendUint64(set.appendIndexPrefix(nil, indexByScore), scores.lower)
-	upper := binary.BigEndian.AppendUint64(set.appendIndexPrefix(nil, indexByScore), scores.upper)
-	return e.iterateElements(lower, upper, order, func(key, _ []byte) bool {
-		key = key[indexPrefixSize:]
-		return visit(scoredMember{member: key[scoreSize:], score: decodeScore(key)})
-	})
+	return e.iterateElements(lower, upper, order, func(key, _ []byte) bool { return visit(decodeScoreKey(key)) })
 }
 
 // selectMembers returns copies of the members that query selects.
@@ -208,8 +204,7 @@ func (e *execution) deleteScoredMembers(set *collection, entries []scoredMember)
 	for _, entry := range entries {
 		e.deleteScoredMember(set, entry)
 	}
-	e.saveCollection(set)
-	return nil
+	return e.saveCollection(set)
 }
 
 func newPopHandler(order sortOrder) handler {

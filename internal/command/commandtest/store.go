@@ -24,7 +24,10 @@ type Store struct {
 
 	// UnpredictedReadCount counts the GetElement calls that Call.ListElementKeys did not announce.
 	UnpredictedReadCount int
+	// SkippedTombstoneCount counts the deleted elements that iterations have passed.
+	SkippedTombstoneCount int
 
+	tombstones  map[string]bool
 	predicted   [][]byte
 	records     map[string]bool
 	borrowed    [][]byte
@@ -34,7 +37,7 @@ type Store struct {
 // NewStore returns an empty store of shard 0 whose first transaction is 1:2.
 func NewStore() *Store {
 	return &Store{
-		Keys: map[string][]byte{}, Elements: map[string][]byte{}, records: map[string]bool{},
+		Keys: map[string][]byte{}, Elements: map[string][]byte{}, records: map[string]bool{}, tombstones: map[string]bool{},
 		Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(0),
 	}
 }
@@ -114,15 +117,20 @@ func (s *Store) GetElement(key, _ []byte) ([]byte, bool, error) {
 
 // IterateElements implements command.Reader.
 func (s *Store) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
-	keys := slices.Sorted(maps.Keys(s.Elements))
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(s.Elements)), maps.Keys(s.tombstones))
+	slices.Sort(keys)
 	if reverse {
 		slices.Reverse(keys)
 	}
 	defer s.invalidateBorrowed()
 	for _, key := range keys {
 		s.invalidateBorrowed()
-		if string(lower) <= key && key < string(upper) && !visit(s.borrow([]byte(key)), s.borrow(s.Elements[key])) {
-			break
+		switch {
+		case key < string(lower) || key >= string(upper):
+		case s.tombstones[key]:
+			s.SkippedTombstoneCount++
+		case !visit(s.borrow([]byte(key)), s.borrow(s.Elements[key])):
+			return nil
 		}
 	}
 	return nil
@@ -171,12 +179,14 @@ func (s *Store) Delete(key []byte) {
 // PutElement implements command.Transaction.
 func (s *Store) PutElement(key, value []byte) {
 	s.Writes.PutElement(key, value)
+	delete(s.tombstones, string(key))
 	s.put(s.Elements, key, value)
 }
 
 // DeleteElement implements command.Transaction.
 func (s *Store) DeleteElement(key []byte) {
 	s.Writes.DeleteElement(key)
+	s.tombstones[string(key)] = true
 	delete(s.Elements, string(key))
 	s.invalidateBorrowed()
 }
