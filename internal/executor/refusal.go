@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/cascade/internal/memory"
 	"example.com/cascade/internal/protocol"
@@ -144,9 +145,12 @@ func (e *Executor) WriteRefusal(replies *resp.Writer, reason, message string) {
 	replies.WriteError(message)
 }
 
-// WriteRedirect writes the reply that sends a request for slot to address.
+var bracketRemover = strings.NewReplacer("[", "", "]", "")
+
+// WriteRedirect writes the reply that sends a request for slot to address. The
+// protocol has no brackets around an IPv6 host: clients split at the last colon.
 func (e *Executor) WriteRedirect(replies *resp.Writer, slot int, address string) {
-	e.WriteRefusal(replies, "moved", fmt.Sprintf("MOVED %d %s", slot, address))
+	e.WriteRefusal(replies, "moved", fmt.Sprintf("MOVED %d %s", slot, bracketRemover.Replace(address)))
 }
 
 // WriteFailure writes the reply of a request that had no effect because of err,

@@ -84,6 +84,13 @@ func TestSlotChecks(t *testing.T) {
 			expectReplies("-CROSSSLOT", "-CROSSSLOT", "-CROSSSLOT", movedToForeign)
 
 		routes := newTestRoutes()
+		for index := range routes.Shards[0].Nodes {
+			routes.Shards[0].Nodes[index].ClientAddress = "[::1]:7000"
+		}
+		f.routes.Store(routes)
+		c.send("GET {b}").expectReplies("-MOVED 3300 ::1:7000")
+
+		routes = newTestRoutes()
 		routes.Shards[0].Primary = ""
 		f.routes.Store(routes)
 		c.send("GET {b}").expectReplies("-CLUSTERDOWN")
