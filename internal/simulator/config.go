@@ -19,9 +19,11 @@ const (
 type config struct {
 	voterCount, relayCount, readerCount int
 	// hasRemoteVoter puts voter3 in another region, as cross_region needs.
-	hasRemoteVoter bool
-	rule           durability.Rule
-	minAckSetSize  int
+	hasRemoteVoter  bool
+	rule            durability.Rule
+	minAckSetSize   int
+	failureTimeout  time.Duration
+	failureDetector protocol.FailureDetector
 
 	segmentSize, cacheSize, retentionSize int64
 	maxShipmentSize                       int
