@@ -50,8 +50,6 @@ type Settings struct {
 	MaxStaleness time.Duration `yaml:"max_staleness"`
 	// FailureTimeout is the silence after which voters suspect the primary.
 	FailureTimeout time.Duration `yaml:"failure_timeout"`
-	// FailureDetector is "phi" or "peak" to adapt that silence to the heartbeats.
-	FailureDetector string `yaml:"failure_detector,omitempty"`
 	// MinAckSetSize is the size below which the ack set never shrinks (A1).
 	MinAckSetSize int `yaml:"min_ack_set_size"`
 	// MaxConnections bounds the client connections of a node.

@@ -99,17 +99,16 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
 	i.replica = protocol.New(protocol.Options{
-		ID:              n.NodeID,
-		Identity:        fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
-		Log:             d.log,
-		Effects:         effects{i.transport, i},
-		GetApplied:      d.engine.AppliedSequence,
-		State:           n.directory.State(),
-		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		FailureTimeout:  settings.FailureTimeout,
-		FailureDetector: protocol.FailureDetector(settings.FailureDetector),
-		MinAckSetSize:   settings.MinAckSetSize,
-		MaxTailBacklog:  maxTailBacklog,
+		ID:             n.NodeID,
+		Identity:       fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
+		Log:            d.log,
+		Effects:        effects{i.transport, i},
+		GetApplied:     d.engine.AppliedSequence,
+		State:          n.directory.State(),
+		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		FailureTimeout: settings.FailureTimeout,
+		MinAckSetSize:  settings.MinAckSetSize,
+		MaxTailBacklog: maxTailBacklog,
 	})
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,

@@ -18,7 +18,6 @@ type detector struct {
 	isVoting       bool
 	votedRevision  int64
 	resend         pacer
-	gaps           gapEstimator
 	votes          []receivedPreVote
 }
 
@@ -38,13 +37,8 @@ func (r *Replica) observeLeaderAlive(isAbdicating bool) {
 		r.observeLeaderLost()
 		return
 	}
-	r.postponePreVote(r.getSilenceTimeout())
+	r.postponePreVote(r.options.FailureTimeout)
 	if r.leader.epoch == r.record.PrimaryEpoch {
-		// A gap that spans a failover counts too. Otherwise no stall longer than
-		// the timeout would ever be learned.
-		if r.detector.primaryHeardAt > 0 {
-			r.detector.gaps.observeGap(r.now, r.now-r.detector.primaryHeardAt)
-		}
 		r.detector.primaryHeardAt = r.now
 	}
 }

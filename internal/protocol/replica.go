@@ -92,9 +92,8 @@ type Options struct {
 	State  DurableState
 	Random *rand.Rand
 	// FailureTimeout is the silence after which a peer counts as lost.
-	FailureTimeout  time.Duration
-	FailureDetector FailureDetector
-	MinAckSetSize   int
+	FailureTimeout time.Duration
+	MinAckSetSize  int
 	// MaxTailBacklog is the number of transactions by which a voter outside the
 	// ack set may be behind and still catch up from the primary.
 	MaxTailBacklog gtid.Sequence

@@ -19,11 +19,9 @@ const (
 type config struct {
 	voterCount, relayCount, readerCount int
 	// hasRemoteVoter puts voter3 in another region, as cross_region needs.
-	hasRemoteVoter  bool
-	rule            durability.Rule
-	minAckSetSize   int
-	failureTimeout  time.Duration
-	failureDetector protocol.FailureDetector
+	hasRemoteVoter bool
+	rule           durability.Rule
+	minAckSetSize  int
 
 	segmentSize, cacheSize, retentionSize int64
 	maxShipmentSize                       int

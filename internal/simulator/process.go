@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"time"
@@ -164,8 +163,7 @@ func (p *process) startReplica() {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
-		FailureTimeout: cmp.Or(p.config.failureTimeout, failureTimeout), FailureDetector: p.config.failureDetector,
-		MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: 20,
+		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: 20,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.watchStore()
