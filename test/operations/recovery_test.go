@@ -85,6 +85,29 @@ func TestStoreFromOldBackupIsRefusedAndRecovered(t *testing.T) {
 	h.run("verify", "all 8 replicas match")
 }
 
+func TestRecoveryFromCopiedDirectories(t *testing.T) {
+	h := startHarness(t, devcluster.Options{})
+	reply, _ := h.connect().Write(h.ctx, "SET", "key", "value")
+	h.check(reply.Error())
+	h.check(h.Kill(devcluster.TargetNodes))
+	h.destroy(controllerIDs...)
+	for _, node := range h.Config.Nodes { // A copy has no incarnation until it boots from a store (D2).
+		original := node.DataDirectory + ".original"
+		h.check(os.Rename(node.DataDirectory, original))
+		h.check(os.CopyFS(node.DataDirectory, os.DirFS(original)))
+	}
+	h.check(h.StartProcesses(devcluster.TargetAll))
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool {
+		return !slices.ContainsFunc(shard.Nodes, func(node adminapi.NodeStatus) bool {
+			return node.Role == protocol.RoleVoter && node.GTIDSet.Last().Sequence == 0
+		})
+	})
+	h.run("recover-store", "no acknowledged write is lost")
+	if value, err := h.connect().Read(h.ctx, "GET", "key").ToString(); value != "value" || err != nil {
+		t.Errorf("GET key = %q, %v", value, err)
+	}
+}
+
 func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 	h := startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml")})
 	home := []string{"s0-voter1", "s0-voter2", "s0-voter3"}
