@@ -19,6 +19,8 @@ const (
 	faultRefuse            fault = iota + 1 // Replies MOVED without executing.
 	faultCloseAfterCommit                   // Executes, then closes the connection.
 	faultSilentAfterCommit                  // Executes, never answers, and is replaced.
+	faultRejectRetry                        // Like faultCloseAfterCommit, followed by faultReject.
+	faultReject                             // Replies OOM without executing.
 )
 
 // fakeCluster is two shards that share one in-memory store.
@@ -56,7 +58,7 @@ func (f *fakeCluster) servePrimary(socket net.Conn) {
 			arguments = append(arguments, string(argument))
 		}
 		reply, kind := f.execute(session, arguments)
-		if kind == faultCloseAfterCommit {
+		if kind == faultCloseAfterCommit || kind == faultRejectRetry {
 			return
 		}
 		if kind != faultSilentAfterCommit {
@@ -74,6 +76,10 @@ func (f *fakeCluster) execute(session *commandtest.Connection, arguments []strin
 	case kind == faultRefuse:
 		_, _ = session.Execute("DISCARD") // A refused EXEC ends the transaction.
 		return "-MOVED 1 127.0.0.1:1\r\n", kind
+	case kind == faultReject:
+		return "-OOM The request was not executed\r\n", kind
+	case kind == faultRejectRetry:
+		f.faults[arguments[0]] = faultReject
 	case kind == faultSilentAfterCommit:
 		close(f.replaced)
 		f.replaced = make(chan struct{})
@@ -144,6 +150,15 @@ func TestWriteExecutesOnceThroughFault(t *testing.T) {
 			client.expectReplies("GET a;GET b", "$2 10 _") // The null shows that RESP3 was restored.
 		})
 	}
+}
+
+func TestRejectedRetryLeavesTheWriteUncertain(t *testing.T) {
+	cluster, client := startGateway(t)
+	cluster.injectFault("IDEMPOTENT", faultReject)
+	client.expectReplies("INCR a", "-OOM")
+	cluster.injectFault("IDEMPOTENT", faultRejectRetry)
+	client.expectReplies("INCR a", "-UNCERTAIN")
+	client.expectReplies("GET a", "$1 1")
 }
 
 func TestPipelineAcrossShardsKeepsOrder(t *testing.T) {

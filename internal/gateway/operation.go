@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,7 +62,18 @@ func (o *operation) recordReply(reply []byte) {
 		o.recordFailure(true)
 	default:
 		o.reply = reply
+		if o.mayHaveExecuted && isRejection(reply) {
+			o.abandon("its retry failed with " + string(bytes.TrimSpace(reply[1:])))
+		}
 	}
+}
+
+// rejectionPrefixes start the errors that a node sends without running the
+// command. They say nothing about an earlier attempt.
+var rejectionPrefixes = []string{"-OOM ", "-NOAUTH ", "-NOPERM ", "-ERR max number of clients", "-ERR The request was not executed"}
+
+func isRejection(reply []byte) bool {
+	return slices.ContainsFunc(rejectionPrefixes, func(prefix string) bool { return bytes.HasPrefix(reply, []byte(prefix)) })
 }
 
 // recordFailure finishes the operation only if a retry could execute it twice.
