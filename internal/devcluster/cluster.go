@@ -227,6 +227,11 @@ func (c *Cluster) Bootstrap(ctx context.Context) error {
 	if slices.ContainsFunc(c.Config.Nodes, isRestored) {
 		request.Kind = adminapi.KindRecoverStore
 	}
+	return c.ExecuteUntilDone(ctx, request)
+}
+
+// ExecuteUntilDone repeats an operator's request while it fails or is refused.
+func (c *Cluster) ExecuteUntilDone(ctx context.Context, request adminapi.Request) error {
 	return retry(ctx, func() error {
 		_, err := c.Admin.Execute(ctx, request, nil)
 		return err
