@@ -13,6 +13,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/internal/hedge"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -52,14 +53,14 @@ func (s *shard) watchPrimary() {
 	for lifetime.Err() == nil {
 		target, found := s.claimWatchTarget()
 		if !found {
-			sleep(lifetime, watchDuration)
+			wakeup.Sleep(lifetime, watchDuration)
 			continue
 		}
 		err := s.watchMember(target)
 		s.releaseWatchTarget(target)
 		if err != nil {
 			s.recordFailure(target.address)
-			sleep(lifetime, watchRetryDelay)
+			wakeup.Sleep(lifetime, watchRetryDelay)
 		}
 	}
 }
@@ -120,10 +121,7 @@ func (s *shard) releaseWatchTarget(target member) {
 
 // requestRefresh asks for an early refresh of the member list.
 func (s *shard) requestRefresh() {
-	select {
-	case s.refreshRequests <- struct{}{}:
-	default:
-	}
+	s.refreshRequests.Notify()
 }
 
 // refreshMembers keeps the member list current until the client is closed.
@@ -134,7 +132,7 @@ func (s *shard) refreshMembers() {
 		if err == nil {
 			s.applyDescription(description)
 		}
-		sleep(lifetime, minRefreshInterval)
+		wakeup.Sleep(lifetime, minRefreshInterval)
 		if err == nil {
 			select {
 			case <-s.refreshRequests:
@@ -223,12 +221,4 @@ func parseArray(reply Reply, minLength int) ([]valkey.ValkeyMessage, error) {
 		return nil, fmt.Errorf("reply has %d elements, expected %d", len(elements), minLength)
 	}
 	return elements, err
-}
-
-// sleep waits for duration or until ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

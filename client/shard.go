@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/cascade/internal/wakeup"
 )
 
 // failurePenalty is how long a member is avoided after a failed request.
@@ -35,7 +37,7 @@ type shard struct {
 	route           atomic.Pointer[route]
 	startDiscovery  func()        // Idempotent.
 	described       chan struct{} // Closed once members is set.
-	refreshRequests chan struct{}
+	refreshRequests wakeup.Signal
 
 	mutex    sync.Mutex
 	members  []member
@@ -48,7 +50,7 @@ func newShard(client *Client, index int) *shard {
 		client:          client,
 		index:           index,
 		described:       make(chan struct{}),
-		refreshRequests: make(chan struct{}, 1),
+		refreshRequests: wakeup.New(),
 		failedAt:        map[string]time.Time{},
 		watched:         map[string]bool{},
 	}

@@ -23,6 +23,7 @@ import (
 	"example.com/cascade/internal/bench/load"
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/wakeup"
 )
 
 // Operation is the kind of request that a benchmark sends.
@@ -245,10 +246,5 @@ func (b *Bench) logf(format string, arguments ...any) {
 
 // sleepUntil reports whether deadline was reached before ctx ended.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return wakeup.Sleep(ctx, time.Until(deadline)) && ctx.Err() == nil
 }

@@ -51,7 +51,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			logger.Info("serving", "address", listener.Addr(), "shard_count", cluster.ShardCount())
-			return gateway.Serve(command.Context(), listener, cluster, maxConnectionCount)
+			return gateway.Serve(command.Context(), listener, cluster, maxConnectionCount, logger)
 		},
 	}
 	flags := command.Flags()

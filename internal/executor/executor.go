@@ -32,6 +32,7 @@ import (
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/protocol"
 	"example.com/cascade/internal/storage"
+	"example.com/cascade/internal/wakeup"
 )
 
 // Replicator is the node's replication, as the executor needs it. Each method
@@ -140,7 +141,7 @@ func New(options Options) *Executor {
 		metrics:          newMetrics(options.Registerer),
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
-		monitor:          monitor{wake: make(chan struct{}, 1), primaryChanged: make(chan struct{})},
+		monitor:          monitor{wake: wakeup.New(), primaryChanged: make(chan struct{})},
 		prefetchHelpers:  semaphore.NewWeighted(maxHelpers),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}
@@ -191,7 +192,7 @@ func (e *Executor) Submit(group *Group) {
 	isFirst := len(e.inbox) == 1
 	e.inboxMutex.Unlock()
 	if isFirst {
-		e.monitor.signal()
+		e.monitor.wake.Notify()
 	}
 }
 
@@ -206,7 +207,7 @@ func (e *Executor) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
 		select {
 		case requests <- results:
 			requests = nil
-			e.monitor.signal()
+			e.monitor.wake.Notify()
 		case result := <-results:
 			return result.id, result.err
 		case <-ctx.Done():

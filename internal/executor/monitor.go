@@ -9,12 +9,13 @@ import (
 
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/wakeup"
 )
 
 // monitor holds what the node last reported, and wakes those who wait for it.
 type monitor struct {
 	// wake holds a signal for the executor's goroutine.
-	wake chan struct{}
+	wake wakeup.Signal
 	// needsApplied is set while the executor waits for storage to advance.
 	needsApplied atomic.Bool
 
@@ -37,13 +38,6 @@ type appliedWaiter struct {
 	reached  chan struct{}
 }
 
-func (m *monitor) signal() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
 // Observe reports the protocol's progress. It never blocks for long and never
 // calls the Replicator, so the node may call it under its own lock.
 func (e *Executor) Observe(progress protocol.Progress) {
@@ -62,7 +56,7 @@ func (e *Executor) Observe(progress protocol.Progress) {
 	m.mutex.Unlock()
 
 	if selectActionableFields(previous) != selectActionableFields(progress) {
-		m.signal()
+		m.wake.Notify()
 	}
 }
 
@@ -91,7 +85,7 @@ func (e *Executor) ObserveApplied() {
 	m.mutex.Unlock()
 
 	if m.needsApplied.Load() {
-		m.signal()
+		m.wake.Notify()
 	}
 }
 

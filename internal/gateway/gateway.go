@@ -8,11 +8,12 @@ package gateway
 
 import (
 	"context"
-	"fmt"
+	"log/slog"
 	"net"
-	"sync"
 
 	"golang.org/x/net/netutil"
+
+	"example.com/cascade/internal/transport"
 )
 
 // Cluster finds primaries. *client.Client implements it.
@@ -23,21 +24,8 @@ type Cluster interface {
 }
 
 // Serve serves up to maxConnectionCount clients at a time until ctx ends. It closes listener.
-func Serve(ctx context.Context, listener net.Listener, cluster Cluster, maxConnectionCount int) error {
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	listener = netutil.LimitListener(listener, maxConnectionCount)
-	context.AfterFunc(ctx, func() { listener.Close() })
-	for {
-		socket, err := listener.Accept()
-		if err != nil {
-			if ctx.Err() != nil {
-				return nil
-			}
-			return fmt.Errorf("accept on address=%s: %w", listener.Addr(), err)
-		}
-		connections.Go(func() { serveConnection(ctx, socket, cluster) })
-	}
+func Serve(ctx context.Context, listener net.Listener, cluster Cluster, maxConnectionCount int, logger *slog.Logger) error {
+	return transport.Serve(ctx, netutil.LimitListener(listener, maxConnectionCount), logger, func(ctx context.Context, socket net.Conn) {
+		serveConnection(ctx, socket, cluster)
+	})
 }

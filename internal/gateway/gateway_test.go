@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"strings"
 	"sync"
@@ -104,7 +105,7 @@ func startGateway(t *testing.T) (*fakeCluster, *testClient) {
 		t.Fatal(err)
 	}
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), listener, cluster, 10) }()
+	go func() { served <- Serve(t.Context(), listener, cluster, 10, slog.New(slog.DiscardHandler)) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)

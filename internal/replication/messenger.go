@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -58,7 +59,7 @@ func (t *Transport) runMessenger(ctx context.Context, id string, queue chan prot
 		for len(queue) > 0 {
 			<-queue // An old pre-vote or heartbeat would only mislead.
 		}
-		sleep(ctx, redialInterval)
+		wakeup.Sleep(ctx, redialInterval)
 		select {
 		case first = <-queue:
 		case <-time.After(idleRedialInterval):

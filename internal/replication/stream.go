@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/frame"
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -105,7 +106,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 		})
 		// The parent is not at fault for this wait, so it must not seem silent.
 		for t.options.Log.UnsyncedSize() > maxUnsyncedSize && ctx.Err() == nil {
-			sleep(ctx, diskPollInterval)
+			wakeup.Sleep(ctx, diskPollInterval)
 			reportActivity()
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/transport"
 	"example.com/cascade/internal/wal"
 )
 
@@ -106,31 +107,15 @@ func (t *Transport) SetPeers(peers map[string]Peer) {
 
 // Serve accepts other nodes' connections until the Transport's context ends.
 func (t *Transport) Serve(listener net.Listener) error {
-	context.AfterFunc(t.ctx, func() { _ = listener.Close() })
-	for {
-		socket, err := listener.Accept()
-		if t.ctx.Err() != nil {
-			if err == nil {
-				_ = socket.Close()
-			}
-			return nil
-		}
-		if err != nil {
-			// Running out of file descriptors must not end the node.
-			t.options.Logger.Warn("accept peer connection", "error", err)
-			sleep(t.ctx, redialInterval)
-			continue
-		}
-		t.goroutines.Go(func() { t.serveConnection(socket) })
-	}
+	return transport.Serve(t.ctx, listener, t.options.Logger, t.serveConnection)
 }
 
 // Wait returns once the Transport's goroutines have ended. Call it after its
 // context has ended and its effects are no longer used.
 func (t *Transport) Wait() { t.goroutines.Wait() }
 
-func (t *Transport) serveConnection(socket net.Conn) {
-	ctx, cancel := context.WithCancel(t.ctx)
+func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
 
@@ -172,11 +157,4 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 
 func (t *Transport) newHello(from, to string) hello {
 	return hello{identity: identity{Version: wireVersion, ClusterID: t.options.ClusterID, Shard: t.options.Shard, From: from, To: to}}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -9,8 +9,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -26,6 +24,7 @@ import (
 	"example.com/cascade/internal/executor"
 	"example.com/cascade/internal/memory"
 	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/transport"
 )
 
 // The defaults of Options.
@@ -42,8 +41,6 @@ const (
 	// with that both the threads blocked on the disk and the goroutines that
 	// compete with replication for the processors.
 	maxStorageReaders = 128
-	// acceptRetryDelay follows an error such as the limit on open files.
-	acceptRetryDelay = 50 * time.Millisecond
 	// closeTimeout bounds the wait for a client to take its last replies.
 	closeTimeout = time.Second
 )
@@ -120,25 +117,7 @@ func New(options Options) *Server {
 // listener, sends the replies that are outstanding, and returns only when no
 // connection uses the engine any more.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { listener.Close() })
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case err == nil:
-			handlers.Go(func() { s.serveSocket(ctx, socket) })
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return fmt.Errorf("accept clients on address=%s: %w", listener.Addr(), err)
-		default:
-			s.options.Logger.Warn("cannot accept a client", "address", listener.Addr().String(), "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
-	}
+	return transport.Serve(ctx, listener, s.options.Logger, s.serveSocket)
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {

@@ -15,6 +15,7 @@ import (
 
 	"example.com/cascade/internal/datadir"
 	"example.com/cascade/internal/frame"
+	"example.com/cascade/internal/wakeup"
 	"example.com/cascade/internal/wal"
 )
 
@@ -74,8 +75,8 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 			lastErr = err
 			logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
 		}
-		if err := sleep(ctx, delay); err != nil {
-			return fmt.Errorf("fetch snapshot: %w; last failure: %w", err, lastErr)
+		if !wakeup.Sleep(ctx, delay) {
+			return fmt.Errorf("fetch snapshot: %w; last failure: %w", ctx.Err(), lastErr)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/jsonhttp"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -53,7 +54,7 @@ func (c Client) WithSession(ctx context.Context, use func(context.Context, *Sess
 // renewUntilDone keeps the session until ctx ends. It ignores errors: transfers
 // notice a lost session, and the donor expires one that is not deleted.
 func (s *Session) renewUntilDone(ctx context.Context) {
-	for sleep(ctx, renewInterval) == nil {
+	for wakeup.Sleep(ctx, renewInterval) {
 		renewCtx, cancel := context.WithTimeout(ctx, renewInterval)
 		_, _ = call[struct{}](renewCtx, s.client, http.MethodPost, s.getPath(), nil)
 		cancel()
@@ -123,16 +124,8 @@ func retry(ctx context.Context, attempt func() (hasProgress bool, err error)) er
 		if hasProgress {
 			failureCount = 0
 		}
-		if err == nil || jsonhttp.IsRefusal(err) || failureCount == maxAttemptCount || sleep(ctx, retryDelay) != nil {
+		if err == nil || jsonhttp.IsRefusal(err) || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/gtid"
 	"example.com/cascade/internal/storage/offheap"
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -25,7 +26,7 @@ type cache struct {
 	resource
 	sets []cacheSet
 	// undersized is signalled when evictionCount reaches a quarter of len(sets).
-	undersized    chan<- struct{}
+	undersized    wakeup.Signal
 	evictionCount atomic.Int64
 	// successor, if set, is being filled to replace this cache, and receives
 	// every update too. Engine.mutex guards it.
@@ -50,7 +51,7 @@ func getInitialCacheSize(maxSize int) int {
 	return maxSize
 }
 
-func newCache(size int, undersized chan<- struct{}) *cache {
+func newCache(size int, undersized wakeup.Signal) *cache {
 	memory := offheap.Allocate(size)
 	c := &cache{sets: unsafe.Slice((*cacheSet)(unsafe.Pointer(&memory[0])), size/cacheSetSize), undersized: undersized}
 	c.initialize(func() { offheap.Free(memory) })
@@ -152,10 +153,7 @@ func (c *cache) insertEntry(set *cacheSet, key, value []byte) {
 
 func (c *cache) countEviction() {
 	if limit := int64(len(c.sets)/4 + 1); c.evictionCount.Load() < limit && c.evictionCount.Add(1) == limit {
-		select {
-		case c.undersized <- struct{}{}:
-		default:
-		}
+		c.undersized.Notify()
 	}
 }
 

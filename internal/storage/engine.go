@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/fsutil"
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/wakeup"
 )
 
 // Engine is the committed state of one replica. As a Reader it is safe for
@@ -39,7 +40,7 @@ type Engine struct {
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
 	applyRate       atomic.Int64
 	stallTime       atomic.Int64
-	cacheUndersized chan struct{}
+	cacheUndersized wakeup.Signal
 
 	// Locks are taken in the order flushMutex, commitMutex, mutex.
 
@@ -59,7 +60,7 @@ type Engine struct {
 
 // Open opens or creates the engine in options.Directory.
 func Open(options Options) (*Engine, error) {
-	e := &Engine{options: options.withDefaults(), cacheUndersized: make(chan struct{}, 1)}
+	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New()}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.changed.L = &e.mutex
 	e.memtables.arenaCapacity = e.options.tuning.memtableSize

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/wakeup"
 )
 
 const (
@@ -30,10 +32,7 @@ type pacer struct {
 func (p *pacer) waitAfterWrite(size int) error {
 	p.deadline = p.deadline.Add(time.Duration(float64(size) / p.bytesPerSecond * float64(time.Second)))
 	if delay := time.Until(p.deadline); delay > 0 && !p.isUrgent() {
-		select {
-		case <-time.After(delay):
-		case <-p.ctx.Done():
-		}
+		wakeup.Sleep(p.ctx, delay)
 	} else {
 		p.deadline = time.Now()
 	}

@@ -1,5 +1,5 @@
-// Package wakeup provides the signal with which one goroutine tells another
-// that shared state has changed.
+// Package wakeup ends a goroutine's wait: by a signal that shared state has
+// changed, or by a timer that a context can cancel.
 package wakeup
 
 // Signal remembers at most one notification. Its one receiver re-reads the
