@@ -12,7 +12,7 @@ const reportedGapCount = 5
 func (r *Record) ListWriteGaps() []Interval {
 	times := []time.Duration{r.Load.Start, r.Load.End}
 	for index := range r.Operations {
-		if operation := &r.Operations[index]; operation.isAcknowledgement() && operation.End < r.Load.End {
+		if operation := &r.Operations[index]; operation.IsAcknowledgement() && operation.End < r.Load.End {
 			times = append(times, operation.End)
 		}
 	}

@@ -27,7 +27,7 @@ func (c *checker) checkOrder() {
 			}
 		}
 		// Without an acknowledgement, another connection's attempt may have executed a payment first.
-		if operation.Kind != KindTransfer || operation.isAcknowledgement() {
+		if operation.Kind != KindTransfer || operation.IsAcknowledgement() {
 			floor = max(floor, byConnection[operation.Connection])
 		}
 		if sequence, isExecution := c.findExecutionSequence(operation); isExecution && sequence <= floor {
@@ -59,7 +59,7 @@ func (t *timeline) advance(now time.Duration) gtid.Sequence {
 // findExecutionSequence returns the sequence of a committed write that did not execute before operation was sent.
 func (c *checker) findExecutionSequence(operation *Operation) (sequence gtid.Sequence, isExecution bool) {
 	if operation.Kind != KindTransfer {
-		return operation.GTID.Sequence, operation.isAcknowledgement()
+		return operation.GTID.Sequence, operation.IsAcknowledgement()
 	}
 	payment := &c.record.Payments[operation.Payment]
 	return payment.GTID.Sequence, payment.isCommitted() && c.executions[operation.Payment] == operation

@@ -78,10 +78,10 @@ func (c *checker) checkPaymentReplies() {
 			continue
 		}
 		execution := &c.executions[operation.Payment]
-		if *execution != nil && (*execution).isAcknowledgement() && operation.isAcknowledgement() {
+		if *execution != nil && (*execution).IsAcknowledgement() && operation.IsAcknowledgement() {
 			c.addViolation(PromiseLedger, "payment=%d executed twice: %s, and %s", operation.Payment, *execution, operation)
 		}
-		if *execution == nil || operation.isAcknowledgement() {
+		if *execution == nil || operation.IsAcknowledgement() {
 			*execution = operation
 		}
 	}
@@ -111,7 +111,7 @@ func (c *checker) checkPaymentSurvived(operation *Operation) {
 func (c *checker) checkEpochs() {
 	var ids []gtid.GTID
 	for _, operation := range c.operations {
-		if !operation.isAcknowledgement() {
+		if !operation.IsAcknowledgement() {
 			continue
 		}
 		if operation.Kind == KindSetRegister {

@@ -31,7 +31,7 @@ func (r *Recorder) createAccounts(ctx context.Context) error {
 // convergenceTimeout to serve the last acknowledged write. Finish then reads back
 // every payment, which needs a primary before ctx ends.
 func (r *Recorder) Finish(ctx context.Context, convergenceTimeout time.Duration) (*Record, error) {
-	r.Stop()
+	r.StopLoad()
 	r.readFromEveryNode(ctx, convergenceTimeout)
 	r.record.Payments = r.workload.payments
 	if err := r.retryOnPrimary(ctx, r.readFinalState); err != nil {

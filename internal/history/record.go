@@ -100,8 +100,8 @@ func (o *Operation) isAnswered() bool {
 	return o.Outcome != OutcomeRefused && o.Outcome != OutcomeUnknown && o.Outcome != OutcomeInvalid
 }
 
-// isAcknowledgement reports whether the node said that it executed and committed this write.
-func (o *Operation) isAcknowledgement() bool { return o.isWrite() && o.Outcome == OutcomeOK }
+// IsAcknowledgement reports whether the node said that it executed and committed this write.
+func (o *Operation) IsAcknowledgement() bool { return o.isWrite() && o.Outcome == OutcomeOK }
 
 // Terms are the parameters of a payment. From and To are account indexes.
 type Terms struct {

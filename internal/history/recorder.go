@@ -61,7 +61,7 @@ type Recorder struct {
 }
 
 // StartRecorder creates accounts under a new hash tag and starts the load, which
-// runs until Stop or Finish. ctx bounds only the start.
+// runs until StopLoad or Finish. ctx bounds only the start.
 func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	if len(options.Nodes) == 0 || options.Shard < 0 || options.Shard >= options.ShardCount || options.Rate < 0 || options.MemoSize < 0 {
 		return nil, fmt.Errorf("record shard=%d of shard_count=%d with node_count=%d rate=%d memo_size=%d: expected an existing shard and no negative value",
@@ -149,16 +149,14 @@ func (r *Recorder) WaitForOperation(ctx context.Context, isExpected func(Operati
 	return Operation{}, fmt.Errorf("wait for an operation from %v to %v: %w", start, r.Elapsed(), context.Cause(ctx))
 }
 
-// WaitForWrite returns the acknowledgement of a write that starts after the call.
-func (r *Recorder) WaitForWrite(ctx context.Context) (Operation, error) {
-	return r.WaitForOperation(ctx, func(operation Operation) bool { return operation.isAcknowledgement() })
-}
-
-// Stop ends the load and waits for the clients. It may be called more than once.
-func (r *Recorder) Stop() {
+// StopLoad ends the load and waits for the clients. It may be called more than once.
+func (r *Recorder) StopLoad() {
 	r.mutex.Lock()
 	r.record.Load.End = cmp.Or(r.record.Load.End, r.Elapsed())
 	r.mutex.Unlock()
 	r.stopClients()
 	r.clients.Wait()
 }
+
+// GetAccountKey returns the key of an account that every replica read includes.
+func (r *Recorder) GetAccountKey() string { return r.workload.formatKey(accountSpace, 0) }

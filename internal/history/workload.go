@@ -111,7 +111,7 @@ func (w *workload) chooseRecentPayment() int {
 func (w *workload) observeOutcome(operation *Operation) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if operation.isAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
+	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
 		w.lastAcknowledged = operation.GTID
 	}
 	if operation.Kind == KindTransfer && operation.Outcome == OutcomeUnknown && len(w.retries) < cap(w.retries) {

@@ -1,0 +1,91 @@
+// Package e2e_test shows the main failures on real processes, under a light load
+// whose record is checked against every promise. test/faults has the long suite.
+package e2e_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/history"
+	"example.com/cascade/test/faulttest"
+)
+
+var lightLoad = faulttest.Options{Rate: 200}
+
+func TestPrimaryIsKilled(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill(primary.ID))
+	r.WaitForSuccessor(primary)
+	record, _ := r.Finish()
+	r.ExpectSnapshots()
+
+	path := filepath.Join(t.TempDir(), "record.json.gz")
+	r.RunCommand("check", "--dir", r.Directory, "--duration", "1s", "--rate", "200", "--record", path)
+	r.Require(history.SaveRecords(path, []*history.Record{record}))
+	if output := r.RunCommand("check", "--from", path); !strings.Contains(output, "all promises held") {
+		t.Errorf("cascade check --from printed %q", output)
+	}
+}
+
+func TestPrimaryIsPausedFor15Seconds(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	primary := r.WaitForPrimary()
+	tail := r.PauseWithUnreplicatedTail(primary)
+	r.ExpectNoAcknowledgement(func() {
+		r.HoldFaults(15 * time.Second)
+		r.WaitForSuccessor(primary)
+		r.Recover()
+	}, primary.ID)
+	r.ExpectDiscarded(tail)
+	r.Finish()
+	r.ExpectSnapshots()
+}
+
+func TestPrimaryAndVoterAreKilledTogether(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill(primary.ID, primary.Followers[0]))
+	r.WaitForSuccessor(primary)
+	r.Finish()
+}
+
+func TestPrimaryZoneLosesPower(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	primary := r.WaitForPrimary()
+	r.Require(r.PowerLoss(primary.Zone))
+	r.WaitForSuccessor(primary)
+	r.Finish()
+}
+
+func TestWritesAreRefusedUntilRuleCanBeMet(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill(primary.Followers...))
+	r.ExpectNoAcknowledgement(func() { r.WaitForOutcome(primary.ID, history.KindTransfer, history.OutcomeRefused) })
+	r.Require(r.StartProcesses(primary.Followers[0]))
+	r.WaitForPrimary()
+	r.Finish()
+}
+
+func TestReaderMovesUnderLaggingRelay(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	r.MoveReaderUnderLaggingRelay()
+	r.Finish()
+	r.ExpectSnapshots()
+}
+
+func TestDistantTokenReadReturnsWriteOrIsRefused(t *testing.T) {
+	r := faulttest.Start(t, lightLoad)
+	r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeOK)
+	r.Require(r.Partition([]string{faulttest.Reader}, []string{devcluster.TargetNodes}))
+	if read := r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeRefused); read.Error != "STALE" {
+		t.Errorf("%s has error=%s, expected STALE", &read, read.Error)
+	}
+	r.Require(r.Heal())
+	r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeOK)
+	r.Finish()
+}

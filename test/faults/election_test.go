@@ -1,0 +1,271 @@
+//go:build faults
+
+package faults
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/test/faulttest"
+)
+
+// The tests in this file concern who becomes the primary, and when.
+
+// outageDuration outlasts F2's wait for restarted voters, and so the latest wrong election.
+const outageDuration = 7 * time.Second
+
+func configureCluster(configure func(*config.Cluster)) faulttest.Options {
+	return faulttest.Options{Cluster: devcluster.Options{Configure: configure}}
+}
+
+// tolerateStalls suits tests that expect no failover: a busy machine stalls
+// processes for longer than the default failure_timeout, which is a real failure.
+func tolerateStalls(cluster *config.Cluster) { cluster.Settings.FailureTimeout = time.Second }
+
+// orchestrator issues 1312 and 1363: promotion by applied position lost received log.
+func TestIncident03CandidateFetchesLongestLog(t *testing.T) {
+	promotable := []string{"s0-voter1", "s0-voter5"}
+	r := faulttest.Start(t, configureCluster(func(cluster *config.Cluster) {
+		for index, node := range cluster.Nodes {
+			cluster.Nodes[index].NeverPrimary = node.Role == protocol.RoleVoter && !slices.Contains(promotable, node.ID)
+		}
+	}))
+	primary := r.WaitForPrimary()
+	candidate := promotable[1-slices.Index(promotable, primary.ID)]
+	r.Isolate(candidate)
+	r.WaitUntil("the candidate lacks committed writes", func() bool {
+		return r.GetStatus(primary.ID).Commit > r.GetStatus(candidate).History.Last().Sequence+200
+	})
+	r.Require(r.PowerLoss(primary.ID))
+	r.Require(r.Partition([]string{primary.ID}, []string{devcluster.TargetNodes}))
+	r.Require(r.Heal(candidate))
+	if successor := r.WaitForSuccessor(primary); successor.ID != candidate {
+		t.Errorf("successor=%s, expected the only promotable voter=%s", successor.ID, candidate)
+	}
+	r.Finish()
+}
+
+// Vitess issue 14738: a switchover promoted a replica that had not caught up.
+func TestIncident04SwitchoverToLaggingVoterFails(t *testing.T) {
+	r := faulttest.Start(t, configureCluster(tolerateStalls))
+	primary := r.WaitForPrimary()
+	target := primary.Followers[0]
+	r.Require(r.SetDisk(target, devcluster.Disk{IsFrozen: true}))
+	r.HoldFaults(time.Second)
+	// The limit on write gaps shows that the primary holds no request meanwhile.
+	r.MarkReparent(func() {
+		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: target, TimeoutMs: 1000})
+		if err == nil || !strings.Contains(err.Error(), target) {
+			t.Errorf("switchover returned %v; expected a failure that names target=%s", err, target)
+		}
+		t.Log(err)
+	})
+	r.ExpectSamePrimary(primary)
+	r.Finish()
+}
+
+// Kafka KIP-966: the last in-sync replica lost unflushed data and was elected again.
+func TestIncident06LastSurvivorLosesPower(t *testing.T) {
+	t.Parallel()
+	restartPrimaryFirst := func(r *faulttest.Run, primary faulttest.Primary) {
+		r.Require(r.StartProcesses(primary.ID))
+		r.ExpectOutage(outageDuration)
+		r.Finish()
+	}
+	t.Run("voters leave one by one", func(t *testing.T) {
+		r := faulttest.Start(t, faulttest.Options{})
+		primary := r.WaitForPrimary()
+		for _, follower := range slices.Backward(primary.Followers) {
+			r.Isolate(follower)
+			r.HoldFaults(2500 * time.Millisecond)
+		}
+		r.Require(r.PowerLoss(primary.ID))
+		restartPrimaryFirst(r, primary)
+	})
+	t.Run("all voters", func(t *testing.T) {
+		r := faulttest.Start(t, faulttest.Options{Rate: 5000})
+		// A slow fsync leaves writes to lose on every disk.
+		r.Require(r.SetDisk(devcluster.TargetNodes, devcluster.Disk{SyncDelay: 50 * time.Millisecond}))
+		r.HoldFaults(time.Second)
+		primary := r.WaitForPrimary()
+		r.Require(r.PowerLoss(devcluster.TargetNodes))
+		restartPrimaryFirst(r, primary)
+	})
+}
+
+// Valkey pull request 885 and Vitess pull request 20831: an empty or half-copied node could win.
+func TestIncident07WipedVoterCountsForNothing(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	primary := r.WaitForPrimary()
+	wiped, holder, behind := primary.Followers[0], primary.Followers[1], primary.Followers[2:]
+	// Without the store the ack set keeps five members, while only three hold the latest writes.
+	r.Require(r.Partition([]string{primary.ID, wiped, holder}, append([]string{devcluster.TargetControllers}, behind...)))
+	r.HoldFaults(time.Second)
+	r.WaitForPrimary()
+	r.Require(r.Kill(primary.ID, wiped, holder))
+	r.DestroyDisk(wiped)
+	r.Require(r.Heal())
+	r.Require(r.StartProcesses(wiped))
+	r.ExpectOutage(outageDuration)
+	r.Require(r.StartProcesses(holder))
+	r.WaitForSuccessor(primary)
+	r.Finish()
+}
+
+// Patroni issue 2717 and CloudNativePG issue 1688: the node that started first led with a stale history.
+func TestIncident13RestartOrderChoosesNothing(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	first := r.WaitForPrimary()
+	r.Require(r.Kill(first.ID))
+	second := r.WaitForSuccessor(first)
+	others := slices.DeleteFunc(second.Followers, func(id string) bool { return id == first.ID })
+	r.Require(r.Partition([]string{second.ID}, []string{devcluster.TargetControllers}))
+	r.Require(r.Kill(others[0]))
+	r.HoldFaults(time.Second)
+	r.Require(r.Kill(devcluster.TargetNodes))
+	r.Require(r.Heal())
+	r.Require(r.StartProcesses(first.ID, others[0]))
+	r.ExpectOutage(outageDuration)
+	r.Require(r.StartProcesses(others...))
+	r.WaitForSuccessor(second)
+	r.Finish()
+}
+
+// Vitess issue 18529: failover waited for every replica's backlog.
+func TestIncident15LaggardBlocksNoFailover(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	primary := r.WaitForPrimary()
+	laggard := primary.Followers[0]
+	r.Require(r.SetDisk(laggard, devcluster.Disk{IsFrozen: true}))
+	r.Require(r.Pause(faulttest.Relay))
+	r.HoldFaults(5 * time.Second)
+	r.Require(r.Kill(primary.ID))
+	if successor := r.WaitForSuccessor(primary); successor.ID == laggard {
+		t.Errorf("successor=%s has a frozen disk", successor.ID)
+	}
+	r.Finish()
+}
+
+// Vitess pull request 13587: a failover that stopped halfway was never finished.
+// The simulator's TestFailoverSurvivesDeathAfterEachStep hits each step exactly.
+func TestIncident17HalfFinishedFailoverCompletes(t *testing.T) {
+	t.Parallel()
+	for _, step := range []protocol.EventKind{
+		protocol.EventAllocated, protocol.EventRevoked, protocol.EventNominated, protocol.EventEstablished, protocol.EventFailover,
+	} {
+		t.Run(string(step), func(t *testing.T) {
+			r := faulttest.Start(t, faulttest.Options{})
+			// Slow links leave time to kill a node between two steps.
+			for _, voter := range r.ListNodes()[:5] {
+				r.ImpairLink(voter.ID, nil, devcluster.Link{Delay: 40 * time.Millisecond})
+			}
+			primary := r.WaitForPrimary()
+			r.Require(r.Kill(primary.ID))
+			var victim faulttest.Primary
+			r.WaitUntil("a voter reports "+string(step), func() bool {
+				return slices.ContainsFunc(primary.Followers, func(id string) bool {
+					return slices.ContainsFunc(r.GetStatus(id).Events, func(event protocol.Event) bool {
+						victim = faulttest.Primary{ID: id, Epoch: event.Epoch}
+						return event.Kind == step && event.Epoch > primary.Epoch
+					})
+				})
+			})
+			r.Require(r.Kill(victim.ID))
+			successor := r.WaitForSuccessor(primary)
+			t.Logf("killed node=%s in epoch=%d; primary=%s leads epoch=%d", victim.ID, victim.Epoch, successor.ID, successor.Epoch)
+			r.Finish()
+		})
+	}
+}
+
+// GoCardless, 2017: the primary's disks and its synchronous replica failed together.
+func TestIncident18PrimaryAndAcknowledgerFailTogether(t *testing.T) {
+	t.Parallel()
+	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone} {
+		t.Run(string(rule), func(t *testing.T) {
+			r := faulttest.Start(t, configureCluster(func(cluster *config.Cluster) { cluster.Rule = rule }))
+			primary := r.WaitForPrimary()
+			voter := primary.Followers[0]
+			r.Require(r.Partition([]string{primary.ID, voter}, nil))
+			r.Require(r.Kill(primary.ID, voter))
+			r.DestroyDisk(primary.ID)
+			r.Require(r.Heal())
+			// Under cross_zone, these two alone may hold an acknowledged write.
+			if rule == durability.CrossZone {
+				r.ExpectOutage(outageDuration)
+				r.MarkOutage(func() {
+					_, err := r.WaitForShard(r.NewContext(faulttest.RecoveryTimeout), 0, func(status adminapi.ShardStatus) bool {
+						return slices.ContainsFunc(status.Warnings, func(warning string) bool {
+							_, missing, _ := strings.Cut(warning, "missing voters: ")
+							return strings.Contains(missing, primary.ID) && strings.Contains(missing, voter)
+						})
+					})
+					r.Require(err)
+				})
+				r.Require(r.StartProcesses(voter))
+			}
+			r.WaitForSuccessor(primary)
+			r.Finish()
+		})
+	}
+}
+
+// Cloudflare, 2020: one half-working link caused endless elections.
+func TestIncident22PartialLinkFailureKeepsPrimary(t *testing.T) {
+	r := faulttest.Start(t, configureCluster(tolerateStalls))
+	primary := r.WaitForPrimary()
+	leader, voter := []string{primary.ID}, primary.Followers[:1]
+	for _, injectFault := range []func() error{
+		func() error { return r.PartitionOneWay(leader, voter) },
+		func() error { return r.PartitionOneWay(voter, leader) },
+		func() error { return r.Partition(leader, voter) },
+		func() error { return r.Kill(devcluster.TargetControllers) },
+	} {
+		r.Require(injectFault())
+		r.HoldFaults(6 * time.Second)
+		r.ExpectSamePrimary(primary)
+		r.Recover()
+	}
+	r.ExpectSamePrimary(primary)
+	r.Finish()
+}
+
+// Valkey issue 3996: two requests for a failover disrupted each other.
+func TestIncident23FailoverRequestsCollide(t *testing.T) {
+	r := faulttest.Start(t, configureCluster(tolerateStalls))
+	primary := r.WaitForPrimary()
+	drain := adminapi.Request{Kind: adminapi.KindDrain, Target: primary.ID}
+	switchover := nodeapi.SwitchoverRequest{Epoch: primary.Epoch}
+	primaryAddress := r.GetNode(primary.ID).Admin.Address
+	var requests sync.WaitGroup
+	// Any of these may win, and the others fail.
+	for range 2 {
+		requests.Go(func() { _, _ = r.Execute(drain) })
+		requests.Go(func() { _, _ = r.Execute(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0)}) })
+		requests.Go(func() { _, _ = r.NodeAPI.Switchover(t.Context(), primaryAddress, switchover) })
+	}
+	r.Require(r.Kill(primary.ID))
+	r.WaitForSuccessor(primary)
+	requests.Wait()
+
+	successor := r.WaitForSuccessor(primary)
+	if result, err := r.NodeAPI.Switchover(t.Context(), r.GetNode(successor.ID).Admin.Address, switchover); err == nil {
+		t.Errorf("a repeated switchover gave result=%+v; expected a refusal", result)
+	}
+	_, err := r.Execute(drain)
+	r.Require(err)
+	r.ExpectSamePrimary(successor)
+	r.RemoveFaults()
+	_, err = r.Execute(adminapi.Request{Kind: adminapi.KindUndrain, Target: primary.ID})
+	r.Require(err)
+	r.Finish()
+}

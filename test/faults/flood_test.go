@@ -1,0 +1,153 @@
+//go:build faults
+
+package faults
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/protocol"
+	"example.com/cascade/test/faulttest"
+)
+
+// The tests in this file make many replicas, or a far-behind one, catch up under load.
+
+// startCappedShard starts 29 nodes, and caps what each voter sends at about
+// twice the primary's steady egress.
+func startCappedShard(t *testing.T) *faulttest.Run {
+	const egressLimit = 8 << 20
+	options := configureCluster(tolerateStalls)
+	options.Cluster.Topology, options.CoreCount = devcluster.TopologyFull, 12
+	options.Rate, options.MemoSize = 2000, 700
+	r := faulttest.Start(t, options)
+	for _, node := range r.ListNodes() {
+		if node.Role == protocol.RoleVoter {
+			r.ImpairLink(node.ID, []string{devcluster.TargetNodes}, devcluster.Link{BytesPerSecond: egressLimit})
+		}
+	}
+	return r
+}
+
+// computeEgress returns the bytes that a node sent between two statuses, for each committed transaction and per second.
+func computeEgress(before, after nodeapi.NodeStatus, duration time.Duration) (perTransaction, perSecond float64) {
+	size := float64(after.Counters.BytesSent - before.Counters.BytesSent)
+	return size / float64(after.Commit-before.Commit), size / duration.Seconds()
+}
+
+func TestFailoverCausesNoReconnectFlood(t *testing.T) {
+	const measuredDuration, maxEgressRatio = 4 * time.Second, 1.5
+	r := startCappedShard(t)
+	primary := r.WaitForPrimary()
+	steadyStart := r.GetStatus(primary.ID)
+	r.HoldFaults(measuredDuration)
+	steadySize, steadyRate := computeEgress(steadyStart, r.GetStatus(primary.ID), measuredDuration)
+	before := map[string]nodeapi.NodeStatus{}
+	for _, node := range r.ListNodes() {
+		before[node.ID] = r.GetStatus(node.ID)
+	}
+	r.Require(r.Kill(primary.ID))
+	successor := r.WaitForSuccessor(primary)
+	r.HoldFaults(measuredDuration)
+	size, rate := computeEgress(before[successor.ID], r.GetStatus(successor.ID), measuredDuration)
+	if size > maxEgressRatio*steadySize {
+		t.Errorf("the successor sent %.0f bytes a transaction; expected at most %g times %.0f", size, maxEgressRatio, steadySize)
+	}
+	reconnectCount := 0
+	for _, node := range r.ListNodes() {
+		if old := before[node.ID]; node.Role != protocol.RoleVoter && old.Parent != primary.ID {
+			if status := r.GetStatus(node.ID); status.Counters.StreamOpens > old.Counters.StreamOpens && !hasLostStandby(old, status) {
+				reconnectCount++
+				t.Errorf("node=%s reconnected although its parent=%s survived: events=%+v", node.ID, old.Parent, status.Events)
+			}
+		}
+	}
+	r.Finish()
+	r.ExpectSnapshots()
+	t.Logf("egress %.1f MB/s steady, %.1f MB/s after the failover (%.2f times for each transaction); %d relays and readers reconnected",
+		steadyRate/1e6, rate/1e6, size/steadySize, reconnectCount)
+}
+
+// hasLostStandby reports whether a relay kept its stream, so that it opened only a standby stream.
+func hasLostStandby(before, after nodeapi.NodeStatus) bool {
+	return after.Role == protocol.RoleRelay && !slices.ContainsFunc(after.Events, func(event protocol.Event) bool {
+		return event.Kind == protocol.EventReparented && event.Time.After(before.Events[len(before.Events)-1].Time)
+	})
+}
+
+// Redis pull request 4607 and issue 13483: a promotion forced full copies.
+func TestIncident20EveryReplicaReconnectsAtOnce(t *testing.T) {
+	r := startCappedShard(t)
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill("east", "west"))
+	r.HoldFaults(5 * time.Second)
+	r.Require(r.Kill(primary.ID))
+	r.Require(r.StartProcesses("east", "west-a"))
+	r.WaitForSuccessor(primary)
+	r.HoldFaults(5 * time.Second)
+	r.Finish()
+	r.ExpectSnapshots()
+}
+
+// startRebuild returns once the reader, which was down until every node had
+// purged its next frame, is fetching a snapshot. The transfer outlasts the retention.
+func startRebuild(t *testing.T) (r *faulttest.Run, donorID string) {
+	const readerLinkRate = 8 << 20
+	options := configureCluster(func(cluster *config.Cluster) {
+		cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, 8*config.MiB
+	})
+	options.MemoSize, options.CoreCount = 3000, 8
+	r = faulttest.Start(t, options)
+	last := r.GetStatus(faulttest.Reader).History.Last().Sequence
+	r.Require(r.Kill(faulttest.Reader))
+	for _, node := range r.ListNodes() {
+		if node.ID != faulttest.Reader {
+			r.ImpairLink(node.ID, []string{faulttest.Reader}, devcluster.Link{BytesPerSecond: readerLinkRate})
+			r.WaitUntil(node.ID+" has purged 40 MB of log", func() bool { return r.GetStatus(node.ID).LogBase > last+17_000 })
+		}
+	}
+	r.Require(r.StartProcesses(faulttest.Reader))
+	r.WaitUntil("the snapshot starts", func() bool { return len(r.SearchLog(faulttest.Reader, "snapshot started")) > 0 })
+	line := r.SearchLog(faulttest.Reader, "snapshot started")[0]
+	t.Log(line)
+	for _, node := range r.ListNodes() {
+		if strings.Contains(line, node.Admin.Address) {
+			donorID = node.ID
+		}
+	}
+	if donorID != faulttest.Relay && donorID != faulttest.OtherReader {
+		t.Fatalf("donor=%q; expected a replica in the reader's region", donorID)
+	}
+	return r, donorID
+}
+
+// Redis pull request 15447: under heavy writes, a replica needed one full copy after another.
+func TestIncident21SnapshotOutlastsRetention(t *testing.T) {
+	r, donorID := startRebuild(t)
+	before, primary := r.GetStatus(donorID), r.WaitForPrimary()
+	r.WaitUntil("the snapshot ends", func() bool { return len(r.SearchLog(faulttest.Reader, "snapshot received")) > 0 })
+	if base := r.GetStatus(primary.ID).LogBase; base < before.Commit-1000 {
+		t.Logf("the primary had purged only to sequence=%d; the snapshot began near %d", base, before.Commit)
+	}
+	t.Logf("%s; the donor's RSS went from %d to %d MiB", r.SearchLog(faulttest.Reader, "snapshot received")[0],
+		before.Counters.RSSBytes>>20, r.GetStatus(donorID).Counters.RSSBytes>>20)
+	r.Finish()
+	r.ExpectSnapshots(faulttest.Reader)
+}
+
+func TestSnapshotSurvivesDonorDeath(t *testing.T) {
+	r, donorID := startRebuild(t)
+	r.HoldFaults(time.Second)
+	r.Require(r.Kill(donorID))
+	r.WaitUntil("another donor takes over", func() bool { return len(r.SearchLog(faulttest.Reader, "snapshot started")) > 1 })
+	r.Require(r.StartProcesses(donorID))
+	r.Finish()
+	t.Log(strings.Join(r.SearchLog(faulttest.Reader, "snapshot "), "\n"))
+	if snapshotCount := r.GetStatus(faulttest.Reader).Counters.Snapshots; snapshotCount != 1 {
+		t.Errorf("the reader has snapshot_count=%d, expected 1", snapshotCount)
+	}
+}

@@ -1,0 +1,133 @@
+//go:build faults
+
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/history"
+	"example.com/cascade/test/faulttest"
+)
+
+// The tests in this file move replicas under parents that cannot serve them.
+
+// MongoDB SERVER-27403: a replica rolled back toward a parent on an older branch.
+func TestIncident10StaleParentCausesNoRewind(t *testing.T) {
+	t.Parallel()
+	t.Run("lagging relay", func(t *testing.T) {
+		r := faulttest.Start(t, faulttest.Options{})
+		r.MoveReaderUnderLaggingRelay()
+		r.Finish()
+		r.ExpectSnapshots()
+	})
+	t.Run("deposed primary", func(t *testing.T) {
+		r := faulttest.Start(t, faulttest.Options{})
+		primary := r.WaitForPrimary()
+		r.Require(r.Reparent(faulttest.Reader, primary.ID))
+		// The reader can reach the old primary, which never learns that it is deposed.
+		r.Require(r.Partition([]string{primary.ID}, append([]string{devcluster.TargetControllers}, primary.Followers...)))
+		successor := r.WaitForSuccessor(primary)
+		r.WaitUntil("the reader follows the successor", func() bool { return r.GetStatus(faulttest.Reader).AppliedGTID.Epoch >= successor.Epoch })
+		before := r.GetStatus(faulttest.Reader).History
+		// That leaves the old primary as the only parent to try.
+		r.Require(r.Partition([]string{faulttest.Reader}, append([]string{faulttest.Relay, faulttest.OtherReader}, primary.Followers...)))
+		r.HoldFaults(5 * time.Second)
+		r.ExpectNoRewind(faulttest.Reader, before)
+		r.Finish()
+		r.ExpectSnapshots()
+	})
+}
+
+// restartWithRetention restarts a node with its own log_retention.
+func restartWithRetention(r *faulttest.Run, id, retention string) {
+	path := filepath.Join(r.Directory, config.FileName)
+	original, err := os.ReadFile(path)
+	r.Require(err)
+	r.Require(r.Kill(id))
+	r.Require(os.WriteFile(path, regexp.MustCompile(`log_retention: .*`).ReplaceAll(original, []byte("log_retention: "+retention)), 0o600))
+	r.Require(r.StartProcesses(id))
+	r.GetStatus(id)
+	r.Require(os.WriteFile(path, original, 0o600))
+	r.Recover()
+}
+
+// orchestrator issue 643: a moved replica lost log that its new parent could not supply.
+func TestIncident14NewParentHasPurgedLog(t *testing.T) {
+	t.Parallel()
+	for name, isPurgedFirst := range map[string]bool{"before the request": true, "after the request": false} {
+		t.Run(name, func(t *testing.T) {
+			options := configureCluster(func(cluster *config.Cluster) { cluster.Settings.MemoryBudget = 16 * config.MiB })
+			options.MemoSize = 4096
+			r := faulttest.Start(t, options)
+			restartWithRetention(r, faulttest.Relay, "4MiB")
+			r.Require(r.Reparent(faulttest.Reader, r.WaitForPrimary().Followers[0]))
+			r.Require(r.Partition([]string{faulttest.Reader}, []string{devcluster.TargetNodes}))
+			before := r.GetStatus(faulttest.Reader).History
+			waitForPurge := func() {
+				r.WaitUntil("the relay has purged the reader's next frame", func() bool {
+					return r.GetStatus(faulttest.Relay).LogBase > r.GetStatus(faulttest.Reader).History.Last().Sequence
+				})
+			}
+			if isPurgedFirst {
+				waitForPurge()
+			}
+			_, err := r.Admin.Submit(t.Context(), adminapi.Request{Kind: adminapi.KindReparent, Nodes: []string{faulttest.Reader}, To: faulttest.Relay})
+			r.Require(err)
+			waitForPurge()
+			r.Recover()
+			r.WaitUntil("the reader streams from the relay", func() bool { return r.GetStatus(faulttest.Reader).Parent == faulttest.Relay })
+			r.ExpectNoRewind(faulttest.Reader, before)
+			r.Finish()
+			r.ExpectSnapshots()
+		})
+	}
+}
+
+// Patroni issue 3369: the primary waited for an acknowledger that did not stream from it.
+func TestIncident19CascadedVoterBlocksNoWrite(t *testing.T) {
+	const moveCount = 200
+	options := configureCluster(tolerateStalls)
+	options.Cluster.HasNoDelay = true
+	r := faulttest.Start(t, options)
+	primary := r.WaitForPrimary()
+	remaining, moved, drained := primary.Followers[0], primary.Followers[1], primary.Followers[2:]
+	r.Require(r.Reparent(faulttest.Relay, remaining))
+	r.Require(r.Kill(moved))
+	r.Recover()
+	r.Require(r.Reparent(moved, faulttest.Relay))
+	execute := func(kind adminapi.Kind, target string) (err error) {
+		r.MarkReparent(func() { _, err = r.Execute(adminapi.Request{Kind: kind, Target: target}) })
+		return err
+	}
+	parents := []string{primary.ID, faulttest.Relay, remaining, moved}
+	for index := range moveCount {
+		r.Require(r.Reparent([]string{faulttest.Reader, faulttest.OtherReader}[index%2], parents[index/2%len(parents)]))
+		if drainIndex := slices.Index([]int{moveCount / 3, 2 * moveCount / 3}, index); drainIndex >= 0 {
+			r.Require(execute(adminapi.KindDrain, drained[drainIndex]))
+		}
+	}
+	if err := r.Reparent(remaining, faulttest.Reader); err == nil {
+		t.Errorf("moving the last acknowledging voter=%s was not refused", remaining)
+	}
+	if err := execute(adminapi.KindDrain, remaining); err == nil {
+		t.Errorf("draining the last acknowledging voter=%s was not refused", remaining)
+	}
+	r.ExpectSamePrimary(primary)
+	for _, id := range drained {
+		r.Require(execute(adminapi.KindUndrain, id))
+	}
+	r.Finish()
+	if refused := r.SelectOperations(func(write history.Operation) bool {
+		return write.Node == primary.ID && write.Kind == history.KindTransfer && write.Outcome == history.OutcomeRefused
+	}); len(refused) > 0 {
+		t.Errorf("the primary refused write_count=%d, first %s: %s", len(refused), &refused[0], refused[0].Error)
+	}
+}
