@@ -57,7 +57,7 @@ func expectAudited(t *testing.T, r *faulttest.Run, id string) {
 	if output := r.Inspect(id, "errant,discarded", "--key", r.GetAccountKey()); !strings.Contains(output, errantBalance[1:]) {
 		t.Errorf("cascade inspect does not show the errant transaction of node=%s:\n%.2000s", id, output)
 	}
-	t.Log(strings.Join(r.SearchLog(id, "errant"), "\n"))
+	t.Log(strings.Join(r.SearchLog(id, "msg=errant"), "\n"))
 }
 
 func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {

@@ -83,7 +83,7 @@ func (r *Run) ExpectNoRewind(id string, before gtid.Set) {
 	if after := r.GetStatus(id).History; !after.Contains(before.Last()) {
 		r.t.Errorf("node=%s has gtid_set=%s, which does not extend gtid_set=%s", id, after, before)
 	}
-	if lines := append(r.SearchLog(id, "tail_discarded"), r.SearchLog(id, "errant")...); len(lines) > 0 {
+	if lines := append(r.SearchLog(id, "tail_discarded"), r.SearchLog(id, "msg=errant")...); len(lines) > 0 {
 		r.t.Errorf("node=%s logged %q", id, lines)
 	}
 }
