@@ -54,7 +54,9 @@ const (
 	FeedHeartbeatInterval = 200 * time.Millisecond
 	// parentTimeout is the silence after which a node seeks another parent.
 	parentTimeout = time.Second
-	// stallTimeout is the same for a parent that sends only heartbeats. It
+	// slowLinkTimeout is how long a probe may wait for a reply when that delays no better parent.
+	slowLinkTimeout = 3 * time.Second
+	// stallTimeout is parentTimeout for a parent that sends only heartbeats. It
 	// outlasts a failover, so that one reconnects nothing (T2).
 	stallTimeout = 3 * time.Second
 	// reconnectInterval paces attempts to reach the planned parent without a

@@ -31,6 +31,8 @@ type upstream struct {
 	// that no longer had the next frame.
 	tried, purged []string
 	search        pacer
+	// failedSearchCount counts the passes over all nodes since workingAt.
+	failedSearchCount int
 	// isSearchNext follows a probe of the planned parent. One with a round trip
 	// above reconnectInterval is always due again, and would starve the search.
 	isSearchNext bool
@@ -99,6 +101,7 @@ func (r *Replica) advanceUpstream() {
 	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
 	if isWorking {
 		u.workingAt, u.tried, u.purged, u.needsPrimary, u.isRedirected = r.now, nil, nil, false, false
+		u.failedSearchCount = 0
 	}
 	r.advanceStandby(isWorking)
 	r.expireProbe(isWorking)
@@ -124,16 +127,23 @@ func (r *Replica) isSilent(s *stream) bool { return r.now-s.heardAt >= parentTim
 
 // expireProbe ends a probe that is not needed or does not deliver. Beside a
 // working stream, a planned parent that is behind may take as long as it needs.
+//
+// Opening a stream takes up to three round trips, which on a congested link
+// exceed parentTimeout. Only a node's first search uses that short timeout.
 func (r *Replica) expireProbe(isWorking bool) {
 	u := &r.upstream
+	timeout := slowLinkTimeout
+	if !isWorking && u.failedSearchCount == 0 {
+		timeout = parentTimeout
+	}
 	switch s := u.probe; {
 	case s == nil:
 	case isWorking && (s.source != u.planned || u.current.source == u.planned):
 		r.closeStreams(func(other *stream) bool { return other == s })
-	case r.isSilent(s):
+	case r.now-s.heardAt >= timeout:
 		r.failStream(s, "no reply")
 		u.retry.dueAt = r.now + returnInterval
-	case !isWorking && r.now-s.openedAt >= parentTimeout:
+	case !isWorking && r.now-s.openedAt >= parentTimeout && s.heardAt > s.openedAt:
 		// The parent is behind or stalled, unless this log is ahead of the history.
 		r.failStream(s, "parent makes no progress")
 		u.retry.dueAt = r.now + returnInterval
@@ -186,6 +196,7 @@ func (r *Replica) probeNextParent() {
 		return
 	}
 	u.tried, u.search.dueAt = nil, r.now+returnInterval
+	u.failedSearchCount++
 }
 
 // rankParents orders the other nodes as substitutes for the planned parent:
