@@ -22,12 +22,16 @@ type applier struct {
 	// appliedAt and frameTime are when the last frame was applied and built,
 	// in Unix nanoseconds.
 	appliedAt, frameTime atomic.Int64
-	checksums            checksumJobs
+	// finishedSequence is the last applied sequence whose checksum, if any, has been started.
+	finishedSequence atomic.Uint64
+	checksums        checksumJobs
 }
 
 // runApplier moves committed frames, and only those, from the log to storage (C4).
 func (i *instance) runApplier(ctx context.Context) error {
-	replayEnd := i.log.Last().Sequence
+	// A set, not a sequence: a discard (F6) gives the last sequences to new frames.
+	replayed := i.log.History()
+	i.applier.finishedSequence.Store(uint64(i.engine.AppliedSequence()))
 	cursor, err := i.log.NewCursor(i.engine.AppliedSequence())
 	if err != nil {
 		return fmt.Errorf("read the log for storage: %w", err)
@@ -47,7 +51,7 @@ func (i *instance) runApplier(ctx context.Context) error {
 		for len(frames) > 0 {
 			// A checksum frame ends its batch, so that the state is captured right after it.
 			index := slices.IndexFunc(frames, func(f frame.Frame) bool {
-				return f.Kind() == frame.KindChecksum && f.FirstSequence() > replayEnd
+				return f.Kind() == frame.KindChecksum && !replayed.Contains(f.Position().GTID)
 			})
 			count := len(frames)
 			if index >= 0 {
@@ -74,6 +78,7 @@ func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
 	}
 	i.applier.appliedAt.Store(now.UnixNano())
 	i.applier.frameTime.Store(last.Time().UnixNano())
+	defer i.applier.finishedSequence.Store(uint64(last.Position().Sequence))
 	if needsChecksum {
 		return i.startChecksum(last.Position().GTID)
 	}

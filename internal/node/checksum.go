@@ -74,11 +74,9 @@ func (i *instance) startChecksum(id gtid.GTID) error {
 
 // waitForChecksum returns the checksum at the frame that ends at sequence.
 func (i *instance) waitForChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi.Checksum, error) {
-	// The job is added just after its frame is applied, so it may still be
-	// missing while that frame is the last one.
 	var job *checksumJob
 	err := i.waitUntil(ctx, func() bool {
-		isPassed := i.engine.AppliedSequence() > sequence
+		isPassed := i.applier.finishedSequence.Load() >= uint64(sequence)
 		job = i.applier.checksums.find(sequence)
 		return job != nil || isPassed
 	})

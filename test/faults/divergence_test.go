@@ -102,7 +102,8 @@ func TestIncident11ErrantTransactionOnBestCandidate(t *testing.T) {
 	r.Recover()
 	r.Require(r.Reparent(faulttest.OtherReader, faulttest.Relay))
 	r.Finish()
-	r.ExpectSnapshots(errant, faulttest.Relay)
+	// The planted frames were never applied, so F6 discards them without a snapshot.
+	r.ExpectSnapshots()
 	expectAudited(t, r, errant)
 	expectAudited(t, r, faulttest.Relay)
 }
