@@ -93,10 +93,14 @@ func TestIncident20EveryReplicaReconnectsAtOnce(t *testing.T) {
 	r.ExpectSnapshots()
 }
 
+// snapshotSize is the least size of the snapshot in startRebuild.
+const snapshotSize = 40 << 20
+
 // startRebuild returns once the reader, which was down until every node had
-// purged its next frame, is fetching a snapshot. The transfer outlasts the retention.
+// purged its next frame, is fetching a snapshot. The link is so slow that
+// the transfer outlasts the retention.
 func startRebuild(t *testing.T) (r *faulttest.Run, donorID string) {
-	const readerLinkRate = 8 << 20
+	const readerLinkRate = 1 << 20
 	options := configureCluster(func(cluster *config.Cluster) {
 		cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, 8*config.MiB
 	})
@@ -107,7 +111,7 @@ func startRebuild(t *testing.T) (r *faulttest.Run, donorID string) {
 	for _, node := range r.ListNodes() {
 		if node.ID != faulttest.Reader {
 			r.ImpairLink(node.ID, []string{faulttest.Reader}, devcluster.Link{BytesPerSecond: readerLinkRate})
-			r.WaitUntil(node.ID+" has purged 40 MB of log", func() bool { return r.GetStatus(node.ID).LogBase > last+17_000 })
+			r.WaitUntil(node.ID+" has purged snapshotSize bytes of log", func() bool { return r.GetStatus(node.ID).LogBase > last+17_000 })
 		}
 	}
 	r.Require(r.StartProcesses(faulttest.Reader))
@@ -129,13 +133,17 @@ func startRebuild(t *testing.T) (r *faulttest.Run, donorID string) {
 func TestIncident21SnapshotOutlastsRetention(t *testing.T) {
 	r, donorID := startRebuild(t)
 	before, primary := r.GetStatus(donorID), r.WaitForPrimary()
-	r.WaitUntil("the snapshot ends", func() bool { return len(r.SearchLog(faulttest.Reader, "snapshot received")) > 0 })
-	if base := r.GetStatus(primary.ID).LogBase; base < before.Commit-1000 {
-		t.Logf("the primary had purged only to sequence=%d; the snapshot began near %d", base, before.Commit)
+	r.WaitUntil("the primary has purged the snapshot's position", func() bool { return r.GetStatus(primary.ID).LogBase > before.Commit })
+	during := r.GetStatus(donorID)
+	if state := r.GetStatus(faulttest.Reader).State; state != protocol.StateRebuilding {
+		t.Errorf("the reader has state=%s; expected the snapshot to outlast the retention", state)
 	}
-	t.Logf("%s; the donor's RSS went from %d to %d MiB", r.SearchLog(faulttest.Reader, "snapshot received")[0],
-		before.Counters.RSSBytes>>20, r.GetStatus(donorID).Counters.RSSBytes>>20)
+	if during.Counters.RSSBytes > before.Counters.RSSBytes+snapshotSize {
+		t.Errorf("the donor's RSS grew from %d to %d bytes", before.Counters.RSSBytes, during.Counters.RSSBytes)
+	}
 	r.Finish()
+	t.Logf("%s; the donor's RSS went from %d to %d MiB", r.SearchLog(faulttest.Reader, "snapshot received"),
+		before.Counters.RSSBytes>>20, during.Counters.RSSBytes>>20)
 	r.ExpectSnapshots(faulttest.Reader)
 }
 

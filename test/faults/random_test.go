@@ -24,10 +24,23 @@ var (
 // waits only for one write, so faults also hit nodes that are still recovering.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	for index, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
-		t.Run(string(rule), func(t *testing.T) {
-			options := configureCluster(func(cluster *config.Cluster) { cluster.Rule = rule })
-			options.Seed = *seed
+	testCases := []struct {
+		name     string
+		rule     durability.Rule
+		memoSize int
+	}{
+		{"majority", durability.Majority, 100},
+		{"cross_zone", durability.CrossZone, 100},
+		{"all", durability.All, 100},
+		// The log then covers about two seconds, so a fault often ends in a snapshot.
+		{"majority with snapshots", durability.Majority, 4000},
+	}
+	for index, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			options := configureCluster(func(cluster *config.Cluster) {
+				cluster.Rule, cluster.Settings.LogRetention, cluster.Settings.MemoryBudget = testCase.rule, 4*config.MiB, 16*config.MiB
+			})
+			options.Seed, options.MemoSize = *seed, testCase.memoSize
 			r := faulttest.Start(t, options)
 			r.Limits.MaxReparentGap = 0 // Other faults overlap the re-parents.
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
