@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -191,7 +192,15 @@ type prefetchedReader struct {
 	// index is that of the last match. Commands mostly read keys in their order.
 	index     int
 	missCount int
+	// missSize counts the bytes that the request has read from the engine.
+	missSize int
 }
+
+// maxMissSize bounds the time for which one request that names a large value
+// many times can occupy the executor's goroutine.
+const maxMissSize = 256 << 20
+
+var errReadTooLarge = fmt.Errorf("it reads more than the limit of %d bytes", maxMissSize)
 
 func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	return r.findValue(key, buffer, false)
@@ -211,5 +220,9 @@ func (r *prefetchedReader) findValue(key, buffer []byte, isElement bool) ([]byte
 		}
 	}
 	r.missCount++
-	return readValue(r.Reader, key, buffer, isElement)
+	value, exists, err := readValue(r.Reader, key, buffer, isElement)
+	if r.missSize += len(value) - len(buffer); r.missSize > maxMissSize {
+		return buffer, false, errReadTooLarge
+	}
+	return value, exists, err
 }

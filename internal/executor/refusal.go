@@ -154,8 +154,12 @@ func (e *Executor) WriteRedirect(replies *resp.Writer, slot int, address string)
 }
 
 // WriteFailure writes the reply of a request that had no effect because of err,
-// which is from package memory or from the engine.
+// which is from package memory, from the engine, or errReadTooLarge.
 func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
+	if errors.Is(err, errReadTooLarge) {
+		e.WriteRefusal(replies, "read_size", "ERR The request was not executed: "+err.Error())
+		return
+	}
 	if errors.Is(err, memory.ErrExhausted) || errors.Is(err, memory.ErrTooLarge) {
 		e.WriteRefusal(replies, "memory", "OOM The request was not executed: "+err.Error())
 		return

@@ -41,7 +41,7 @@ func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, reques
 	t.layers = [...]*layer{t.ownWrites, overlay.active, overlay.retiring}
 	t.view.layers = t.layers[1:]
 	// A key that is not in the overlay has not changed since the floor.
-	t.base.values, t.base.index = nil, 0
+	t.base.values, t.base.index, t.base.missSize = nil, 0, 0
 	if group.prefetchedAt >= overlay.floor {
 		t.base.values = group.prefetched[request.prefetchStart:request.prefetchEnd]
 	}

@@ -91,6 +91,16 @@ func TestConcurrentLargeRequestsAllFinish(t *testing.T) {
 	})
 }
 
+func TestTransactionThatReadsTooMuchIsRefused(t *testing.T) {
+	runServer(t, Options{BufferSize: 64 << 20}, func(f *fixture) {
+		c := f.connect()
+		c.send("SET {a} " + largeValue).expectReplies("OK")
+		f.Promote(3) // The new overlay lacks the value, so the executor must read storage.
+		c.send("MULTI", "INCR {a}n", "EXISTS"+strings.Repeat(" {a}", 2000), "EXEC", "INCR {a}n", "STRLEN {a}").
+			expectReplies("OK", "QUEUED", "QUEUED", "-ERR The request was not executed: it reads more", "1", "262144")
+	})
+}
+
 func TestOversizedReplyIsRefused(t *testing.T) {
 	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
 		oversizedRead := "MGET" + strings.Repeat(" {a}", 100)
