@@ -40,6 +40,7 @@ Fault-free runs, crashes and partitions passed from the start. No seed lost a wr
 | A rebuild took the nearest donor, which could be as stale as the node, in an endless loop. | Nodes that answered "purged" come first. |
 | A candidate with a flipped bit in its unapplied log answered "purged", and its followers rebuilt in a loop. | The node restarts, and recovery finds the damage. |
 | Voters excluded for a log conflict did not count as followers either. One errant witness also excluded every healthy log in turn. | They may follow, and a third log decides the conflict. |
+| That fix let one copy of an errant log, made by an unpublished epoch, outvote three healthy logs (1 of 200,000 seeds). | The larger side wins. |
 | Errant voters were nominated for their longer logs, refused, and cost 5 s each. | The candidate closest to the chosen log wins. |
 | A recalled voter never heard that it could leave again. | Such voters keep getting announcements. |
 | P5: the primary added a voter that had just moved away. Under `all`, writes stalled for 66 and 179 ms (2 of 100,000 seeds). | A new member needs an open stream. |

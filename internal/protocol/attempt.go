@@ -221,13 +221,14 @@ func (a *attempt) listSuspects(owner string, conflicts []string) []string {
 			conflictEnd = max(conflictEnd, reply.Log.History.Last().Sequence)
 		}
 	}
-	// A third log that agrees with the owner's beyond the conflict decides it.
-	isCorroborated := slices.ContainsFunc(a.listTrustedReplies(), func(reply FenceReply) bool {
+	// Logs that agree with the owner's beyond the conflict decide it, unless they
+	// are outnumbered: an unpublished epoch may have copied errant frames to them.
+	supporters := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool {
 		id, last := reply.Member.ID, reply.Log.History.Last()
 		return id != owner && !slices.Contains(conflicts, id) && last.Sequence >= conflictEnd && ownerLog.Contains(last)
 	})
 	switch {
-	case isCorroborated:
+	case len(supporters) > 0 && len(supporters)+1 >= len(conflicts):
 		return conflicts
 	case len(conflicts) == 1:
 		return []string{owner, conflicts[0]}

@@ -12,6 +12,8 @@ import (
 const (
 	// failureTimeout is the product's default.
 	failureTimeout = 300 * time.Millisecond
+	// maxTailBacklog is tiny, so that returning voters are redirected (T5).
+	maxTailBacklog = 20
 	homeRegion     = "home"
 )
 

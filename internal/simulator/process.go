@@ -163,7 +163,7 @@ func (p *process) startReplica() {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
-		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: 20,
+		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.watchStore()

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -143,4 +144,57 @@ func TestVoterMovesOnlyAfterLeavingAckSet(t *testing.T) {
 		s.expectWrites()
 		s.expect(s.others[0].getStatus().Parent == s.primary.id, "the member still streams from the primary (T1)")
 	}, func(c *config) { c.rule = durability.All })
+}
+
+func TestStandbyStreamHidesLossOfRelayParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		relay, reader := s.findNode("relay1"), s.findNode("reader1")
+		s.runFor(time.Second)
+		s.separate(relay, s.listVoters()...)
+		for range 20 {
+			s.runFor(100 * time.Millisecond)
+			committed := s.checker.getLastCommitted().Sequence
+			s.runFor(150 * time.Millisecond)
+			s.expect(reader.process.progress.Commit >= committed, "the reader receives each frame through the other relay")
+		}
+		s.expectRecovery()
+	})
+}
+
+func TestReadersWaitForTheirStartingRelay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		relay, reader := s.findNode("relay1"), s.findNode("reader1")
+		relay.kill()
+		reader.kill()
+		s.network.cutBothWays(relay.index, s.network.getStoreIndex(), 400*time.Millisecond)
+		reader.openedStreamCount = 0
+		s.expectRecovery()
+		s.expect(reader.openedStreamCount == 1, "the reader asks no other node")
+	})
+}
+
+func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
+	for name, reachesOthers := range map[string]bool{"another_voter": true, "primary_as_last_resort": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				voter := s.others[0]
+				voter.die()
+				s.waitUntil("the voter leaves the ack set", func() bool { return len(s.store.record.AckSet) == 4 })
+				if !reachesOthers {
+					s.separate(voter, removeNodes(s.nodes, s.primary)...)
+				}
+				var firstParent string
+				s.observeEvent = func(n *node, event protocol.Event) {
+					if n == voter && event.Kind == protocol.EventReparented {
+						s.schedule(0, func() { firstParent = cmp.Or(firstParent, voter.getStatus().Parent) })
+					}
+				}
+				s.expectNoEvent(protocol.EventAllocated, func() {
+					voter.revive()
+					s.waitUntil("the voter is a member again", func() bool { return len(s.store.record.AckSet) == 5 })
+				})
+				s.expect((firstParent != s.primary.id) == reachesOthers, "the backlog comes from the primary only as a last resort (T5)")
+			})
+		})
+	}
 }
