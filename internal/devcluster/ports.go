@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 
 	"example.com/cascade/internal/config"
 )
@@ -16,7 +17,16 @@ const (
 	minFreePort      = 10000
 	maxFreePort      = 32767
 	portAttemptCount = 100
+	portBlockSize    = 32
 )
+
+// reservations holds a UDP socket on the first port of each block that this
+// process has chosen, until it exits. Other clusters therefore avoid the block's
+// TCP ports even before their processes listen, and while they are down.
+var reservations struct {
+	sync.Mutex
+	sockets []net.PacketConn
+}
 
 func formatAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
@@ -61,12 +71,36 @@ func findFreePorts(portCount int) (basePort int, err error) {
 		return 0, fmt.Errorf("the cluster needs %d ports, more than the range %d to %d has", portCount, minFreePort, maxFreePort)
 	}
 	for range portAttemptCount {
-		basePort = minFreePort + rand.N(maxFreePort-minFreePort-portCount+1)
-		if err = checkPortsFree(basePort, portCount); err == nil {
+		basePort = minFreePort + rand.N(maxFreePort-minFreePort-portCount+1)/portBlockSize*portBlockSize
+		if err = reservePorts(basePort, portCount); err == nil {
 			return basePort, nil
 		}
 	}
 	return 0, fmt.Errorf("find %d consecutive free ports: %w", portCount, err)
+}
+
+func reservePorts(basePort, portCount int) (err error) {
+	var sockets []net.PacketConn
+	for port := basePort; port < basePort+portCount && err == nil; port += portBlockSize {
+		var socket net.PacketConn
+		if socket, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
+			sockets = append(sockets, socket)
+		}
+	}
+	// The check binds each port briefly, so it must not touch another cluster's block.
+	if err == nil {
+		err = checkPortsFree(basePort, portCount)
+	}
+	if err != nil {
+		for _, socket := range sockets {
+			_ = socket.Close()
+		}
+		return err
+	}
+	reservations.Lock()
+	defer reservations.Unlock()
+	reservations.sockets = append(reservations.sockets, sockets...)
+	return nil
 }
 
 func checkPortsFree(basePort, portCount int) error {
