@@ -38,6 +38,27 @@ change to the whole fleet. `routes/` repeats only the primary and the members, w
 changed, so a failover costs one event per watcher. A watch that loses its member resumes at its revision; reading the routes again
 would move about 450 KB to each of 600 nodes just when 21 failovers need the store.
 
+## The first real fleet did not come up
+
+On 33 machines with 2-core controllers, the first bootstrap of 64 shards had not returned after 47 s, etcd had elected 9 leaders, and a
+poll of the fleet averaged 2.2 s. The simulated fleet had shown none of this: its nodes share one store client and answer in memory. The
+cost was packets, not requests. These changes were made together, under time pressure, so their gains are not known separately:
+
+| source | before | after |
+|---|---|---|
+| Probes of quiet watches | 2 a second from every node | The interval grows with the shard count: 8 s at 64 |
+| gRPC's dynamic window | A ping and its reply for each small message | Static windows at both ends |
+| The leader's polls | 1,856 a second | 600 a second |
+| Unavailable replicas | One transaction for each shard, each sent to every node, and more of them as polls timed out | One transaction a round |
+| Members in `routes/` | JSON | Compressed |
+
+Afterwards bootstrap took 8.6 and 11.5 s, etcd kept its first leader, a controller used 0.25 core, and the loss of a zone with etcd's leader
+replaced 21 or 22 primaries with a worst client gap of 1.16 s. Before that run, a cold start on one overloaded machine had shown that nodes
+waiting for the store retried about 13 times a second each; boot requests now go one at a time and back off to 5 s.
+
+The price is that a node whose etcd member falls silent may hold old routes and an old plan for 10 s in such a fleet. Failover does not wait
+for a watch, because a swap returns the current record. What remains slow is a drain (17 s): it sends 64 changes to each of 1,856 nodes.
+
 ## Store identity
 
 A rebuilt store can reach the revisions of the lost one, so a swap compares the identity as well as the revision. The identity is per

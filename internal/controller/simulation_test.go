@@ -100,7 +100,7 @@ func startSimulation(t *testing.T, cluster *config.Cluster, httpClient *http.Cli
 	storeCluster := storetest.NewCluster(t, 1)
 	storetest.StartMember(t, storeCluster, 0)
 	cluster.ExternalStore = storeCluster.ListStoreAddresses()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout+time.Duration(cluster.ShardCount)*time.Second)
 	t.Cleanup(cancel)
 	s := &simulation{
 		T: t, ctx: ctx, cluster: cluster, store: storetest.Connect(t, cluster, nil),
