@@ -25,7 +25,7 @@ beyond 32 connections.
 
 - **PostgreSQL's commit barrier** raises capacity from 5,300 to 51,000 payments/s, because locks are released
   before replication. It is the peer to beat at low latency: 16,000 to 22,000/s at p99 <= 10 ms.
-- **Valkey** has the highest capacity, 53,000 to 83,000/s, but its p99 lies between 9 and 13 ms from 5,000 to
+- **Valkey** has the highest capacity, 53,000 to 83,000/s, but its p99 lies between 9 and 16 ms from 5,000 to
   20,000/s, so its highest rate at 10 ms (5,200 to 12,500/s) is mostly noise.
 - **etcd tuned to Cascade's 300 ms timeout** has gaps of 0.28 to 0.41 s in five runs and 0.97 s in the sixth.
   The 1.1 s that was known beforehand is its default of 1,000 ms. Against a silent failure a tuned Raft group is

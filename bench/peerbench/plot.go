@@ -69,6 +69,7 @@ func plotReports(chartName, title, outputPath string, inputs []string) error {
 		}
 		allSeries[index].label = label
 	}
+	plot.DefaultFont.Variant = "Sans"
 	chart := plot.New()
 	chart.Title.Text, chart.Legend.Top = title, true
 	chart.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 220}, Width: vg.Points(0.5)}})
@@ -126,6 +127,7 @@ func drawTimeline(chart *plot.Plot, allSeries []series) error {
 		chart.Legend.Add(string(kind), scatter)
 	}
 	chart.X.Max *= 1.15 // Room for the legend.
+	chart.Y.Min, chart.Y.Max = 1, max(2*chart.Y.Max, 10*load.TargetP99Ms)
 	return nil
 }
 
@@ -153,7 +155,7 @@ func drawLatency(chart *plot.Plot, allSeries []series) error {
 		lines = append(lines, series.label, points)
 	}
 	err := plotutil.AddLinePoints(chart, lines...)
-	chart.Legend.Left = true
+	chart.Legend.Top = false
 	chart.Y.Min, chart.Y.Max = 1, max(chart.Y.Max, 10*load.TargetP99Ms)
 	chart.X.Min, chart.X.Max = chart.X.Min/1.5, chart.X.Max*1.5
 	return err
