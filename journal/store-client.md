@@ -68,8 +68,9 @@ under a new token is refused without anyone having to remember to change it.
 ## A member with an empty disk
 
 Starting it from the static member list would bring back an identity that has forgotten its votes. It now asks the others first,
-removes its old identity and joins as a new member. If it is wiped while all the others are down it cannot tell that from a first
-start; the runbook says to replace one controller at a time.
+removes its old identity and joins as a new member. At first it took silence from all the others for a first start, so after a power
+failure it came back under its old identity, with a vote. It now founds a store only once a majority, itself included, says on
+the peer port that it is empty or has never seen this member.
 
 A first start took 2 s, because etcd asks each peer whether it has run before and waits 1 s for one that listens but is itself still
 asking. Starting founders 150 ms apart brought that to about 0.3 s in the dev cluster's logs.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"example.com/cascade/internal/config"
@@ -22,6 +23,7 @@ import (
 
 const (
 	probeTimeout      = time.Second
+	probeInterval     = 50 * time.Millisecond
 	changeTimeout     = 5 * time.Second
 	joinRetryInterval = time.Second
 	// A founding member asks each of the others whether it has run before, and
@@ -44,13 +46,23 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 	if wal.Exist(datadir.ToWALDir(settings.Dir)) {
 		return nil
 	}
+	stop, err := announceEmptyDisk(options)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	index := slices.IndexFunc(options.Cluster.Controllers, func(peer config.Controller) bool { return peer.ID == options.Self.ID })
-	for _, peer := range options.Cluster.Controllers {
-		if peer.ID == options.Self.ID {
-			continue
+	peers := slices.Delete(slices.Clone(options.Cluster.Controllers), index, index+1)
+	notice := rate.Sometimes{Interval: 10 * time.Second}
+	for !mayFound(ctx, options, peers) {
+		for _, peer := range peers {
+			if isAnswered, err := joinThrough(ctx, options, peer, settings); isAnswered {
+				return err
+			}
 		}
-		if isAnswered, err := joinThrough(ctx, options, peer, settings); isAnswered {
-			return err
+		notice.Do(func() { options.Logger.Info("the store directory is empty; waiting for a majority of the controllers") })
+		if !wakeup.Sleep(ctx, probeInterval) {
+			return ctx.Err()
 		}
 	}
 	wakeup.Sleep(ctx, time.Duration(index)*foundingInterval)

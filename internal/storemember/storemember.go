@@ -39,8 +39,8 @@ type Member struct {
 	etcd *embed.Etcd
 }
 
-// Start starts the member, without waiting for a quorum. With an empty data
-// directory it founds the store or, if the others already run it, joins them.
+// Start starts the member. With an empty data directory it first waits for a
+// majority of the controllers, and then founds the store or joins theirs.
 func Start(ctx context.Context, options Options) (*Member, error) {
 	settings, err := buildSettings(options)
 	if err == nil {

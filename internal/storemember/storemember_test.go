@@ -1,12 +1,38 @@
 package storemember_test
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"testing"
+	"time"
 
+	"example.com/cascade/internal/storemember"
 	"example.com/cascade/internal/storemember/storetest"
 	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/transport"
 )
+
+// After a power failure, an empty disk must not pass for a first start.
+func TestMemberWithEmptyDiskDoesNotStartAlone(t *testing.T) {
+	cluster := storetest.NewCluster(t, 3)
+	network, err := transport.New(transport.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	member, err := storemember.Start(ctx, storemember.Options{
+		Cluster: cluster, Self: cluster.Controllers[0], Network: network, Logger: slog.New(slog.DiscardHandler),
+	})
+	if err == nil {
+		member.Close()
+	}
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Start() = %v, expected it to wait for the other controllers", err)
+	}
+}
 
 func TestMemberWithEmptyDiskJoinsAsNewMember(t *testing.T) {
 	cluster := storetest.NewCluster(t, 3)

@@ -2,6 +2,7 @@
 package storetest
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -43,21 +44,31 @@ func NewCluster(t testing.TB, controllerCount int) *config.Cluster {
 	return cluster
 }
 
-// StartMember starts the member of the controller at index, and returns a
-// function that stops it. The end of the test stops it too.
+// StartMember starts the member of the controller at index in the background,
+// and returns a function that stops it. The end of the test stops it too.
 func StartMember(t testing.TB, cluster *config.Cluster, index int) (stop func()) {
 	t.Helper()
 	network, err := transport.New(transport.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	member, err := storemember.Start(t.Context(), storemember.Options{
-		Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler),
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		member, err := storemember.Start(ctx, storemember.Options{
+			Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err == nil {
+			<-ctx.Done()
+			member.Close()
+		} else if ctx.Err() == nil {
+			t.Error(err)
+		}
 	})
-	if err != nil {
-		t.Fatal(err)
+	stop = func() {
+		cancel()
+		running.Wait()
 	}
-	stop = sync.OnceFunc(member.Close)
 	t.Cleanup(stop)
 	return stop
 }
