@@ -29,6 +29,10 @@ const (
 	PromiseRefusal Promise = "refusal"
 	// PromiseLedger says that a payment executes at most once, and exactly as sent.
 	PromiseLedger Promise = "ledger"
+	// PromiseIdempotence says that a write in IDEMPOTENT executes at most once, and keeps its reply.
+	PromiseIdempotence Promise = "idempotence"
+	// PromiseTransaction says that a transaction is atomic, and aborts if a watched key changed.
+	PromiseTransaction Promise = "transaction"
 )
 
 // Limits holds the bounds on time that Check enforces. Zero turns one off.
@@ -88,6 +92,7 @@ func Check(record *Record, limits Limits) *Report {
 	c.countOutcomes()
 	c.replayPayments()
 	c.checkPaymentReplies()
+	c.checkCounters()
 	c.checkEpochs()
 	c.checkOrder()
 	c.checkRegisters()
@@ -105,6 +110,10 @@ type checker struct {
 	prefixes map[Balances][]sequenceRange
 	// executions holds, for each payment, the earliest attempt that may have executed it.
 	executions []*Operation
+	// increments holds one answered attempt of each increment, sorted by GTID.
+	increments []*Operation
+	// firstIncrementAttempts maps the earliest attempt that may have executed an increment to its entry in increments.
+	firstIncrementAttempts map[*Operation]*Operation
 }
 
 func (c *checker) addViolation(promise Promise, format string, arguments ...any) {
@@ -120,7 +129,11 @@ func (c *checker) countOutcomes() {
 		}
 		c.Counts[operation.Kind][operation.Outcome]++
 		if operation.Outcome == OutcomeInvalid {
-			c.addViolation(choosePromise(operation, PromiseLedger), "%s: %s", operation, operation.Error)
+			promise := PromiseLedger
+			if operation.isCounterTransaction() {
+				promise = PromiseTransaction
+			}
+			c.addViolation(choosePromise(operation, promise), "%s: %s", operation, operation.Error)
 		}
 	}
 }
@@ -149,6 +162,8 @@ func (r *Report) String() string {
 		r.CommittedCount, r.UnknownCommittedCount, r.UnknownDiscardedCount)
 	fmt.Fprintf(&text, "  reads: %d linearizable, %d without a token, %d with a token (%d more refused)\n", countOutcome(OutcomeOK, readMix...),
 		countOutcome(OutcomeOK, KindReplicaRead), countOutcome(OutcomeOK, KindTokenRead), countOutcome(OutcomeRefused, KindTokenRead))
+	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
+		countOutcome(OutcomeAborted, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
 	fmt.Fprintf(&text, "  primaries by epoch: %s\n  longest write gaps:", strings.TrimPrefix(fmt.Sprint(r.Primaries), "map"))
 	for _, gap := range r.LongestGaps {
 		fmt.Fprintf(&text, " %v (at %.1fs)", gap.Duration().Round(time.Millisecond), gap.Start.Seconds())

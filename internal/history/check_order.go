@@ -26,8 +26,8 @@ func (c *checker) checkOrder() {
 				floor = max(floor, stale.advance(operation.Start-c.limits.MaxStaleness))
 			}
 		}
-		// Without an acknowledgement, another connection's attempt may have executed a payment first.
-		if operation.Kind != KindTransfer || operation.IsAcknowledgement() {
+		// Without an acknowledgement, another connection's attempt may have executed the write first.
+		if !operation.isWrite() || operation.Kind == KindSetRegister || operation.IsAcknowledgement() {
 			floor = max(floor, byConnection[operation.Connection])
 		}
 		if sequence, isExecution := c.findExecutionSequence(operation); isExecution && sequence <= floor {
@@ -58,6 +58,9 @@ func (t *timeline) advance(now time.Duration) gtid.Sequence {
 
 // findExecutionSequence returns the sequence of a committed write that did not execute before operation was sent.
 func (c *checker) findExecutionSequence(operation *Operation) (sequence gtid.Sequence, isExecution bool) {
+	if answer := c.firstIncrementAttempts[operation]; answer != nil {
+		return answer.GTID.Sequence, true
+	}
 	if operation.Kind != KindTransfer {
 		return operation.GTID.Sequence, operation.IsAcknowledgement()
 	}
@@ -84,7 +87,9 @@ func (c *checker) findObservedSequence(operation *Operation, floor gtid.Sequence
 
 func (c *checker) listExplainingPrefixes(operation *Operation) []sequenceRange {
 	switch operation.Kind {
-	case KindSetRegister, KindGetRegister:
+	case KindReadCounters, KindReplicaCounters:
+		return []sequenceRange{c.findCounterPrefixes(operation.Value)}
+	case KindSetRegister, KindGetRegister, KindIncrement, KindWatchedIncrement:
 		return []sequenceRange{{operation.GTID.Sequence, maxSequence}}
 	case KindTransfer, KindReadPayment:
 		payment := &c.record.Payments[operation.Payment]

@@ -110,6 +110,9 @@ func (c *checker) checkPaymentSurvived(operation *Operation) {
 // form one history, and that each payment in it was sent to its epoch's primary (P2).
 func (c *checker) checkEpochs() {
 	var ids []gtid.GTID
+	for _, increment := range c.increments {
+		ids = append(ids, increment.GTID)
+	}
 	for _, operation := range c.operations {
 		if !operation.IsAcknowledgement() {
 			continue

@@ -138,19 +138,27 @@ func (r *Recorder) dial(ctx context.Context, node Node, replyTimeout time.Durati
 
 // send buffers the request. A failure breaks the connection, so receive reports it.
 func (c *connection) send(operation *Operation) {
-	command, arguments := c.recorder.workload.encodeCommand(operation)
+	requests := c.recorder.workload.encodeRequests(operation)
+	operation.requestCount = len(requests)
 	operation.Node, operation.Connection, operation.Start = c.nodeID, c.id, c.recorder.Elapsed()
-	_ = c.Send(command, arguments...)
+	for _, request := range requests {
+		_ = c.Send(request.name, request.arguments...)
+	}
 }
 
-// receive completes the oldest unanswered operation. It returns the error reply or the connection's error.
+// receive completes the oldest unanswered operation. It returns the last reply's error or the connection's error.
 func (c *connection) receive(operation *Operation) error {
-	var reply any
-	err := c.Err()
-	if err == nil {
-		reply, err = c.Receive()
+	replies := make([]any, operation.requestCount)
+	var err error
+	for index := range replies {
+		if err = c.Err(); err == nil {
+			replies[index], err = c.Receive()
+		}
+		if err != nil {
+			replies[index] = err
+		}
 	}
 	operation.End = c.recorder.Elapsed()
-	c.recorder.workload.decodeReply(operation, reply, err)
+	c.recorder.workload.decodeReplies(operation, replies, err)
 	return err
 }

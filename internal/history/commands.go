@@ -17,10 +17,26 @@ const (
 	accountSpace  = "account"
 	paymentSpace  = "payment"
 	registerSpace = "register"
+	counterSpace  = "counter"
 )
 
 // refusalCodes are the errors that docs/commands.md defines as "not executed".
-var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM"}
+var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "EXECABORT"}
+
+// request is one RESP command.
+type request struct {
+	name      string
+	arguments []any
+}
+
+// encodeRequests returns the requests of operation, each of which gets one reply.
+func (w *workload) encodeRequests(operation *Operation) []request {
+	if operation.isCounterTransaction() {
+		return w.encodeTransaction(operation)
+	}
+	name, arguments := w.encodeCommand(operation)
+	return []request{{name, arguments}}
+}
 
 // encodeCommand returns the command of operation and its arguments.
 func (w *workload) encodeCommand(operation *Operation) (string, []any) {
@@ -41,18 +57,18 @@ func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 	for account := range accountCount {
 		accounts = append(accounts, w.formatKey(accountSpace, account))
 	}
-	if operation.Kind == KindTokenRead {
+	if operation.Kind == KindTokenRead || operation.Kind == KindForeignRead {
 		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard, GTID: operation.GTID}.String(), "MGET"}, accounts...)
 	}
 	return "MGET", accounts
 }
 
-// decodeReply sets the outcome and results of operation from what Receive returned.
-func (w *workload) decodeReply(operation *Operation, reply any, err error) {
+// decodeReplies sets the outcome and results of operation from its replies, or from the error of the last one.
+func (w *workload) decodeReplies(operation *Operation, replies []any, err error) {
 	if err == nil {
 		operation.Outcome = OutcomeOK
-		if err := w.decodeResult(operation, reply); err != nil {
-			operation.Outcome, operation.Error = OutcomeInvalid, fmt.Sprintf("reply=%.40q: %v", reply, err)
+		if err := w.decodeResult(operation, replies); err != nil {
+			operation.Outcome, operation.Error = OutcomeInvalid, fmt.Sprintf("replies=%.40q: %v", replies, err)
 		}
 		return
 	}
@@ -65,15 +81,21 @@ func (w *workload) decodeReply(operation *Operation, reply any, err error) {
 		operation.Outcome, operation.Error = OutcomeUnknown, code
 	case code == "INSUFFICIENT" && operation.Kind == KindTransfer:
 		operation.Outcome = OutcomeInsufficient
-	case slices.Contains(refusalCodes, code), strings.HasPrefix(string(errorReply), "ERR The request was not executed"):
+	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code), strings.HasPrefix(string(errorReply), "ERR The request was not executed"):
 		operation.Outcome, operation.Error = OutcomeRefused, code
 	default:
 		operation.Outcome, operation.Error = OutcomeInvalid, string(errorReply)
 	}
 }
 
-func (w *workload) decodeResult(operation *Operation, reply any) error {
+func (w *workload) decodeResult(operation *Operation, replies []any) error {
+	if operation.isCounterTransaction() {
+		return w.decodeTransaction(operation, replies)
+	}
+	reply := replies[0]
 	switch operation.Kind {
+	case KindForeignRead:
+		return errors.New("expected an error for a token that is not in the history")
 	case KindTransfer, KindSetRegister:
 		fields, err := redis.Strings(reply, nil)
 		if err != nil || len(fields) != 2 || !slices.Contains([]string{"ok", "OK", "duplicate"}, fields[0]) {
@@ -85,9 +107,7 @@ func (w *workload) decodeResult(operation *Operation, reply any) error {
 		return w.decodePayment(operation, reply)
 	case KindGetRegister:
 		var err error
-		if reply != nil {
-			operation.Value, err = redis.Int64(reply, nil)
-		}
+		operation.Value, err = decodeInteger(reply)
 		return err
 	}
 	values, err := redis.Values(reply, nil)
@@ -103,6 +123,19 @@ func (w *workload) decodeResult(operation *Operation, reply any) error {
 		}
 	}
 	return nil
+}
+
+// decodeInteger returns 0 for a null reply.
+func decodeInteger(reply any) (int64, error) {
+	if reply == nil {
+		return 0, nil
+	}
+	return redis.Int64(reply, nil)
+}
+
+func isErrorReply(reply any) bool {
+	_, isError := reply.(redis.Error)
+	return isError
 }
 
 func (w *workload) decodePayment(operation *Operation, reply any) error {

@@ -2,7 +2,7 @@
 // suffers faults, and checks that record against the promises P1-P5 of
 // docs/guarantees.md. It knows the shard only through RESP.
 //
-// A Recorder sends payments, register writes and reads. Some of its clients
+// A Recorder sends payments, register writes, transactions and reads. Some of its clients
 // follow the primary; others stay attached to one node whatever its role. When
 // the load ends it reads back every payment that it ever sent. Their GTIDs give
 // the committed history, and a replay of that gives the balances after every
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/gtid"
@@ -34,7 +35,7 @@ const (
 // Kind is the command of an Operation.
 type Kind string
 
-// The kinds. All but the last two are linearizable.
+// The kinds. All but the reads after READONLY or in READAFTER are linearizable.
 const (
 	KindTransfer     Kind = "transfer"      // TRANSFER of Payment
 	KindReadPayment  Kind = "read_payment"  // HGETALL of Payment
@@ -43,6 +44,13 @@ const (
 	KindGetRegister  Kind = "get_register"  // GET of Register
 	KindReplicaRead  Kind = "replica_read"  // MGET of all accounts after READONLY
 	KindTokenRead    Kind = "token_read"    // the same in READAFTER with GTID
+	// KindForeignRead is a token read whose GTID is not in the history. Any error refuses it.
+	KindForeignRead Kind = "foreign_read"
+
+	KindIncrement        Kind = "increment"         // MULTI with Increment of all counters to Value, each in IDEMPOTENT
+	KindWatchedIncrement Kind = "watched_increment" // the same after WATCH and GET
+	KindReadCounters     Kind = "read_counters"     // MULTI that reads Value from all counters
+	KindReplicaCounters  Kind = "replica_counters"  // the same after READONLY
 )
 
 // Outcome classifies the reply to an Operation.
@@ -57,6 +65,8 @@ const (
 	OutcomeAbsent Outcome = "absent"
 	// OutcomeRefused is an error that means "not executed".
 	OutcomeRefused Outcome = "refused"
+	// OutcomeAborted is a transaction that WATCH prevented.
+	OutcomeAborted Outcome = "aborted"
 	// OutcomeUnknown is -UNCERTAIN, a timeout or a lost connection.
 	OutcomeUnknown Outcome = "unknown"
 	// OutcomeInvalid is a reply that no correct node gives to the request.
@@ -79,11 +89,15 @@ type Operation struct {
 	// Payment is an index in Record.Payments.
 	Payment  int `json:"payment,omitempty"`
 	Register int `json:"register,omitempty"`
-	// Value is unique to each write of a register, and 0 for an absent one.
+	// Increment is the same in all attempts of one increment.
+	Increment int `json:"increment,omitempty"`
+	// Value is that of the register or the counters, and 0 if they are absent. Each write of a register has its own.
 	Value int64 `json:"value,omitempty"`
 	// GTID is from the reply, or is the token that a token read sent.
 	GTID     gtid.GTID `json:"gtid,omitzero"`
 	Balances *Balances `json:"balances,omitempty"`
+
+	requestCount int
 }
 
 func (o *Operation) String() string {
@@ -91,17 +105,30 @@ func (o *Operation) String() string {
 		o.Start.Round(time.Microsecond), o.End.Round(time.Microsecond), o.Outcome, o.GTID)
 }
 
-func (o *Operation) isWrite() bool { return o.Kind == KindTransfer || o.Kind == KindSetRegister }
+func (o *Operation) isWrite() bool {
+	return o.Kind == KindTransfer || o.Kind == KindSetRegister || o.isIncrement()
+}
 
-func (o *Operation) isReplicaRead() bool { return o.Kind == KindReplicaRead || o.Kind == KindTokenRead }
+func (o *Operation) isIncrement() bool {
+	return o.Kind == KindIncrement || o.Kind == KindWatchedIncrement
+}
+
+func (o *Operation) isCounterTransaction() bool {
+	return o.isIncrement() || o.Kind == KindReadCounters || o.Kind == KindReplicaCounters
+}
+
+func (o *Operation) isReplicaRead() bool { return slices.Contains(replicaMix, o.Kind) }
 
 // isAnswered reports whether the reply says something about the shard's data.
 func (o *Operation) isAnswered() bool {
-	return o.Outcome != OutcomeRefused && o.Outcome != OutcomeUnknown && o.Outcome != OutcomeInvalid
+	return o.Outcome != OutcomeRefused && o.Outcome != OutcomeAborted && o.Outcome != OutcomeUnknown && o.Outcome != OutcomeInvalid
 }
 
 // IsAcknowledgement reports whether the node said that it executed and committed this write.
-func (o *Operation) IsAcknowledgement() bool { return o.isWrite() && o.Outcome == OutcomeOK }
+// An increment does not count, because its reply may be a stored one.
+func (o *Operation) IsAcknowledgement() bool {
+	return o.isWrite() && !o.isIncrement() && o.Outcome == OutcomeOK
+}
 
 // Terms are the parameters of a payment. From and To are account indexes.
 type Terms struct {

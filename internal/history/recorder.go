@@ -17,9 +17,11 @@ const (
 	// DefaultRate is the default of Options.Rate.
 	DefaultRate = 1000
 
-	routedClientCount = 4
-	routedInterval    = 5 * time.Millisecond
-	routedTimeout     = 2 * time.Second
+	routedClientCount  = 4
+	routedInterval     = 5 * time.Millisecond
+	routedTimeout      = 2 * time.Second
+	counterClientCount = 2
+	counterInterval    = 10 * time.Millisecond
 	// An attached client outlasts a pause or partition, and keeps sending during
 	// it, so that a deposed primary finds requests from after the failover.
 	attachedInterval        = 50 * time.Millisecond
@@ -42,7 +44,7 @@ type Options struct {
 	// Seed chooses the operations. Their interleaving is not reproducible.
 	Seed uint64
 	// Rate is the number of operations per second for the primary. Each node
-	// gets another 60 per second from its attached clients.
+	// gets another 80 per second from its attached clients, and the primary 200 on the counters.
 	Rate int
 	// MemoSize is the size of each payment's memo in bytes.
 	MemoSize int
@@ -93,9 +95,12 @@ func (r *Recorder) newClients() (clients []*client) {
 			batchSize: batchSize, maxPendingCount: 16 * batchSize,
 		})
 	}
+	for range counterClientCount {
+		clients = append(clients, &client{recorder: r, mix: counterMix, replyTimeout: routedTimeout, interval: counterInterval, batchSize: 1, maxPendingCount: 16})
+	}
 	// Reads have their own connections, because a refused write refuses the requests behind it.
 	for index := range r.options.Nodes {
-		for _, mix := range [][]Kind{writeMix, readMix, replicaMix} {
+		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, counterMix} {
 			clients = append(clients, &client{
 				recorder: r, mix: mix, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
 				interval: attachedInterval, batchSize: 1, maxPendingCount: maxAttachedPendingCount,

@@ -25,7 +25,8 @@ const (
 var (
 	writeMix   = []Kind{KindTransfer, KindTransfer, KindTransfer, KindSetRegister}
 	readMix    = []Kind{KindReadPayment, KindReadBalances, KindGetRegister}
-	replicaMix = []Kind{KindReplicaRead, KindTokenRead}
+	replicaMix = []Kind{KindReplicaRead, KindReplicaRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaCounters}
+	counterMix = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
 	primaryMix = append(append(writeMix, writeMix...), readMix...)
 )
 
@@ -42,13 +43,19 @@ type workload struct {
 	retries            chan int
 	registerWriteCount int
 	lastAcknowledged   gtid.GTID
+	// incrementTimes holds the issued_at_ms of each increment.
+	incrementTimes     []int64
+	incrementRetries   chan int
+	isIncrementUnknown map[int]bool
 }
 
 func newWorkload(options Options) *workload {
 	w := &workload{
-		shard:   options.Shard,
-		random:  mathrand.New(mathrand.NewPCG(options.Seed, uint64(options.Shard))),
-		retries: make(chan int, retryQueueSize),
+		shard:              options.Shard,
+		random:             mathrand.New(mathrand.NewPCG(options.Seed, uint64(options.Shard))),
+		retries:            make(chan int, retryQueueSize),
+		incrementRetries:   make(chan int, retryQueueSize),
+		isIncrementUnknown: map[int]bool{},
 	}
 	for w.keyPrefix == "" || topology.FindShard(topology.Slot([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
 		w.keyPrefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
@@ -71,7 +78,14 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 	if operation.Kind == KindReadPayment && len(w.payments) == 0 {
 		operation.Kind = KindReadBalances
 	}
+	if operation.Kind == KindForeignRead && w.lastAcknowledged.Sequence == 0 {
+		operation.Kind = KindReplicaRead
+	}
 	switch operation.Kind {
+	case KindIncrement, KindWatchedIncrement:
+		w.chooseIncrement(&operation)
+	case KindForeignRead:
+		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
 	case KindTransfer:
 		operation.Payment = w.choosePaymentToSend()
 	case KindReadPayment:
@@ -113,6 +127,9 @@ func (w *workload) observeOutcome(operation *Operation) {
 	defer w.mutex.Unlock()
 	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
 		w.lastAcknowledged = operation.GTID
+	}
+	if operation.isIncrement() {
+		w.observeIncrement(operation)
 	}
 	if operation.Kind == KindTransfer && operation.Outcome == OutcomeUnknown && len(w.retries) < cap(w.retries) {
 		w.retries <- operation.Payment
