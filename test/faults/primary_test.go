@@ -189,6 +189,34 @@ func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
 	}
 }
 
+// Under load, a deposed primary's reads wait behind writes that never commit. On
+// an idle one, only the confirmation of its epoch (C5) prevents a stale read.
+func TestIncident09IdlePrimaryServesNoStaleRead(t *testing.T) {
+	const key = "{idle}key"
+	r := faulttest.Start(t, faulttest.Options{})
+	r.SendToPrimary("SET", key, "old")
+	primary := r.WaitForPrimary()
+	r.StopLoad()
+	reader := r.Connect(primary.ID)
+	_, _ = reader.Do("GET", key) // The reply follows every pending write.
+	r.Require(r.Pause(primary.ID))
+	r.Isolate(primary.ID)
+	r.WaitUntil("a successor overwrites the key", func() bool {
+		successor := r.GetStatus(primary.Followers[0]).Primary
+		if successor == primary.ID {
+			return false
+		}
+		_, err := r.Connect(successor).Do("SET", key, "new")
+		return err == nil
+	})
+	r.Require(reader.Send("GET", key))
+	r.Require(reader.Flush())
+	r.Require(r.Resume(primary.ID))
+	if reply, err := reader.Receive(); err == nil {
+		t.Errorf("the deposed primary answered a read with reply=%q", reply)
+	}
+}
+
 // Vitess issue 18685: a primary could not step down while it waited for revoked replicas.
 func TestIncident16DemotionWithCommitsWaiting(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
