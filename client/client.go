@@ -19,12 +19,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/valkey-io/valkey-go"
-
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/hashslot"
 )
-
-const slotCount = 16384
 
 // Token identifies a committed transaction. Its text form is
 // "shard:epoch:sequence".
@@ -118,8 +115,7 @@ func (c *Client) ShardCount() int {
 // ShardIndex returns the shard that owns key. Shard i of N owns the slots in
 // [i*16384/N, (i+1)*16384/N).
 func (c *Client) ShardIndex(key string) int {
-	command := valkey.Completed{}.SetSlot(key)
-	return ((int(command.Slot())+1)*len(c.shards) - 1) / slotCount
+	return hashslot.FindShard(hashslot.Compute([]byte(key)), len(c.shards))
 }
 
 // startGoroutine runs task in a goroutine that Close waits for. It does

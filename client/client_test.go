@@ -10,7 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/topology"
+	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/hashslot"
 )
 
 const (
@@ -145,12 +147,13 @@ func TestWriteRepeatsItsRequestID(t *testing.T) {
 	})
 }
 
-func TestShardIndexMatchesTopology(t *testing.T) {
+func TestShardIndexAgreesWithValkeyGo(t *testing.T) {
 	for _, shardCount := range []int{1, 3, 64, 1000} {
 		client := &Client{shards: make([]*shard, shardCount)}
 		for index := range 50_000 {
 			key := "a:{" + strconv.Itoa(index) + "}:1"
-			if actual, expected := client.ShardIndex(key), topology.FindShard(topology.Slot([]byte(key)), shardCount); actual != expected {
+			command := valkey.Completed{}.SetSlot(key)
+			if actual, expected := client.ShardIndex(key), hashslot.FindShard(int(command.Slot()), shardCount); actual != expected {
 				t.Fatalf("ShardIndex(%q) with shard_count=%d = %d, expected %d", key, shardCount, actual, expected)
 			}
 		}

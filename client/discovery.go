@@ -12,6 +12,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/hedge"
 	"example.com/cascade/internal/wakeup"
 )
@@ -200,7 +201,7 @@ func parseDescription(reply Reply) (shardDescription, error) {
 	if err := errors.Join(countErr, epochErr, primaryErr, entriesErr); err != nil {
 		return shardDescription{}, err
 	}
-	if shardCount < 1 || shardCount > slotCount || len(entries) == 0 {
+	if shardCount < 1 || shardCount > hashslot.Count || len(entries) == 0 {
 		return shardDescription{}, fmt.Errorf("invalid reply: shard_count=%d member_count=%d", shardCount, len(entries))
 	}
 	description := shardDescription{shardCount: int(shardCount), epoch: epoch, primary: primary}

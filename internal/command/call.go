@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/resp"
-	"example.com/cascade/internal/topology"
 )
 
 // NoSlot is the slot of a call without keys.
@@ -108,7 +108,7 @@ func (c *Call) parse() error {
 		if len(key) > MaxKeySize {
 			return newReplyError("ERR key_size=%d exceeds the limit of %d bytes", len(key), MaxKeySize)
 		}
-		if err := c.addSlot(topology.Slot(key)); err != nil {
+		if err := c.addSlot(hashslot.Compute(key)); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,7 @@ package command
 
 import (
 	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/hashslot"
 )
 
 // A wrapper has the form "NAME key parameters... command operands...". Clients
@@ -15,7 +15,7 @@ func isWrapper(spec *Spec) bool {
 // unwrap moves the wrapper from spec to wrapper and resolves the wrapped command.
 func (c *Call) unwrap() error {
 	c.wrapper = c.spec
-	c.slot = topology.Slot(c.operands[0])
+	c.slot = hashslot.Compute(c.operands[0])
 	// The shortest valid call ends with the name of the wrapped command.
 	commandIndex := -c.wrapper.Arity - 2
 	parameters, wrapped := c.operands[1:commandIndex], c.operands[commandIndex:]

@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/protocol"
 )
 
 const (
 	// MaxShardCount is the number of Redis Cluster slots.
-	MaxShardCount = 16384
+	MaxShardCount = hashslot.Count
 	// maxReportedErrors keeps the message short when one mistake repeats on every node.
 	maxReportedErrors = 10
 )

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/command"
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/resp"
-	"example.com/cascade/internal/topology"
 )
 
 // watch is the state of the WATCH commands that precede one EXEC.
@@ -54,7 +54,7 @@ func (c *connection) findShard() int {
 	if c.call.Slot() == command.NoSlot {
 		return c.homeShard
 	}
-	return topology.FindShard(c.call.Slot(), len(c.upstreams))
+	return hashslot.FindShard(c.call.Slot(), len(c.upstreams))
 }
 
 func (c *connection) routeOperation(added *operation) {

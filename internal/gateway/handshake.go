@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/resp"
-	"example.com/cascade/internal/topology"
 )
 
 // nodeID is the gateway's identifier in topology replies.
@@ -81,7 +81,7 @@ func (c *connection) newHandshake() *operation {
 
 // describeCluster reports one primary, the gateway itself, that owns every slot.
 func (c *connection) describeCluster() {
-	const lastSlot = topology.SlotCount - 1
+	const lastSlot = hashslot.Count - 1
 	address, _ := c.socket.LocalAddr().(*net.TCPAddr)
 	switch subcommand := strings.ToLower(string(bytes.Join(c.call.Arguments[1:], []byte(" ")))); subcommand {
 	case "slots":

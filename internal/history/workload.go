@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/topology"
+	"example.com/cascade/internal/hashslot"
 )
 
 const (
@@ -57,7 +57,7 @@ func newWorkload(options Options) *workload {
 		incrementRetries:   make(chan int, retryQueueSize),
 		isIncrementUnknown: map[int]bool{},
 	}
-	for w.keyPrefix == "" || topology.FindShard(topology.Slot([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
+	for w.keyPrefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
 		w.keyPrefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
 	}
 	memo := make([]byte, options.MemoSize)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/resp"
 	"example.com/cascade/internal/topology"
 )
@@ -42,7 +43,7 @@ func (c *connection) runCluster(operands [][]byte) {
 	writeTopology, routes := topologyWriters[subcommand], c.server.options.Routes()
 	switch {
 	case subcommand == "keyslot" && len(operands) == 2:
-		c.replies.WriteInteger(int64(topology.Slot(operands[1])))
+		c.replies.WriteInteger(int64(hashslot.Compute(operands[1])))
 	case subcommand == "myid" && len(operands) == 1:
 		c.replies.WriteBulkString(formatNodeID(c.server.options.NodeID))
 	case writeTopology == nil || len(operands) != 1:

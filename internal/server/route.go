@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/config"
 	"example.com/cascade/internal/executor"
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/hashslot"
 	"example.com/cascade/internal/protocol"
 	"example.com/cascade/internal/topology"
 )
@@ -95,7 +96,7 @@ func (c *connection) checkSlot(slot int) bool {
 	if slot == command.NoSlot {
 		return true
 	}
-	shard := topology.FindShard(slot, len(routes.Shards))
+	shard := hashslot.FindShard(slot, len(routes.Shards))
 	if shard == c.server.options.Shard {
 		return true
 	}

@@ -1,15 +1,12 @@
 package topology
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
 	"example.com/cascade/internal/gtid"
+	"example.com/cascade/internal/hashslot"
 )
-
-// SlotCount is the number of hash slots in the Redis Cluster protocol.
-const SlotCount = 16384
 
 // Routes says which nodes serve each slot. It must not be changed.
 type Routes struct {
@@ -37,8 +34,7 @@ type ShardRoute struct {
 func NewRoutes(shardCount int) *Routes {
 	routes := &Routes{Shards: make([]ShardRoute, shardCount)}
 	for shard := range routes.Shards {
-		routes.Shards[shard].FirstSlot = shard * SlotCount / shardCount
-		routes.Shards[shard].LastSlot = (shard+1)*SlotCount/shardCount - 1
+		routes.Shards[shard].FirstSlot, routes.Shards[shard].LastSlot = hashslot.GetRange(shard, shardCount)
 	}
 	return routes
 }
@@ -61,35 +57,3 @@ func (r ShardRoute) FindNode(id string) (NodeSpec, bool) {
 	}
 	return r.Nodes[index], true
 }
-
-// FindShard returns the shard that owns slot in a cluster of shardCount shards.
-func FindShard(slot, shardCount int) int {
-	return ((slot+1)*shardCount - 1) / SlotCount
-}
-
-// Slot returns the hash slot of key: the CRC-16/XMODEM of its hash tag, or of
-// the whole key if it has none, modulo SlotCount.
-func Slot(key []byte) int {
-	if start := bytes.IndexByte(key, '{'); start >= 0 {
-		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
-			key = key[start+1 : start+1+length]
-		}
-	}
-	var checksum uint16
-	for _, value := range key {
-		checksum = checksum<<8 ^ crc16Table[byte(checksum>>8)^value]
-	}
-	return int(checksum % SlotCount)
-}
-
-var crc16Table = func() (table [256]uint16) {
-	const polynomial = 0x1021
-	for index := range table {
-		remainder := uint16(index) << 8
-		for range 8 {
-			remainder = remainder<<1 ^ (remainder>>15)*polynomial
-		}
-		table[index] = remainder
-	}
-	return table
-}()

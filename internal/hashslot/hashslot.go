@@ -1,0 +1,45 @@
+// Package hashslot maps keys to the slots of the Redis Cluster protocol, and
+// slots to shards, which own equal ranges of them.
+package hashslot
+
+import "bytes"
+
+// Count is the number of slots.
+const Count = 16384
+
+// GetRange returns the first and the last slot of shard in a cluster of shardCount shards.
+func GetRange(shard, shardCount int) (first, last int) {
+	return shard * Count / shardCount, (shard+1)*Count/shardCount - 1
+}
+
+// FindShard returns the shard that owns slot in a cluster of shardCount shards.
+func FindShard(slot, shardCount int) int {
+	return ((slot+1)*shardCount - 1) / Count
+}
+
+// Compute returns the hash slot of key: the CRC-16/XMODEM of its hash tag, or of
+// the whole key if it has none, modulo Count.
+func Compute(key []byte) int {
+	if start := bytes.IndexByte(key, '{'); start >= 0 {
+		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
+			key = key[start+1 : start+1+length]
+		}
+	}
+	var checksum uint16
+	for _, value := range key {
+		checksum = checksum<<8 ^ crc16Table[byte(checksum>>8)^value]
+	}
+	return int(checksum % Count)
+}
+
+var crc16Table = func() (table [256]uint16) {
+	const polynomial = 0x1021
+	for index := range table {
+		remainder := uint16(index) << 8
+		for range 8 {
+			remainder = remainder<<1 ^ (remainder>>15)*polynomial
+		}
+		table[index] = remainder
+	}
+	return table
+}()
