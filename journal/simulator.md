@@ -26,7 +26,7 @@ process with 16 threads and 4.3 s in 16 processes, on a busy machine, so long ru
 
 ## Bugs found
 
-Fault-free runs, crashes and partitions passed from the start. No seed lost a write without forged frames.
+Fault-free runs, crashes and partitions passed from the start. No seed lost a write within the fault model.
 
 | finding | fix |
 |---|---|
@@ -42,6 +42,7 @@ Fault-free runs, crashes and partitions passed from the start. No seed lost a wr
 | Voters excluded for a log conflict did not count as followers either. One errant witness also excluded every healthy log in turn. | They may follow, and a third log decides the conflict. |
 | That fix let one copy of an errant log, made by an unpublished epoch, outvote three healthy logs (1 of 200,000 seeds). | The larger side wins. |
 | Errant voters were nominated for their longer logs, refused, and cost 5 s each. | The candidate closest to the chosen log wins. |
+| P4: F2's 5 s wait repeated in each of five attempts, while a voter that needed a snapshot waited 1 s on each starting node that it asked. | The wait shrinks with failed attempts, and voters are refused at once. |
 | A recalled voter never heard that it could leave again. | Such voters keep getting announcements. |
 | P5: the primary added a voter that had just moved away. Under `all`, writes stalled for 66 and 179 ms (2 of 100,000 seeds). | A new member needs an open stream. |
 | A restarted voter that streamed from another replica counted as having followed a primary, which skipped F2's wait. | Separate flags. |
@@ -64,15 +65,14 @@ Each changed the fault model or a model of the environment, and is listed so tha
   From the replies alone this is the same as a healthy voter with a witness far behind. Forged logs are now neither purged nor flipped. In
   production it takes an errant suffix longer than `log_retention`, or damage at the fork, on a voter that the failover needs.
 - Forged frames padded an old disk up to its watermark. The two faults no longer combine.
+- One holder of a write was wiped and the other had a hidden flipped bit; store recovery then chose a log without the write. With
+  every copy gone that is a forced failover, so the store is no longer restored after a flip.
 - Packets for a paused process waited for a retransmission, which stretched a 200 ms stall and caused one failover.
 - The model lacked three things that the node does: it redelivers the record after boot, quarantines a corrupt log, and takes a snapshot of an empty donor.
 - The conditions of P4 missed errant members, blockers that appear after writes have resumed, and one that ended just before the
   deadline. The 30 s now count from when the conditions hold, as the promise says.
 
 ## Known limits
-
-F2's 5 s wait repeats in each attempt, so several failed attempts with a member missing add up. docs/simulator.md has the
-distribution of recovery times.
 
 A log is compared only with the replies that have arrived. A voter outside the ack set is not awaited, so the same conflict can
 block one attempt and go unseen in the next. That risks adopting forged frames, never a committed write.

@@ -165,7 +165,7 @@ func (r *Replica) chooseLog() (FenceReply, bool) {
 	if len(verified) > 0 && isRevokedBy(a.record, listMembers(verified)) {
 		return slices.MaxFunc(verified, compareLogs), true
 	}
-	if len(r.listMissingMembers(listMembers(a.replies))) > 0 && r.now < a.revokedAt+restartedVoterWait {
+	if len(r.listMissingMembers(listMembers(a.replies))) > 0 && r.now < a.revokedAt+getRestartedVoterWait(a.record) {
 		a.deadline = max(a.deadline, r.now+attemptTimeout)
 		return FenceReply{}, false
 	}

@@ -67,8 +67,9 @@ func (r *Replica) advanceFeeds() {
 	// Backwards, since a refusal removes its feed.
 	for index := len(r.feeds) - 1; index >= 0; index-- {
 		f := r.feeds[index]
-		if f.Mode == ModeCommitted && !r.isVerified && !r.state.Errant && !r.needsSnapshot() {
-			// When a region starts, a refusal would send every reader across the long link.
+		if f.Mode == ModeCommitted && !r.isVerified && !r.state.Errant && !r.needsSnapshot() && !r.isPlannedVoter(f.Child.ID) {
+			// When a region starts, a refusal would send every reader across the long
+			// link. A voter does not wait, since a failover may need its search to end.
 			r.deferFeed(f)
 			continue
 		}

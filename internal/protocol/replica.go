@@ -316,6 +316,11 @@ func (r *Replica) findPeer(id string) (Peer, bool) {
 	return r.plan.Peers[index], true
 }
 
+func (r *Replica) isPlannedVoter(id string) bool {
+	peer, _ := r.findPeer(id)
+	return peer.Role == RoleVoter
+}
+
 // listVoters returns the planned voters and the published ack set, this node included.
 func (r *Replica) listVoters() []string {
 	var ids []string

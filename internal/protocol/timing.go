@@ -80,7 +80,17 @@ func (p *pacer) isDue(now, interval time.Duration) bool {
 // scaleByFailedAttempts lengthens timeout, with jitter, for each epoch that
 // was allocated in vain, so that slow or competing attempts finish (F0).
 func (r *Replica) scaleByFailedAttempts(record ShardRecord, timeout time.Duration) time.Duration {
-	const maxFactor = 4
-	factor := min(max(record.Epoch-record.PrimaryEpoch, 1), maxFactor)
-	return timeout*time.Duration(factor) + time.Duration(r.options.Random.Int64N(int64(timeout)/4+1))
+	return time.Duration(countAttempts(record)*int64(timeout) + r.options.Random.Int64N(int64(timeout)/4+1))
+}
+
+// getRestartedVoterWait shortens F2's wait for each epoch allocated in vain.
+// Earlier attempts have already given the missing members time, and the waits add up (P4).
+func getRestartedVoterWait(record ShardRecord) time.Duration {
+	return time.Duration(int64(restartedVoterWait) / countAttempts(record))
+}
+
+// countAttempts returns the number of epochs allocated since the last publication, from 1 to 4.
+func countAttempts(record ShardRecord) int64 {
+	const maxCount = 4
+	return int64(min(max(record.Epoch-record.PrimaryEpoch, 1), maxCount))
 }

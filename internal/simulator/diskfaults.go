@@ -92,6 +92,7 @@ func (n *node) flipBit(duration time.Duration) bool {
 		return false
 	}
 	offset, mask := n.random.IntN(segment.durableMarkerOffset), byte(1)<<n.random.IntN(8)
+	n.hasFlippedBit = true
 	segment.data[offset] ^= mask
 	segment.durableData[offset] ^= mask
 	if n.drawChance(0.7) {

@@ -30,7 +30,8 @@ type node struct {
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string
-	hasForgedDisk                     bool
+	// These faults can stay hidden through a change of incarnation.
+	hasForgedDisk, hasFlippedBit bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// pinnedWatermark stands in for the store's until the node has booted from

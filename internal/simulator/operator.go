@@ -93,12 +93,13 @@ func (s *simulation) checkReparenting() {
 func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
 
 // restoreStore replaces the store with a backup of its present contents after
-// duration, and then recovers it.
+// duration, and then recovers it. It spares a shard whose disks may have lost
+// every copy of a write: recovery would then be a forced failover.
 func (n *node) restoreStore(duration time.Duration) {
 	backup := n.store.takeBackup()
 	n.schedule(duration/2, func() {
 		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
-			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk
+			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk || other.hasFlippedBit
 		}) && n.isRevocableWithout()
 		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
 			n.store.restore(backup)
