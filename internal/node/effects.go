@@ -107,25 +107,35 @@ func callStore[T any](i *instance, handle func(*protocol.Replica, T), request fu
 	})
 }
 
+// Publish wakes goroutines in order of rising urgency. The scheduler runs the last
+// one on this thread, whereas the others wait until another thread has woken up.
 func (e effects) Publish(progress protocol.Progress, state protocol.FeedState) {
-	i := e.i
-	e.PublishFeedState(state)
-	if progress == i.progress {
-		return
+	isPrimary := progress.LeaderEpoch != 0
+	if !isPrimary {
+		e.PublishFeedState(state)
 	}
+	if progress != e.i.progress {
+		e.i.publishProgress(progress)
+	}
+	if isPrimary {
+		e.PublishFeedState(state)
+	}
+}
+
+func (i *instance) publishProgress(progress protocol.Progress) {
 	old := i.progress
 	i.progress = progress
+	if progress.Commit != old.Commit {
+		i.commit.Store(uint64(progress.Commit))
+		i.committed.Notify()
+	}
+	i.executor.Observe(progress)
 	if progress.Synced < progress.Last && (progress.Last != old.Last || progress.IsVoter != old.IsVoter) {
 		if progress.IsVoter {
 			i.urgentSync.Notify()
 		} else {
 			i.lazySync.Notify()
 		}
-	}
-	i.executor.Observe(progress)
-	if progress.Commit != old.Commit {
-		i.commit.Store(uint64(progress.Commit))
-		i.committed.Notify()
 	}
 }
 

@@ -1,0 +1,65 @@
+# When to cut a frame
+
+## Problem
+
+A voter's processor time depends on the number of frames, not of payments: 0.55 cores at 1,000 payments/s and 0.70 at 40,000/s. The
+target is 0.4. In a profile of a voter, applying took 17% and `fdatasync` 16%, and a quarter of all samples were context switches.
+On these virtual machines a thread's wake-up is expensive, and a frame causes several.
+
+The first rule was the usual group commit: cut a frame when the previous one is synced locally. With 10,000 connections on tmpfs it
+cut 48,529 frames of four payments each in about 8 s. With a slow disk it keeps frames from the voters while the primary syncs.
+
+## Method
+
+A dev cluster of five voters on one otherwise idle 32-core machine, all on one disk (0.2 ms per fsync when alone), with emulated
+round trips of 1.24 ms; 40,000 payments/s for 4 s on 100,000 accounts. Variants alternate. The cores include the link and disk
+emulation. On a machine shared with other work the same build gave a p99 from 7 to 36 ms, which decided nothing.
+
+## Interval
+
+Six runs each: the median, and the range.
+
+| Rule | p50 ms | p99 ms | Primary cores | Voter cores |
+|---|---|---|---|---|
+| After the local fsync | 3.42 (3.25-3.68) | 5.38 (4.93-112.6) | 1.50 | 0.71 |
+| Every 0.5 ms | 3.43 (3.28-3.55) | 5.14 (4.83-5.50) | 1.63 | 0.78 |
+| **Every 1 ms** | 3.58 (3.46-3.71) | 5.07 (4.80-5.54) | 1.44 | 0.70 |
+| 1 ms, and voters apply every 8 ms | 3.50 (3.41-3.62) | 5.33 (5.15-5.98) | 1.42 | 0.67 |
+| 1 ms on tmpfs | 2.79 (2.70-2.81) | 3.91 (3.73-4.01) | 1.32 | 0.49 |
+
+On this disk the fsync rule already cut about a frame per millisecond, so the interval gains little here. It was chosen because it
+bounds the cost on a faster disk, spares the executor a wake-up per fsync, and spaces confirmation rounds by the same rule. A request
+that finds nothing in flight is never delayed.
+
+A second series, four runs each, in order. The host was busy during the runs marked *.
+
+| Variant | p50 ms | p99 ms | Voter cores |
+|---|---|---|---|
+| 1 ms | 3.84, 3.68, 3.63, 4.89* | 14.5, 5.73, 5.95, 234* | 0.75, 0.72, 0.70, 0.54* |
+| **and the urgent goroutine is woken last** | 3.71, 3.57, 3.41, 3.41 | 6.43, 5.76, 5.38, 5.15 | 0.73, 0.72, 0.69, 0.68 |
+| and `GOGC=400` | 3.69, 3.68, 13.9*, 3.34 | 6.72, 6.30, 69.1*, 5.34 | 0.72, 0.75, 0.45*, 0.66 |
+| 2 ms, with the wake-up order | 4.13, 4.06, 8.45*, 3.89 | 5.70, 5.47, 20.5*, 5.31 | 0.49, 0.47, 0.47*, 0.43 |
+
+- **Wake-up order** gains 0.1 to 0.2 ms at the median for nothing. Go runs the goroutine that was woken last on the same thread, and
+  that was the applier, ahead of the fsync on a voter and of the replies on the primary.
+- **2 ms** takes a third off the voters for 0.5 ms at the median. Its p99 is no worse here, probably because five voters share the
+  disk. Latency is the more important target, so the default stays 1 ms and `settings.frame_interval` selects another.
+- **Applying less often** saved 0.03 cores, and would add to a failover's backlog. Dropped.
+- **`GOGC=400`** changed neither latency nor capacity beyond the noise, and would multiply the heap of 10,000 connections. Dropped.
+- **Direct I/O** was a wrong guess. A 12 KiB write and sync cost 109-137 us of processor time buffered, 101-119 us with `O_DIRECT`
+  and 98-115 us with `O_DSYNC` too, at the same latency. Not built.
+
+The p99 of 112.6 ms was the first run on a fresh machine, and was not explained.
+
+## Latency against its floor
+
+| Stage | Median ms | How it is known |
+|---|---|---|
+| Round trip | 1.24 | measured on the emulated link |
+| Waiting for the frame to be cut | 0.5 | half the interval |
+| Disk | 0.8 | the disk's runs less those on tmpfs; an fsync alone takes 0.2 |
+| Wake-ups, sockets, execution and the load generator's tick | 1.05 | the remainder |
+| Total | 3.58 | the floor is 1.44 |
+
+Not tried: syncing and acknowledging on the goroutine that receives the frame. It would save two wake-ups per frame, but a stalled
+disk would then stop a voter from hearing its primary.
