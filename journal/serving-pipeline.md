@@ -63,10 +63,11 @@ limit. Three alternating runs on 8 pinned cores of a shared machine, in ns per p
 
 The wrong guess was the hash table. The profile charged 40% of the executor's time to map lookups, but much of that was the first
 access to a key that another core had written. A payment touches about a dozen such lines, one after another. A loop that only loads
-them lets the misses overlap. It uses plain loads, and needs no assembly.
+them lets the misses overlap. It uses plain loads, and needs no assembly. The measured loop also loaded the payment's encoded
+terms, which are private to package `command`; the committed one does not.
 
 On a whole cluster of five voters, on an idle machine with the primary on 8 cores and the data on tmpfs, in thousands of payments a
-second. The variants alternate. The first run was the first on a fresh machine, and the host was busy during the third.
+second. The variants alternate. The host was busy during the third round, and the 402 was the machine's first run at capacity.
 
 | Version | Runs | Primary cores |
 |---|---|---|
