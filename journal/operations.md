@@ -44,6 +44,9 @@ a second repair changes nothing, and that no accepted request stops writes.
   zone with two hosts, not the one with a single host.
 - **A test that demanded no re-sent payment** in a switchover failed. The Go client cancels its attempts on the old primary as soon as it
   learns of a new one and re-sends them under the same key. The tests check that no payment fails and that every balance is exact.
+- **256 simulated shards on two shared cores** failed twice, once on the test's deadline and once on the client's 15 s timeout: three
+  controllers and 7,424 nodes had those cores between them. That size now runs only with eight cores or more.
+- **A test read the audit log too early,** 0.7 s after a node reported an event that is collected once a second. It now waits for it.
 
 ## Recovery
 

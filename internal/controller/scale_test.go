@@ -4,6 +4,7 @@ package controller
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"example.com/cascade/internal/adminapi"
 	"example.com/cascade/internal/storemember/storetest"
 )
+
+const maxShardsPerCore = 32
 
 // TestFleet operates shards of 29 simulated nodes. With -v it prints timings,
 // which include the work of the simulated nodes in the same process.
@@ -21,6 +24,9 @@ func TestFleet(t *testing.T) {
 }
 
 func operateFleet(t *testing.T, shardCount int) {
+	if coreCount := runtime.GOMAXPROCS(0); coreCount*maxShardsPerCore < shardCount {
+		t.Skipf("core_count=%d cannot run three controllers and the nodes of shard_count=%d", coreCount, shardCount)
+	}
 	cluster := storetest.NewCluster(t, 3)
 	cluster.ShardCount = shardCount
 	for shard := range shardCount {

@@ -24,6 +24,16 @@ func (h *harness) startControllers() {
 	}
 }
 
+// waitForEvent returns once the audit log has an event of kind. The leading
+// controller collects and stores events once a second.
+func (h *harness) waitForEvent(kind string) {
+	h.Helper()
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		events, _ := h.Admin.ListEvents(h.ctx, adminapi.EventFilter{Kinds: []string{kind}})
+		return len(events) > 0
+	})
+}
+
 // expectFailover kills shard 0's primary and waits for it to be replaced and to rejoin.
 func (h *harness) expectFailover() {
 	h.Helper()
@@ -58,6 +68,7 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 	h.expectFailover()
 	finishPayments()
 	h.run("verify", "all 16 replicas match")
+	h.waitForEvent(adminapi.EventNodeFenced)
 	h.run("events --kind node_fenced", "s0-reader1")
 }
 
@@ -145,7 +156,8 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 		}
 	}
 	h.run("verify", "all 7 replicas match")
-	h.run("events", "node_fenced", "errant")
+	h.waitForEvent(adminapi.EventNodeFenced)
+	h.waitForEvent(string(protocol.EventErrant))
 
 	// Moving back is routine.
 	h.run("set-role s0-voter1 s0-voter2 s0-voter3 voter")
@@ -216,10 +228,7 @@ func TestPausedShardDoesNotFailOver(t *testing.T) {
 	h.check(h.Kill(before.Primary))
 	h.expectRefusal("drain "+before.Primary, "automatic failover is paused")
 	// The audit log reports a node after planner.RepairDelay, ten failure timeouts.
-	h.waitForShard(0, func(adminapi.ShardStatus) bool {
-		events, _ := h.Admin.ListEvents(h.ctx, adminapi.EventFilter{Kinds: []string{adminapi.EventNodeUnreachable}})
-		return len(events) > 0
-	})
+	h.waitForEvent(adminapi.EventNodeUnreachable)
 	if shard := h.getShard(0); shard.Epoch != before.Epoch {
 		t.Errorf("the paused shard failed over to epoch=%d", shard.Epoch)
 	}
