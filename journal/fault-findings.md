@@ -56,3 +56,15 @@ Three tests were wrong as first written:
 
 The tests that forbid a failover (incidents 4, 19, 22 and 23, and the flood) were written with `failure_timeout` at 1 s. On a machine with a
 load average above 100, a primary can stall for longer than the default 300 ms, and a failover is then correct.
+
+## Runs after the fixes
+
+All on one machine with 32 cores and a load average of 100 to 240.
+
+| run | result |
+|---|---|
+| the whole suite, with seeds 3 and 5 | passed in 142 s and 253 s |
+| `test/e2e` three times on 2 shared cores, and twice under the race detector | passed; 59 s a run on 2 cores |
+| `TestRandomFaults` with seeds 1, 2, 11, 21 and 22, for 40 to 100 rounds | 18 runs, 808,271 acknowledged writes, 750 epochs with writes, no violation; longest write gap 5.2 s, faults included |
+
+Two more random runs did not finish: one met the port conflict, and an outer timeout ended the other.
