@@ -200,7 +200,7 @@ func (r *Replica) tickLeadership() {
 	if l.heartbeat.isDue(r.now, heartbeatInterval) {
 		l.round++
 		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
-			r.markCurrent(Stamp{Epoch: l.epoch, UnixNano: max(l.probe.wallTime.UnixNano(), r.stamp.UnixNano+1)})
+			r.markCurrent(Stamp{Epoch: l.epoch, Index: r.stamp.Index + 1, UnixNano: l.probe.wallTime.UnixNano()})
 			l.probe = r.startProbe()
 		}
 	}

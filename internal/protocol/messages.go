@@ -131,13 +131,15 @@ type Subscription struct {
 // Stamp is a moment at which a primary was confirmed. It travels down the
 // tree, and shows each replica that its ancestors are in touch with a primary.
 type Stamp struct {
-	_        struct{} `cbor:",toarray"`
-	Epoch    gtid.Epoch
+	_     struct{} `cbor:",toarray"`
+	Epoch gtid.Epoch
+	// Index orders the stamps of one epoch. UnixNano cannot, because the primary's clock may be set back.
+	Index    uint64
 	UnixNano int64
 }
 
 func (s Stamp) isAfter(other Stamp) bool {
-	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.UnixNano, other.UnixNano)) > 0
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index)) > 0
 }
 
 // FeedState is what a parent tells its children in every shipment.

@@ -198,3 +198,16 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectedClockRestoresStalenessBound(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.clockOffset += time.Hour
+		s.runFor(time.Second)
+		s.primary.clockOffset -= time.Hour
+		s.runFor(time.Second)
+		for _, n := range s.nodes {
+			age := s.primary.getWallTime().Sub(n.getStatus().CurrentAt)
+			s.expect(age >= 0 && age < time.Second, "node="+n.id+" was current within the last second, not age="+age.String()+" ago")
+		}
+	})
+}
