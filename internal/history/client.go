@@ -74,7 +74,7 @@ func (c *client) runConnection(ctx context.Context, connection *connection) (red
 	defer stopSending()
 	defer connection.Close()
 	context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, func() { _ = connection.Close() }) })
-	if slices.Equal(c.mix, replicaMix) {
+	if slices.Contains(c.mix, KindReplicaRead) {
 		if _, err := connection.Do("READONLY"); err != nil {
 			return ""
 		}

@@ -33,7 +33,7 @@ func (r *Recorder) createAccounts(ctx context.Context) error {
 func (r *Recorder) Finish(ctx context.Context, convergenceTimeout time.Duration) (*Record, error) {
 	r.StopLoad()
 	r.readFromEveryNode(ctx, convergenceTimeout)
-	r.record.Payments = r.workload.payments
+	r.record.Operations, r.record.Payments = r.ListOperations(), r.workload.payments
 	if err := r.retryOnPrimary(ctx, r.readFinalState); err != nil {
 		return &r.record, fmt.Errorf("read back the payments of shard=%d: %w", r.options.Shard, err)
 	}

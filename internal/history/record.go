@@ -117,7 +117,9 @@ func (o *Operation) isCounterTransaction() bool {
 	return o.isIncrement() || o.Kind == KindReadCounters || o.Kind == KindReplicaCounters
 }
 
-func (o *Operation) isReplicaRead() bool { return slices.Contains(replicaMix, o.Kind) }
+func (o *Operation) isReplicaRead() bool {
+	return slices.Contains(replicaMix, o.Kind) || slices.Contains(tokenMix, o.Kind)
+}
 
 // isAnswered reports whether the reply says something about the shard's data.
 func (o *Operation) isAnswered() bool {

@@ -27,6 +27,7 @@ const (
 	attachedInterval        = 50 * time.Millisecond
 	attachedTimeout         = time.Minute
 	maxAttachedPendingCount = 1024
+	chunkSize               = 4096
 	pollInterval            = 10 * time.Millisecond
 )
 
@@ -44,7 +45,7 @@ type Options struct {
 	// Seed chooses the operations. Their interleaving is not reproducible.
 	Seed uint64
 	// Rate is the number of operations per second for the primary. Each node
-	// gets another 80 per second from its attached clients, and the primary 200 on the counters.
+	// gets another 100 per second from its attached clients, and the primary 200 on the counters.
 	Rate int
 	// MemoSize is the size of each payment's memo in bytes.
 	MemoSize int
@@ -60,6 +61,9 @@ type Recorder struct {
 
 	mutex  sync.Mutex
 	record Record
+	// chunks holds the operations that record lacks so far. Growing one slice
+	// instead would stall every client for long enough to look like a write gap.
+	chunks [][]Operation
 }
 
 // StartRecorder creates accounts under a new hash tag and starts the load, which
@@ -99,8 +103,9 @@ func (r *Recorder) newClients() (clients []*client) {
 		clients = append(clients, &client{recorder: r, mix: counterMix, replyTimeout: routedTimeout, interval: counterInterval, batchSize: 1, maxPendingCount: 16})
 	}
 	// Reads have their own connections, because a refused write refuses the requests behind it.
+	// So do token reads: the reads behind them wait until a fault has ended, which would hide staleness.
 	for index := range r.options.Nodes {
-		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, counterMix} {
+		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, tokenMix, counterMix} {
 			clients = append(clients, &client{
 				recorder: r, mix: mix, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
 				interval: attachedInterval, batchSize: 1, maxPendingCount: maxAttachedPendingCount,
@@ -117,7 +122,11 @@ func (r *Recorder) addOperation(operation Operation) {
 	r.workload.observeOutcome(&operation)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.record.Operations = append(r.record.Operations, operation)
+	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1]) == chunkSize {
+		r.chunks = append(r.chunks, nil)
+	}
+	chunk := &r.chunks[len(r.chunks)-1]
+	*chunk = append(*chunk, operation)
 }
 
 // MarkOutage runs during, and records that the rule could not be met meanwhile (P4).
@@ -138,6 +147,7 @@ func (r *Recorder) markInterval(intervals *[]Interval, during func()) {
 func (r *Recorder) ListOperations() []Operation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.record.Operations, r.chunks = append(r.record.Operations, slices.Concat(r.chunks...)...), nil
 	return slices.Clip(r.record.Operations)
 }
 

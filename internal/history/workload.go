@@ -25,7 +25,9 @@ const (
 var (
 	writeMix   = []Kind{KindTransfer, KindTransfer, KindTransfer, KindSetRegister}
 	readMix    = []Kind{KindReadPayment, KindReadBalances, KindGetRegister}
-	replicaMix = []Kind{KindReplicaRead, KindReplicaRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaCounters}
+	replicaMix = []Kind{KindReplicaRead, KindReplicaRead, KindReplicaCounters}
+	// tokenMix has reads without a token too, which must not go back on their connection.
+	tokenMix   = []Kind{KindTokenRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaRead}
 	counterMix = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
 	primaryMix = append(append(writeMix, writeMix...), readMix...)
 )
