@@ -54,6 +54,9 @@ Three tests were wrong as first written:
 - Incident 11 expected snapshots. Forged frames that were never applied, and are older than the new epoch, are discarded by F6
   instead. The test now expects no snapshot, and still that `cascade inspect` shows them.
 
+A model that made none of these three changes reviewed them, and the final form of incident 11's test. Each keeps its assertions, and
+`TestErrantTransactionIsAuditedAndRepaired` covers the snapshot that incident 11 no longer expects.
+
 The tests that forbid a failover (incidents 4, 19, 22 and 23, and the flood) were written with `failure_timeout` at 1 s. On a machine with a
 load average above 100, a primary can stall for longer than the default 300 ms, and a failover is then correct.
 

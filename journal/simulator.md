@@ -72,6 +72,9 @@ Each changed the fault model or a model of the environment, and is listed so tha
 - The conditions of P4 missed errant members, blockers that appear after writes have resumed, and one that ended just before the
   deadline. The 30 s now count from when the conditions hold, as the promise says.
 
+A model that made none of these changes reviewed this list. The first four exclude only undetectable loss of synced data, forged logs, or
+the loss of every copy; `docs/guarantees.md` now names each. The others correct the environment or restate P4.
+
 ## Known limits
 
 A log is compared only with the replies that have arrived. A voter outside the ack set is not awaited, so the same conflict can
