@@ -1,6 +1,6 @@
 # Independent check
 
-A reviewer who wrote none of the system listed the promises that clients can observe, compared them with `cascade check`,
+A model that wrote none of the system listed the promises that clients can observe, compared them with `cascade check`,
 added the missing checks, and ran it on separate machines during faults.
 
 ## The promises, and what checks them

@@ -12,7 +12,7 @@ import (
 	"example.com/cascade/internal/topology"
 )
 
-// newShard returns a healthy shard of the brief: voters v1 to v5 in zones a, a,
+// newShard returns a healthy shard: voters v1 to v5 in zones a, a,
 // b, b and c, and in each of the regions east and west, relays 1 and 2 and
 // readers 0 to 9, such as east-relay1 and west-reader9. In shard 0, v1 is the primary.
 func newShard(id int) Shard {
