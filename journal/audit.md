@@ -1,6 +1,6 @@
 # Independent audit
 
-A reviewer who wrote none of the code read the data path (`storage`, `wal`, `datadir`, `snapshot`, `node`, `replication`,
+A model that wrote none of the code read the data path (`storage`, `wal`, `datadir`, `snapshot`, `node`, `replication`,
 `protocol`, `executor`, `server`, `command`, `topology`, `storemember`, `gateway`, `client`), compared its assumptions with the source
 of Pebble 2.1.7 and etcd 3.7.4, and then used a dev cluster. The controller, the planner and backups were used but not read.
 

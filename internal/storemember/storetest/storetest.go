@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -20,9 +21,12 @@ import (
 // on have free loopback ports and temporary directories.
 func NewCluster(t testing.TB, controllerCount int) *config.Cluster {
 	t.Helper()
+	// The ports are released before the members bind them. On 127.0.0.1, another
+	// test's listener or connection could take one meanwhile.
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	var listeners []net.Listener
 	reserveEndpoint := func() config.Endpoint {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", host+":0")
 		if err != nil {
 			t.Fatal(err)
 		}
