@@ -79,6 +79,10 @@ connection. Run 4 shows the same nodes failing on every shard.
 guess was a voter rejoining the ack set. The times grew by a factor of 1.23, as a Go slice does: `append` copied the whole record
 under the clients' lock. A longer run would have failed P5 falsely. The recorder now appends to chunks.
 
+**`verify` was refused during a brief election.** `TestRandomFaults` failed once that way on one machine, with every promise held.
+The controllers had just restarted, and the primary re-elected itself in 25 ms. The operation's step already waited up to 2 s for a
+primary, but the check at submission did not, and was removed.
+
 ## As a new user
 
 From a fresh clone on two cores, `go test ./...` passed in 4 min 5 s. The demo, its suggested commands and the rehearsal in

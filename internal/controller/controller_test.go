@@ -165,6 +165,18 @@ func TestStatusNamesSilentNodes(t *testing.T) {
 	}
 }
 
+// A refusal would make verify fail whenever it meets an election, however short.
+func TestVerifyWaitsForPrimaryBeforeFailing(t *testing.T) {
+	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	shard := s.shards[0]
+	shard.change(s.ctx, func() { shard.isSilent["s0-v1"] = true })
+	s.waitForShards(func(shard adminapi.ShardStatus) bool { return !shard.Writable })
+	operation, err := s.client.Execute(s.ctx, adminapi.Request{Kind: adminapi.KindVerify}, nil)
+	if operation.State != adminapi.StateFailed || !strings.Contains(operation.Result, "no working primary") {
+		t.Errorf("verify returned %+v, %v; expected it to be accepted, and to fail for lack of a primary", operation, err)
+	}
+}
+
 func TestVerifyReportsDivergentAndMissingNodes(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 3), nil)
 	s.shards[1].change(s.ctx, func() { s.shards[1].isDivergent["s1-east-reader2"] = true })

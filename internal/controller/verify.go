@@ -17,15 +17,8 @@ import (
 
 const proposalTimeout = 10 * time.Second
 
-func planVerification(_ *adminapi.Step, shard planner.Shard) error {
-	if err := shard.CheckRecord(); err != nil {
-		return err
-	}
-	if !shard.IsWritable() {
-		return errNotWritable
-	}
-	return nil
-}
+// planVerification accepts a shard without a primary, because verifyShard waits for a failover to end.
+func planVerification(_ *adminapi.Step, shard planner.Shard) error { return shard.CheckRecord() }
 
 // checksumResult is one node's answer.
 type checksumResult struct {
