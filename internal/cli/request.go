@@ -1,16 +1,20 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/wakeup"
 )
 
 // requestBuilder fills in a request from a command's arguments.
@@ -39,7 +43,7 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 				return err
 			}
 		}
-		operation, err := client.Submit(command.Context(), *request)
+		operation, err := submit(command.Context(), client, *request)
 		if err != nil {
 			return err
 		}
@@ -49,6 +53,19 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 		return waitForOperation(command, client, operation, flags.isJSON)
 	})
 	return command
+}
+
+// submit waits for controllers that are not listening yet if the request is a
+// bootstrap, which scripts run right after starting them.
+func submit(ctx context.Context, client *adminapi.Client, request adminapi.Request) (adminapi.Operation, error) {
+	const startTimeout, retryInterval = 10 * time.Second, 100 * time.Millisecond
+	for deadline := time.Now().Add(startTimeout); ; {
+		operation, err := client.Submit(ctx, request)
+		if request.Kind != adminapi.KindBootstrap || !errors.Is(err, syscall.ECONNREFUSED) ||
+			time.Now().After(deadline) || !wakeup.Sleep(ctx, retryInterval) {
+			return operation, err
+		}
+	}
 }
 
 // runWithClient returns a cobra run function that gives run a client of the controllers.

@@ -62,6 +62,12 @@ func (e effects) Rebuild(donors []string) {
 
 func (e effects) ReadBoot() {
 	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (protocol.BootView, error) {
+		// Without routes the node could lead, and yet answer no client.
+		select {
+		case <-e.i.routesKnown:
+		case <-ctx.Done():
+			return protocol.BootView{}, fmt.Errorf("wait for the cluster's routes: %w", ctx.Err())
+		}
 		return e.i.store.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
 	})
 }

@@ -51,6 +51,8 @@ type node struct {
 	instance atomic.Pointer[instance] // the latest, possibly stopped
 	view     atomic.Pointer[topology.ShardView]
 	routes   atomic.Pointer[topology.Routes]
+	// routesKnown is closed once routes is set.
+	routesKnown chan struct{}
 
 	metrics       *metrics
 	events        eventLog
@@ -75,10 +77,11 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	n := &node{
-		Options:   options,
-		spec:      spec,
-		startedAt: time.Now(),
-		limiter:   rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
+		Options:     options,
+		spec:        spec,
+		startedAt:   time.Now(),
+		routesKnown: make(chan struct{}),
+		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
 	n.metrics = newMetrics(n)
 	n.directory, err = datadir.Open(datadir.Options{
@@ -111,7 +114,13 @@ func (n *node) serve(ctx context.Context) (err error) {
 	defer goroutines.Wait()
 	defer cancel()
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
-	goroutines.Go(func() { n.store.WatchRoutes(background, n.routes.Store) })
+	goroutines.Go(func() {
+		n.store.WatchRoutes(background, func(routes *topology.Routes) {
+			if n.routes.Swap(routes) == nil {
+				close(n.routesKnown)
+			}
+		})
+	})
 	goroutines.Go(func() {
 		n.store.WatchShard(background, n.spec.Shard, func(view topology.ShardView) {
 			n.view.Store(&view)
