@@ -34,7 +34,7 @@ beyond 32 connections.
 ## What failed
 
 - On the shared development machine (load average 25 to 30) the same scripts gave 3,700/s for the commit barrier
-  and no passing rate at all for Valkey. Those runs were discarded; every published figure is from an idle machine.
+  and no passing rate at all for Valkey. Those runs were discarded; the published figures are from a machine that ran nothing else.
 - Four concurrent `pg_basebackup` runs each force a checkpoint, and one removed a WAL segment that another still
   needed, despite replication slots. `wal_keep_size` fixed it.
 - conda-forge's PostgreSQL does not find its files after its directory is moved. The start script links the old path.
@@ -43,3 +43,16 @@ beyond 32 connections.
 
 Cascade's first capacity runs kept 4,096 payments in flight and gave 320,000 to 461,000/s. An open loop at
 700,000/s then achieved 541,000/s, so the closed loop had been the limit. It now keeps 16,384 in flight.
+
+## A result that was the host
+
+The final pass gave 28,000, 27,000 and 187,000/s at p99 <= 10 ms, where an earlier commit had given 118,000 to
+251,000. A regression was the first guess. Alternating the two commits on a quiet host gave 239,000 to 293,000/s for
+both. In the slow pass the virtual cores had waited up to 85 s a round for the host's. That pass also had the deeper
+closed loop and longer steps, so more unwritten data; the two causes were not separated. The search is fragile in
+any case: it never returns above a rate that failed once.
+
+## The baseline
+
+Commit ba66cb3 is the first that ran the whole system, with every key in Pebble. Its capacity was 66,000 to
+112,000/s, its highest rate at p99 <= 10 ms 21,000 to 36,000/s, and a voter took 1.4 to 1.5 cores at 40,000/s.
