@@ -39,3 +39,7 @@ The voter fetched 100 MB or more from the primary, within the default budget of 
 |---|---|
 | A lower budget | Not built. It has to be tuned to each network, and slows every rebuild. |
 | **The primary sends a voter that is far behind to another node first** | Chosen. Under `majority`, no commit needs that other node. |
+
+Before the change, 13 gaps without a new epoch in one churn run reached 106 ms. In three runs afterwards there were 13, 8 and 10, up to 71, 115 and
+87 ms, and the late fraction was 1.64 to 1.79% against 1.58%. Those runs also had TLS, other machines and many other changes, so they do not
+show a gain, and none was measured for this change alone. The stalls that remain have another cause, which is unknown.
