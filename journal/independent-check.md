@@ -64,6 +64,17 @@ each. Its empty replacement matched after run 5.
 In run 5 the voters were down for 11 s. The election then waited its documented 5 s for the old primary, although four of five
 voters had replied. A node or controller that met a full disk exited with the error, and recovered when restarted with free space.
 
+### Repeated after the last fixes
+
+A model that wrote part of the system ran the same checker on three fresh clusters of one shard with TLS, `bench` beside it, and `verify` afterwards.
+
+| Commit | Seeds | Faults | Acknowledged writes | Longest write gap | Result |
+|---|---|---|---|---|---|
+| 7d2f407, 150 s | 77008, 77047, 77080 | 5% loss, duplication and reordering on a voter. Power loss: two voters; all voters; all relays and readers. A pause, the primary's zone cut off, and kill -9. | 285,891 | 6.1 s, with all voters down | held |
+| 812e0c1, 110 s | 78008, 78047, 78080 | 10% loss on a voter. A pause. Power loss of all voters and controllers. A one-way partition and kill -9. | 194,757 | 8.5 s, with all of them down | held |
+
+With seed 78080 the pause cost 2.5 s and an extra epoch, against 0.36 s with the other two. One voter was losing 10% of its packets at the time. The cause was not traced.
+
 ## Findings
 
 **A corrected clock left replicas serving stale reads.** The primary's stamps were ordered by its wall clock, so it sent
