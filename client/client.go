@@ -19,8 +19,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/hashslot"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 // Token identifies a committed transaction. Its text form is

@@ -12,7 +12,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"example.com/cascade/internal/hashslot"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"example.com/cascade/internal/hashslot"
-	"example.com/cascade/internal/hedge"
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/hedge"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/hashslot"
 )
 
 const (

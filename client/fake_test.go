@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/resp"
+	"example.com/cascade/internal/model/resp"
 )
 
 // Replies of a fakeHandler that are not sent.

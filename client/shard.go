@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/wakeup"
 )
 
 // failurePenalty is how long a member is avoided after a failed request.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cascade/internal/bench/load"
-	"example.com/cascade/internal/hedge"
+	"example.com/cascade/internal/base/hedge"
+	"example.com/cascade/internal/testing/bench/load"
 )
 
 // replicaCount is the number of replicas that every system must have.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"example.com/cascade/internal/bench/load"
+	"example.com/cascade/internal/testing/bench/load"
 )
 
 //go:embed valkey.lua

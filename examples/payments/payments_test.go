@@ -14,8 +14,8 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var books = []string{"eu", "us"}

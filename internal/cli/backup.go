@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/backup"
-	"example.com/cascade/internal/objectstore"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/objectstore"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/tools/backup"
 )
 
 const (
@@ -138,7 +138,7 @@ func (f *backupFlags) prepareShards(ctx context.Context) (shardOptions []backup.
 }
 
 // newNetwork returns access to the nodes' admin listeners.
-func (f *backupFlags) newNetwork() (*transport.Network, error) {
+func (f *backupFlags) newNetwork() (*network.Network, error) {
 	tlsDirectory := f.tlsDirectory
 	if tlsDirectory == "" && f.directory != "" {
 		cluster, err := f.loadCluster()
@@ -147,7 +147,7 @@ func (f *backupFlags) newNetwork() (*transport.Network, error) {
 		}
 		tlsDirectory = cluster.Security.TLSDirectory
 	}
-	return transport.New(transport.Options{TLSDirectory: tlsDirectory, Identity: transport.AdminIdentity})
+	return network.New(network.Options{TLSDirectory: tlsDirectory, Identity: network.AdminIdentity})
 }
 
 func newBackupListCommand(admin *adminFlags) *cobra.Command {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/bench"
-	"example.com/cascade/internal/bench/load"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/bench"
+	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 const benchHelp = `Send payments, measure them at the client, then check every acknowledged

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/history"
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/checker"
 )
 
 const checkHelp = `Send payments and reads to every node, record each request and reply, and check
@@ -35,8 +35,8 @@ const checkTimeout = 5 * time.Minute
 // checkCommand holds the flags of `cascade check`.
 type checkCommand struct {
 	admin                                          *adminFlags
-	options                                        history.Options
-	limits                                         history.Limits
+	options                                        checker.Options
+	limits                                         checker.Limits
 	credentials                                    client.Options
 	shards                                         []int
 	duration, convergenceTimeout, reparentInterval time.Duration
@@ -44,7 +44,7 @@ type checkCommand struct {
 }
 
 func newCheckCommand() *cobra.Command {
-	c := &checkCommand{limits: history.DefaultLimits}
+	c := &checkCommand{limits: checker.DefaultLimits}
 	command := &cobra.Command{
 		Use:     "check",
 		Short:   "Record clients' requests during faults and check every promise",
@@ -57,7 +57,7 @@ func newCheckCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&c.duration, "duration", 30*time.Second, "time under load")
 	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the operations (default: random)")
-	flags.IntVar(&c.options.Rate, "rate", history.DefaultRate, "operations per second for each primary; the record takes 1 KiB of memory for each")
+	flags.IntVar(&c.options.Rate, "rate", checker.DefaultRate, "operations per second for each primary; the record takes 1 KiB of memory for each")
 	flags.IntVar(&c.options.MemoSize, "memo-size", 100, "`bytes` in each payment's memo")
 	flags.IntSliceVar(&c.shards, "shards", nil, "`indexes` of the shards to check (default: all)")
 	flags.DurationVar(&c.reparentInterval, "reparent-interval", 0, "time between moves of a random relay or reader (default: none)")
@@ -73,18 +73,18 @@ func newCheckCommand() *cobra.Command {
 }
 
 func (c *checkCommand) run(command *cobra.Command) (err error) {
-	var records []*history.Record
+	var records []*checker.Record
 	if c.inputPath != "" {
-		records, err = history.LoadRecords(c.inputPath)
+		records, err = checker.LoadRecords(c.inputPath)
 	} else {
 		records, err = c.recordShards(command)
 	}
 	if err != nil {
 		return err
 	}
-	var reports []*history.Report
+	var reports []*checker.Report
 	for _, record := range records {
-		report := history.Check(record, c.limits)
+		report := checker.Check(record, c.limits)
 		reports = append(reports, report)
 		if len(report.Violations) > 0 {
 			err = errors.Join(err, fmt.Errorf("shard=%d broke its promises: violation_counts=%v", report.Shard, report.ViolationCounts))
@@ -100,7 +100,7 @@ func (c *checkCommand) run(command *cobra.Command) (err error) {
 }
 
 // recordShards records all shards at once, and saves the records even if one is incomplete.
-func (c *checkCommand) recordShards(command *cobra.Command) ([]*history.Record, error) {
+func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, error) {
 	urls, httpClient, err := c.admin.resolveControllers()
 	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.credentials, c.passwordFile)); err != nil {
 		return nil, err
@@ -122,26 +122,26 @@ func (c *checkCommand) recordShards(command *cobra.Command) ([]*history.Record, 
 		c.options.Seed = rand.Uint64()
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "recording shards=%v for duration=%v with seed=%d into %s\n", c.shards, c.duration, c.options.Seed, c.recordPath)
-	records, errs := make([]*history.Record, len(c.shards)), make([]error, len(c.shards))
+	records, errs := make([]*checker.Record, len(c.shards)), make([]error, len(c.shards))
 	var group sync.WaitGroup
 	for index, shard := range c.shards {
 		options := c.options
 		options.Shard, options.ShardCount = shard, len(status.Shards)
 		options.TLS, options.Username, options.Password = c.credentials.TLS, c.credentials.Username, c.credentials.Password
 		for _, node := range status.Shards[shard].Nodes {
-			options.Nodes = append(options.Nodes, history.Node{ID: node.ID, Address: node.Address})
+			options.Nodes = append(options.Nodes, checker.Node{ID: node.ID, Address: node.Address})
 		}
 		group.Go(func() { records[index], errs[index] = c.recordShard(command.Context(), admin, options) })
 	}
 	group.Wait()
-	records = slices.DeleteFunc(records, func(record *history.Record) bool { return record == nil })
-	return records, errors.Join(errors.Join(errs...), history.SaveRecords(c.recordPath, records))
+	records = slices.DeleteFunc(records, func(record *checker.Record) bool { return record == nil })
+	return records, errors.Join(errors.Join(errs...), checker.SaveRecords(c.recordPath, records))
 }
 
-func (c *checkCommand) recordShard(ctx context.Context, admin *adminapi.Client, options history.Options) (*history.Record, error) {
+func (c *checkCommand) recordShard(ctx context.Context, admin *adminapi.Client, options checker.Options) (*checker.Record, error) {
 	startContext, cancelStart := context.WithTimeout(ctx, checkTimeout)
 	defer cancelStart()
-	recorder, err := history.StartRecorder(startContext, options)
+	recorder, err := checker.StartRecorder(startContext, options)
 	if err != nil {
 		return nil, err
 	}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/controller"
-	"example.com/cascade/internal/web"
+	"example.com/cascade/internal/control/controller"
+	"example.com/cascade/internal/control/web"
 )
 
 func newControllerCommand() *cobra.Command {

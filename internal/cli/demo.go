@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/demo"
-	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/testing/demo"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // demoTimeout is generous: the demo takes about 15 s on two cores.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 func newEventsCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
 )
 
 const (
@@ -72,7 +72,7 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 		}
 		authorityFile = f.authorityFile
 		if authorityFile == "" && cluster.Security.TLSDirectory != "" {
-			authorityFile = transport.NewFiles(cluster.Security.TLSDirectory, "").Authority
+			authorityFile = network.NewFiles(cluster.Security.TLSDirectory, "").Authority
 		}
 	case len(addresses) == 0 && os.Getenv(controllerVariable) != "":
 		addresses = strings.Split(os.Getenv(controllerVariable), ",")
@@ -82,7 +82,7 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 
 	scheme, httpTransport := "http://", &http.Transport{}
 	if authorityFile != "" {
-		authorities, err := transport.LoadAuthorities(authorityFile)
+		authorities, err := network.LoadAuthorities(authorityFile)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -102,7 +102,7 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 	if err != nil {
 		return nil, nil, err
 	}
-	return urls, &http.Client{Transport: transport.WithBasicAuth(httpTransport, operator, password)}, nil
+	return urls, &http.Client{Transport: network.WithBasicAuth(httpTransport, operator, password)}, nil
 }
 
 // readPassword tries --password-file, the environment, then the file that
@@ -131,7 +131,7 @@ func (f *adminFlags) resolveClientCredentials(options *client.Options, passwordF
 			return err
 		}
 		if authorityFile = f.authorityFile; cluster.Security.TLSDirectory != "" {
-			authorityFile = cmp.Or(authorityFile, transport.NewFiles(cluster.Security.TLSDirectory, "").Authority)
+			authorityFile = cmp.Or(authorityFile, network.NewFiles(cluster.Security.TLSDirectory, "").Authority)
 		}
 		if len(cluster.Security.Users) > 0 {
 			passwordFile = cmp.Or(passwordFile, config.GetPasswordPath(f.directory, options.Username))

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/gateway"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/serving/gateway"
 )
 
 const gatewayHelp = `Serve the whole cluster at one loopback address, for applications on this host.
@@ -69,7 +69,7 @@ func newGatewayCommand() *cobra.Command {
 func loadClientCredentials(options *client.Options, authorityFile, passwordFile string) (err error) {
 	if authorityFile != "" {
 		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
-		if options.TLS.RootCAs, err = transport.LoadAuthorities(authorityFile); err != nil {
+		if options.TLS.RootCAs, err = network.LoadAuthorities(authorityFile); err != nil {
 			return err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/provision"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/tools/provision"
 )
 
 // The machines of `cascade init` when none are given: a cluster on loopback.
@@ -121,8 +121,8 @@ func (f *initFlags) createClusterFile(path string) error {
 		return machines
 	}
 	f.layout.Controllers = parseMachines(f.controllers)
-	f.layout.Machines = map[protocol.Role][]provision.Machine{
-		protocol.RoleVoter: parseMachines(f.voters), protocol.RoleRelay: parseMachines(f.relays), protocol.RoleReader: parseMachines(f.readers),
+	f.layout.Machines = map[shard.Role][]provision.Machine{
+		shard.RoleVoter: parseMachines(f.voters), shard.RoleRelay: parseMachines(f.relays), shard.RoleReader: parseMachines(f.readers),
 	}
 	if parseError != nil {
 		return parseError

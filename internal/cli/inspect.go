@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/datadir"
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/inspect"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/tools/inspect"
 )
 
 type inspectFlags struct {

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/controller"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/controller"
+	"example.com/cascade/internal/model/shard"
 )
 
 func newAddNodeCommand() *cobra.Command {
@@ -53,7 +53,7 @@ func newSetRoleCommand() *cobra.Command {
 		Long:  "Change the role of running nodes. A primary hands over first, and a new voter is promotable.",
 		Args:  cobra.MinimumNArgs(2),
 	}, &adminapi.Request{Kind: adminapi.KindSetRole}, func(request *adminapi.Request, arguments []string, _ *adminFlags) error {
-		request.Nodes, request.Role = arguments[:len(arguments)-1], protocol.Role(arguments[len(arguments)-1])
+		request.Nodes, request.Role = arguments[:len(arguments)-1], shard.Role(arguments[len(arguments)-1])
 		return nil
 	})
 }

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 func newRecoverStoreCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 // requestBuilder fills in a request from a command's arguments.

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cascade/internal/backup"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/datadir"
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/tools/backup"
 )
 
 // restoreMemoryBudget is the memory of each storage engine that replays a log.
@@ -165,7 +165,7 @@ func (f *restoreFlags) selectNodes(cluster *config.Cluster) ([]config.Node, erro
 	}
 	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool {
 		if len(f.nodeIDs) == 0 {
-			return node.Role != protocol.RoleVoter
+			return node.Role != shard.RoleVoter
 		}
 		return !slices.Contains(f.nodeIDs, node.ID)
 	}), nil

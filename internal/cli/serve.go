@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/emulation"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/emulation"
 )
 
 const defaultConfigPath = "/etc/cascade/" + config.FileName
@@ -19,7 +19,7 @@ const defaultConfigPath = "/etc/cascade/" + config.FileName
 type serveContext struct {
 	cluster *config.Cluster
 	id      string
-	network *transport.Network
+	network *network.Network
 	logger  *slog.Logger
 	// emulation is nil outside a dev cluster.
 	emulation *emulation.Environment
@@ -79,13 +79,13 @@ func (f *serveFlags) prepare(logOutput io.Writer) (prepared serveContext, err er
 	if err != nil {
 		return prepared, fmt.Errorf("%s: %w", f.configPath, err)
 	}
-	options := transport.Options{TLSDirectory: prepared.cluster.Security.TLSDirectory, Identity: f.id, Logger: prepared.logger}
+	options := network.Options{TLSDirectory: prepared.cluster.Security.TLSDirectory, Identity: f.id, Logger: prepared.logger}
 	if f.emulationDirectory != "" {
 		if prepared.emulation, err = emulation.Open(f.emulationDirectory); err != nil {
 			return prepared, err
 		}
 		options.Dial = prepared.emulation.NewDialer(prepared.cluster, process)
 	}
-	prepared.network, err = transport.New(options)
+	prepared.network, err = network.New(options)
 	return prepared, err
 }

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
 )
 
 func newSetRuleCommand() *cobra.Command {

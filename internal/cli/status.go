@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // maxTreeCount is the number of shards above which status prints a line for each.

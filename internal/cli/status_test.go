@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 func TestTreePrintsEveryNodeOnce(t *testing.T) {

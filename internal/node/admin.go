@@ -11,10 +11,11 @@ import (
 	"os"
 	"time"
 
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/jsonhttp"
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 const adminHeaderTimeout = 10 * time.Second
@@ -81,7 +82,7 @@ func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
 func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	status := n.GetStatus()
 	isFresh := time.Since(status.CurrentAt) < n.Cluster.Settings.MaxStaleness && status.LagMs < float64(n.Cluster.Settings.MaxStaleness.Milliseconds())
-	if status.State != protocol.StateLeading && (status.State != protocol.StateStreaming || !isFresh) {
+	if status.State != shard.StateLeading && (status.State != shard.StateStreaming || !isFresh) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_, _ = fmt.Fprintln(writer, status.State)
@@ -90,7 +91,7 @@ func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 // GetStatus implements nodeapi.Node.
 func (n *node) GetStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
-		Status: protocol.Status{Role: n.spec.Role, State: protocol.StateStarting, Detail: errOpening.Error()},
+		Status: shard.Status{Role: n.spec.Role, State: shard.StateStarting, Detail: errOpening.Error()},
 		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
 		Events: n.events.list(),
 		Counters: nodeapi.Counters{
@@ -145,7 +146,7 @@ func (n *node) AdoptStore(ctx context.Context, storeID string) (nodeapi.NodeStat
 	}
 	if n.directory.State().StoreID != storeID {
 		i.stop(&restartError{"adopt store_id=" + storeID, func() error {
-			return n.saveState(func(state *protocol.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
+			return n.saveState(func(state *shard.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
 		}})
 	}
 	for ticker := time.Tick(pollInterval); ; {

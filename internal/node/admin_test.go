@@ -5,12 +5,12 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
 )
 
 func TestPlaintextAdminListenerRefusesForeignHost(t *testing.T) {
-	network, err := transport.New(transport.Options{})
+	network, err := network.New(network.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

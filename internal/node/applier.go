@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cascade/internal/frame"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
 )
 
 const (
@@ -87,12 +87,12 @@ func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
 
 // getLag returns how far the stored state trails the primary. It compares two
 // machines' clocks, and serves only to inform operators and the planner.
-func (i *instance) getLag(status protocol.Status) time.Duration {
+func (i *instance) getLag(status shard.Status) time.Duration {
 	now := time.Now()
 	appliedAt, frameTime := time.Unix(0, i.applier.appliedAt.Load()), time.Unix(0, i.applier.frameTime.Load())
 	isApplied := i.engine.AppliedSequence() >= status.Commit
 	switch {
-	case status.Role == protocol.RolePrimary:
+	case status.Role == shard.RolePrimary:
 		return 0
 	case now.Sub(appliedAt) < idleAfter:
 		return max(appliedAt.Sub(frameTime), 0)

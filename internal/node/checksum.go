@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/storage"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // maxChecksumJobs bounds the scans that run at once, and the results kept.

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/storage"
-	"example.com/cascade/internal/wal"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 const (
@@ -53,7 +54,7 @@ func (n *node) openDisk() (disk, error) {
 // dropIncarnation makes the node count for nothing until it has caught up (D2, D3).
 func (n *node) dropIncarnation() error {
 	n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
-	return n.saveState(func(state *protocol.DurableState) { state.Incarnation = "" })
+	return n.saveState(func(state *shard.DurableState) { state.Incarnation = "" })
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }

@@ -4,20 +4,21 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/replication"
-	"example.com/cascade/internal/snapshot"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/peer"
+	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/snapshot"
 )
 
 // effects implements protocol.Effects. Its methods run under the instance's
 // mutex, so each hands its work to a goroutine.
 type effects struct {
-	*replication.Transport
+	*peer.Transport
 	i *instance
 }
 
-func (e effects) SaveState(state protocol.DurableState) {
+func (e effects) SaveState(state shard.DurableState) {
 	e.i.spawn(func(context.Context) error {
 		if err := e.i.directory.SaveState(state); err != nil {
 			return fmt.Errorf("save the durable state: %w", err) // D5
@@ -61,34 +62,34 @@ func (e effects) Rebuild(donors []string) {
 }
 
 func (e effects) ReadBoot() {
-	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (protocol.BootView, error) {
+	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (shard.BootView, error) {
 		// Without routes the node could lead, and yet answer no client.
 		select {
 		case <-e.i.routesKnown:
 		case <-ctx.Done():
-			return protocol.BootView{}, fmt.Errorf("wait for the cluster's routes: %w", ctx.Err())
+			return shard.BootView{}, fmt.Errorf("wait for the cluster's routes: %w", ctx.Err())
 		}
 		return e.i.store.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
 	})
 }
 
-func (e effects) SwapBoot(record protocol.BootRecord) {
-	handle := func(replica *protocol.Replica, current protocol.BootRecord) {
+func (e effects) SwapBoot(record shard.BootRecord) {
+	handle := func(replica *protocol.Replica, current shard.BootRecord) {
 		replica.HandleBootRecord(current)
 		e.i.viewChanged.Notify() // The replica ignored records until it had read its BootView.
 	}
-	callStore(e.i, handle, func(ctx context.Context) (protocol.BootRecord, error) {
+	callStore(e.i, handle, func(ctx context.Context) (shard.BootRecord, error) {
 		return e.i.store.SwapBoot(ctx, e.i.spec.Shard, e.i.NodeID, record)
 	})
 }
 
-func (e effects) SwapShard(record protocol.ShardRecord) {
-	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (protocol.ShardRecord, error) {
+func (e effects) SwapShard(record shard.Record) {
+	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (shard.Record, error) {
 		return e.i.store.SwapShard(ctx, e.i.spec.Shard, record)
 	})
 }
 
-func (e effects) PutWatermarks(watermarks protocol.Watermarks) {
+func (e effects) PutWatermarks(watermarks shard.Watermarks) {
 	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, e.i.store.PutWatermarks(ctx, e.i.spec.Shard, watermarks)
 	})
@@ -115,7 +116,7 @@ func callStore[T any](i *instance, handle func(*protocol.Replica, T), request fu
 
 // Publish wakes goroutines in order of rising urgency. The scheduler runs the last
 // one on this thread, whereas the others wait until another thread has woken up.
-func (e effects) Publish(progress protocol.Progress, state protocol.FeedState) {
+func (e effects) Publish(progress shard.Progress, state protocol.FeedState) {
 	isPrimary := progress.LeaderEpoch != 0
 	if !isPrimary {
 		e.PublishFeedState(state)
@@ -128,7 +129,7 @@ func (e effects) Publish(progress protocol.Progress, state protocol.FeedState) {
 	}
 }
 
-func (i *instance) publishProgress(progress protocol.Progress) {
+func (i *instance) publishProgress(progress shard.Progress) {
 	old := i.progress
 	i.progress = progress
 	if progress.Commit != old.Commit {
@@ -145,7 +146,7 @@ func (i *instance) publishProgress(progress protocol.Progress) {
 	}
 }
 
-func (e effects) Report(event protocol.Event) {
+func (e effects) Report(event shard.Event) {
 	e.i.events.add(event)
 	e.i.metrics.observeEvent(event)
 	e.i.Logger.Info(string(event.Kind), "epoch", event.Epoch, "detail", event.Detail)

@@ -5,18 +5,18 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
 )
 
 // eventLog keeps the latest events until the controller has polled them.
 type eventLog struct {
 	mutex  sync.Mutex
-	events []protocol.Event
+	events []shard.Event
 }
 
 // add stamps event with the present time, which is finer than the protocol's.
-func (l *eventLog) add(event protocol.Event) {
+func (l *eventLog) add(event shard.Event) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.events) == nodeapi.MaxEventCount {
@@ -26,7 +26,7 @@ func (l *eventLog) add(event protocol.Event) {
 	l.events = append(l.events, event)
 }
 
-func (l *eventLog) list() []protocol.Event {
+func (l *eventLog) list() []shard.Event {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clone(l.events)

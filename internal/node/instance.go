@@ -12,14 +12,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/cascade/internal/executor"
-	"example.com/cascade/internal/frame"
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/replication"
-	"example.com/cascade/internal/server"
-	"example.com/cascade/internal/snapshot"
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/peer"
+	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/snapshot"
+	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/server"
 )
 
 // maxTailBacklog is about 12 MB of payments, and several times what a voter
@@ -41,12 +42,12 @@ type instance struct {
 	// network while holding it.
 	mutex    sync.Mutex
 	replica  *protocol.Replica
-	progress protocol.Progress
+	progress shard.Progress
 
 	commit                                       atomic.Uint64
 	urgentSync, lazySync, committed, viewChanged wakeup.Signal
 
-	transport *replication.Transport
+	transport *peer.Transport
 	executor  *executor.Executor
 	server    *server.Server
 	donor     *snapshot.Donor
@@ -94,7 +95,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		urgentSync: wakeup.New(), lazySync: wakeup.New(), committed: wakeup.New(), viewChanged: wakeup.New(),
 	}
 	i.ctx, i.stop = context.WithCancelCause(ctx)
-	i.transport = replication.New(i.ctx, replication.Options{
+	i.transport = peer.New(i.ctx, peer.Options{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial,
 		Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
@@ -148,7 +149,7 @@ func (i *instance) spawn(task func(context.Context) error) {
 func (i *instance) close() error {
 	// Wait out the last step, after which no effect can start a goroutine.
 	i.mutex.Lock()
-	i.progress = protocol.Progress{}
+	i.progress = shard.Progress{}
 	i.mutex.Unlock()
 	i.goroutines.Wait()
 	i.transport.Wait()
@@ -193,9 +194,9 @@ func (i *instance) applyView() {
 	if view == nil {
 		return
 	}
-	peers := make(map[string]replication.Peer, len(view.Nodes))
+	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
-		peers[id] = replication.Peer{Address: spec.PeerAddress, IsWarm: spec.Role == protocol.RoleVoter && view.Nodes[i.NodeID].Role == protocol.RoleVoter}
+		peers[id] = peer.Peer{Address: spec.PeerAddress, IsWarm: spec.Role == shard.RoleVoter && view.Nodes[i.NodeID].Role == shard.RoleVoter}
 	}
 	i.step(func(replica *protocol.Replica) {
 		i.transport.SetPeers(peers)
@@ -206,7 +207,7 @@ func (i *instance) applyView() {
 
 func (i *instance) getCommit() gtid.Sequence { return gtid.Sequence(i.commit.Load()) }
 
-func (i *instance) getProgress() protocol.Progress {
+func (i *instance) getProgress() shard.Progress {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.progress
@@ -223,14 +224,14 @@ func (i *instance) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error 
 }
 
 func (i *instance) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
-	err := protocol.ErrNotPrimary
+	err := shard.ErrNotPrimary
 	i.step(func(replica *protocol.Replica) { err = replica.Propose(header, first, payload) })
 	return err
 }
 
 // RequestConfirmation implements executor.Replicator.
 func (i *instance) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error) {
-	err = protocol.ErrNotPrimary
+	err = shard.ErrNotPrimary
 	i.step(func(replica *protocol.Replica) { round, err = replica.RequestConfirmation(epoch) })
 	return round, err
 }

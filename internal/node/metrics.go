@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/procfs"
 
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/model/shard"
 )
 
 // metrics holds the node's Prometheus metrics. It is also the collector of
@@ -58,7 +58,7 @@ func (m *metrics) newHandler() http.Handler {
 	})
 }
 
-func (m *metrics) observeEvent(event protocol.Event) {
+func (m *metrics) observeEvent(event shard.Event) {
 	m.events.WithLabelValues(string(event.Kind)).Inc()
 	if event.Duration > 0 {
 		m.failoverDuration.WithLabelValues(string(event.Kind)).Observe(event.Duration.Seconds())

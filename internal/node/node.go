@@ -18,14 +18,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/datadir"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/replication"
-	"example.com/cascade/internal/storage"
-	"example.com/cascade/internal/topology"
-	"example.com/cascade/internal/transport"
-	"example.com/cascade/internal/wal"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/peer"
 )
 
 // catchUpBurstSize is the most that the catch-up budget lets through at once.
@@ -35,7 +35,7 @@ const catchUpBurstSize = 1 << 20
 type Options struct {
 	Cluster *config.Cluster
 	NodeID  string
-	Network *transport.Network
+	Network *network.Network
 	FS      vfs.FS
 	Logger  *slog.Logger
 }
@@ -45,18 +45,18 @@ type node struct {
 	spec      config.Node
 	startedAt time.Time
 	directory *datadir.Directory
-	store     *topology.Store
+	store     *metadata.Store
 	limiter   *rate.Limiter
 
 	instance atomic.Pointer[instance] // the latest, possibly stopped
-	view     atomic.Pointer[topology.ShardView]
-	routes   atomic.Pointer[topology.Routes]
+	view     atomic.Pointer[metadata.ShardView]
+	routes   atomic.Pointer[metadata.Routes]
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
 
 	metrics       *metrics
 	events        eventLog
-	counters      replication.Counters
+	counters      peer.Counters
 	snapshotCount atomic.Uint64
 }
 
@@ -97,7 +97,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	// The store and the admin API outlast ctx, because the handover needs them.
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	n.store, err = topology.Connect(background, topology.Options{
+	n.store, err = metadata.Connect(background, metadata.Options{
 		Endpoints: n.Cluster.ListStoreAddresses(), Dial: n.Network.DialWithoutTLS, TLS: n.Network.NewClientTLS(),
 		ClusterID: n.Cluster.ID, Logger: n.Logger,
 	})
@@ -115,14 +115,14 @@ func (n *node) serve(ctx context.Context) (err error) {
 	defer cancel()
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
 	goroutines.Go(func() {
-		n.store.WatchRoutes(background, func(routes *topology.Routes) {
+		n.store.WatchRoutes(background, func(routes *metadata.Routes) {
 			if n.routes.Swap(routes) == nil {
 				close(n.routesKnown)
 			}
 		})
 	})
 	goroutines.Go(func() {
-		n.store.WatchShard(background, n.spec.Shard, func(view topology.ShardView) {
+		n.store.WatchShard(background, n.spec.Shard, func(view metadata.ShardView) {
 			n.view.Store(&view)
 			if i := n.instance.Load(); i != nil {
 				i.viewChanged.Notify()
@@ -152,7 +152,7 @@ func (n *node) runInstances(ctx context.Context) error {
 }
 
 // saveState changes the durable state while no replica is running.
-func (n *node) saveState(change func(*protocol.DurableState)) error {
+func (n *node) saveState(change func(*shard.DurableState)) error {
 	state := n.directory.State()
 	change(&state)
 	return n.directory.SaveState(state)

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 const (
@@ -23,7 +24,7 @@ var errStopped = errors.New("the replica is stopping or restarting")
 
 // switchOver returns once a successor is published.
 func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
-	var before protocol.Progress
+	var before shard.Progress
 	target, err := "", errStopped
 	i.step(func(replica *protocol.Replica) {
 		if before = i.progress; request.Epoch != 0 && request.Epoch != before.PrimaryEpoch {
@@ -38,7 +39,7 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
-	var after protocol.Progress
+	var after shard.Progress
 	err = i.waitUntil(ctx, func() (isDone bool) {
 		i.step(func(replica *protocol.Replica) {
 			after = i.progress

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/backup"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/objectstore/s3test"
+	"example.com/cascade/internal/base/objectstore/s3test"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/tools/backup"
 )
 
 const (

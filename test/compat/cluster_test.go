@@ -13,12 +13,12 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/resp"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -32,7 +32,7 @@ func requireNoError(t *testing.T, err error) {
 func listSeeds(cluster *devcluster.Cluster) []string {
 	var addresses []string
 	for _, node := range cluster.Config.Nodes {
-		if node.Role == protocol.RoleVoter {
+		if node.Role == shard.RoleVoter {
 			addresses = append(addresses, node.Client.Address)
 		}
 	}
@@ -78,7 +78,7 @@ func TestClusterMatchesValkey(t *testing.T) {
 
 func TestGatewayOnSecureCluster(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, HasNoDelay: true, IsSecure: true})
-	address := startGateway(t, cluster, "--ca-file", transport.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
+	address := startGateway(t, cluster, "--ca-file", network.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
 		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser))
 	execute := newSocketConnector("tcp", address)(t, resp.Version2)
 	// Keys a and b are on different shards. The gateway's own account grants the client nothing.

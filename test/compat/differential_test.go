@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/command/commandtest"
-	"example.com/cascade/internal/resp"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command/commandtest"
 )
 
 var (

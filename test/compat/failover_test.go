@@ -13,10 +13,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/resp"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var pauseDuration = flag.Duration("pause", 15*time.Second, "how long TestLibrariesThroughFailovers pauses the primary")

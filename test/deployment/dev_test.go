@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/cascade/internal/adminapi"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 func startDev(t *testing.T, directory string) backgroundProcess {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cascade/internal/config"
+	"example.com/cascade/internal/model/config"
 )
 
 func TestInitWritesAClusterFromMachines(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/transport"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // deployment is a cluster from `cascade init` whose processes run without a
@@ -50,7 +50,7 @@ func startDeployment(t *testing.T) deployment {
 	expectSuccess(t, "created account admin", "init", "--dir", d.directory)
 	d.cluster, err = config.Load(d.getConfigPath())
 	requireNoError(t, err)
-	authorities, err := transport.LoadAuthorities(transport.NewFiles(d.cluster.Security.TLSDirectory, "").Authority)
+	authorities, err := network.LoadAuthorities(network.NewFiles(d.cluster.Security.TLSDirectory, "").Authority)
 	requireNoError(t, err)
 	d.anonymousTLS = &tls.Config{RootCAs: authorities}
 
@@ -107,7 +107,7 @@ func (d deployment) sendCommands(t *testing.T, address string, commands ...strin
 func (d deployment) getStatusCode(t *testing.T, url, account string) int {
 	var roundTripper http.RoundTripper = &http.Transport{TLSClientConfig: d.anonymousTLS, DisableKeepAlives: true}
 	if account != "" {
-		roundTripper = transport.WithBasicAuth(roundTripper, account, d.readPassword(t, account))
+		roundTripper = network.WithBasicAuth(roundTripper, account, d.readPassword(t, account))
 	}
 	response, err := (&http.Client{Transport: roundTripper, Timeout: commandTimeout}).Get(url)
 	if err != nil {

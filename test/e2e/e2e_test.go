@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/history"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -25,7 +25,7 @@ func TestPrimaryIsKilled(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "record.json.gz")
 	r.RunCommand("check", "--dir", r.Directory, "--duration", "1s", "--rate", "200", "--record", path)
-	r.Require(history.SaveRecords(path, []*history.Record{record}))
+	r.Require(checker.SaveRecords(path, []*checker.Record{record}))
 	if output := r.RunCommand("check", "--from", path); !strings.Contains(output, "all promises held") {
 		t.Errorf("cascade check --from printed %q", output)
 	}
@@ -65,7 +65,7 @@ func TestWritesAreRefusedUntilRuleCanBeMet(t *testing.T) {
 	r := faulttest.Start(t, lightLoad)
 	primary := r.WaitForPrimary()
 	r.Require(r.Kill(primary.Followers...))
-	r.ExpectNoAcknowledgement(func() { r.WaitForOutcome(primary.ID, history.KindTransfer, history.OutcomeRefused) })
+	r.ExpectNoAcknowledgement(func() { r.WaitForOutcome(primary.ID, checker.KindTransfer, checker.OutcomeRefused) })
 	r.Require(r.StartProcesses(primary.Followers[0]))
 	r.WaitForPrimary()
 	r.Finish()
@@ -80,12 +80,12 @@ func TestReaderMovesUnderLaggingRelay(t *testing.T) {
 
 func TestDistantTokenReadReturnsWriteOrIsRefused(t *testing.T) {
 	r := faulttest.Start(t, lightLoad)
-	r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeOK)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
 	r.Require(r.Partition([]string{faulttest.Reader}, []string{devcluster.TargetNodes}))
-	if read := r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeRefused); read.Error != "STALE" {
+	if read := r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeRefused); read.Error != "STALE" {
 		t.Errorf("%s has error=%s, expected STALE", &read, read.Error)
 	}
 	r.Require(r.Heal())
-	r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeOK)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
 	r.Finish()
 }

@@ -15,14 +15,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gomodule/redigo/redis"
 
-	"example.com/cascade/internal/backup"
-	"example.com/cascade/internal/datadir"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/frame"
-	"example.com/cascade/internal/history"
-	"example.com/cascade/internal/wal"
-	"example.com/cascade/internal/writeset"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/tools/backup"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -67,12 +67,12 @@ func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {
 			t.Run(role+" "+position, func(t *testing.T) {
 				r := faulttest.Start(t, faulttest.Options{})
 				id := map[string]string{"voter": r.WaitForPrimary().Followers[0], "relay": faulttest.Relay, "reader": faulttest.Reader}[role]
-				r.WaitForOutcome(id, history.KindTokenRead, history.OutcomeOK)
+				r.WaitForOutcome(id, checker.KindTokenRead, checker.OutcomeOK)
 				r.Require(r.Kill(id))
 				plantErrantTransactions(r, id, count)
 				start := r.Elapsed()
 				r.Require(r.StartProcesses(id))
-				r.WaitForOutcome(id, history.KindTokenRead, history.OutcomeOK)
+				r.WaitForOutcome(id, checker.KindTokenRead, checker.OutcomeOK)
 				t.Logf("node=%s served reads again %v after its start", id, (r.Elapsed() - start).Round(time.Millisecond))
 				r.Finish()
 				r.ExpectSnapshots(id)
@@ -124,7 +124,7 @@ func TestForeignDiskIsQuarantined(t *testing.T) {
 		r.DestroyDisk(id)
 		r.Require(os.Rename(foreign.path, path))
 		r.Require(r.StartProcesses(id))
-		r.WaitForOutcome(id, history.KindTokenRead, history.OutcomeOK)
+		r.WaitForOutcome(id, checker.KindTokenRead, checker.OutcomeOK)
 		entries, _ := filepath.Glob(filepath.Join(path, "quarantine", "*"))
 		if len(entries) != 1 {
 			t.Fatalf("node=%s has quarantine entries=%v, expected one", id, entries)

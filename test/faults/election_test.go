@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/durability"
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -36,7 +36,7 @@ func TestIncident03CandidateFetchesLongestLog(t *testing.T) {
 	promotable := []string{"s0-voter1", "s0-voter5"}
 	r := faulttest.Start(t, configureCluster(func(cluster *config.Cluster) {
 		for index, node := range cluster.Nodes {
-			cluster.Nodes[index].NeverPrimary = node.Role == protocol.RoleVoter && !slices.Contains(promotable, node.ID)
+			cluster.Nodes[index].NeverPrimary = node.Role == shard.RoleVoter && !slices.Contains(promotable, node.ID)
 		}
 	}))
 	primary := r.WaitForPrimary()
@@ -159,8 +159,8 @@ func TestIncident15LaggardBlocksNoFailover(t *testing.T) {
 // The simulator's TestFailoverSurvivesDeathAfterEachStep hits each step exactly.
 func TestIncident17HalfFinishedFailoverCompletes(t *testing.T) {
 	t.Parallel()
-	for _, step := range []protocol.EventKind{
-		protocol.EventAllocated, protocol.EventRevoked, protocol.EventNominated, protocol.EventEstablished, protocol.EventFailover,
+	for _, step := range []shard.EventKind{
+		shard.EventAllocated, shard.EventRevoked, shard.EventNominated, shard.EventEstablished, shard.EventFailover,
 	} {
 		t.Run(string(step), func(t *testing.T) {
 			r := faulttest.Start(t, faulttest.Options{})
@@ -173,7 +173,7 @@ func TestIncident17HalfFinishedFailoverCompletes(t *testing.T) {
 			var victim faulttest.Primary
 			r.WaitUntil("a voter reports "+string(step), func() bool {
 				return slices.ContainsFunc(primary.Followers, func(id string) bool {
-					return slices.ContainsFunc(r.GetStatus(id).Events, func(event protocol.Event) bool {
+					return slices.ContainsFunc(r.GetStatus(id).Events, func(event shard.Event) bool {
 						victim = faulttest.Primary{ID: id, Epoch: event.Epoch}
 						return event.Kind == step && event.Epoch > primary.Epoch
 					})

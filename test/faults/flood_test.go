@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -26,7 +26,7 @@ func startCappedShard(t *testing.T) *faulttest.Run {
 	options.Rate, options.MemoSize = 2000, 700
 	r := faulttest.Start(t, options)
 	for _, node := range r.ListNodes() {
-		if node.Role == protocol.RoleVoter {
+		if node.Role == shard.RoleVoter {
 			r.ImpairLink(node.ID, []string{devcluster.TargetNodes}, devcluster.Link{BytesPerSecond: egressLimit})
 		}
 	}
@@ -59,7 +59,7 @@ func TestFailoverCausesNoReconnectFlood(t *testing.T) {
 	}
 	reconnectCount := 0
 	for _, node := range r.ListNodes() {
-		if old := before[node.ID]; node.Role != protocol.RoleVoter && old.Parent != primary.ID {
+		if old := before[node.ID]; node.Role != shard.RoleVoter && old.Parent != primary.ID {
 			if status := r.GetStatus(node.ID); status.Counters.StreamOpens > old.Counters.StreamOpens && !hasLostStandby(old, status) {
 				reconnectCount++
 				t.Errorf("node=%s reconnected although its parent=%s survived: events=%+v", node.ID, old.Parent, status.Events)
@@ -74,8 +74,8 @@ func TestFailoverCausesNoReconnectFlood(t *testing.T) {
 
 // hasLostStandby reports whether a relay kept its stream, so that it opened only a standby stream.
 func hasLostStandby(before, after nodeapi.NodeStatus) bool {
-	return after.Role == protocol.RoleRelay && !slices.ContainsFunc(after.Events, func(event protocol.Event) bool {
-		return event.Kind == protocol.EventReparented && event.Time.After(before.Events[len(before.Events)-1].Time)
+	return after.Role == shard.RoleRelay && !slices.ContainsFunc(after.Events, func(event shard.Event) bool {
+		return event.Kind == shard.EventReparented && event.Time.After(before.Events[len(before.Events)-1].Time)
 	})
 }
 
@@ -135,7 +135,7 @@ func TestIncident21SnapshotOutlastsRetention(t *testing.T) {
 	before, primary := r.GetStatus(donorID), r.WaitForPrimary()
 	r.WaitUntil("the primary has purged the snapshot's position", func() bool { return r.GetStatus(primary.ID).LogBase > before.Commit })
 	during := r.GetStatus(donorID)
-	if state := r.GetStatus(faulttest.Reader).State; state != protocol.StateRebuilding {
+	if state := r.GetStatus(faulttest.Reader).State; state != shard.StateRebuilding {
 		t.Errorf("the reader has state=%s; expected the snapshot to outlast the retention", state)
 	}
 	if during.Counters.RSSBytes > before.Counters.RSSBytes+snapshotSize {

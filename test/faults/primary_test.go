@@ -9,11 +9,11 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/durability"
-	"example.com/cascade/internal/history"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -35,9 +35,9 @@ func TestPausedPrimaryAcknowledgesNothingAtFullLoad(t *testing.T) {
 	_, report := r.Finish()
 	r.ExpectSnapshots()
 
-	outcomeCounts := map[history.Outcome]int{}
-	for _, operation := range r.SelectOperations(func(operation history.Operation) bool {
-		return operation.Node == primary.ID && operation.Kind == history.KindTransfer && operation.Start < resumedAt && operation.End > resumedAt
+	outcomeCounts := map[checker.Outcome]int{}
+	for _, operation := range r.SelectOperations(func(operation checker.Operation) bool {
+		return operation.Node == primary.ID && operation.Kind == checker.KindTransfer && operation.Start < resumedAt && operation.End > resumedAt
 	}) {
 		outcomeCounts[operation.Outcome]++
 	}
@@ -45,7 +45,7 @@ func TestPausedPrimaryAcknowledgesNothingAtFullLoad(t *testing.T) {
 		t.Error("no client was attached to the primary when it resumed")
 	}
 	t.Logf("payments pending on the primary when it resumed: %v; acknowledged outside the history: %d",
-		outcomeCounts, report.ViolationCounts[history.PromiseDurability])
+		outcomeCounts, report.ViolationCounts[checker.PromiseDurability])
 }
 
 // GitHub, 2018: a partition of 43 s left unique writes on both sides.
@@ -67,7 +67,7 @@ func TestIncident01ShortPartition(t *testing.T) {
 		r := faulttest.Start(t, faulttest.Options{})
 		r.Isolate("home")
 		r.ExpectNoAcknowledgement(func() { r.HoldFaults(partitionDuration) }, faulttest.Relay, faulttest.Reader, faulttest.OtherReader)
-		r.WaitForOutcome(faulttest.Reader, history.KindReplicaRead, history.OutcomeRefused)
+		r.WaitForOutcome(faulttest.Reader, checker.KindReplicaRead, checker.OutcomeRefused)
 		r.Finish()
 		r.ExpectSnapshots()
 	})
@@ -171,8 +171,8 @@ func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
 	r.Require(r.Pause(primary.ID))
 	successor := r.WaitForSuccessor(primary)
 	succeededAt := r.Elapsed()
-	r.WaitForOutcome(successor.ID, history.KindTokenRead, history.OutcomeOK)
-	r.WaitForOutcome(faulttest.Reader, history.KindTokenRead, history.OutcomeOK)
+	r.WaitForOutcome(successor.ID, checker.KindTokenRead, checker.OutcomeOK)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
 	r.HoldFaults(2 * time.Second)
 	// In isolation, nothing tells the resumed process that it is deposed.
 	r.Isolate(primary.ID)
@@ -180,8 +180,8 @@ func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
 	r.Require(r.Resume(primary.ID))
 	r.HoldFaults(6 * time.Second)
 	r.Finish()
-	for _, kind := range []history.Kind{history.KindTokenRead, history.KindReadBalances} {
-		if len(r.SelectOperations(func(read history.Operation) bool {
+	for _, kind := range []checker.Kind{checker.KindTokenRead, checker.KindReadBalances} {
+		if len(r.SelectOperations(func(read checker.Operation) bool {
 			return read.Node == primary.ID && read.Kind == kind && read.Start > succeededAt && read.Start < resumedAt
 		})) == 0 {
 			t.Errorf("no read of kind=%s reached the paused primary after the failover", kind)
@@ -223,9 +223,9 @@ func TestIncident16DemotionWithCommitsWaiting(t *testing.T) {
 	primary := r.WaitForPrimary()
 	r.Require(r.PartitionOneWay(primary.Followers, []string{primary.ID}))
 	r.WaitForSuccessor(primary)
-	r.WaitUntil("the old primary steps down", func() bool { return r.GetStatus(primary.ID).Role != protocol.RolePrimary })
+	r.WaitUntil("the old primary steps down", func() bool { return r.GetStatus(primary.ID).Role != shard.RolePrimary })
 	r.WaitUntil("the old primary reports an unknown outcome", func() bool {
-		return len(r.SelectOperations(func(write history.Operation) bool { return write.Node == primary.ID && write.Error == "UNCERTAIN" })) > 0
+		return len(r.SelectOperations(func(write checker.Operation) bool { return write.Node == primary.ID && write.Error == "UNCERTAIN" })) > 0
 	})
 	r.Finish()
 	r.ExpectSnapshots()

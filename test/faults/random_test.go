@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/history"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -125,8 +125,8 @@ func TestIncident19CascadedVoterBlocksNoWrite(t *testing.T) {
 		r.Require(execute(adminapi.KindUndrain, id))
 	}
 	r.Finish()
-	if refused := r.SelectOperations(func(write history.Operation) bool {
-		return write.Node == primary.ID && write.Kind == history.KindTransfer && write.Outcome == history.OutcomeRefused
+	if refused := r.SelectOperations(func(write checker.Operation) bool {
+		return write.Node == primary.ID && write.Kind == checker.KindTransfer && write.Outcome == checker.OutcomeRefused
 	}); len(refused) > 0 {
 		t.Errorf("the primary refused write_count=%d, first %s: %s", len(refused), &refused[0], refused[0].Error)
 	}

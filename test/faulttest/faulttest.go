@@ -13,12 +13,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/history"
-	"example.com/cascade/internal/nodeapi"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const (
@@ -55,9 +55,9 @@ type Options struct {
 // Run is a cluster whose shard 0 is under recorded load.
 type Run struct {
 	*devcluster.Cluster
-	*history.Recorder
+	*checker.Recorder
 	// Limits are those that Finish enforces.
-	Limits history.Limits
+	Limits checker.Limits
 	// NodeAPI reaches every node directly, whatever partitions exist.
 	NodeAPI *nodeapi.Client
 
@@ -69,7 +69,7 @@ type Run struct {
 func Start(t *testing.T, options Options) *Run {
 	t.Helper()
 	t.Parallel()
-	r := &Run{t: t, Limits: history.DefaultLimits}
+	r := &Run{t: t, Limits: checker.DefaultLimits}
 	options.Cluster.Binary = devtest.BuildBinary(t)
 	coreCount := int64(min(cmp.Or(options.CoreCount, defaultCoreCount), totalCoreCount))
 	r.Require(cores.Acquire(t.Context(), coreCount))
@@ -77,15 +77,15 @@ func Start(t *testing.T, options Options) *Run {
 
 	r.Cluster = devtest.Start(t, options.Cluster)
 	r.NodeAPI = nodeapi.NewClient(r.Network.HTTPClient(), r.Network.URL)
-	recorderOptions := history.Options{ShardCount: r.Config.ShardCount, Rate: options.Rate, MemoSize: options.MemoSize, Seed: options.Seed}
+	recorderOptions := checker.Options{ShardCount: r.Config.ShardCount, Rate: options.Rate, MemoSize: options.MemoSize, Seed: options.Seed}
 	for _, node := range r.ListNodes() {
-		recorderOptions.Nodes = append(recorderOptions.Nodes, history.Node{ID: node.ID, Address: node.Client.Address})
+		recorderOptions.Nodes = append(recorderOptions.Nodes, checker.Node{ID: node.ID, Address: node.Client.Address})
 	}
 	var err error
-	r.Recorder, err = history.StartRecorder(r.NewContext(RecoveryTimeout), recorderOptions)
+	r.Recorder, err = checker.StartRecorder(r.NewContext(RecoveryTimeout), recorderOptions)
 	r.Require(err)
 	t.Cleanup(r.StopLoad)
-	r.WaitForOutcome(r.ListNodes()[len(r.ListNodes())-1].ID, history.KindTokenRead, history.OutcomeOK)
+	r.WaitForOutcome(r.ListNodes()[len(r.ListNodes())-1].ID, checker.KindTokenRead, checker.OutcomeOK)
 	r.WaitForPrimary()
 	return r
 }
@@ -138,17 +138,17 @@ func (r *Run) Reparent(id, parent string) (err error) {
 
 // Finish ends all faults, stops the load, and fails the test unless all promises
 // held and all nodes have the same data. It logs the report.
-func (r *Run) Finish() (*history.Record, *history.Report) {
+func (r *Run) Finish() (*checker.Record, *checker.Report) {
 	r.t.Helper()
 	r.Recover()
 	record, err := r.Recorder.Finish(r.NewContext(2*convergenceTimeout), convergenceTimeout)
 	r.Require(err)
-	report := history.Check(record, r.Limits)
+	report := checker.Check(record, r.Limits)
 	r.t.Log(report)
 	if len(report.Violations) > 0 || len(report.UnverifiedNodes) > 0 {
 		path := filepath.Join(r.Directory, "record.json.gz")
 		r.t.Errorf("the promises did not hold; set %s=1 to keep %s", devtest.KeepVariable, path)
-		r.Require(history.SaveRecords(path, []*history.Record{record}))
+		r.Require(checker.SaveRecords(path, []*checker.Record{record}))
 	}
 	operation, err := r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)})
 	r.Require(err)

@@ -11,12 +11,12 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/history"
-	"example.com/cascade/internal/nodeapi"
-	"example.com/cascade/internal/protocol"
-	"example.com/cascade/internal/wakeup"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -38,7 +38,7 @@ func (r *Run) WaitForPrimary() Primary {
 // WaitForSuccessor is WaitForPrimary for an epoch after old's.
 func (r *Run) WaitForSuccessor(old Primary) Primary {
 	r.t.Helper()
-	write, err := r.WaitForOperation(r.NewContext(RecoveryTimeout), func(operation history.Operation) bool {
+	write, err := r.WaitForOperation(r.NewContext(RecoveryTimeout), func(operation checker.Operation) bool {
 		return operation.IsAcknowledgement() && operation.GTID.Epoch > old.Epoch
 	})
 	if err != nil {
@@ -48,7 +48,7 @@ func (r *Run) WaitForSuccessor(old Primary) Primary {
 	var sameZone []string
 	for _, node := range r.ListNodes() {
 		switch {
-		case node.Role != protocol.RoleVoter || node.ID == primary.ID:
+		case node.Role != shard.RoleVoter || node.ID == primary.ID:
 		case node.Zone == primary.Zone:
 			sameZone = append(sameZone, node.ID)
 		default:
@@ -60,9 +60,9 @@ func (r *Run) WaitForSuccessor(old Primary) Primary {
 }
 
 // WaitForOutcome waits until a node answers a new operation of kind with outcome.
-func (r *Run) WaitForOutcome(id string, kind history.Kind, outcome history.Outcome) history.Operation {
+func (r *Run) WaitForOutcome(id string, kind checker.Kind, outcome checker.Outcome) checker.Operation {
 	r.t.Helper()
-	operation, err := r.WaitForOperation(r.NewContext(convergenceTimeout), func(operation history.Operation) bool {
+	operation, err := r.WaitForOperation(r.NewContext(convergenceTimeout), func(operation checker.Operation) bool {
 		return operation.Node == id && operation.Kind == kind && operation.Outcome == outcome
 	})
 	if err != nil {
@@ -93,7 +93,7 @@ func (r *Run) GetStatus(id string) (status nodeapi.NodeStatus) {
 }
 
 // SelectOperations returns the finished operations that isSelected accepts.
-func (r *Run) SelectOperations(isSelected func(history.Operation) bool) (selected []history.Operation) {
+func (r *Run) SelectOperations(isSelected func(checker.Operation) bool) (selected []checker.Operation) {
 	for _, operation := range r.ListOperations() {
 		if isSelected(operation) {
 			selected = append(selected, operation)
@@ -108,7 +108,7 @@ func (r *Run) ExpectNoAcknowledgement(during func(), ids ...string) {
 	r.t.Helper()
 	start := r.Elapsed()
 	during()
-	writes := r.SelectOperations(func(operation history.Operation) bool {
+	writes := r.SelectOperations(func(operation checker.Operation) bool {
 		return operation.Start > start && operation.IsAcknowledgement() && (len(ids) == 0 || slices.Contains(ids, operation.Node))
 	})
 	if len(writes) > 0 {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/gtid"
-	"example.com/cascade/internal/history"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // relayLag is well above the round trip to the relay, and below the lag at which the planner avoids it.
@@ -74,7 +74,7 @@ func (r *Run) MoveReaderUnderLaggingRelay() {
 	})
 	r.Require(r.Reparent(Reader, Relay))
 	r.ExpectNoRewind(Reader, before)
-	r.WaitForOutcome(Reader, history.KindReplicaRead, history.OutcomeOK)
+	r.WaitForOutcome(Reader, checker.KindReplicaRead, checker.OutcomeOK)
 }
 
 // ExpectNoRewind expects that a replica's log still extends before, and never lost a frame.

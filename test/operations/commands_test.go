@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/durability"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // TestDailyOperations runs every routine command, with TLS and accounts.

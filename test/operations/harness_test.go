@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
-	"example.com/cascade/internal/storemember/storetest"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/protocol"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 var controllerIDs = []string{"c1", "c2", "c3"}
@@ -56,9 +56,9 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 	h.expectRefusal("bootstrap", "the shard is not new")
 	h.expectRefusal("recover-store", "voters=[s1-voter5] cannot be fenced")
 	h.check(h.StartProcesses("s1-voter5")) // It cannot finish starting, but it can be fenced.
-	h.waitForShard(1, func(shard adminapi.ShardStatus) bool {
-		node, _ := shard.FindNode("s1-voter5")
-		return node.State == protocol.StateStarting && node.GTIDSet.Last().Sequence > 0
+	h.waitForShard(1, func(shardStatus adminapi.ShardStatus) bool {
+		node, _ := shardStatus.FindNode("s1-voter5")
+		return node.State == shard.StateStarting && node.GTIDSet.Last().Sequence > 0
 	})
 	h.run("recover-store", "no acknowledged write is lost")
 	h.run("recover-store", "nothing to change")
@@ -108,9 +108,9 @@ func TestRecoveryFromCopiedDirectories(t *testing.T) {
 		h.check(os.CopyFS(node.DataDirectory, os.DirFS(original)))
 	}
 	h.check(h.StartProcesses(devcluster.TargetAll))
-	h.waitForShard(0, func(shard adminapi.ShardStatus) bool {
-		return !slices.ContainsFunc(shard.Nodes, func(node adminapi.NodeStatus) bool {
-			return node.Role == protocol.RoleVoter && node.GTIDSet.Last().Sequence == 0
+	h.waitForShard(0, func(shardStatus adminapi.ShardStatus) bool {
+		return !slices.ContainsFunc(shardStatus.Nodes, func(node adminapi.NodeStatus) bool {
+			return node.Role == shard.RoleVoter && node.GTIDSet.Last().Sequence == 0
 		})
 	})
 	h.run("recover-store", "no acknowledged write is lost")
@@ -157,7 +157,7 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 	}
 	h.run("verify", "all 7 replicas match")
 	h.waitForEvent(adminapi.EventNodeFenced)
-	h.waitForEvent(string(protocol.EventErrant))
+	h.waitForEvent(string(shard.EventErrant))
 
 	// Moving back is routine.
 	h.run("set-role s0-voter1 s0-voter2 s0-voter3 voter")

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // TestRollingRestart follows the procedure of docs/operations.md over every

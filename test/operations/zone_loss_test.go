@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
 )
 
 // BenchmarkZoneLossWithStoreLeader measures the client's write gap when the

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/adminapi"
-	"example.com/cascade/internal/config"
-	"example.com/cascade/internal/devcluster"
-	"example.com/cascade/internal/devcluster/devtest"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var newFixture = flag.String("new-fixture", "", "name of a fixture to create in testdata")

@@ -1,0 +1,117 @@
+package network
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	// AdminIdentity names the certificate for tools that contact nodes directly.
+	AdminIdentity = "admin"
+	// authorityIdentity names the certificate and key of the cluster's authority.
+	authorityIdentity = "ca"
+)
+
+// Files are the paths of one identity's PEM files.
+type Files struct {
+	Authority   string
+	Certificate string
+	Key         string
+}
+
+// NewFiles returns the paths of identity's files in tlsDirectory.
+func NewFiles(tlsDirectory, identity string) Files {
+	return Files{
+		Authority:   filepath.Join(tlsDirectory, authorityIdentity+".crt"),
+		Certificate: filepath.Join(tlsDirectory, identity+".crt"),
+		Key:         filepath.Join(tlsDirectory, identity+".key"),
+	}
+}
+
+// LoadAuthorities reads the trusted certificates in the PEM file at path.
+func LoadAuthorities(path string) (*x509.CertPool, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate authority: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(contents) {
+		return nil, fmt.Errorf("load certificate authority: %s holds no PEM certificate", path)
+	}
+	return authorities, nil
+}
+
+type credentials struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// fileVersion changes whenever a file is rewritten.
+type fileVersion struct{ modifiedAt, size int64 }
+
+// credentialStore caches the parsed files, and reloads them at the first
+// handshake after one of them has changed.
+type credentialStore struct {
+	files  Files
+	logger *slog.Logger
+
+	mutex    sync.Mutex
+	versions [3]fileVersion
+	current  *credentials
+}
+
+func newCredentialStore(files Files, logger *slog.Logger) (*credentialStore, error) {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	store := &credentialStore{files: files, logger: logger, versions: files.readVersions()}
+	var err error
+	store.current, err = files.parse()
+	return store, err
+}
+
+// load returns the newest valid credentials. Invalid files, such as a new
+// certificate whose key has not arrived yet, leave the previous ones in use.
+func (s *credentialStore) load() *credentials {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	versions := s.files.readVersions()
+	if versions == s.versions {
+		return s.current
+	}
+	s.versions = versions
+	reloaded, err := s.files.parse()
+	if err != nil {
+		s.logger.Warn("keeping the previous certificate", "error", err)
+		return s.current
+	}
+	s.current = reloaded
+	s.logger.Info("reloaded certificate", "path", s.files.Certificate, "not_after", reloaded.certificate.Leaf.NotAfter)
+	return s.current
+}
+
+func (f Files) readVersions() (versions [3]fileVersion) {
+	for index, path := range []string{f.Authority, f.Certificate, f.Key} {
+		if info, err := os.Stat(path); err == nil {
+			versions[index] = fileVersion{info.ModTime().UnixNano(), info.Size()}
+		}
+	}
+	return versions
+}
+
+func (f Files) parse() (*credentials, error) {
+	authorities, err := LoadAuthorities(f.Authority)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate=%s with key=%s: %w", f.Certificate, f.Key, err)
+	}
+	return &credentials{certificate, authorities}, nil
+}

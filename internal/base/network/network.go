@@ -1,0 +1,175 @@
+// Package network opens every socket of a cluster's processes. With a TLS
+// directory, connections between processes use mutual TLS and those from clients
+// and operators use TLS; replaced certificate files take effect without a restart.
+package network
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+// DialFunc opens a TCP connection to a "host:port".
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// Options configure a Network. The zero value gives plain TCP.
+type Options struct {
+	// TLSDirectory holds the certificates. Empty disables TLS.
+	TLSDirectory string
+	// Identity is the base name of the certificate and key in TLSDirectory: a
+	// process id, or AdminIdentity.
+	Identity string
+	// Dial replaces the operating system's dialer, to emulate links.
+	Dial DialFunc
+	// Logger reports certificate reloads. Nil discards the reports.
+	Logger *slog.Logger
+}
+
+// Network is one process's access to the others. It is safe for concurrent use.
+type Network struct {
+	dial        DialFunc
+	credentials *credentialStore // Nil without TLS.
+	httpClient  *http.Client
+}
+
+// New returns a Network. It fails if the certificates cannot be loaded.
+func New(options Options) (*Network, error) {
+	network := &Network{dial: options.Dial}
+	if network.dial == nil {
+		network.dial = DialTCP
+	}
+	if options.TLSDirectory != "" {
+		var err error
+		network.credentials, err = newCredentialStore(NewFiles(options.TLSDirectory, options.Identity), options.Logger)
+		if err != nil {
+			return nil, err
+		}
+	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }
+	network.httpClient = &http.Client{Transport: &http.Transport{
+		DialContext:         dial,
+		DialTLSContext:      dial,
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}}
+	return network, nil
+}
+
+// DialTCP is the DialFunc of the operating system.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Dial connects to another process's listener and completes the TLS handshake, if any.
+func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.dial(ctx, address)
+	if err != nil || n.credentials == nil {
+		return connection, err
+	}
+	configuration := n.NewClientTLS()
+	configuration.ServerName, _, _ = net.SplitHostPort(address)
+	client := tls.Client(connection, configuration)
+	if err := client.HandshakeContext(ctx); err != nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("TLS handshake with address=%s: %w", address, err)
+	}
+	return client, nil
+}
+
+// DialWithoutTLS is Dial for libraries that do the handshake themselves with
+// NewClientTLS, such as the etcd client.
+func (n *Network) DialWithoutTLS(ctx context.Context, address string) (net.Conn, error) {
+	return n.dial(ctx, address)
+}
+
+// Listen opens a listener for the cluster's own processes. With TLS it accepts
+// only peers that present a certificate from the cluster's authority.
+func (n *Network) Listen(address string) (net.Listener, error) {
+	return n.listen(address, tls.RequireAndVerifyClientCert)
+}
+
+// ListenClients opens a listener for clients or operators, who authenticate
+// with passwords instead of certificates.
+func (n *Network) ListenClients(address string) (net.Listener, error) {
+	return n.listen(address, tls.NoClientCert)
+}
+
+// ListenAdmin opens an HTTP listener that serves both the cluster's processes and
+// monitoring systems. Its handler must tell them apart with IsPeer.
+func (n *Network) ListenAdmin(address string) (net.Listener, error) {
+	return n.listen(address, tls.VerifyClientCertIfGiven)
+}
+
+// IsPeer reports whether Listen would have accepted the sender of request.
+func (n *Network) IsPeer(request *http.Request) bool {
+	return n.credentials == nil || request.TLS != nil && len(request.TLS.VerifiedChains) > 0
+}
+
+func (n *Network) listen(address string, clientAuth tls.ClientAuthType) (net.Listener, error) {
+	var configuration net.ListenConfig
+	listener, err := configuration.Listen(context.Background(), "tcp", address)
+	if err != nil || n.credentials == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, &tls.Config{
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			current := n.credentials.load()
+			return &tls.Config{
+				MinVersion:   tls.VersionTLS12,
+				Certificates: []tls.Certificate{current.certificate},
+				ClientCAs:    current.authorities,
+				ClientAuth:   clientAuth,
+			}, nil
+		},
+	}), nil
+}
+
+// HTTPClient returns the shared client for other processes' admin listeners.
+// It has no timeout: each request needs a context with a deadline.
+func (n *Network) HTTPClient() *http.Client { return n.httpClient }
+
+// URL returns the base URL of the HTTP listener at address.
+func (n *Network) URL(address string) string {
+	if n.credentials == nil {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// NewClientTLS returns a configuration for outgoing connections, or nil without
+// TLS. It always presents the newest certificate, but trusts the authorities
+// that were on disk at the time of this call.
+func (n *Network) NewClientTLS() *tls.Config {
+	if n.credentials == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		RootCAs:    n.credentials.load().authorities,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &n.credentials.load().certificate, nil
+		},
+	}
+}
+
+// GetCertificateExpiry returns the end of the current certificate's validity, and false without TLS.
+func (n *Network) GetCertificateExpiry() (time.Time, bool) {
+	if n.credentials == nil {
+		return time.Time{}, false
+	}
+	return n.credentials.load().certificate.Leaf.NotAfter, true
+}
+
+// TLSFiles returns the paths that the embedded etcd member needs, and false without TLS.
+func (n *Network) TLSFiles() (Files, bool) {
+	if n.credentials == nil {
+		return Files{}, false
+	}
+	return n.credentials.files, true
+}

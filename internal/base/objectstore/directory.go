@@ -1,0 +1,78 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/fsutil"
+)
+
+// directoryStore keeps each object in a file below root.
+type directoryStore struct{ root string }
+
+// getPath refuses a name outside root: names are also read from stored objects.
+func (s directoryStore) getPath(name string) (string, error) {
+	if !filepath.IsLocal(name) {
+		return "", fmt.Errorf("object name=%.200q is outside directory=%s", name, s.root)
+	}
+	return filepath.Join(s.root, name), nil
+}
+
+func (s directoryStore) Put(_ context.Context, name string, size int64, contents io.Reader) error {
+	path, err := s.getPath(name)
+	if err != nil {
+		return err
+	}
+	if err := fsutil.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return fsutil.WriteAtomically(vfs.Default, path, func(file vfs.File) error {
+		_, err := io.CopyN(file, contents, size)
+		return err
+	})
+}
+
+func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, error) {
+	path, err := s.getPath(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(path)
+}
+
+func (s directoryStore) List(_ context.Context, directory string) (objects []Object, err error) {
+	err = fs.WalkDir(os.DirFS(s.root), directory, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && !strings.HasSuffix(name, fsutil.TemporarySuffix) {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				objects = append(objects, Object{name, info.Size(), info.ModTime()})
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects, err
+}
+
+func (s directoryStore) Delete(_ context.Context, name string) error {
+	path, err := s.getPath(name)
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

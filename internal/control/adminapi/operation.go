@@ -1,0 +1,147 @@
+package adminapi
+
+import (
+	"time"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Kind names an operation.
+type Kind string
+
+// The operations, with the fields of Request that each one reads.
+const (
+	KindBootstrap     Kind = "bootstrap"      // none: creates the shards of the cluster file (S4)
+	KindReparent      Kind = "reparent"       // Nodes, To
+	KindSwitchover    Kind = "switchover"     // Shard, optional To
+	KindDrain         Kind = "drain"          // Target
+	KindUndrain       Kind = "undrain"        // Target
+	KindRebalance     Kind = "rebalance"      // optional Shard
+	KindAddNode       Kind = "add_node"       // Node
+	KindRemoveNode    Kind = "remove_node"    // Nodes
+	KindReplaceNode   Kind = "replace_node"   // Nodes (the old one), Node (the new one)
+	KindSetRole       Kind = "set_role"       // Nodes, Role
+	KindSetRule       Kind = "set_rule"       // Shard, Rule
+	KindPause         Kind = "pause"          // Shard
+	KindResume        Kind = "resume"         // Shard
+	KindVerify        Kind = "verify"         // optional Shard
+	KindRecoverStore  Kind = "recover_store"  // optional Shard, AcceptDataLoss
+	KindForceFailover Kind = "force_failover" // Shard, AcceptDataLoss, optional To
+)
+
+// The values of Request.To that name no node in a re-parent.
+const (
+	// ToPrimary follows whichever node is the primary.
+	ToPrimary = "primary"
+	// ToAuto returns the choice of parent to the planner.
+	ToAuto = "auto"
+)
+
+// Request asks for an operation.
+type Request struct {
+	// ID makes the request idempotent: a repeated ID returns the first
+	// operation. The client fills it in if it is empty.
+	ID   string `json:"id"`
+	Kind Kind   `json:"kind"`
+	// DryRun returns the steps in StatePlanned and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
+	// Reason is recorded in the audit log.
+	Reason string `json:"reason,omitempty"`
+	// TimeoutMs limits how long the operation runs, or is 0 for the default.
+	TimeoutMs int64 `json:"timeout_ms,omitempty"`
+
+	Shard *int     `json:"shard,omitempty"`
+	Nodes []string `json:"nodes,omitempty"`
+	To    string   `json:"to,omitempty"`
+	// Target is a host, a zone or a node.
+	Target string             `json:"target,omitempty"`
+	Node   *metadata.NodeSpec `json:"node,omitempty"`
+	Role   shard.Role         `json:"role,omitempty"`
+	Rule   durability.Rule    `json:"rule,omitempty"`
+	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+}
+
+// State is the state of an operation or of one of its steps.
+type State string
+
+// The states. StateRefused appears only in the audit log.
+const (
+	StatePlanned   State = "planned"
+	StateRunning   State = "running"
+	StateSucceeded State = "succeeded"
+	StateFailed    State = "failed"
+	StateCanceled  State = "canceled"
+	StateRefused   State = "refused"
+)
+
+// Operation is an accepted request and its progress.
+type Operation struct {
+	// Revision grows with every change to the operation.
+	Revision int64   `json:"revision"`
+	Request  Request `json:"request"`
+	Actor    string  `json:"actor"`
+	State    State   `json:"state"`
+	// Summary says what was asked, and Result how it ended.
+	Summary string `json:"summary"`
+	Result  string `json:"result,omitempty"`
+	// Steps has one entry for each shard concerned.
+	Steps      []Step    `json:"steps"`
+	StartedAt  time.Time `json:"started_at"`
+	FinishedAt time.Time `json:"finished_at,omitzero"`
+}
+
+// Step is the part of an operation that concerns one shard.
+type Step struct {
+	Shard int   `json:"shard"`
+	State State `json:"state"`
+	// Changes describes what the step does. It is empty if nothing is left to do.
+	Changes []string `json:"changes,omitempty"`
+	// Detail says what a running step waits for, or why it failed.
+	Detail string `json:"detail,omitempty"`
+	// Epoch is the shard's epoch when the step was planned. A switchover is
+	// complete once a later epoch is published, so it is never repeated.
+	Epoch gtid.Epoch `json:"epoch"`
+	// Successor is the planned primary, if the step changes it.
+	Successor string `json:"successor,omitempty"`
+	// Verification and Recovery are the reports of the kinds that have one.
+	Verification *Verification `json:"verification,omitempty"`
+	Recovery     *Recovery     `json:"recovery,omitempty"`
+}
+
+// OperationList holds operations, oldest first.
+type OperationList struct {
+	Operations []Operation `json:"operations"`
+}
+
+// Verification compares the state of a shard's nodes at one GTID.
+type Verification struct {
+	GTID gtid.GTID `json:"gtid"`
+	// Hash and KeyCount are the primary's.
+	Hash     string `json:"hash"`
+	KeyCount uint64 `json:"key_count"`
+	// Matching lists the nodes with that checksum, the primary included.
+	Matching []string `json:"matching"`
+	// Divergent maps each node with another checksum to a description of it.
+	Divergent map[string]string `json:"divergent,omitempty"`
+	// Unverified maps each node that gave no checksum to the reason.
+	Unverified map[string]string `json:"unverified,omitempty"`
+}
+
+// Recovery reports a store recovery or a forced failover (S3).
+type Recovery struct {
+	// Source is the most advanced reachable node, and History its GTID set.
+	Source  string   `json:"source"`
+	History gtid.Set `json:"gtid_set"`
+	// CurrentAt is the last time at which Source is known to have held every
+	// committed write.
+	CurrentAt time.Time `json:"current_at,omitzero"`
+	// MissingVoters lists the voters that could not be fenced. If there are
+	// any, writes after History may be lost.
+	MissingVoters []string `json:"missing_voters,omitempty"`
+	// KnownLostCount is a lower bound on the acknowledged transactions lost.
+	KnownLostCount uint64 `json:"known_lost_count,omitempty"`
+}

@@ -1,0 +1,154 @@
+// Package adminapi defines the controller's HTTP API: its JSON types and a
+// client that works while any one controller answers.
+//
+//	GET  /v1/status[?shard=N]             Status
+//	GET  /v1/events[?shard=&kind=&limit=] EventList, oldest first
+//	POST /v1/operations                   Request -> Operation, without waiting
+//	GET  /v1/operations                   OperationList, the unfinished ones
+//	GET  /v1/operations/ID[?after=R]      Operation, waiting briefly for a revision after R
+//	POST /v1/operations/ID/cancel         Operation
+//	GET  /v1/identity                     Identity
+//	GET  /healthz, /readyz, /metrics
+//
+// GET needs the viewer role and POST the operator role. A failure has the body
+// {"error": message}; status 409 is a refusal, and 503 is worth a retry.
+package adminapi
+
+import (
+	"time"
+
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// StateUnreachable is the state of a node that does not answer the controller.
+const StateUnreachable shard.State = "unreachable"
+
+// Status describes the fleet, or one shard of it.
+type Status struct {
+	ClusterID string        `json:"cluster_id"`
+	Shards    []ShardStatus `json:"shards"`
+	// Controller is the controller that answered, and Leader the one that
+	// repairs trees and runs operations.
+	Controller string `json:"controller"`
+	Leader     string `json:"leader"`
+	// Warnings holds problems that concern no single shard.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// ShardStatus describes one shard.
+type ShardStatus struct {
+	ID int `json:"id"`
+	// Epoch is the epoch of the published Primary.
+	Epoch   gtid.Epoch      `json:"epoch"`
+	Primary string          `json:"primary"`
+	AckSet  []string        `json:"ack_set"`
+	Rule    durability.Rule `json:"rule"`
+	// Writable is true if the primary answers and can meet the rule.
+	Writable bool `json:"writable"`
+	// Healthy is true if the shard is writable, every node that is not drained
+	// is current under its planned parent, and the ack set is complete.
+	Healthy bool `json:"healthy"`
+	// Paused is true while an operator has paused the shard's automation.
+	Paused bool `json:"paused,omitempty"`
+	// Warnings says why the shard is not healthy, and names missing nodes.
+	Warnings []string `json:"warnings,omitempty"`
+	// Nodes is sorted by ID.
+	Nodes []NodeStatus `json:"nodes"`
+}
+
+// FindNode returns the node with the given ID.
+func (s ShardStatus) FindNode(id string) (NodeStatus, bool) {
+	for _, node := range s.Nodes {
+		if node.ID == id {
+			return node, true
+		}
+	}
+	return NodeStatus{}, false
+}
+
+// NodeStatus describes one node. For an unreachable node, Parent is the
+// planned parent, and the other reported fields are from its last answer.
+type NodeStatus struct {
+	ID     string      `json:"id"`
+	Role   shard.Role  `json:"role"`
+	State  shard.State `json:"state"`
+	Host   string      `json:"host"`
+	Zone   string      `json:"zone"`
+	Region string      `json:"region"`
+	// Parent is the node that this one streams from now.
+	Parent string `json:"parent"`
+	// Address is the RESP address.
+	Address string   `json:"address"`
+	GTIDSet gtid.Set `json:"gtid_set"`
+	// AppliedGTID has the form "epoch:sequence".
+	AppliedGTID string  `json:"applied_gtid"`
+	LagMs       float64 `json:"lag_ms"`
+	// PID and DataDirectory locate the node on its host.
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_directory"`
+
+	AdminAddress string `json:"admin_address"`
+	// PlannedParent is where the tree puts the node.
+	PlannedParent string `json:"planned_parent"`
+	// Pinned is true if an operator chose the node's parent.
+	Pinned     bool `json:"pinned,omitempty"`
+	Drained    bool `json:"drained,omitempty"`
+	Promotable bool `json:"promotable,omitempty"`
+	// Detail says why the node cannot proceed or cannot be reached.
+	Detail   string           `json:"detail,omitempty"`
+	Counters nodeapi.Counters `json:"counters"`
+}
+
+// Event is an entry of the audit log.
+type Event struct {
+	// Time is when the event ended.
+	Time time.Time `json:"time"`
+	// Kind is an operation's Kind, a protocol.EventKind, or one of the
+	// controller's own kinds below.
+	Kind string `json:"kind"`
+	// Shards lists the shards concerned.
+	Shards []int `json:"shards"`
+	// Actor is the user, node or controller that caused the event.
+	Actor string `json:"actor"`
+	// Detail says what happened, and Reason why.
+	Detail     string     `json:"detail"`
+	Reason     string     `json:"reason,omitempty"`
+	Epoch      gtid.Epoch `json:"epoch,omitempty"`
+	DurationMs float64    `json:"duration_ms,omitempty"`
+	// OperationID and Outcome are set for an operator's request.
+	OperationID string `json:"operation_id,omitempty"`
+	Outcome     State  `json:"outcome,omitempty"`
+}
+
+// The kinds of events that the controller causes or observes itself.
+const (
+	EventFirstPrimary    = "first_primary"
+	EventTreeRepaired    = "tree_repaired"
+	EventNodeUnreachable = "node_unreachable"
+	EventNodeReachable   = "node_reachable"
+	EventNodeFenced      = "node_fenced"
+)
+
+// EventList is a part of the audit log, oldest first.
+type EventList struct {
+	Events []Event `json:"events"`
+}
+
+// EventFilter selects the newest matching events.
+type EventFilter struct {
+	// Shard, unless nil, and Kinds, unless empty, restrict the events.
+	Shard *int
+	Kinds []string
+	// Limit is the maximum number of events, or 0 for the server's default.
+	Limit int
+}
+
+// Identity is the authenticated caller.
+type Identity struct {
+	Name string `json:"name"`
+	// Operator is true if the caller may change the cluster.
+	Operator bool `json:"operator"`
+}

@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+func planBootstrap(step *adminapi.Step, shard planner.Shard) error {
+	if shard.Exists() {
+		step.State = adminapi.StateSucceeded
+		return nil
+	}
+	layout, err := planner.PlanBootstrap(shard)
+	step.Changes = []string{fmt.Sprintf("create with %d nodes and rule %s", len(layout.Nodes), layout.Rule)}
+	return err
+}
+
+// createShard writes the shard's first record, at epoch 0 with nothing to revoke (S4).
+func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string, error) {
+	if shardView.Exists() {
+		return "", nil
+	}
+	layout, err := planner.PlanBootstrap(shardView)
+	if err != nil {
+		return "", err
+	}
+	storeID, err := t.allocateStoreID(ctx)
+	if err == nil {
+		record := shard.Record{StoreID: storeID, Configuration: durability.Configuration{Rule: layout.Rule}}
+		err = t.store.ReplaceShard(ctx, shardView.ID, record, layout)
+	}
+	return describeError(err), nil
+}
+
+// allocateStoreID returns a store identity that is new, and the same for every
+// leader that runs this operation.
+func (t *task) allocateStoreID(ctx context.Context) (string, error) {
+	return t.store.InitializeCluster(ctx, t.Cluster.ShardCount, fmt.Sprintf("%x", t.startedAt.UnixNano()))
+}

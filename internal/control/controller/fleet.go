@@ -1,0 +1,81 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+)
+
+// fleet maps each shard's ID to its stored state. It must not be changed.
+type fleet = map[int]metadata.Shard
+
+// fleetReader reads shards from the store. For a shard that the store lacks it
+// gives the members in the cluster file, which bootstrap and recovery start from.
+type fleetReader struct {
+	store      *metadata.Store
+	configured fleet
+	// latest is the result of the last successful readAll.
+	latest atomic.Pointer[fleet]
+}
+
+func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader {
+	reader := &fleetReader{store: store, configured: make(fleet)}
+	for shard := range cluster.ShardCount {
+		reader.configured[shard] = metadata.Shard{Layout: metadata.NewLayout(nil, cluster.Rule)}
+	}
+	for _, node := range cluster.Nodes {
+		reader.configured[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)
+	}
+	return reader
+}
+
+// ConvertNode returns the store's description of a node of the cluster file.
+func ConvertNode(node config.Node) metadata.NodeSpec {
+	return metadata.NodeSpec{
+		ID: node.ID, Shard: node.Shard, Role: node.Role, Host: node.Host, Zone: node.Zone, Region: node.Region,
+		ClientAddress: node.Client.Address, PeerAddress: node.Peer.Address, AdminAddress: node.Admin.Address,
+		Promotable: node.Role == shard.RoleVoter && !node.NeverPrimary,
+	}
+}
+
+func (r *fleetReader) readAll(ctx context.Context) (fleet, error) {
+	stored, err := r.store.ReadShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shards := maps.Clone(r.configured)
+	maps.Copy(shards, stored)
+	r.latest.Store(&shards)
+	return shards, nil
+}
+
+func (r *fleetReader) readOne(ctx context.Context, id int) (metadata.Shard, error) {
+	shard, err := r.store.ReadShard(ctx, id)
+	if err == nil && !shard.Exists() {
+		shard = r.configured[id]
+	}
+	return shard, err
+}
+
+// getLatest returns the last known shards, or those of the cluster file.
+func (r *fleetReader) getLatest() fleet {
+	if shards := r.latest.Load(); shards != nil {
+		return *shards
+	}
+	return r.configured
+}
+
+// selectShards returns the part of shards with the given IDs.
+func selectShards(shards fleet, ids ...int) fleet {
+	selected := make(fleet, len(ids))
+	for _, id := range ids {
+		if shard, found := shards[id]; found {
+			selected[id] = shard
+		}
+	}
+	return selected
+}

@@ -1,0 +1,114 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/planner"
+)
+
+// maxRunningOperationCount bounds the operations of all operators together.
+const maxRunningOperationCount = 64
+
+// submit plans request and, unless it is a dry run, stores it for the leader to
+// run. A refusal is stored too, so that every controller that gets the same
+// request ID gives the same answer, and the audit log shows the attempt.
+func (c *controller) submit(ctx context.Context, request adminapi.Request, actor string) (adminapi.Operation, error) {
+	if err := request.Validate(); err != nil {
+		return adminapi.Operation{}, jsonhttp.Errorf(http.StatusBadRequest, "invalid request: %v", err)
+	}
+	operation := adminapi.Operation{Request: request, Actor: actor, Summary: request.String(), StartedAt: time.Now(), State: adminapi.StatePlanned}
+	stored, err := c.fleet.readAll(ctx)
+	if err != nil {
+		return operation, err
+	}
+	operation.Steps, err = c.planSteps(ctx, request, stored)
+	switch {
+	case ctx.Err() != nil: // Nodes only seemed unreachable.
+		return operation, ctx.Err()
+	case err != nil:
+		operation.State, operation.Result = adminapi.StateRefused, err.Error()
+	case !request.DryRun:
+		operation.State = adminapi.StateRunning
+	}
+
+	if !request.DryRun {
+		var isWritten bool
+		if operation, isWritten, err = c.operations.write(ctx, operation); err != nil {
+			return operation, err
+		}
+		if isWritten {
+			c.recordOperation(operation)
+		}
+	}
+	switch {
+	case operation.Summary != request.String():
+		return operation, jsonhttp.Errorf(http.StatusConflict, "operation id=%s already exists with another request: %s", request.ID, operation.Summary)
+	case operation.State == adminapi.StateRefused:
+		return operation, jsonhttp.Errorf(http.StatusConflict, "%s: refused: %s", operation.Summary, operation.Result)
+	}
+	return operation, nil
+}
+
+// planSteps returns the steps of request, or the reason for refusing it. With
+// a refusal the steps name only the shards.
+func (c *controller) planSteps(ctx context.Context, request adminapi.Request, stored fleet) ([]adminapi.Step, error) {
+	ids, err := planner.SelectShards(request, stored)
+	if err != nil {
+		return nil, err
+	}
+	shards := c.observer.observe(ctx, selectShards(stored, ids...), maxHealthAge)
+	steps := make([]adminapi.Step, len(shards))
+	for index, shard := range shards {
+		steps[index] = adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch}
+	}
+	if running, _ := c.operations.listRunning(); len(running) >= maxRunningOperationCount && !request.DryRun {
+		return steps, fmt.Errorf("running_count=%d operations are unfinished; wait, or cancel some", len(running))
+	}
+
+	var planStep func(step *adminapi.Step, shard planner.Shard) error
+	switch request.Kind {
+	case adminapi.KindBootstrap:
+		planStep = planBootstrap
+	case adminapi.KindVerify:
+		planStep = planVerification
+	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
+		planStep = func(step *adminapi.Step, shard planner.Shard) error { return c.planRecovery(ctx, request, step, shard) }
+	default:
+		planned, err := planner.PlanSteps(request, shards, stored)
+		if err != nil {
+			return steps, err
+		}
+		return planned, nil
+	}
+	var refusals []error
+	for index, shard := range shards {
+		if err := planStep(&steps[index], shard); err != nil {
+			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
+		}
+	}
+	return steps, planner.JoinErrors(refusals)
+}
+
+// cancel ends operation id, unless it has finished. The leader stops its steps.
+func (c *controller) cancel(ctx context.Context, id, actor string) (adminapi.Operation, error) {
+	return c.operations.update(ctx, id, func(operation *adminapi.Operation) {
+		operation.State, operation.Result = adminapi.StateCanceled, "canceled by "+actor+"; the changes already made remain"
+	})
+}
+
+func (c *controller) recordOperation(operation adminapi.Operation) {
+	c.Logger.Info("operation "+string(operation.State), "operation", operation.Request.ID, "actor", operation.Actor,
+		"request", operation.Summary, "result", operation.Result)
+	if operation.State != adminapi.StateRunning {
+		c.metrics.operations.WithLabelValues(string(operation.Request.Kind), string(operation.State)).Inc()
+	}
+}
+
+// errNotWritable is the refusal of a request that needs a primary.
+var errNotWritable = errors.New("the shard has no working primary")

@@ -1,0 +1,178 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/control/planner"
+)
+
+const (
+	// maxHealthAge lets the planning of an operation and its first stage share one poll.
+	maxHealthAge = 50 * time.Millisecond
+	// A stage is checked at intervals that double from the first to the second.
+	minCheckInterval = 10 * time.Millisecond
+	maxCheckInterval = 250 * time.Millisecond
+	// refusalTimeout is how long a running step may stay unsafe before it fails.
+	// It rides out a failover or a poll that timed out.
+	refusalTimeout    = 2 * time.Second
+	switchoverTimeout = 15 * time.Second
+)
+
+// task runs one step of an execution.
+type task struct {
+	*execution
+	index int
+	// step is the task's own copy, which publish shares.
+	step adminapi.Step
+}
+
+func (t *task) run(ctx context.Context) error {
+	var err error
+	switch t.request.Kind {
+	case adminapi.KindBootstrap:
+		err = t.repeat(ctx, t.createShard)
+	case adminapi.KindVerify:
+		err = t.verifyShard(ctx)
+	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
+		err = t.repeat(ctx, t.recoverShard)
+	}
+	for _, stage := range planner.BuildStages(t.request, t.step) {
+		if err == nil {
+			err = t.runStage(ctx, stage)
+		}
+	}
+	return err
+}
+
+func (t *task) publish() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.steps[t.index], t.isChanged = t.step, true
+}
+
+func (t *task) setDetail(detail string) {
+	if t.step.Detail != detail {
+		t.step.Detail = detail
+		t.publish()
+	}
+}
+
+// attempt is one try at a part of a step. It returns what it still waits for,
+// or "" when it is done. An error is a refusal; a failed request is only pending.
+type attempt func(ctx context.Context, shard planner.Shard) (pending string, refusal error)
+
+// repeat calls try with the shard's current state until it is done, or has
+// refused for refusalTimeout, or ctx ends.
+func (t *task) repeat(ctx context.Context, try attempt) error {
+	acceptedAt := time.Now()
+	for interval := minCheckInterval; ; interval = min(2*interval, maxCheckInterval) {
+		shard, err := t.observeShard(ctx)
+		pending := describeError(err)
+		var refusal error
+		if err == nil {
+			pending, refusal = try(ctx, shard)
+		}
+		switch {
+		case refusal == nil && pending == "":
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case refusal == nil:
+			acceptedAt = time.Now()
+			t.setDetail(pending)
+		case errors.Is(refusal, planner.ErrSuperseded) || time.Since(acceptedAt) > refusalTimeout:
+			return refusal
+		default:
+			t.setDetail(refusal.Error())
+		}
+		if !wakeup.Sleep(ctx, interval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return "retrying: " + err.Error()
+}
+
+func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
+	stored, err := t.fleet.readOne(ctx, t.step.Shard)
+	if err != nil {
+		return planner.Shard{}, err
+	}
+	return t.observer.observe(ctx, fleet{t.step.Shard: stored}, maxHealthAge)[0], ctx.Err()
+}
+
+func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
+	err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
+		layout, err := stage.Apply(shard)
+		if err != nil || layout.Equal(shard.Layout) {
+			return "", err
+		}
+		return describeError(t.store.SwapLayout(ctx, shard.ID, layout)), nil
+	})
+	if err != nil {
+		return err
+	}
+	hasSwitched := false
+	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
+		progress, err := stage.Check(shard)
+		if err != nil || progress.Successor == "" {
+			return progress.Pending, err
+		}
+		if hasSwitched && t.isSuccessorFixed() {
+			return "", fmt.Errorf("%s was the primary, and %s has replaced it: %w", progress.Successor, shard.Record.Primary, planner.ErrSuperseded)
+		}
+		t.setDetail(progress.Pending)
+		result, err := t.switchOver(ctx, shard.Shard, progress.Successor)
+		hasSwitched = hasSwitched || err == nil && result.Primary == progress.Successor
+		switch {
+		case jsonhttp.IsRefusal(err):
+			return "", fmt.Errorf("primary=%s refused the switchover: %w", shard.Record.Primary, err)
+		case err != nil:
+			return describeError(err), nil
+		}
+		t.adoptSuccessor(result.Primary)
+		return progress.Pending, nil
+	})
+}
+
+// isSuccessorFixed reports whether only the planned successor serves the request's purpose.
+func (t *task) isSuccessorFixed() bool {
+	return t.request.To != "" || t.request.Kind == adminapi.KindRebalance
+}
+
+// switchOver hands over to successor or, if the primary refuses it and any
+// voter will do, to the one that the primary finds best.
+func (t *task) switchOver(ctx context.Context, shard metadata.Shard, successor string) (nodeapi.SwitchoverResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
+	defer cancel()
+	address := shard.Layout.Nodes[shard.Record.Primary].AdminAddress
+	request := nodeapi.SwitchoverRequest{Target: successor, Epoch: shard.Record.PrimaryEpoch}
+	result, err := t.nodes.Switchover(ctx, address, request)
+	if jsonhttp.IsRefusal(err) && !t.isSuccessorFixed() {
+		request.Target = ""
+		return t.nodes.Switchover(ctx, address, request)
+	}
+	return result, err
+}
+
+// adoptSuccessor corrects the step if another voter than the planned one took over.
+func (t *task) adoptSuccessor(primary string) {
+	if t.step.Successor != primary {
+		t.step.Successor = primary
+		t.step.Changes = append(slices.Clip(t.step.Changes), primary+" became the primary instead")
+	}
+}

@@ -1,0 +1,120 @@
+// Package etcdmember runs the etcd member that a controller embeds.
+package etcdmember
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"path/filepath"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
+)
+
+const (
+	heartbeatsPerElectionTimeout = 10
+	// historyRetention is how far back a watch can resume. Each shard rewrites
+	// its watermarks every second, so the history needs regular compaction.
+	historyRetention = "5m"
+)
+
+// Options configures Start.
+type Options struct {
+	Cluster *config.Cluster
+	// Self is one of Cluster.Controllers.
+	Self    config.Controller
+	Network *network.Network
+	Logger  *slog.Logger
+}
+
+// Member is a running etcd member.
+type Member struct {
+	etcd *embed.Etcd
+}
+
+// Start starts the member. With an empty data directory it first waits for a
+// majority of the controllers, and then founds the store or joins theirs.
+func Start(ctx context.Context, options Options) (*Member, error) {
+	settings, err := buildSettings(options)
+	if err == nil {
+		err = chooseMembership(ctx, options, settings)
+	}
+	member := &Member{}
+	if err == nil {
+		member.etcd, err = embed.StartEtcd(settings)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", options.Self.ID, options.Self.DataDirectory, err)
+	}
+	return member, nil
+}
+
+// Wait returns an error if the member stops before ctx ends.
+func (m *Member) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-m.etcd.Err():
+		return fmt.Errorf("the etcd member failed: %w", err)
+	case <-m.etcd.Server.StopNotify():
+		return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
+	}
+}
+
+// Close hands over etcd's leadership, if the member has it, and stops the member.
+func (m *Member) Close() { m.etcd.Close() }
+
+func buildSettings(options Options) (settings *embed.Config, err error) {
+	self, scheme := options.Self, "http"
+	settings = embed.NewConfig()
+	if files, hasTLS := options.Network.TLSFiles(); hasTLS {
+		scheme = "https"
+		// etcd reads the certificate for each handshake, so replacing it needs no restart.
+		settings.ClientTLSInfo = etcdtransport.TLSInfo{
+			CertFile: files.Certificate, KeyFile: files.Key, TrustedCAFile: files.Authority, ClientCertAuth: true,
+		}
+		settings.PeerTLSInfo = settings.ClientTLSInfo
+		// The authority vouches for a peer. Its source address need not match its names.
+		settings.PeerTLSInfo.SkipClientSANVerify = true
+	}
+	if settings.ListenClientUrls, err = buildListenURLs(scheme, self.StoreClient.Listen); err != nil {
+		return nil, err
+	}
+	if settings.ListenPeerUrls, err = buildListenURLs(scheme, self.StorePeer.Listen); err != nil {
+		return nil, err
+	}
+	settings.AdvertiseClientUrls = []url.URL{{Scheme: scheme, Host: self.StoreClient.Address}}
+	settings.AdvertisePeerUrls = []url.URL{{Scheme: scheme, Host: self.StorePeer.Address}}
+	settings.Name, settings.Dir = self.ID, filepath.Join(self.DataDirectory, "etcd")
+	settings.InitialClusterToken = options.Cluster.ID
+
+	settings.ElectionMs = uint(options.Cluster.Settings.StoreElectionTimeout.Milliseconds())
+	settings.TickMs = settings.ElectionMs / heartbeatsPerElectionTimeout
+	settings.PreVote = true // A member that returns from a partition deposes nobody.
+	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention
+	settings.EnableGRPCGateway = false // A web page must not be able to reach the store.
+	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(metadata.WindowSize), grpc.StaticConnWindowSize(metadata.WindowSize),
+	}
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(options.Logger))
+	return settings, nil
+}
+
+// buildListenURLs resolves address, because etcd binds only IP addresses.
+func buildListenURLs(scheme, address string) ([]url.URL, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("resolve listen address=%s: %w", address, err)
+	}
+	if resolved.IP == nil {
+		resolved.IP = net.IPv4zero
+	}
+	return []url.URL{{Scheme: scheme, Host: resolved.String()}}, nil
+}

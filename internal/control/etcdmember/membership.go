@@ -1,0 +1,138 @@
+package etcdmember
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
+)
+
+const (
+	probeTimeout      = time.Second
+	probeInterval     = 50 * time.Millisecond
+	changeTimeout     = 5 * time.Second
+	joinRetryInterval = time.Second
+	// A founding member asks each of the others whether it has run before, and
+	// waits a second for one that is listening but is itself still asking.
+	// Starting them foundingInterval apart avoids that.
+	foundingInterval = 150 * time.Millisecond
+)
+
+// chooseMembership sets the initial cluster of a member that has no data.
+//
+// A member that lost its disk has forgotten its votes and its log, so it must
+// not come back under its old identity. It removes that identity and joins as a
+// new member, which catches up from the others.
+func chooseMembership(ctx context.Context, options Options, settings *embed.Config) error {
+	var founders []string
+	for _, peer := range options.Cluster.Controllers {
+		founders = append(founders, fmt.Sprintf("%s=%s://%s", peer.ID, settings.AdvertisePeerUrls[0].Scheme, peer.StorePeer.Address))
+	}
+	settings.InitialCluster = strings.Join(founders, ",")
+	if wal.Exist(datadir.ToWALDir(settings.Dir)) {
+		return nil
+	}
+	stop, err := announceEmptyDisk(options)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	index := slices.IndexFunc(options.Cluster.Controllers, func(peer config.Controller) bool { return peer.ID == options.Self.ID })
+	peers := slices.Delete(slices.Clone(options.Cluster.Controllers), index, index+1)
+	notice := rate.Sometimes{Interval: 10 * time.Second}
+	for !mayFound(ctx, options, peers) {
+		for _, peer := range peers {
+			if isAnswered, err := joinThrough(ctx, options, peer, settings); isAnswered {
+				return err
+			}
+		}
+		notice.Do(func() { options.Logger.Info("the store directory is empty; waiting for a majority of the controllers") })
+		if !wakeup.Sleep(ctx, probeInterval) {
+			return ctx.Err()
+		}
+	}
+	wakeup.Sleep(ctx, time.Duration(index)*foundingInterval)
+	return ctx.Err()
+}
+
+// joinThrough reports false if peer does not answer, and otherwise tries until
+// the member may start or ctx ends.
+func joinThrough(ctx context.Context, options Options, peer config.Controller, settings *embed.Config) (bool, error) {
+	connection, err := metadata.DialMember(peer.StoreClient.Address, metadata.Options{
+		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(),
+	})
+	if err != nil {
+		return true, err
+	}
+	defer connection.Close()
+	cluster := etcdserverpb.NewClusterClient(connection)
+
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := cluster.MemberList(probeContext, &etcdserverpb.MemberListRequest{})
+	if err != nil {
+		return false, nil
+	}
+	if slices.ContainsFunc(response.Members, func(member *etcdserverpb.Member) bool {
+		return member.Name == settings.Name && len(member.ClientURLs) == 0
+	}) {
+		return true, nil // This is a founder that has never started.
+	}
+	for {
+		// etcd refuses a change until its members have been connected for 5 s.
+		if err = replaceSelf(ctx, cluster, settings); err == nil {
+			options.Logger.Info("joining the store as a new member", "through", peer.ID)
+			return true, nil
+		}
+		options.Logger.Warn("cannot join the store yet; retrying", "through", peer.ID, "error", err)
+		if !wakeup.Sleep(ctx, joinRetryInterval) {
+			return true, err
+		}
+	}
+}
+
+// replaceSelf removes any member with this one's name or address, and adds a new one.
+func replaceSelf(ctx context.Context, cluster etcdserverpb.ClusterClient, settings *embed.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	peerURLs := types.URLs(settings.AdvertisePeerUrls).StringSlice()
+	current, err := cluster.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true}, grpc.WaitForReady(true))
+	if err != nil {
+		return fmt.Errorf("list members: %w", err)
+	}
+	for _, member := range current.Members {
+		if member.Name == settings.Name || slices.Equal(member.PeerURLs, peerURLs) {
+			if _, err := cluster.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: member.ID}); err != nil {
+				return fmt.Errorf("remove member id=%x: %w", member.ID, err)
+			}
+		}
+	}
+	added, err := cluster.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: peerURLs})
+	if err != nil {
+		return fmt.Errorf("add member with peer_urls=%v: %w", peerURLs, err)
+	}
+	var members []string
+	for _, member := range added.Members {
+		name := cmp.Or(member.Name, fmt.Sprintf("%x", member.ID))
+		if member.ID == added.Member.ID {
+			name = settings.Name
+		}
+		members = append(members, name+"="+member.PeerURLs[0])
+	}
+	settings.ClusterState, settings.InitialCluster = embed.ClusterStateFlagExisting, strings.Join(members, ",")
+	return nil
+}

@@ -1,0 +1,36 @@
+package metadata
+
+import (
+	"strconv"
+	"strings"
+)
+
+// The key prefixes and the names below them, as the package comment lists them.
+const (
+	shardsPrefix     = "shards/"
+	routesPrefix     = "routes/"
+	bootPrefix       = "boot/"
+	watermarksPrefix = "watermarks/"
+	controlPrefix    = "control/"
+
+	clusterKey      = routesPrefix + "cluster"
+	identityName    = "identity"
+	recordName      = "record"
+	layoutName      = "layout"
+	primaryName     = "primary"
+	nodesName       = "nodes"
+	unavailableName = "unavailable"
+)
+
+// formatKey returns the key of one of a shard's records. With an empty name it
+// is the prefix of them all.
+func (s *Store) formatKey(prefix string, shard int, name string) string {
+	return s.prefix + prefix + strconv.Itoa(shard) + "/" + name
+}
+
+// parseKey is the inverse of formatKey.
+func (s *Store) parseKey(prefix string, key []byte) (shard int, name string, ok bool) {
+	shardText, name, _ := strings.Cut(strings.TrimPrefix(string(key), s.prefix+prefix), "/")
+	shard, err := strconv.Atoi(shardText)
+	return shard, name, err == nil && shard >= 0
+}

@@ -1,0 +1,131 @@
+// Package metadata keeps a cluster's records in etcd: each shard's record and
+// layout, the routes that clients follow, and the controllers' own records.
+//
+// Keys are below /cascade/v1/CLUSTER/. The prefix carries the format version.
+//
+//	shards/N/identity       the store identity of the shard (S3)
+//	shards/N/record         protocol.ShardRecord
+//	shards/N/layout         Layout
+//	routes/cluster          the shard count
+//	routes/N/primary        the published primary, written with the record
+//	routes/N/nodes          the members in S2 compression, written with the layout
+//	routes/N/unavailable    the members that cannot serve reads
+//	boot/N/NODE             protocol.BootRecord
+//	watermarks/N/           protocol.Watermarks
+//	control/...             the controllers' leader, operations and events
+//
+// Every node watches its own shards/N/ and all of routes/. The routes repeat
+// only the parts of other records that change rarely, so a re-parent or an ack
+// set change is sent to one shard and not to the whole fleet.
+package metadata
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// NodeSpec describes one member of a shard.
+type NodeSpec struct {
+	// ID is unique in the cluster.
+	ID    string `json:"id"`
+	Shard int    `json:"shard"`
+	// Role is RoleVoter, RoleRelay or RoleReader.
+	Role   shard.Role `json:"role"`
+	Host   string     `json:"host"`
+	Zone   string     `json:"zone"`
+	Region string     `json:"region"`
+	// ClientAddress serves RESP, PeerAddress replication, and AdminAddress HTTP.
+	ClientAddress string `json:"client_address"`
+	PeerAddress   string `json:"peer_address"`
+	AdminAddress  string `json:"admin_address"`
+	// Promotable allows a voter to become the primary.
+	Promotable bool `json:"promotable,omitempty"`
+	// Drained keeps the primary role, the ack set, children and clients away.
+	Drained bool `json:"drained,omitempty"`
+}
+
+// Layout is the membership and the tree of one shard. It changes only by
+// compare-and-swap on Revision, which keeps the tree acyclic (T1).
+type Layout struct {
+	Revision int64               `json:"-"`
+	Nodes    map[string]NodeSpec `json:"nodes"`
+	// Parents maps a node to its parent. A node without an entry streams from
+	// the current primary.
+	Parents map[string]string `json:"parents"`
+	// Pins maps a node to the parent that an operator chose. Parents departs
+	// from it only while that parent is unusable.
+	Pins map[string]string `json:"pins"`
+	Rule durability.Rule   `json:"rule"`
+	// PreferredPrimary wins among equally advanced candidates.
+	PreferredPrimary string `json:"preferred_primary,omitempty"`
+	// Paused stops automatic failover and tree repair.
+	Paused bool `json:"paused,omitempty"`
+	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
+	// or 0. A node that has seen only lower epochs missed it, and is fenced.
+	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
+}
+
+// NewLayout returns a layout in which every node streams from the primary.
+func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
+	layout := Layout{Rule: rule}.Clone()
+	for _, node := range nodes {
+		layout.Nodes[node.ID] = node
+	}
+	return layout
+}
+
+// Clone returns a copy whose maps are not nil and may be changed.
+func (l Layout) Clone() Layout {
+	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
+	return l
+}
+
+func cloneMap[V any](source map[string]V) map[string]V {
+	clone := make(map[string]V, len(source))
+	maps.Copy(clone, source)
+	return clone
+}
+
+// Equal reports whether both layouts have the same contents, at any revision.
+func (l Layout) Equal(other Layout) bool {
+	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents)
+}
+
+// HasSameIntent reports whether both layouts are equal apart from Parents,
+// which the planner derives from the other fields and the nodes' health.
+func (l Layout) HasSameIntent(other Layout) bool {
+	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
+		l.RecoveryEpoch == other.RecoveryEpoch && maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
+}
+
+// ListNodes returns the members sorted by ID.
+func (l Layout) ListNodes() []NodeSpec {
+	nodes := make([]NodeSpec, 0, len(l.Nodes))
+	for _, id := range slices.Sorted(maps.Keys(l.Nodes)) {
+		nodes = append(nodes, l.Nodes[id])
+	}
+	return nodes
+}
+
+// BuildPlan returns the part of the layout that the protocol acts on.
+func (l Layout) BuildPlan() shard.Plan {
+	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused}
+	for _, node := range l.ListNodes() {
+		plan.Peers = append(plan.Peers, shard.Peer{
+			ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region,
+			Parent: l.Parents[node.ID], Promotable: node.Promotable, Drained: node.Drained,
+		})
+	}
+	return plan
+}
+
+// ShardView is what a node knows of its own shard. It must not be changed.
+type ShardView struct {
+	Record shard.Record
+	Plan   shard.Plan
+	Nodes  map[string]NodeSpec
+}

@@ -1,0 +1,135 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+var (
+	// ErrNoShardRecord reports that no operator has created the shard (S4).
+	ErrNoShardRecord = errors.New("the store has no shard record: run `cascade bootstrap` for a new cluster, or `cascade recover-store` if the store was lost")
+	// ErrRestoredStore reports a shard record that was written to another etcd
+	// cluster, and so may be out of date (S3).
+	ErrRestoredStore = errors.New("the store was restored from a backup: run `cascade recover-store`")
+)
+
+// primaryRoute is the part of a shard record that the whole fleet watches.
+type primaryRoute struct {
+	Epoch   gtid.Epoch `json:"epoch"`
+	Primary string     `json:"primary"`
+}
+
+// ReadBoot returns, from one linearizable read, what a starting node needs (D1, D2).
+// It and SwapBoot fail at once while either is in flight or backing off.
+func (s *Store) ReadBoot(ctx context.Context, shard int, nodeID string) (view shard.BootView, err error) {
+	err = s.bootThrottle.call(func() error {
+		view, err = s.readBoot(ctx, shard, nodeID)
+		return err
+	})
+	return view, err
+}
+
+func (s *Store) readBoot(ctx context.Context, shardID int, nodeID string) (shard.BootView, error) {
+	response, err := s.run(ctx,
+		clientv3.OpGet(s.formatKey(shardsPrefix, shardID, recordName)),
+		clientv3.OpGet(s.formatKey(bootPrefix, shardID, nodeID)),
+		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, "")))
+	if err != nil {
+		return shard.BootView{}, fmt.Errorf("read boot record of node=%s: %w", nodeID, err)
+	}
+	var watermarks shard.Watermarks
+	record, recordErr := decodeShardRecord(getEntry(response, 0), response.Header)
+	boot, bootErr := decodeBootRecord(getEntry(response, 1))
+	if err := errors.Join(recordErr, bootErr, decode(getEntry(response, 2), &watermarks)); err != nil {
+		return shard.BootView{}, fmt.Errorf("read shard=%d: %w", shardID, err)
+	}
+	return shard.BootView{Record: record, Boot: boot, Watermark: watermarks[nodeID]}, nil
+}
+
+// SwapBoot writes record if the stored one is at record.Revision, and returns
+// the current record in either case. After an error the outcome is unknown.
+func (s *Store) SwapBoot(ctx context.Context, shardID int, nodeID string, record shard.BootRecord) (shard.BootRecord, error) {
+	var response *clientv3.TxnResponse
+	err := s.bootThrottle.call(func() (err error) {
+		response, err = s.commit(ctx, routine, buildSwap(s.formatKey(bootPrefix, shardID, nodeID), record.Revision, encode(record)))
+		return err
+	})
+	if err != nil {
+		return shard.BootRecord{}, fmt.Errorf("swap boot record of node=%s: %w", nodeID, err)
+	}
+	return decodeBootRecord(getSwapResult(response))
+}
+
+// SwapShard writes record if the stored one is at record.Revision and has its
+// StoreID, and returns the current record in either case. It never creates a
+// record (S4). After an error the outcome is unknown.
+func (s *Store) SwapShard(ctx context.Context, shardID int, record shard.Record) (shard.Record, error) {
+	swap := buildSwap(s.formatKey(shardsPrefix, shardID, recordName), record.Revision, encode(record), s.buildPrimaryRoute(shardID, record))
+	// Revisions of a rebuilt store can coincide with those of the lost one.
+	identity := clientv3.Value(s.formatKey(shardsPrefix, shardID, identityName))
+	swap.conditions = append(swap.conditions, clientv3.Compare(identity, "=", record.StoreID))
+	response, err := s.commit(ctx, urgent, swap)
+	if err != nil {
+		return shard.Record{}, fmt.Errorf("swap record of shard=%d at revision=%d: %w", shardID, record.Revision, err)
+	}
+	return decodeShardRecord(getSwapResult(response), response.Header)
+}
+
+// PutWatermarks replaces the shard's watermarks (D2). A late attempt can
+// restore older ones, which only weakens the check until the next call.
+func (s *Store) PutWatermarks(ctx context.Context, shard int, watermarks shard.Watermarks) error {
+	if _, err := s.run(ctx, clientv3.OpPut(s.formatKey(watermarksPrefix, shard, ""), encode(watermarks))); err != nil {
+		return fmt.Errorf("put watermarks of shard=%d: %w", shard, err)
+	}
+	return nil
+}
+
+// ReadWatermarks returns the shard's watermarks, or nil if there are none.
+func (s *Store) ReadWatermarks(ctx context.Context, shard int) (watermarks shard.Watermarks, err error) {
+	response, err := s.run(ctx, clientv3.OpGet(s.formatKey(watermarksPrefix, shard, "")))
+	if err != nil {
+		return nil, fmt.Errorf("read watermarks of shard=%d: %w", shard, err)
+	}
+	err = decode(getEntry(response, 0), &watermarks)
+	return watermarks, err
+}
+
+func (s *Store) buildPrimaryRoute(shard int, record shard.Record) clientv3.Op {
+	return putIfChanged(s.formatKey(routesPrefix, shard, primaryName), encode(primaryRoute{record.PrimaryEpoch, record.Primary}))
+}
+
+// formatStoreID binds a store identity to the etcd cluster that issued header.
+// A backup restored under a new cluster token thereby loses its identity.
+func formatStoreID(header *etcdserverpb.ResponseHeader, nonce string) string {
+	return fmt.Sprintf("%016x-%s", header.ClusterId, nonce)
+}
+
+// decodeShardRecord returns the record even with ErrRestoredStore.
+func decodeShardRecord(entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (shard.Record, error) {
+	if entry == nil {
+		return shard.Record{}, ErrNoShardRecord
+	}
+	record := shard.Record{Revision: entry.ModRevision}
+	if err := decode(entry, &record); err != nil {
+		return shard.Record{}, err
+	}
+	if !strings.HasPrefix(record.StoreID, formatStoreID(header, "")) {
+		return record, ErrRestoredStore
+	}
+	return record, nil
+}
+
+func decodeBootRecord(entry *mvccpb.KeyValue) (shard.BootRecord, error) {
+	record := shard.BootRecord{Revision: entry.GetModRevision()}
+	err := decode(entry, &record)
+	return record, err
+}

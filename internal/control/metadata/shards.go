@@ -1,0 +1,176 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// ErrConflict reports that a record changed after it was read.
+var ErrConflict = errors.New("the record changed concurrently")
+
+// Shard is the stored state of one shard.
+type Shard struct {
+	Record shard.Record
+	Layout Layout
+	// Restored is true if nodes refuse Record with ErrRestoredStore.
+	Restored bool
+}
+
+// Exists reports whether an operator has created the shard.
+func (s Shard) Exists() bool { return s.Record.Revision != 0 }
+
+// CheckRecord returns the reason, if any, why nodes cannot use the shard's record.
+func (s Shard) CheckRecord() error {
+	switch {
+	case !s.Exists():
+		return ErrNoShardRecord
+	case s.Restored:
+		return ErrRestoredStore
+	}
+	return nil
+}
+
+// clusterRecord is written once. Nonce tells a rebuilt store from a lost one.
+type clusterRecord struct {
+	ShardCount int    `json:"shard_count"`
+	Nonce      string `json:"nonce"`
+}
+
+// ReadShards returns every shard that exists, from one linearizable read.
+func (s *Store) ReadShards(ctx context.Context) (map[int]Shard, error) {
+	return s.readShards(ctx, s.prefix+shardsPrefix)
+}
+
+// ReadShard returns one shard, which is zero if it does not exist.
+func (s *Store) ReadShard(ctx context.Context, shard int) (Shard, error) {
+	shards, err := s.readShards(ctx, s.formatKey(shardsPrefix, shard, ""))
+	return shards[shard], err
+}
+
+func (s *Store) readShards(ctx context.Context, prefix string) (map[int]Shard, error) {
+	response, err := s.run(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, fmt.Errorf("read store prefix=%s: %w", prefix, err)
+	}
+	shards := make(map[int]Shard)
+	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
+		if id, name, ok := s.parseKey(shardsPrefix, entry.Key); ok {
+			shard := shards[id]
+			if err := shard.update(name, entry, response.Header); err != nil {
+				return nil, err
+			}
+			shards[id] = shard
+		}
+	}
+	return shards, nil
+}
+
+// update sets the part of the shard that is stored under name.
+func (s *Shard) update(name string, entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (err error) {
+	switch name {
+	case recordName:
+		s.Record, err = decodeShardRecord(entry, header)
+		if s.Restored = errors.Is(err, ErrRestoredStore); s.Restored {
+			return nil
+		}
+	case layoutName:
+		s.Layout = Layout{Revision: entry.ModRevision}
+		err = decode(entry, &s.Layout)
+	}
+	return err
+}
+
+// SwapLayout writes layout if the stored one is at layout.Revision, and
+// otherwise returns ErrConflict.
+func (s *Store) SwapLayout(ctx context.Context, shard int, layout Layout) error {
+	value := encode(layout)
+	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, s.buildNodesRoute(shard, layout))
+	if _, err := s.commitSwap(ctx, swap, value); err != nil {
+		return fmt.Errorf("swap layout of shard=%d at revision=%d: %w", shard, layout.Revision, err)
+	}
+	return nil
+}
+
+// commitSwap returns the revision of value, or ErrConflict if the key has
+// another value. An attempt that lost to an earlier attempt is no conflict.
+func (s *Store) commitSwap(ctx context.Context, swap transaction, value string) (int64, error) {
+	response, err := s.commit(ctx, routine, swap)
+	if err != nil {
+		return 0, err
+	}
+	result := getSwapResult(response)
+	if string(result.GetValue()) != value {
+		return 0, ErrConflict
+	}
+	return result.ModRevision, nil
+}
+
+// InitializeCluster records shardCount, or checks it against the recorded one.
+// It returns the store identity to give shards, which ends in nonce.
+func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce string) (storeID string, err error) {
+	response, err := s.commit(ctx, routine, buildSwap(s.prefix+clusterKey, 0, encode(clusterRecord{shardCount, rand.Text()})))
+	if err != nil {
+		return "", fmt.Errorf("initialize cluster: %w", err)
+	}
+	var cluster clusterRecord
+	if err := decode(getSwapResult(response), &cluster); err != nil {
+		return "", err
+	}
+	if cluster.ShardCount != shardCount {
+		return "", fmt.Errorf("initialize cluster with shard_count=%d: the store has shard_count=%d, which cannot change", shardCount, cluster.ShardCount)
+	}
+	return formatStoreID(response.Header, nonce), nil
+}
+
+// ReplaceShard gives a shard a new identity, record and layout, and deletes
+// its boot records and watermarks. It returns ErrConflict unless the stored
+// record is at record.Revision, where 0 creates the shard.
+//
+// Only an operator's command may call it (S4). If the shard has ever had a
+// primary, its voters must have adopted record.StoreID first (S3).
+func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout Layout) error {
+	value := encode(record)
+	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value,
+		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
+		clientv3.OpPut(s.formatKey(shardsPrefix, shard, layoutName), encode(layout)),
+		clientv3.OpDelete(s.formatKey(bootPrefix, shard, ""), clientv3.WithPrefix()),
+		clientv3.OpDelete(s.formatKey(watermarksPrefix, shard, "")),
+		s.buildPrimaryRoute(shard, record),
+		s.buildNodesRoute(shard, layout))
+	if _, err := s.commitSwap(ctx, swap, value); err != nil {
+		return fmt.Errorf("replace shard=%d: %w", shard, err)
+	}
+	return nil
+}
+
+// PutUnavailable sets ShardRoute.Unavailable of the given shards, in as few
+// transactions as possible: each one sends a message to every node.
+func (s *Store) PutUnavailable(ctx context.Context, nodeIDs map[int][]string) error {
+	var writes []clientv3.Op
+	for shard, ids := range nodeIDs {
+		if key := s.formatKey(routesPrefix, shard, unavailableName); len(ids) == 0 {
+			writes = append(writes, clientv3.OpDelete(key)) // Deleting an absent key wakes no watcher.
+		} else {
+			writes = append(writes, putIfChanged(key, encode(ids)))
+		}
+	}
+	if err := s.runInBatches(ctx, writes); err != nil {
+		return fmt.Errorf("put unavailable nodes: %w", err)
+	}
+	return nil
+}
+
+// buildNodesRoute compresses the members, because draining a zone sends
+// those of every shard to every node.
+func (s *Store) buildNodesRoute(shard int, layout Layout) clientv3.Op {
+	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListNodes())))))
+}

@@ -1,0 +1,91 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// WatchShard calls onChange with the shard's view, once the shard exists, and
+// after each change, until ctx ends. It may skip or repeat a view. After a
+// rebuild of the store a view has another StoreID and an unrelated revision.
+func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardView)) {
+	var current Shard
+	s.watch(ctx, s.formatKey(shardsPrefix, shard, ""), func(changes update) error {
+		if changes.isComplete {
+			current = Shard{}
+		}
+		for _, entry := range changes.entries {
+			_, name, _ := s.parseKey(shardsPrefix, entry.Key)
+			if err := current.update(name, entry, changes.header); err != nil {
+				return err
+			}
+		}
+		if current.CheckRecord() == nil {
+			s.bootThrottle.allowRetry()
+			onChange(ShardView{Record: current.Record, Plan: current.Layout.BuildPlan(), Nodes: current.Layout.Nodes})
+		}
+		return nil
+	})
+}
+
+// WatchRoutes calls onChange with the routes, once the cluster exists, and
+// after each change of them, until ctx ends.
+func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
+	current := &Routes{}
+	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
+		next := &Routes{Shards: slices.Clone(current.Shards)}
+		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {
+			var cluster clusterRecord
+			if err := decode(changes.entries[index], &cluster); err != nil {
+				return err
+			}
+			s.shardCount.Store(int32(cluster.ShardCount))
+			next = NewRoutes(cluster.ShardCount)
+			// While a lost store is rebuilt, the shards that it does not have
+			// yet still serve, on their last known routes.
+			if len(next.Shards) == len(current.Shards) {
+				copy(next.Shards, current.Shards)
+			}
+			for shard := range next.Shards {
+				next.Shards[shard].Unavailable = nil // Its key may have been deleted.
+			}
+		}
+		for _, entry := range changes.entries {
+			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < len(next.Shards) {
+				if err := next.Shards[shard].update(name, entry); err != nil {
+					return err
+				}
+			}
+		}
+		if current = next; len(current.Shards) > 0 {
+			onChange(current)
+		}
+		return nil
+	})
+}
+
+func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
+	return string(entry.Key) == s.prefix+clusterKey
+}
+
+// update sets the part of the route that is stored under name.
+func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
+	switch name {
+	case primaryName:
+		var route primaryRoute
+		err = decode(entry, &route)
+		r.SetPrimary(route.Epoch, route.Primary)
+	case nodesName:
+		r.Nodes = nil // Earlier routes share the old slice.
+		if entry.Value, err = s2.Decode(nil, entry.Value); err == nil {
+			err = decode(entry, &r.Nodes)
+		}
+	case unavailableName:
+		r.Unavailable = nil
+		err = decode(entry, &r.Unavailable)
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+// Package nodeapi defines a node's admin API: its JSON types, a client, and a
+// handler that serves a Node.
+//
+//	GET  /v1/status                 NodeStatus
+//	POST /v1/switchover             SwitchoverRequest -> SwitchoverResult
+//	POST /v1/checksum               ChecksumFrame
+//	GET  /v1/checksum?sequence=N    Checksum
+//	POST /v1/adopt-store            AdoptStoreRequest -> NodeStatus
+package nodeapi
+
+import (
+	"context"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Node is the server side of the API. An error is a refusal and its reason.
+type Node interface {
+	// GetStatus must be quick and must not wait for the disk.
+	GetStatus() NodeStatus
+	// Switchover hands over the primary role, and returns when the successor
+	// is published.
+	Switchover(ctx context.Context, request SwitchoverRequest) (SwitchoverResult, error)
+	// ProposeChecksum commits a frame at which every node checksums its state.
+	ProposeChecksum(ctx context.Context) (gtid.GTID, error)
+	// GetChecksum waits for the checksum at the frame that ends at sequence.
+	GetChecksum(ctx context.Context, sequence gtid.Sequence) (Checksum, error)
+	// AdoptStore durably accepts storeID in place of the node's store identity
+	// (S3). The node stops being the primary, and acknowledges nothing until
+	// it reads a shard record with that identity.
+	AdoptStore(ctx context.Context, storeID string) (NodeStatus, error)
+}
+
+// NodeStatus is a node's report on itself.
+type NodeStatus struct {
+	shard.Status
+	ID          string    `json:"id"`
+	Shard       int       `json:"shard"`
+	AppliedGTID gtid.GTID `json:"applied_gtid"`
+	// LagMs is the age of the node's knowledge of the committed history.
+	LagMs     float64   `json:"lag_ms"`
+	StartedAt time.Time `json:"started_at"`
+	// PID and DataDirectory locate the node on its host.
+	PID           int      `json:"pid"`
+	DataDirectory string   `json:"data_directory"`
+	Counters      Counters `json:"counters"`
+	// Events holds the most recent events, oldest first. The controller polls
+	// every node each second, so a node keeps at most MaxEventCount.
+	Events []shard.Event `json:"events,omitempty"`
+}
+
+// MaxEventCount is the limit on NodeStatus.Events.
+const MaxEventCount = 32
+
+// Counters are totals since the node's process started, except RSSBytes.
+type Counters struct {
+	// Snapshots counts the node's own rebuilds from a snapshot.
+	Snapshots uint64 `json:"snapshots"`
+	// StreamOpens counts the streams that the node opened to a parent.
+	StreamOpens uint64 `json:"stream_opens"`
+	// BytesSent counts replication bytes sent to other nodes.
+	BytesSent  uint64  `json:"bytes_sent"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	RSSBytes   uint64  `json:"rss_bytes"`
+}
+
+// SwitchoverRequest asks a primary to hand over its role.
+type SwitchoverRequest struct {
+	// Target is the successor, or empty for the best eligible voter.
+	Target string `json:"target"`
+	// Epoch, unless 0, is the epoch to end. A primary of another epoch refuses,
+	// so a delayed request cannot start a second switchover.
+	Epoch gtid.Epoch `json:"epoch,omitempty"`
+}
+
+// SwitchoverResult names the published successor.
+type SwitchoverResult struct {
+	Primary string     `json:"primary"`
+	Epoch   gtid.Epoch `json:"epoch"`
+}
+
+// ChecksumFrame names a committed checksum frame.
+type ChecksumFrame struct {
+	GTID gtid.GTID `json:"gtid"`
+}
+
+// Checksum summarizes a node's whole state at GTID.
+type Checksum struct {
+	GTID     gtid.GTID `json:"gtid"`
+	Hash     string    `json:"hash"`
+	KeyCount uint64    `json:"key_count"`
+}
+
+// AdoptStoreRequest names the store identity to adopt.
+type AdoptStoreRequest struct {
+	StoreID string `json:"store_id"`
+}

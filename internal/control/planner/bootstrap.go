@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cascade/internal/control/metadata"
+)
+
+// PlanBootstrap returns the first layout of a shard whose Layout lists only its
+// members and rule. It refuses if a node has data, which a record at epoch 0
+// would deny (S4).
+func PlanBootstrap(shard Shard) (metadata.Layout, error) {
+	for _, node := range shard.Layout.ListNodes() {
+		health := shard.Health[node.ID]
+		if status := health.Status; health.Reachable && (status.Durable.PromisedEpoch > 0 || status.History.Last().Sequence > 0) {
+			return metadata.Layout{}, fmt.Errorf("node=%s has gtid_set=%q and promised_epoch=%d, so the shard is not new; run `cascade recover-store`",
+				node.ID, status.History, status.Durable.PromisedEpoch)
+		}
+	}
+	shard.Layout.PreferredPrimary = chooseFirstPrimary(shard)
+	return buildTree(shard, func(string) bool { return true }), nil
+}
+
+// chooseFirstPrimary rotates over zones and then over their voters by shard ID,
+// so that a new fleet starts balanced.
+func chooseFirstPrimary(shard Shard) string {
+	votersByZone := make(map[string][]string)
+	for _, node := range shard.selectNodes(func(node metadata.NodeSpec) bool { return node.Promotable }) {
+		votersByZone[node.Zone] = append(votersByZone[node.Zone], node.ID)
+	}
+	if len(votersByZone) == 0 {
+		return ""
+	}
+	zones := slices.Sorted(maps.Keys(votersByZone))
+	voters := votersByZone[zones[shard.ID%len(zones)]]
+	return voters[shard.ID/len(zones)%len(voters)]
+}
+
+// buildTree places every node that has no working parent, for a shard whose
+// nodes wait for its record and so cannot report that they serve.
+func buildTree(shard Shard, willServe func(id string) bool) metadata.Layout {
+	shard.Health = make(map[string]Health)
+	for id := range shard.Layout.Nodes {
+		shard.Health[id] = Health{Condition: Down}
+		if willServe(id) {
+			shard.Health[id] = Health{Reachable: true, Condition: Stable}
+		}
+	}
+	return Repair(shard)
+}

@@ -1,0 +1,167 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+)
+
+// SelectShards returns the shards of fleet that a valid request concerns, in order.
+func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int, error) {
+	shardsByNode := make(map[string]int)
+	selected := make(map[int]bool)
+	for id, shard := range fleet {
+		for _, node := range shard.Layout.Nodes {
+			shardsByNode[node.ID] = id
+			if slices.Contains(request.Nodes, node.ID) || request.Target != "" && matchTarget(request.Target)(node) {
+				selected[id] = true
+			}
+			if request.Node != nil {
+				if err := checkDistinct(*request.Node, node); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	for _, id := range request.Nodes {
+		shard, found := shardsByNode[id]
+		isRemoved := request.Kind == adminapi.KindRemoveNode || request.Kind == adminapi.KindReplaceNode
+		if !found && !isRemoved {
+			return nil, fmt.Errorf("the cluster has no node=%q", id)
+		}
+		if found && request.Node != nil && shard != request.Node.Shard {
+			return nil, fmt.Errorf("node=%s is in shard=%d and its replacement in shard=%d", id, shard, request.Node.Shard)
+		}
+	}
+	switch {
+	case request.Node != nil:
+		selected[request.Node.Shard] = true
+	case request.Shard != nil:
+		selected[*request.Shard] = true
+	case request.Target != "" && len(selected) == 0:
+		return nil, fmt.Errorf("the cluster has no host, zone, region or node named target=%q", request.Target)
+	case request.Target == "" && len(request.Nodes) == 0:
+		return slices.Sorted(maps.Keys(fleet)), nil
+	}
+	for id := range selected {
+		if _, found := fleet[id]; !found {
+			return nil, fmt.Errorf("the cluster has no shard=%d", id)
+		}
+	}
+	return slices.Sorted(maps.Keys(selected)), nil
+}
+
+func checkDistinct(added, existing metadata.NodeSpec) error {
+	if added.ID == existing.ID {
+		if added.Shard != existing.Shard {
+			return fmt.Errorf("node=%s already exists in shard=%d", added.ID, existing.Shard)
+		}
+		return nil
+	}
+	for _, address := range []string{added.ClientAddress, added.PeerAddress, added.AdminAddress} {
+		if slices.Contains([]string{existing.ClientAddress, existing.PeerAddress, existing.AdminAddress}, address) {
+			return fmt.Errorf("address=%s belongs to node=%s", address, existing.ID)
+		}
+	}
+	return nil
+}
+
+// PlanSteps returns a step for each of the shards that request concerns. It
+// runs the request's stages on a model in which nodes comply at once, and
+// refuses the whole request if any stage is unsafe on any shard.
+func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.Shard) ([]adminapi.Step, error) {
+	var successors map[int]string
+	if request.Kind == adminapi.KindRebalance {
+		if request.Shard == nil {
+			shards = slices.DeleteFunc(slices.Clone(shards), func(shard Shard) bool { return shard.Layout.Paused })
+		}
+		successors = balancePrimaries(shards, countPrimaries(fleet))
+	}
+	load := countPrimaries(fleet)
+	steps := make([]adminapi.Step, 0, len(shards))
+	var refusals []error
+	for _, shard := range shards {
+		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Successor: successors[shard.ID]}
+		result, err := simulate(shard, buildStages(request, step, load.getCost))
+		if err != nil {
+			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
+			continue
+		}
+		if result.Record.Primary != shard.Record.Primary {
+			step.Successor = result.Record.Primary
+			load.add(shard.Layout.Nodes[shard.Record.Primary], -1)
+			load.add(shard.Layout.Nodes[step.Successor], 1)
+		}
+		step.Changes = DescribeChanges(shard, result)
+		if shard.survivesPrimaryLoss() && !result.survivesPrimaryLoss() {
+			step.Changes = append(step.Changes, "warning: too few voters remain to fail over")
+		}
+		steps = append(steps, step)
+	}
+	if len(refusals) > 0 {
+		return nil, JoinErrors(refusals)
+	}
+	return steps, nil
+}
+
+// JoinErrors returns the first few of a list with one error for each shard.
+func JoinErrors(errs []error) error {
+	const maxCount = 3
+	if len(errs) > maxCount {
+		errs = append(errs[:maxCount:maxCount], fmt.Errorf("and %d more shards", len(errs)-maxCount))
+	}
+	return errors.Join(errs...)
+}
+
+// simulate returns the shard after stages, assuming that no node fails.
+func simulate(shard Shard, stages []Stage) (Shard, error) {
+	if err := shard.CheckRecord(); err != nil {
+		return shard, err
+	}
+	for _, stage := range stages {
+		before := shard
+		var err error
+		if shard.Layout, err = stage.Apply(shard); err != nil {
+			return shard, err
+		}
+		if stage.chooseSuccessor != nil {
+			successor, err := stage.chooseSuccessor(shard)
+			if outage := shard.DescribeOutage(); outage != "" && (err != nil || successor != "") {
+				return shard, fmt.Errorf("a switchover needs a working primary: %s", outage)
+			}
+			if err != nil {
+				return shard, err
+			}
+			if successor != "" {
+				shard.Record.Primary = successor
+			}
+		}
+		shard = shard.assumeCompliance(before)
+	}
+	return shard, nil
+}
+
+// assumeCompliance returns the shard once its nodes have followed the changes since before.
+func (s Shard) assumeCompliance(before Shard) Shard {
+	s.Health = maps.Clone(s.Health)
+	for id := range s.Layout.Nodes {
+		if _, wasMember := before.Layout.Nodes[id]; !wasMember {
+			s.Health[id] = Health{Reachable: true, Condition: Recovering}
+		}
+	}
+	if s.Record.Primary != before.Record.Primary {
+		primary := Health{Reachable: true, Condition: Recovering}
+		primary.Status.State, primary.Status.PrimaryEpoch = shard.StateLeading, s.Record.PrimaryEpoch
+		s.Health[s.Record.Primary] = primary
+	}
+	s.Record.AckSet = convertToMembers(s.selectNodes(func(node metadata.NodeSpec) bool {
+		isJoining := !before.belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
+		return s.belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
+	}))
+	return s
+}

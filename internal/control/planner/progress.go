@@ -1,0 +1,132 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+)
+
+// ListWarnings returns the ways in which the shard falls short of its layout.
+// A shard with none is healthy.
+func ListWarnings(shard Shard) []string {
+	if err := shard.CheckRecord(); err != nil {
+		return []string{err.Error()}
+	}
+	var warnings []string
+	if reason := shard.DescribeOutage(); reason != "" {
+		warnings = append(warnings, "writes are refused: "+reason)
+	} else if pending := shard.describePendingRule(); pending != "" {
+		warnings = append(warnings, pending)
+	}
+	for _, node := range shard.Layout.ListNodes() {
+		if pending := shard.describePendingNode(node); pending != "" && !node.Drained {
+			warnings = append(warnings, pending)
+		}
+	}
+	return warnings
+}
+
+// DescribeOutage says why the shard is not writable, or returns "" if it is.
+func (s Shard) DescribeOutage() string {
+	if s.IsWritable() {
+		return ""
+	}
+	reason := "no primary is published"
+	if s.Record.Primary != "" {
+		reason = "primary " + s.describeState(s.Record.Primary)
+	}
+	missing := s.selectNodes(func(node metadata.NodeSpec) bool {
+		return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable
+	})
+	if len(missing) > 0 {
+		reason += "; missing voters: " + strings.Join(listIDs(missing), ", ")
+	}
+	if s.Layout.Paused {
+		reason += "; automatic failover is paused"
+	}
+	return reason
+}
+
+func (s Shard) describeState(id string) string {
+	health := s.Health[id]
+	switch {
+	case !health.Reachable:
+		return id + " is unreachable"
+	case health.Status.Detail != "":
+		return fmt.Sprintf("%s is %s (%s)", id, health.Status.State, health.Status.Detail)
+	case isFarBehind(health):
+		return fmt.Sprintf("%s is %s with lag_ms=%.0f", id, health.Status.State, health.Status.LagMs)
+	}
+	return fmt.Sprintf("%s is %s", id, health.Status.State)
+}
+
+func (s Shard) describePendingRule() string {
+	if s.Record.Rule == s.Layout.Rule {
+		return ""
+	}
+	return fmt.Sprintf("the primary has not yet changed rule=%s to rule=%s", s.Record.Rule, s.Layout.Rule)
+}
+
+// describePendingNode says what keeps node from being current in its planned
+// position, or returns "" if nothing does.
+func (s Shard) describePendingNode(node metadata.NodeSpec) string {
+	health := s.Health[node.ID]
+	if node.ID == s.Record.Primary {
+		return ""
+	}
+	if !health.Reachable || health.Status.State != shard.StateStreaming || isFarBehind(health) {
+		return s.describeState(node.ID)
+	}
+	if health.Status.Role != node.Role {
+		return fmt.Sprintf("%s has role=%s, not yet role=%s", node.ID, health.Status.Role, node.Role)
+	}
+	return s.describePendingMove(node)
+}
+
+// describePendingMove is describePendingNode for a node that may still lag.
+func (s Shard) describePendingMove(node metadata.NodeSpec) string {
+	health, parent := s.Health[node.ID], s.GetPlannedParent(node.ID)
+	switch {
+	case node.ID == s.Record.Primary:
+		return ""
+	case !health.Reachable:
+		return s.describeState(node.ID)
+	case health.Status.Parent != parent:
+		return strings.TrimSuffix(fmt.Sprintf("%s streams from %s, not from %s: %s",
+			node.ID, cmp.Or(health.Status.Parent, "no parent"), cmp.Or(parent, "a primary"), health.Status.ParentError), ": ")
+	case s.belongsInAckSet(node) && !s.isInAckSet(node.ID):
+		return node.ID + " has not joined the ack set"
+	case !s.belongsInAckSet(node) && s.isInAckSet(node.ID):
+		return node.ID + " has not left the ack set"
+	}
+	return ""
+}
+
+// describePendingDrain says what still depends on node, or returns "" if it can be switched off.
+func (s Shard) describePendingDrain(node metadata.NodeSpec) string {
+	children := s.selectNodes(func(child metadata.NodeSpec) bool {
+		return !child.Drained && s.Health[child.ID].Reachable && s.Health[child.ID].Status.Parent == node.ID
+	})
+	switch {
+	case node.ID == s.Record.Primary:
+		return node.ID + " is still the primary"
+	case s.isInAckSet(node.ID):
+		return node.ID + " has not left the ack set"
+	case len(children) > 0:
+		return node.ID + " still feeds " + strings.Join(listIDs(children), ", ")
+	}
+	return ""
+}
+
+// describeFirst returns the first description that is not empty.
+func describeFirst(nodes []metadata.NodeSpec, describe func(metadata.NodeSpec) string) string {
+	for _, node := range nodes {
+		if description := describe(node); description != "" {
+			return description
+		}
+	}
+	return ""
+}

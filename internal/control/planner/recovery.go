@@ -1,0 +1,234 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	// unfencedEpochMargin is skipped when some voters cannot be asked for their
+	// promises, so that the epochs that they may have used are not used again.
+	unfencedEpochMargin = 1000
+	// recoveredVoterCount is how many voters a forced failover aims for.
+	recoveredVoterCount = 5
+)
+
+// ErrConsentRequired reports a recovery that may lose acknowledged writes.
+var ErrConsentRequired = errors.New("acknowledged writes may be lost; bring the voters back, or pass --accept-data-loss")
+
+// RecoveryPlan is the result of a store recovery or a forced failover (S3).
+type RecoveryPlan struct {
+	// Record lacks a StoreID, and has the Revision of the record that it replaces.
+	Record shard.Record
+	Layout metadata.Layout
+	Report adminapi.Recovery
+}
+
+// NeedsRecovery reports whether the shard has no usable record, a voter has seen
+// a later one, or the last recovery has not produced a primary.
+func NeedsRecovery(shard Shard) bool {
+	isUnfinished := shard.Record.RecoverySource != nil && shard.Record.Primary == ""
+	return shard.CheckRecord() != nil || isUnfinished || slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord)
+}
+
+// contradictsRecord reports whether node is a voter that knows another store,
+// or a later state of this one. The record may also have changed since it was read.
+func (s Shard) contradictsRecord(node metadata.NodeSpec) bool {
+	health := s.Health[node.ID]
+	seen := health.Status.Durable
+	isOtherState := seen.StoreID != s.Record.StoreID || seen.PromisedEpoch > s.Record.Epoch || seen.StoreRevision > s.Record.Revision
+	return health.Reachable && node.Role == shard.RoleVoter && seen.StoreID != "" && isOtherState && !MissedRecovery(s, node.ID)
+}
+
+// RebindSource returns the shard's record with the present incarnation of its
+// recovery source, if that node has taken a new one but still holds exactly
+// history. A node that was restored from a backup does so at its first start.
+func RebindSource(shardView Shard, history gtid.Set) (shard.Record, bool) {
+	record := shardView.Record
+	if record.RecoverySource == nil || record.Primary != "" {
+		return record, false
+	}
+	source := *record.RecoverySource
+	status := shardView.Health[source.ID].Status
+	isRenewed := status.State != shard.StateStarting && status.Durable.StoreID == record.StoreID && status.Durable.Incarnation != source.Incarnation
+	source.Incarnation = status.Durable.Incarnation
+	record.RecoverySource = &source
+	return record, isRenewed && shardView.hasUsableLog(source.ID) && status.History.Equal(history)
+}
+
+// MissedRecovery reports whether node id still belongs to the store from before
+// the shard's last recovery, and must be made to adopt the present one. A node
+// of a later recovery never matches, so a lost store that returns cannot take
+// nodes back.
+func MissedRecovery(shard Shard, id string) bool {
+	health := shard.Health[id]
+	seen := health.Status.Durable
+	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
+		max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch
+}
+
+// PlanRecovery returns a record that makes an ordinary failover continue from
+// the most advanced reachable node. The plan may be stored only if Health holds
+// the replies of nodes that have adopted the new store identity; from ordinary
+// reports it is a preview. watermarks may be nil.
+func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Watermarks) (RecoveryPlan, error) {
+	source, found := shardView.findMostAdvanced()
+	if !found {
+		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
+	}
+	status := shardView.Health[source.ID].Status
+	plan := RecoveryPlan{Report: adminapi.Recovery{
+		Source: source.ID, History: status.History, CurrentAt: status.CurrentAt, MissingVoters: shardView.listMissingVoters(),
+	}}
+	epoch, committed := shardView.Record.Epoch, gtid.Sequence(0)
+	for id, health := range shardView.Health {
+		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch)
+		committed = max(committed, health.Status.Commit, watermarks[id].Sequence)
+	}
+	if len(plan.Report.MissingVoters) > 0 {
+		epoch += unfencedEpochMargin
+		plan.Report.KnownLostCount = uint64(committed - min(committed, status.History.Last().Sequence))
+		if !request.AcceptDataLoss && !request.DryRun {
+			return plan, fmt.Errorf("voters=%v cannot be fenced, and the most advanced node=%s ends at gtid=%s: %w",
+				plan.Report.MissingVoters, source.ID, status.History.Last(), ErrConsentRequired)
+		}
+	}
+
+	plan.Record = shard.Record{
+		Revision: shardView.Record.Revision, Epoch: epoch + 1, PrimaryEpoch: epoch + 1,
+		Configuration:  durability.Configuration{Rule: shardView.Layout.Rule},
+		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
+	}
+	shardView.Record, shardView.Layout = plan.Record, shardView.Layout.Clone()
+	if err := shardView.replaceVoters(source, request.To); err != nil {
+		return plan, err
+	}
+	shardView.Layout.RecoveryEpoch, shardView.Layout.Paused = epoch+1, false
+	plan.Layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })
+	return plan, nil
+}
+
+// hasUsableLog reports whether id answers and holds a prefix of the history.
+func (s Shard) hasUsableLog(id string) bool {
+	health := s.Health[id]
+	return health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding
+}
+
+// findMostAdvanced prefers a voter among equal logs.
+func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
+	for _, node := range s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) }) {
+		order := s.Health[node.ID].Status.History.Last().Compare(s.Health[best.ID].Status.History.Last())
+		if !found || order > 0 || order == 0 && node.Promotable && !best.Promotable {
+			best, found = node, true
+		}
+	}
+	return best, found
+}
+
+// listMissingVoters returns the voters whose logs are unknown. The layout may
+// come from a cluster file that is out of date, so it includes the nodes that
+// others name as their primary, and the nodes outside the layout that a voter feeds.
+func (s Shard) listMissingVoters() []string {
+	isVoter := make(map[string]bool)
+	for id, node := range s.Layout.Nodes {
+		isVoter[id] = isVoter[id] || node.Role == shard.RoleVoter || s.isInAckSet(id)
+		if health := s.Health[id]; health.Reachable && health.Status.Primary != "" {
+			isVoter[health.Status.Primary] = true
+			for _, child := range health.Status.Children {
+				_, isMember := s.Layout.Nodes[child]
+				isVoter[child] = isVoter[child] || !isMember && health.Status.Role == shard.RolePrimary
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isVoter)), func(id string) bool {
+		hasLog := s.hasUsableLog(id) && s.Health[id].Status.History.Last().Sequence > 0
+		return !isVoter[id] || hasLog
+	})
+}
+
+// replaceVoters makes readers of the unreachable voters and a voter of source.
+// If the voters then cannot commit, or target is not one of them, it promotes
+// the nodes nearest to target or source.
+func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
+	anchor, isMember := s.Layout.Nodes[cmp.Or(target, source.ID)]
+	if !isMember || !s.hasUsableLog(anchor.ID) {
+		return fmt.Errorf("target=%s is not a reachable node of this shard with a usable log", target)
+	}
+	for _, node := range s.Layout.ListNodes() {
+		if node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable {
+			setRole(s.Layout, node, shard.RoleReader)
+		}
+	}
+	s.Layout.PreferredPrimary = anchor.ID
+	listVoters := func() []metadata.NodeSpec { return s.selectNodes(s.belongsInAckSet) }
+	isRelocating := anchor.Role != shard.RoleVoter || !s.canMeetRule(listVoters())
+	for _, node := range []metadata.NodeSpec{source, anchor} {
+		if !s.belongsInAckSet(node) || node.ID == target {
+			node.Drained = false
+			setRole(s.Layout, node, shard.RoleVoter)
+		}
+	}
+
+	for isRelocating {
+		voters := listVoters()
+		candidates := s.selectNodes(func(node metadata.NodeSpec) bool {
+			return !s.belongsInAckSet(node) && !node.Drained && s.hasUsableLog(node.ID)
+		})
+		isSufficient := s.canMeetRule(voters)
+		if len(candidates) == 0 && !isSufficient {
+			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; add a node in another zone", listIDs(voters), s.Layout.Rule)
+		}
+		if isSufficient {
+			candidates = slices.DeleteFunc(candidates, func(node metadata.NodeSpec) bool { return node.Region != anchor.Region })
+			if len(candidates) == 0 || len(voters) >= recoveredVoterCount {
+				break
+			}
+		}
+		setRole(s.Layout, slices.MinFunc(candidates, func(a, b metadata.NodeSpec) int {
+			return cmp.Compare(s.getPromotionCost(a, anchor, voters), s.getPromotionCost(b, anchor, voters))
+		}), shard.RoleVoter)
+	}
+	return nil
+}
+
+// getPromotionCost prefers anchor's region unless that leaves the rule unmet,
+// then the zone with the fewest voters, then readers, so that relays keep their job.
+func (s Shard) getPromotionCost(candidate, anchor metadata.NodeSpec, voters []metadata.NodeSpec) int {
+	const unmetRuleCost, remoteCost, zoneCost = 1 << 20, 1 << 10, 2
+	cost := 0
+	if len(voters)+1 >= s.MinAckSetSize && !s.canMeetRule(append(slices.Clone(voters), candidate)) {
+		cost += unmetRuleCost
+	}
+	if candidate.Region != anchor.Region {
+		cost += remoteCost
+	}
+	for _, voter := range voters {
+		if voter.Region == candidate.Region && voter.Zone == candidate.Zone {
+			cost += zoneCost
+		}
+	}
+	if candidate.Role == shard.RoleRelay {
+		cost++
+	}
+	return cost
+}
+
+// buildRecoveryStages makes target, if there is one, the primary of a recovered shard.
+func buildRecoveryStages(target string, getCost successorCost) []Stage {
+	if target == "" {
+		return nil
+	}
+	return []Stage{
+		{describePending: waitForNodes(matchNode(target), Shard.describePendingNode)},
+		buildSwitchover(target, 0, getCost),
+	}
+}

@@ -1,0 +1,107 @@
+package planner
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+var voterIDs = []string{"v1", "v2", "v3", "v4", "v5"}
+
+func extendLog(shard Shard, id string, last gtid.GTID) Shard {
+	return changeHealth(shard, id, func(health *Health) { health.Status.History = health.Status.History.Extend(last) })
+}
+
+func loseStore(shardView Shard) Shard {
+	shardView.Record = shard.Record{}
+	return shardView
+}
+
+func TestStoreRecoveryOutranksEveryPromise(t *testing.T) {
+	shard := extendLog(extendLog(newShard(0), "v2", gtid.GTID{Epoch: 1, Sequence: 500}), "v4", gtid.GTID{Epoch: 3, Sequence: 101})
+	shard = changeHealth(shard, "v5", func(health *Health) { health.Status.Durable.PromisedEpoch = 7 })
+	shard = loseStore(setCondition(shard, Down, "west-reader0"))
+	plan, err := PlanRecovery(adminapi.Request{}, shard, nil)
+	if record := plan.Record; err != nil || record.Epoch != 8 || record.PrimaryEpoch != 8 || record.RecoverySource.ID != "v4" || record.Primary != "" {
+		t.Errorf("PlanRecovery() = %+v, %v; expected epoch 8 and the log of v4, whose last epoch is the highest", record, err)
+	}
+	if _, err := PlanBootstrap(shard); err == nil {
+		t.Error("PlanBootstrap accepted a shard whose nodes have data")
+	}
+}
+
+func TestRecoveryWithoutEveryVotersLogNeedsConsent(t *testing.T) {
+	shard := loseStore(newShard(0))
+	for name, damaged := range map[string]Shard{
+		"unreachable":             setCondition(shard, Down, "v3"),
+		"empty":                   changeHealth(shard, "v3", func(health *Health) { health.Status.History = gtid.Set{} }),
+		"errant":                  changeHealth(shard, "v3", func(health *Health) { health.Status.Durable.Errant = true }),
+		"not in the cluster file": changeHealth(shard, "v1", func(health *Health) { health.Status.Children = []string{"v2", "v6"} }),
+		"primary by promotion": changeHealth(setCondition(shard, Down, "east-reader0"), "v2", func(health *Health) {
+			health.Status.Primary = "east-reader0"
+		}),
+	} {
+		if plan, err := PlanRecovery(adminapi.Request{}, damaged, nil); !errors.Is(err, ErrConsentRequired) || len(plan.Report.MissingVoters) != 1 {
+			t.Errorf("with a voter that is %s, PlanRecovery() = %+v, %v; expected ErrConsentRequired", name, plan.Report, err)
+		}
+	}
+}
+
+func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
+	shardView := extendLog(setCondition(newShard(0), Down, voterIDs...), "east-relay2", gtid.GTID{Epoch: 1, Sequence: 120})
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, AcceptDataLoss: true, To: "west-relay1"}
+	plan, err := PlanRecovery(request, shardView, shard.Watermarks{"v2": {Sequence: 150}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := plan.Report; report.Source != "east-relay2" || report.KnownLostCount != 30 || !slices.Equal(report.MissingVoters, voterIDs) {
+		t.Errorf("report=%+v; expected source east-relay2, 30 lost transactions and five missing voters", report)
+	}
+	if plan.Record.Epoch <= unfencedEpochMargin || plan.Record.Revision != shardView.Record.Revision {
+		t.Errorf("record=%+v; expected the old revision, and an epoch that the missing voters cannot have used", plan.Record)
+	}
+	recovered := Shard{Shard: metadata.Shard{Record: plan.Record, Layout: plan.Layout}, Health: shardView.Health, MinAckSetSize: 2}
+	recovered.Record.StoreID = "recovered"
+	voters := recovered.selectNodes(recovered.belongsInAckSet)
+	isMisplaced := func(voter metadata.NodeSpec) bool { return voter.Region != "west" && voter.ID != "east-relay2" }
+	if len(voters) != recoveredVoterCount || !recovered.canMeetRule(voters) || slices.ContainsFunc(voters, isMisplaced) {
+		t.Errorf("voters=%v; expected the source and four nodes of region west", listIDs(voters))
+	}
+
+	returned := setCondition(recovered, Stable, "v1")
+	if !MissedRecovery(returned, "v1") {
+		t.Error("the old primary would not be fenced on its return")
+	}
+	// The lost store's controllers must not take back a node of the recovered shard.
+	lost := changeHealth(newShard(0), "west-relay1", func(health *Health) {
+		health.Status.Durable = shard.DurableState{StoreID: "recovered", PromisedEpoch: plan.Record.Epoch}
+	})
+	if lost.Layout.RecoveryEpoch = 1; MissedRecovery(lost, "west-relay1") {
+		t.Error("an older store would fence a node of a newer one")
+	}
+}
+
+func TestRebindSourceRequiresSameLog(t *testing.T) {
+	shard := loseStore(newShard(0))
+	plan, err := PlanRecovery(adminapi.Request{}, shard, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shard.Record, shard.Record.StoreID = plan.Record, "store"
+	if _, isChanged := RebindSource(shard, plan.Report.History); isChanged {
+		t.Error("RebindSource changed the record of an unchanged source")
+	}
+	shard = changeHealth(shard, plan.Report.Source, func(health *Health) { health.Status.Durable.Incarnation = "second" })
+	if record, isChanged := RebindSource(shard, plan.Report.History); !isChanged || record.RecoverySource.Incarnation != "second" {
+		t.Errorf("RebindSource() = %+v, %t; expected the new incarnation", record.RecoverySource, isChanged)
+	}
+	shard = changeHealth(shard, plan.Report.Source, func(health *Health) { health.Status.History = gtid.Set{} })
+	if _, isChanged := RebindSource(shard, plan.Report.History); isChanged {
+		t.Error("RebindSource accepted a source that lost its log")
+	}
+}

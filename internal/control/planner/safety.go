@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+)
+
+// canMeetRule reports whether voters, with one of them as the primary, form an
+// ack set that the layout's rule and A1 allow.
+func (s Shard) canMeetRule(voters []metadata.NodeSpec) bool {
+	configuration := durability.Configuration{AckSet: convertToMembers(voters), Rule: s.Layout.Rule}
+	return len(voters) >= s.MinAckSetSize && slices.ContainsFunc(voters, func(primary metadata.NodeSpec) bool {
+		configuration.Primary = primary.ID
+		return primary.Promotable && configuration.IsSatisfiable()
+	})
+}
+
+func convertToMembers(voters []metadata.NodeSpec) []durability.Member {
+	members := make([]durability.Member, len(voters))
+	for index, voter := range voters {
+		members[index] = durability.Member{ID: voter.ID, Zone: voter.Zone, Region: voter.Region}
+	}
+	return members
+}
+
+// listAvailableVoters returns the working members of the ack set that the layout keeps in it.
+func (s Shard) listAvailableVoters() []metadata.NodeSpec {
+	return s.selectNodes(func(node metadata.NodeSpec) bool {
+		return s.belongsInAckSet(node) && s.isAcknowledging(node.ID) && s.isUsable(node.ID)
+	})
+}
+
+// checkAvailability refuses a change that takes a working voter away, or
+// changes the rule, and leaves voters that cannot commit. Other changes are
+// allowed even on a shard that is already blocked.
+func checkAvailability(before, after Shard) error {
+	remaining := after.listAvailableVoters()
+	if len(remaining) >= len(before.listAvailableVoters()) && after.Layout.Rule == before.Layout.Rule || after.canMeetRule(remaining) {
+		return nil
+	}
+	var locations []string
+	for _, voter := range remaining {
+		locations = append(locations, fmt.Sprintf("%s(%s/%s)", voter.ID, voter.Region, voter.Zone))
+	}
+	return fmt.Errorf("writes would stop: the working voters=%v cannot meet rule=%s with min_ack_set_size=%d and a promotable primary",
+		locations, after.Layout.Rule, after.MinAckSetSize)
+}
+
+// survivesPrimaryLoss reports whether the other available voters could commit.
+func (s Shard) survivesPrimaryLoss() bool {
+	return s.canMeetRule(slices.DeleteFunc(s.listAvailableVoters(), func(voter metadata.NodeSpec) bool {
+		return voter.ID == s.Record.Primary
+	}))
+}

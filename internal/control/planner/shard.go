@@ -1,0 +1,110 @@
+// Package planner decides what a shard should look like: its tree, the stages
+// of an operator's request, and whether that request is safe. Every function is
+// a pure function of the stored state and of the nodes' reports; the
+// controller does the I/O.
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Shard is everything that the planner knows about one shard.
+type Shard struct {
+	ID int
+	metadata.Shard
+	// Health has an entry for each node that was polled. It must not be changed.
+	Health map[string]Health
+	// MinAckSetSize is the size below which a primary keeps its ack set (A1).
+	MinAckSetSize int
+}
+
+// Health is the controller's view of one node.
+type Health struct {
+	// Reachable is true if the node answered the latest poll. Otherwise Error
+	// says why not, and Status is its last answer, if any.
+	Reachable bool
+	Error     string
+	Status    nodeapi.NodeStatus
+	Condition Condition
+}
+
+// IsWritable reports whether the published primary answers and can commit.
+func (s Shard) IsWritable() bool {
+	primary := s.Health[s.Record.Primary]
+	return primary.Reachable && primary.Status.State == shard.StateLeading &&
+		primary.Status.PrimaryEpoch == s.Record.PrimaryEpoch
+}
+
+// GetPlannedParent returns the node that id should stream from, or "" for the primary.
+func (s Shard) GetPlannedParent(id string) string {
+	if id == s.Record.Primary {
+		return ""
+	}
+	return cmp.Or(s.Layout.Parents[id], s.Record.Primary)
+}
+
+// getRoot returns the primary, or before the first one the node expected to be.
+func (s Shard) getRoot() string {
+	return cmp.Or(s.Record.Primary, s.Layout.PreferredPrimary)
+}
+
+func (s Shard) isInAckSet(id string) bool {
+	_, found := s.Record.FindMember(id)
+	return found
+}
+
+// belongsInAckSet reports whether the layout lets the primary count node (T1).
+func (s Shard) belongsInAckSet(node metadata.NodeSpec) bool {
+	parent := s.GetPlannedParent(node.ID)
+	return node.Role == shard.RoleVoter && !node.Drained && (parent == "" || parent == s.Record.Primary)
+}
+
+// isAcknowledging reports whether id is in the ack set, or is current with the
+// primary and so about to be added, as a slower voter is just after a switchover.
+func (s Shard) isAcknowledging(id string) bool {
+	status := s.Health[id].Status
+	return s.isInAckSet(id) || status.State == shard.StateStreaming && status.Parent == s.Record.Primary
+}
+
+// isUsable reports whether id serves now.
+func (s Shard) isUsable(id string) bool {
+	return s.Health[id].Condition >= Recovering
+}
+
+// listPath returns id and its planned ancestors, ending below the primary.
+func (s Shard) listPath(id string) []string {
+	var path []string
+	for ; id != "" && id != s.getRoot() && !slices.Contains(path, id); id = s.Layout.Parents[id] {
+		path = append(path, id)
+	}
+	return path
+}
+
+// countChildren counts the nodes other than excluded that the layout puts under parentID.
+func (s Shard) countChildren(parentID, excluded string) int {
+	count := 0
+	for id, parent := range s.Layout.Parents {
+		if parent == parentID && id != excluded {
+			count++
+		}
+	}
+	return count
+}
+
+// selectNodes returns the nodes that match, sorted by ID.
+func (s Shard) selectNodes(matches func(metadata.NodeSpec) bool) []metadata.NodeSpec {
+	return slices.DeleteFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return !matches(node) })
+}
+
+func listIDs(nodes []metadata.NodeSpec) []string {
+	ids := make([]string, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.ID
+	}
+	return ids
+}

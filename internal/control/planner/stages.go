@@ -1,0 +1,263 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// BuildStages returns the stages of one step of a valid request, in order. For
+// a recovery they are those that follow the publication of a primary.
+func BuildStages(request adminapi.Request, step adminapi.Step) []Stage {
+	return buildStages(request, step, func(voter metadata.NodeSpec) int {
+		if voter.ID == step.Successor {
+			return 0
+		}
+		return 1
+	})
+}
+
+func buildStages(request adminapi.Request, step adminapi.Step, getCost successorCost) []Stage {
+	isNamed := func(node metadata.NodeSpec) bool { return slices.Contains(request.Nodes, node.ID) }
+	switch request.Kind {
+	case adminapi.KindReparent:
+		return []Stage{buildReparent(isNamed, request.To)}
+	case adminapi.KindSwitchover:
+		return []Stage{buildSwitchover(request.To, step.Epoch, getCost)}
+	case adminapi.KindDrain:
+		return []Stage{buildDrain(matchTarget(request.Target), getCost)}
+	case adminapi.KindUndrain:
+		return []Stage{buildUndrain(matchTarget(request.Target))}
+	case adminapi.KindRebalance:
+		if step.Successor == "" {
+			return []Stage{buildRebalance()}
+		}
+		return []Stage{buildSwitchover(step.Successor, step.Epoch, getCost), buildRebalance()}
+	case adminapi.KindAddNode:
+		return []Stage{buildAddition(*request.Node)}
+	case adminapi.KindRemoveNode:
+		return []Stage{buildDrain(isNamed, getCost), buildRemoval(isNamed)}
+	case adminapi.KindReplaceNode:
+		return []Stage{buildAddition(*request.Node), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
+	case adminapi.KindSetRole:
+		leaving := func(node metadata.NodeSpec) bool { return isNamed(node) && request.Role != shard.RoleVoter }
+		return []Stage{{chooseSuccessor: replacePrimary(leaving, getCost)}, buildRoleChange(isNamed, request.Role)}
+	case adminapi.KindSetRule:
+		return []Stage{buildRuleChange(request.Rule)}
+	case adminapi.KindPause, adminapi.KindResume:
+		return []Stage{{edit: func(shard *Shard) error {
+			shard.Layout.Paused = request.Kind == adminapi.KindPause
+			return nil
+		}}}
+	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
+		return buildRecoveryStages(request.To, getCost)
+	}
+	return nil
+}
+
+// selector picks the nodes that a request names.
+type selector = func(metadata.NodeSpec) bool
+
+func matchNode(id string) selector {
+	return func(node metadata.NodeSpec) bool { return node.ID == id }
+}
+
+func matchTarget(target string) selector {
+	return func(node metadata.NodeSpec) bool {
+		return slices.Contains([]string{node.ID, node.Host, node.Zone, node.Region}, target)
+	}
+}
+
+// editNodes returns an edit that applies change to each selected node.
+func editNodes(isSelected selector, change func(shard *Shard, node metadata.NodeSpec) error) func(*Shard) error {
+	return func(shard *Shard) error {
+		for _, node := range shard.selectNodes(isSelected) {
+			if err := change(shard, node); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// waitForNodes returns a condition that holds when describe is empty for each selected node.
+func waitForNodes(isSelected selector, describe func(Shard, metadata.NodeSpec) string) func(Shard) (string, error) {
+	return func(shard Shard) (string, error) {
+		return describeFirst(shard.selectNodes(isSelected), func(node metadata.NodeSpec) string { return describe(shard, node) }), nil
+	}
+}
+
+func buildReparent(isSelected selector, to string) Stage {
+	return Stage{
+		edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error { return shard.moveNode(node, to) }),
+		describePending: func(shard Shard) (string, error) {
+			for _, node := range shard.selectNodes(isSelected) {
+				pin := shard.Layout.Pins[node.ID]
+				for _, id := range []string{node.ID, pin} {
+					if shard.Health[id].Condition == Down {
+						return "", fmt.Errorf("%s; the move takes effect when it returns", shard.describeState(id))
+					}
+				}
+				if pin != "" && shard.Layout.Parents[node.ID] != pin {
+					return fmt.Sprintf("%s moves under %s once that node is stable and the rule allows it", node.ID, pin), nil
+				}
+			}
+			return waitForNodes(isSelected, Shard.describePendingMove)(shard)
+		},
+	}
+}
+
+// moveNode pins node under to, or unpins it for ToAuto.
+func (s *Shard) moveNode(node metadata.NodeSpec, to string) error {
+	pin, isPinned := s.Layout.Pins[node.ID]
+	// The primary is where the planner puts a voter, and a pin to its ID would
+	// take the voter out of the ack set at the next failover.
+	isReturningVoter := node.Role == shard.RoleVoter && (to == adminapi.ToPrimary || to == s.Record.Primary && pin != to)
+	switch {
+	case to == node.ID:
+		return fmt.Errorf("node=%s cannot be its own parent", node.ID)
+	case to == adminapi.ToAuto || isReturningVoter:
+		if isPinned {
+			delete(s.Layout.Pins, node.ID)
+			delete(s.Layout.Parents, node.ID)
+		}
+		return nil
+	case node.ID == s.Record.Primary:
+		return fmt.Errorf("node=%s is the primary and has no parent; switch over first", node.ID)
+	case to == adminapi.ToPrimary:
+		to = ""
+	}
+	if isPinned && pin == to {
+		return nil
+	}
+	if err := s.checkParent(node, to); err != nil {
+		return err
+	}
+	s.Layout.Pins[node.ID] = to
+	setParent(s.Layout, node.ID, to)
+	return nil
+}
+
+func (s Shard) checkParent(child metadata.NodeSpec, parentID string) error {
+	parent, isMember := s.Layout.Nodes[parentID]
+	switch {
+	case !s.Health[child.ID].Reachable:
+		return fmt.Errorf("node %s", s.describeState(child.ID))
+	case parentID == "":
+		return nil
+	case !isMember:
+		return fmt.Errorf("parent=%s is not a node of this shard", parentID)
+	case parent.Drained:
+		return fmt.Errorf("parent=%s is drained", parentID)
+	case slices.Contains(s.listPath(parentID), child.ID):
+		return fmt.Errorf("parent=%s is below node=%s, so the move would create a cycle", parentID, child.ID)
+	case !s.Health[parentID].Reachable || findOutcome(s, parentID) == Down:
+		return fmt.Errorf("parent %s", s.describeState(parentID))
+	}
+	return nil
+}
+
+func setDrained(isSelected selector, isDrained bool) func(*Shard) error {
+	return editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+		node.Drained = isDrained
+		shard.Layout.Nodes[node.ID] = node
+		return nil
+	})
+}
+
+func buildDrain(isSelected selector, getCost successorCost) Stage {
+	return Stage{
+		edit:            setDrained(isSelected, true),
+		chooseSuccessor: replacePrimary(isSelected, getCost),
+		describePending: waitForNodes(isSelected, Shard.describePendingDrain),
+	}
+}
+
+func buildUndrain(isSelected selector) Stage {
+	return Stage{edit: setDrained(isSelected, false), describePending: waitForNodes(isSelected, Shard.describePendingNode)}
+}
+
+func buildRebalance() Stage {
+	return Stage{
+		edit: func(shard *Shard) error {
+			shard.Layout = Rebalance(*shard)
+			return nil
+		},
+		describePending: func(shard Shard) (string, error) {
+			isWorking := func(node metadata.NodeSpec) bool { return shard.isUsable(node.ID) }
+			return waitForNodes(isWorking, Shard.describePendingMove)(shard)
+		},
+	}
+}
+
+func buildAddition(added metadata.NodeSpec) Stage {
+	return Stage{
+		edit: func(shard *Shard) error {
+			existing, isMember := shard.Layout.Nodes[added.ID]
+			if existing.Drained = added.Drained; isMember && existing != added {
+				return fmt.Errorf("node=%s already exists with another role, location or address; remove it first", added.ID)
+			}
+			if !isMember {
+				shard.Layout.Nodes[added.ID] = added
+			}
+			return nil
+		},
+		describePending: waitForNodes(matchNode(added.ID), Shard.describePendingNode),
+	}
+}
+
+func buildRemoval(isSelected selector) Stage {
+	return Stage{edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+		if !node.Drained || shard.isInAckSet(node.ID) {
+			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
+		}
+		delete(shard.Layout.Nodes, node.ID)
+		return nil
+	})}
+}
+
+func buildRoleChange(isSelected selector, role shard.Role) Stage {
+	return Stage{
+		edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+			if node.Role == role {
+				return nil
+			}
+			if node.ID == shard.Record.Primary {
+				return fmt.Errorf("node=%s became the primary; repeat the command", node.ID)
+			}
+			setRole(shard.Layout, node, role)
+			return nil
+		}),
+		describePending: waitForNodes(isSelected, func(shard Shard, node metadata.NodeSpec) string {
+			if !shard.Health[node.ID].Reachable && !shard.belongsInAckSet(node) && !shard.isInAckSet(node.ID) {
+				return "" // It takes the role when it returns.
+			}
+			return shard.describePendingNode(node)
+		}),
+	}
+}
+
+// setRole changes node's role, and returns the choice of its parent to the planner.
+func setRole(layout metadata.Layout, node metadata.NodeSpec, role shard.Role) {
+	node.Role, node.Promotable = role, role == shard.RoleVoter
+	layout.Nodes[node.ID] = node
+	delete(layout.Pins, node.ID)
+	delete(layout.Parents, node.ID)
+}
+
+func buildRuleChange(rule durability.Rule) Stage {
+	return Stage{
+		edit: func(shard *Shard) error {
+			shard.Layout.Rule = rule
+			return nil
+		},
+		describePending: func(shard Shard) (string, error) {
+			return cmp.Or(shard.describePendingRule(), shard.DescribeOutage()), nil
+		},
+	}
+}

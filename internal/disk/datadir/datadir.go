@@ -1,0 +1,160 @@
+// Package datadir manages a node's data directory: its lock, its identity, the
+// protocol's durable state, and the replacement of its data by a snapshot.
+//
+//	lock            held by the running node
+//	identity        cluster, shard, node, machine and this file's fingerprint
+//	state.0 state.1 two copies of the protocol's durable state
+//	log/ storage/   the replication log and the storage engine
+//	discard/        truncated frames (F6)
+//	staging/        a snapshot being received, with its own log/ and storage/
+//	exports/        snapshots being sent
+//	quarantine/     foreign, corrupt and errant data, kept for an operator
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	lockName       = "lock"
+	identityName   = "identity"
+	logName        = "log"
+	storageName    = "storage"
+	discardName    = "discard"
+	stagingName    = "staging"
+	exportsName    = "exports"
+	quarantineName = "quarantine"
+)
+
+// Layout names the parts of a data directory, or of its staging directory or
+// one of its quarantine entries, which are laid out alike.
+type Layout struct {
+	FS   vfs.FS
+	Path string
+}
+
+// LogPath returns the directory of the replication log.
+func (l Layout) LogPath() string { return l.join(logName) }
+
+// StoragePath returns the directory of the storage engine.
+func (l Layout) StoragePath() string { return l.join(storageName) }
+
+// DiscardPath returns the directory of truncated frames.
+func (l Layout) DiscardPath() string { return l.join(discardName) }
+
+// StagingPath returns the directory that receives a snapshot.
+func (l Layout) StagingPath() string { return l.join(stagingName) }
+
+// ExportsPath returns the directory of the snapshots being sent.
+func (l Layout) ExportsPath() string { return l.join(exportsName) }
+
+func (l Layout) join(names ...string) string {
+	return l.FS.PathJoin(append([]string{l.Path}, names...)...)
+}
+
+// Options names a data directory and the node that must own it.
+type Options struct {
+	FS        vfs.FS
+	Path      string
+	ClusterID string
+	Shard     int
+	NodeID    string
+	// MachineID defaults to the contents of /etc/machine-id on FS.
+	MachineID string
+	Logger    *slog.Logger
+}
+
+// Directory is a locked data directory. It is safe for concurrent use.
+type Directory struct {
+	Layout
+	logger *slog.Logger
+	lock   io.Closer
+
+	// writeMutex serializes changes; mutex guards record and is not held during I/O.
+	writeMutex sync.Mutex
+	mutex      sync.Mutex
+	record     stateRecord
+}
+
+// Open locks the directory at options.Path, creating it if needed. It moves
+// the data of another cluster or shard to quarantine, clears the incarnation if
+// the directory is a copy or another node's (D2), and finishes an interrupted
+// InstallStaging or Quarantine.
+func Open(options Options) (*Directory, error) {
+	d := &Directory{Layout: Layout{options.FS, options.Path}, logger: options.Logger}
+	if d.logger == nil {
+		d.logger = slog.New(slog.DiscardHandler)
+	}
+	err := fsutil.CreateDirectory(d.FS, d.Path)
+	if err != nil {
+		return nil, fmt.Errorf("create data_directory=%s: %w", d.Path, err)
+	}
+	if d.lock, err = d.FS.Lock(d.join(lockName)); err != nil {
+		return nil, fmt.Errorf("lock data_directory=%s: %w; stop the process that uses it", d.Path, err)
+	}
+	if err = d.load(options); err == nil {
+		err = d.finishReplacement()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open data_directory=%s: %w", d.Path, err), d.lock.Close())
+	}
+	return d, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// State returns the last saved state, which is zero for an empty disk.
+func (d *Directory) State() shard.DurableState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.record.State
+}
+
+// SaveState atomically and durably replaces the state.
+func (d *Directory) SaveState(state shard.DurableState) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	return d.saveRecord(stateRecord{State: state, Replacement: d.record.Replacement})
+}
+
+func (d *Directory) load(options Options) error {
+	expected := Identity{ClusterID: options.ClusterID, Shard: options.Shard, NodeID: options.NodeID, MachineID: options.MachineID}
+	if expected.MachineID == "" {
+		expected.MachineID = readMachineID(d.FS)
+	}
+	recorded, isOriginal, err := d.readIdentity()
+	if err != nil && !isMissingOrCorrupt(err) {
+		return err
+	}
+	if err != nil || recorded.ClusterID != expected.ClusterID || recorded.Shard != expected.Shard {
+		if err := d.quarantineForeignData(recorded); err != nil {
+			return err
+		}
+		if err := d.saveRecord(stateRecord{}); err != nil {
+			return err
+		}
+		return d.writeIdentity(expected)
+	}
+	if err := d.loadRecord(); err != nil || isOriginal && recorded == expected {
+		return err
+	}
+	d.logger.Warn("data directory is a copy or belongs to another node or machine; taking a new incarnation",
+		"data_directory", d.Path, "is_copy", !isOriginal, "recorded_node", recorded.NodeID,
+		"is_same_machine", recorded.MachineID == expected.MachineID)
+	record := d.record
+	record.State.Incarnation = ""
+	if err := d.saveRecord(record); err != nil {
+		return err
+	}
+	return d.writeIdentity(expected)
+}

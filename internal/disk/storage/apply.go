@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// activeMemtable is the writer's side of the memtable that receives writes.
+type activeMemtable struct {
+	table *memtable
+	// elements is nil until an element is written.
+	elements *elementOverlay
+	// sizeLimit is the memory size at which the memtable is frozen.
+	sizeLimit int
+	startTime time.Time
+	// pending is the batch of writes whose table positions are being prefetched.
+	pending []pendingWrite
+}
+
+type pendingWrite struct {
+	entry
+	writeset.Write
+}
+
+// Apply applies committed frames, which must continue from Applied. It blocks
+// if flushes or compactions have fallen behind. Only one goroutine may call it.
+// It keeps no reference to frames.
+func (e *Engine) Apply(frames []frame.Frame) error {
+	for _, next := range frames {
+		if err := e.applyFrame(next); err != nil {
+			return fmt.Errorf("apply frame at position=%s: %w", next.Position(), err)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) applyFrame(source frame.Frame) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := context.Cause(e.ctx); err != nil {
+		return err
+	}
+	if applied := e.Applied().Position(); source.Previous() != applied {
+		return fmt.Errorf("previous=%s differs from applied=%s", source.Previous(), applied)
+	}
+	var payload []byte
+	if source.Kind() == frame.KindTransactions {
+		payload = source.Payload()
+	}
+	if err := e.makeRoom(len(payload)); err != nil {
+		return err
+	}
+	next := *e.current.Load()
+	next.checkpoint, next.sequence = next.checkpoint.Extend(source.Position()), source.Position().Sequence
+	if err := e.active.applyPayload(payload, &next); err != nil {
+		e.fail(err) // The tables hold part of the frame, which no view shows.
+		return err
+	}
+	e.current.Store(&next)
+	return nil
+}
+
+// applyPayload adds the writes of payload to the tables, and updates next to show them.
+func (a *activeMemtable) applyPayload(payload []byte, next *view) error {
+	a.table.populateArena(len(payload))
+	hasElements := false
+	for len(payload) > 0 {
+		var write writeset.Write
+		size := write.Decode(payload)
+		if size == 0 {
+			return fmt.Errorf("%w: invalid write at remaining_size=%d", writeset.ErrCorrupt, len(payload))
+		}
+		switch write.Kind {
+		case writeset.Put, writeset.PutRecord, writeset.Delete:
+			hash := next.hasher.hashKey(write.Key)
+			a.table.prefetchSlot(hash)
+			next.cache.prefetch(hash)
+			if a.pending = append(a.pending, pendingWrite{entry{hash, payload[:size]}, write}); len(a.pending) == prefetchBatchSize {
+				a.insertPending(next.cache, next.sequence)
+			}
+		case writeset.PutElement, writeset.DeleteElement, writeset.DeleteElementRange:
+			if hasElements = true; a.elements == nil {
+				a.elements = newElementOverlay()
+			}
+			a.elements.applyWrite(&write)
+		case writeset.EndTransaction:
+		}
+		payload = payload[size:]
+	}
+	a.insertPending(next.cache, next.sequence)
+
+	if hasElements {
+		next.active.elements = a.elements.clone()
+	}
+	next.active.arenaSize, next.active.memorySize = a.table.arenaSize, a.table.arenaSize+a.table.indexSize
+	if a.elements != nil {
+		next.active.memorySize += a.elements.memorySize
+	}
+	return nil
+}
+
+func (a *activeMemtable) insertPending(values *cache, sequence gtid.Sequence) {
+	for index := range a.pending {
+		a.table.prefetchWrite(a.pending[index].hash)
+	}
+	for index := range a.pending {
+		write := &a.pending[index]
+		values.update(write.hash, write.Key, write.Value, write.Kind == writeset.Put, sequence)
+		a.table.insert(write.hash, write.Key, write.encoded)
+	}
+	clear(a.pending)
+	a.pending = a.pending[:0]
+}
+
+// makeRoom ensures that the active memtable can take a payload of payloadSize.
+func (e *Engine) makeRoom(payloadSize int) error {
+	hasRoom := func(current *view) bool {
+		return current.active.memorySize < e.active.sizeLimit && e.active.table.canHold(payloadSize)
+	}
+	if hasRoom(e.current.Load()) {
+		return nil
+	}
+	start := time.Now()
+	err := e.waitForFlush(func(current *view) bool { return current.frozen.table == nil || hasRoom(current) })
+	e.stallTime.Add(int64(time.Since(start)))
+	if err == nil && !hasRoom(e.current.Load()) {
+		e.rotateMemtable(payloadSize)
+	}
+	return err
+}
+
+// rotateMemtable hands the active memtable to the flusher, unless nothing has
+// been applied to it, and starts one that can take a payload of payloadSize.
+// No memtable may be frozen.
+func (e *Engine) rotateMemtable(payloadSize int) {
+	e.replaceVersion(func(next *view) {
+		if next.sequence > e.Durable() {
+			next.frozen, next.frozenCheckpoint = next.active, next.checkpoint
+		}
+		e.applyRate.Store(int64(float64(next.active.arenaSize) / max(time.Since(e.active.startTime), time.Millisecond).Seconds()))
+		next.active = e.startMemtable(payloadSize)
+	})
+	e.active.table.release()
+}
+
+// startMemtable replaces e.active. The caller releases the new table.
+func (e *Engine) startMemtable(payloadSize int) memtableView {
+	tuning := e.options.tuning
+	e.active = activeMemtable{
+		table: e.memtables.acquire(payloadSize),
+		// Replicas receive the same frames. Random limits keep them from
+		// flushing at the same moment, which would slow a whole quorum.
+		sizeLimit: tuning.memtableSize - rand.N(tuning.memtableSize/4),
+		startTime: time.Now(),
+		pending:   e.active.pending,
+	}
+	e.flushTimer.Reset(tuning.flushInterval - rand.N(tuning.flushInterval/2))
+	return memtableView{table: e.active.table}
+}

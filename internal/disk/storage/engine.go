@@ -1,0 +1,271 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Engine is the committed state of one replica. As a Reader it is safe for
+// concurrent use and never waits for Apply. Each call reads one committed
+// prefix, at least as new as an AppliedSequence that was read before it.
+type Engine struct {
+	options   Options
+	lock      *pebble.Lock
+	files     *fileStore
+	catalog   *catalog
+	memtables memtablePool
+
+	// ctx ends at the first failure or at Close; its cause is the sticky error.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// workers counts the background goroutines.
+	workers sync.WaitGroup
+	// versions counts the sets of tables that views still use.
+	versions sync.WaitGroup
+
+	current  atomic.Pointer[view]
+	isClosed atomic.Bool
+	// flushWaiterCount is the number of goroutines that wait for a flush.
+	flushWaiterCount atomic.Int32
+	// applyRate is the rate, in bytes per second, at which the last memtable filled.
+	applyRate       atomic.Int64
+	stallTime       atomic.Int64
+	cacheUndersized wakeup.Signal
+
+	// Locks are taken in the order flushMutex, commitMutex, mutex.
+
+	// flushMutex is held during a flush, and guards records.
+	flushMutex sync.Mutex
+	records    recordWriter
+	// commitMutex serialises changes to the catalog.
+	commitMutex sync.Mutex
+	// mutex serialises changes to current, and guards active. It is never held
+	// during I/O.
+	mutex sync.Mutex
+	// changed is signalled when the tables of current change or ctx ends.
+	changed    sync.Cond
+	active     activeMemtable
+	flushTimer *time.Timer
+}
+
+// Open opens or creates the engine in options.Directory.
+func Open(options Options) (*Engine, error) {
+	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New()}
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.changed.L = &e.mutex
+	e.memtables.arenaCapacity = e.options.tuning.memtableSize
+	if err := e.open(); err != nil {
+		e.cancel(ErrClosed)
+		return nil, fmt.Errorf("open storage directory=%s: %w", options.Directory, err)
+	}
+	context.AfterFunc(e.ctx, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.changed.Broadcast()
+	})
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runMaintenance} {
+		e.workers.Go(func() { e.fail(work()) })
+	}
+	return e, nil
+}
+
+func (e *Engine) open() error {
+	options := e.options
+	if options.MemoryBudget < MinMemoryBudget {
+		return fmt.Errorf("memory_budget=%d is below the minimum of %d bytes", options.MemoryBudget, MinMemoryBudget)
+	}
+	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
+		return err
+	}
+	lock, err := pebble.LockDirectory(options.Directory, options.FS)
+	if err != nil {
+		return err
+	}
+	db, err := openPebble(options, lock, e.fail)
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	e.lock = lock
+	e.files = &fileStore{fs: options.FS, directory: options.Directory, logger: options.Logger, fail: e.fail}
+	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
+	contents, err := e.catalog.load(e.ctx)
+	e.publishFirstView(contents)
+	if err == nil {
+		_, err = e.adjustSummaries()
+	}
+	if err != nil {
+		return errors.Join(err, e.releaseResources())
+	}
+	return nil
+}
+
+// publishFirstView takes over the references to the files of contents.
+func (e *Engine) publishFirstView(contents diskContents) {
+	if count := len(contents.recordFiles); count > 0 {
+		e.records.nextAddress = contents.recordFiles[count-1].Address + contents.recordFiles[count-1].Size
+	}
+	e.flushTimer = time.NewTimer(e.options.tuning.flushInterval)
+	first := &view{
+		checkpoint: contents.checkpoint,
+		sequence:   contents.checkpoint.Position().Sequence,
+		hasher:     e.options.tuning.keyHasher,
+		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
+		active:     e.startMemtable(0),
+		disk:       e.newDiskState(contents),
+	}
+	e.retainTables(first)
+	e.current.Store(first)
+	for _, table := range first.listResources() {
+		table.release()
+	}
+	for _, file := range contents.listFiles() {
+		file.release()
+	}
+}
+
+// retainTables gives next a new version, which keeps its tables alive.
+func (e *Engine) retainTables(next *view) {
+	releaseTables := retainAll(next.listResources())
+	e.versions.Add(1)
+	// The last release may be a reader's, which must not wait for munmap or unlink.
+	next.version = newStripedResource(func() {
+		go func() {
+			defer e.versions.Done()
+			releaseTables()
+		}()
+	})
+}
+
+// replaceVersion publishes a view in which edit has replaced some tables. The
+// caller holds e.mutex.
+func (e *Engine) replaceVersion(edit func(next *view)) {
+	previous := e.current.Load()
+	next := *previous
+	edit(&next)
+	e.retainTables(&next)
+	e.current.Store(&next)
+	previous.version.retire()
+	e.changed.Broadcast()
+}
+
+// acquireView returns the current view. The caller releases it.
+func (e *Engine) acquireView() (pinnedView, error) {
+	for !e.isClosed.Load() {
+		current := e.current.Load()
+		if reference := current.version.tryRetain(); reference != nil {
+			return pinnedView{current, reference}, nil
+		}
+	}
+	return pinnedView{}, ErrClosed
+}
+
+// waitUntil waits with e.mutex held until isReady, a failure or Close.
+func (e *Engine) waitUntil(isReady func(*view) bool) error {
+	for e.ctx.Err() == nil && !isReady(e.current.Load()) {
+		e.changed.Wait()
+	}
+	return context.Cause(e.ctx)
+}
+
+// fail stops all writing. Nothing that failed is retried (D5).
+func (e *Engine) fail(err error) {
+	if e.ctx.Err() == nil {
+		e.options.Logger.Error("storage failed", "directory", e.options.Directory, "error", err)
+	}
+	e.cancel(err)
+}
+
+// Close flushes and closes the engine. It interrupts checksums, and waits for
+// reads in progress and for snapshots to be closed.
+func (e *Engine) Close() error {
+	if e.isClosed.Swap(true) {
+		return ErrClosed
+	}
+	err := e.Flush()
+	e.cancel(ErrClosed)
+	e.workers.Wait()
+	return errors.Join(err, e.releaseResources())
+}
+
+func (e *Engine) releaseResources() error {
+	e.mutex.Lock() // Waits for an Apply that races with Close.
+	e.current.Load().version.retire()
+	e.mutex.Unlock()
+	e.versions.Wait()
+	e.memtables.replaceSpare(nil)
+	return errors.Join(e.records.seal(), e.catalog.db.Close(), e.lock.Close())
+}
+
+// Applied returns the end of the last applied frame.
+func (e *Engine) Applied() gtid.Checkpoint { return e.current.Load().checkpoint }
+
+// AppliedSequence returns the last applied sequence.
+func (e *Engine) AppliedSequence() gtid.Sequence { return e.current.Load().sequence }
+
+// Durable returns a sequence that survives a crash. The log must be retained
+// after it. It trails AppliedSequence by at most two memtables, and a write
+// starts to be flushed within 30 seconds.
+func (e *Engine) Durable() gtid.Sequence { return e.current.Load().disk.checkpoint.Position().Sequence }
+
+// View calls read with a Reader of one committed prefix, which is valid until
+// read returns. A View costs two atomic operations and blocks nothing.
+func (e *Engine) View(read func(Reader) error) error {
+	current, err := e.acquireView()
+	if err != nil {
+		return err
+	}
+	defer current.release()
+	return read(current.view)
+}
+
+// Get implements Reader.
+func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
+	current, err := e.acquireView()
+	if err != nil {
+		return buffer, false, err
+	}
+	defer current.release()
+	return current.Get(key, buffer)
+}
+
+// Prefetch starts loading into the CPU cache what a Get of each key will need,
+// so that the misses overlap. It reads no file and changes no result.
+func (e *Engine) Prefetch(keys [][]byte) {
+	if current, err := e.acquireView(); err == nil {
+		defer current.release()
+		current.prefetchKeys(keys)
+	}
+}
+
+// GetElement implements Reader.
+func (e *Engine) GetElement(key, buffer []byte) (value []byte, found bool, err error) {
+	err = e.View(func(reader Reader) error {
+		buffer, found, err = reader.GetElement(key, buffer)
+		return err
+	})
+	return buffer, found, err
+}
+
+// IterateElements implements Reader.
+func (e *Engine) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	return e.View(func(reader Reader) error { return reader.IterateElements(lower, upper, reverse, visit) })
+}
+
+// ScanKeys implements Reader.
+func (e *Engine) ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
+	err = e.View(func(reader Reader) error {
+		next, err = reader.ScanKeys(cursor, count, visit)
+		return err
+	})
+	return next, err
+}

@@ -1,0 +1,202 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+	"unsafe"
+
+	"example.com/cascade/internal/disk/storage/offheap"
+	"example.com/cascade/internal/model/writeset"
+)
+
+const (
+	// linkSize is the size of the offset that precedes each write in the arena.
+	linkSize = 4
+	// maxArenaExpansion bounds the arena bytes per payload byte: the shortest
+	// write of a key takes two.
+	maxArenaExpansion = (linkSize + 2) / 2
+	slotSize          = 8
+	minSlotCount      = 512
+	// tagMask selects the bits of a hash that a slot keeps.
+	tagMask = math.MaxUint32 << 32
+)
+
+// memtable holds recent writes to keys. One goroutine inserts while others
+// read without locks.
+//
+// Writes are appended to an arena, each after a link to the previous write of
+// its key. The arena's size at a frame boundary therefore identifies a
+// version of the whole table: a reader ignores the writes beyond it.
+type memtable struct {
+	resource
+	arena []byte
+	index atomic.Pointer[slotTable]
+
+	// The remaining fields belong to the inserting goroutine.
+	arenaSize int
+	// populatedSize is the end of the arena's huge pages. They start after the
+	// first huge page's worth, so that a barely used memtable stays small.
+	populatedSize int
+	keyCount      int
+	// inlineSize estimates the bytes that a flush keeps in the run itself.
+	inlineSize int64
+	// indexMemory includes outgrown indexes, which readers may still be using.
+	indexMemory [][]byte
+	indexSize   int
+}
+
+// slotTable is a hash table with linear probing. A slot holds a tag and the
+// arena offset of a key's newest write, or zero. Slots are nearly in hash order.
+type slotTable []atomic.Uint64
+
+func (s slotTable) getHomeIndex(hash uint64) int { return scaleHash(hash&tagMask, len(s)) }
+
+func (s slotTable) getNextIndex(index int) int {
+	if index+1 == len(s) {
+		return 0
+	}
+	return index + 1
+}
+
+func newMemtable(arenaCapacity int) *memtable {
+	m := &memtable{arena: offheap.Reserve(arenaCapacity), populatedSize: offheap.HugePageSize}
+	m.index.Store(m.allocateIndex(minSlotCount))
+	return m
+}
+
+func (m *memtable) allocateIndex(slotCount int) *slotTable {
+	memory := offheap.Allocate(slotCount * slotSize)
+	m.indexMemory = append(m.indexMemory, memory)
+	m.indexSize += len(memory)
+	slots := slotTable(unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), slotCount))
+	return &slots
+}
+
+// recycle returns an empty memtable that takes over the arena and the index.
+// No reader may be using m.
+func (m *memtable) recycle() *memtable {
+	last := len(m.indexMemory) - 1
+	for _, outgrown := range m.indexMemory[:last] {
+		offheap.Free(outgrown)
+	}
+	clear(m.indexMemory[last])
+	recycled := &memtable{arena: m.arena, populatedSize: m.populatedSize, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
+	recycled.index.Store(m.index.Load())
+	return recycled
+}
+
+func (m *memtable) freeMemory() {
+	for _, memory := range append(m.indexMemory, m.arena) {
+		offheap.Free(memory)
+	}
+}
+
+// canHold reports whether the arena has room for the writes of any payload of payloadSize.
+func (m *memtable) canHold(payloadSize int) bool {
+	return m.arenaSize+maxArenaExpansion*payloadSize <= len(m.arena)
+}
+
+// populateArena maps the pages for the next payloadSize bytes.
+func (m *memtable) populateArena(payloadSize int) {
+	for ; m.populatedSize < m.arenaSize+payloadSize; m.populatedSize += offheap.HugePageSize {
+		offheap.Populate(m.arena[m.populatedSize:min(m.populatedSize+offheap.HugePageSize, len(m.arena))])
+	}
+}
+
+// prefetchSlot starts loading the slot for hash into the CPU cache.
+func (m *memtable) prefetchSlot(hash uint64) {
+	slots := *m.index.Load()
+	prefetchLine(unsafe.Pointer(&slots[slots.getHomeIndex(hash)]))
+}
+
+// prefetchWrite starts loading the write that findSlot will compare with.
+func (m *memtable) prefetchWrite(hash uint64) {
+	slots := *m.index.Load()
+	if slot := slots[slots.getHomeIndex(hash)].Load(); slot != 0 && slot&tagMask == hash&tagMask {
+		prefetchLine(unsafe.Pointer(&m.arena[uint32(slot)]))
+	}
+}
+
+// findSlot returns the slot of key and the offset of its newest write, or an
+// empty slot and zero.
+func (m *memtable) findSlot(hash uint64, key []byte) (*atomic.Uint64, int) {
+	slots := *m.index.Load()
+	for index := slots.getHomeIndex(hash); ; index = slots.getNextIndex(index) {
+		slot := slots[index].Load()
+		if slot == 0 {
+			return &slots[index], 0
+		}
+		if slot&tagMask == hash&tagMask {
+			var write writeset.Write
+			if write.Decode(m.arena[uint32(slot):]); string(write.Key) == string(key) {
+				return &slots[index], int(uint32(slot))
+			}
+		}
+	}
+}
+
+// insert adds the encoded write of key.
+func (m *memtable) insert(hash uint64, key, encoded []byte) {
+	slot, previous := m.findSlot(hash, key)
+	binary.LittleEndian.PutUint32(m.arena[m.arenaSize:], uint32(previous))
+	offset := m.arenaSize + linkSize
+	m.arenaSize = offset + copy(m.arena[offset:], encoded)
+	slot.Store(hash&tagMask | uint64(offset))
+	if previous == 0 {
+		if encoded[0] != byte(writeset.PutRecord) {
+			m.inlineSize += int64(len(encoded))
+		}
+		if m.keyCount++; m.keyCount > len(*m.index.Load())*3/4 {
+			m.growIndex()
+		}
+	}
+}
+
+func (m *memtable) growIndex() {
+	previous := *m.index.Load()
+	slots := m.allocateIndex(2 * len(previous))
+	for previousIndex := range previous {
+		if slot := previous[previousIndex].Load(); slot != 0 {
+			index := slots.getHomeIndex(slot)
+			for (*slots)[index].Load() != 0 {
+				index = slots.getNextIndex(index)
+			}
+			(*slots)[index].Store(slot)
+		}
+	}
+	m.index.Store(slots)
+}
+
+// memtableView is a memtable, and the writes to elements that accompany it,
+// as of one frame boundary. The zero memtableView is empty.
+type memtableView struct {
+	table      *memtable
+	arenaSize  int
+	elements   *elementOverlay
+	memorySize int
+}
+
+func (v *memtableView) prefetchSlot(hash uint64) {
+	if v.table != nil {
+		v.table.prefetchSlot(hash)
+	}
+}
+
+// findVisible follows links from offset to the newest write in the view, or to zero.
+func (v *memtableView) findVisible(offset int) int {
+	for offset > v.arenaSize {
+		offset = int(binary.LittleEndian.Uint32(v.table.arena[offset-linkSize:]))
+	}
+	return offset
+}
+
+// get sets write to the newest write of key, if there is one.
+func (v *memtableView) get(hash uint64, key []byte, write *writeset.Write) (found bool) {
+	if v.table == nil {
+		return false
+	}
+	_, offset := v.table.findSlot(hash, key)
+	offset = v.findVisible(offset)
+	return offset > 0 && write.Decode(v.table.arena[offset:]) > 0
+}

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sort"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// recordLocation is the position and size of a record in the concatenation of
+// all record files, without their headers.
+type recordLocation struct {
+	address int64
+	size    int
+}
+
+// recordFileInfo is a record file's record in the catalog.
+type recordFileInfo struct {
+	Number uint64 `json:"number"`
+	// Address is that of the first record.
+	Address int64 `json:"address"`
+	// Size counts the committed bytes after the header. A crash may leave more.
+	Size    int64         `json:"size"`
+	Garbage recordGarbage `json:"garbage"`
+}
+
+// recordGarbage describes the records of a file to which no run points any
+// more. The digest lets a checksum read the file sequentially and subtract them.
+type recordGarbage struct {
+	Size   int64  `json:"size"`
+	Digest digest `json:"digest"`
+}
+
+// recordFile is an append-only file of PutRecord writes, each followed by a
+// CRC-32C. It is never rewritten, and is removed when all of it is garbage.
+type recordFile struct {
+	recordFileInfo
+	file *dataFile
+}
+
+// recordFiles is in address order.
+type recordFiles []recordFile
+
+func (r recordFiles) findFile(address int64) *recordFile {
+	return &r[sort.Search(len(r), func(index int) bool { return r[index].Address > address })-1]
+}
+
+// resolveEntry sets write to the write that source stands for. It reads the
+// record of a pointer into buffer.
+func (r recordFiles) resolveEntry(source entry, write *writeset.Write, buffer *[]byte) error {
+	if !source.isPointer() {
+		write.Decode(source.encoded)
+		return nil
+	}
+	location := source.getLocation()
+	file := r.findFile(location.address)
+	*buffer = resizeBuffer(*buffer, location.size)
+	if err := file.file.readAt(*buffer, fileHeaderSize+location.address-file.Address); err != nil {
+		return err
+	}
+	return file.decodeRecord(location.address, *buffer, write)
+}
+
+func (f *recordFile) decodeRecord(address int64, record []byte, write *writeset.Write) error {
+	size := len(record) - checksumSize
+	if computeCRC(uint64(address), record[:size]) != binary.LittleEndian.Uint32(record[size:]) {
+		return f.file.reportCorruption("checksum mismatch in the record at offset=%d", fileHeaderSize+address-f.Address)
+	}
+	write.Decode(record)
+	return nil
+}
+
+// scanRecords visits every record of the file, garbage included.
+func (f *recordFile) scanRecords(visit func(*writeset.Write) error) error {
+	var write writeset.Write
+	scanner := bufio.NewScanner(io.NewSectionReader(f.file.handle, fileHeaderSize, f.Size))
+	scanner.Buffer(make([]byte, min(f.Size, 1<<20)), frame.MaxPayloadSize+checksumSize+1)
+	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
+		if size := write.Decode(data) + checksumSize; size > checksumSize && size <= len(data) {
+			return size, data[:size], nil
+		}
+		return 0, nil, nil
+	})
+	address := f.Address
+	for ; scanner.Scan(); address += int64(len(scanner.Bytes())) {
+		if err := f.decodeRecord(address, scanner.Bytes(), &write); err != nil {
+			return err
+		}
+		if err := visit(&write); err != nil {
+			return err
+		}
+	}
+	if err := scanner.Err(); err != nil && !errors.Is(err, bufio.ErrTooLong) {
+		return err
+	}
+	if address != f.Address+f.Size {
+		return f.file.reportCorruption("invalid record at offset=%d", fileHeaderSize+address-f.Address)
+	}
+	return nil
+}
+
+// recordWriter appends to the newest record file, across flushes.
+type recordWriter struct {
+	store *fileStore
+	// output is nil if the next record starts a new file.
+	output      *fileWriter
+	fileAddress int64
+	nextAddress int64
+}
+
+// appendRecord appends an encoded PutRecord.
+func (w *recordWriter) appendRecord(encoded []byte, pacer *pacer) (location recordLocation, err error) {
+	if w.output == nil {
+		if w.output, err = w.store.createFile(recordSuffix, pacer); err != nil {
+			return location, err
+		}
+		w.fileAddress = w.nextAddress
+	}
+	w.output.pacer = pacer
+	location = recordLocation{w.nextAddress, len(encoded) + checksumSize}
+	w.nextAddress += int64(location.size)
+	var checksum [checksumSize]byte
+	binary.LittleEndian.PutUint32(checksum[:], computeCRC(uint64(location.address), encoded))
+	if err := w.output.write(encoded); err != nil {
+		return location, err
+	}
+	return location, w.output.write(checksum[:])
+}
+
+// sync makes the appended records durable and returns their file, which the
+// caller releases.
+func (w *recordWriter) sync() (*recordFile, error) {
+	if err := w.output.sync(); err != nil {
+		return nil, err
+	}
+	w.output.buffer = nil // An idle engine holds no buffer.
+	file, err := w.store.openFile(w.output.number, recordSuffix, w.output.size)
+	if err != nil {
+		return nil, err
+	}
+	return &recordFile{recordFileInfo{Number: w.output.number, Address: w.fileAddress, Size: w.nextAddress - w.fileAddress}, file}, nil
+}
+
+// seal ends the current file, which then never changes.
+func (w *recordWriter) seal() error {
+	if w.output == nil {
+		return nil
+	}
+	defer func() { w.output = nil }()
+	return w.output.handle.Close()
+}

@@ -1,0 +1,260 @@
+// Package wal implements the replication log, a node's only write-ahead log.
+//
+// The log is a chain of segment files, and its newest frames are also kept in
+// memory. Each segment's header names its predecessor and the checkpoint at
+// which that predecessor ends. A segment is written by one process, front to
+// back, and never reopened for writing. Rotation, Truncate, Reset and recovery
+// are therefore the same atomic step: sync the header of a new segment.
+//
+// A sync marker follows each fdatasync. An invalid record with a marker after
+// it was once durable, so the log is damaged (D2); without one it is a torn tail.
+//
+// The package starts no goroutine and uses no clock or randomness, so that the
+// simulator can run it. A Log is safe for concurrent use.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+)
+
+var (
+	// ErrPurged means that the log no longer holds the requested frames.
+	ErrPurged = errors.New("frames were purged from the log")
+	// ErrNotFrameBoundary means that no frame of the log ends at a sequence.
+	ErrNotFrameBoundary = errors.New("no frame ends at that sequence")
+	// ErrTruncated means that a cursor's position was removed from the log.
+	ErrTruncated = errors.New("cursor position was truncated")
+	// ErrNotSuccessor means that a frame does not follow the log's last frame.
+	ErrNotSuccessor = errors.New("frame does not follow the end of the log")
+	// ErrCorrupt marks file contents that fail validation.
+	ErrCorrupt = errors.New("corrupt log")
+	// ErrClosed means that the log is closed.
+	ErrClosed = errors.New("log is closed")
+	// ErrReadOnly means that the log was opened by OpenReadOnly.
+	ErrReadOnly = errors.New("log is read-only")
+)
+
+const (
+	defaultRetentionSize = 8 << 30
+	defaultCacheSize     = 16 << 20
+	// maxDefaultSegmentSize bounds what Open and a seek must read.
+	maxDefaultSegmentSize = 32 << 20
+)
+
+// Options configures a Log. A zero size selects the default.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// DiscardDirectory receives the frames that Truncate removes.
+	DiscardDirectory string
+	// SegmentSize is the size in bytes at which a segment is full.
+	SegmentSize int64
+	// CacheSize bounds the bytes of synced frames kept in memory.
+	CacheSize int64
+	// RetentionSize is the size in bytes above which Maintain purges segments.
+	RetentionSize int64
+	// VerifyAfter lets Open skip the segments that end at or before it, which
+	// cursors verify as they read. A node passes the sequence that its storage
+	// has applied. Zero verifies the whole log.
+	VerifyAfter gtid.Sequence
+	// OnDamage, unless nil, is called before Open repairs a damaged log, which
+	// erases the evidence. A voter durably drops its incarnation there (D2).
+	OnDamage func() error
+}
+
+func (o Options) applyDefaults() Options {
+	o.RetentionSize = cmp.Or(o.RetentionSize, defaultRetentionSize)
+	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
+	o.SegmentSize = cmp.Or(o.SegmentSize, min(max(o.RetentionSize/8, minSpareSize), maxDefaultSegmentSize))
+	return o
+}
+
+// segment is a file of the log. It ends at the base of its successor.
+type segment struct {
+	header
+	// seekPoints holds the first record and then, for a segment written by
+	// this process, a record every seekInterval bytes.
+	seekPoints []location
+	fileSize   int64
+	// isCached is set while the page cache may hold the written file.
+	isCached bool
+	// isCorrupt is set once a cursor has failed to read the segment.
+	isCorrupt bool
+}
+
+func (s *segment) getBaseSequence() gtid.Sequence { return s.base.History.Last().Sequence }
+
+// Log is an open replication log.
+type Log struct {
+	options Options
+	damaged bool
+
+	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close.
+	maintenanceMutex sync.Mutex
+
+	// writeMutex serializes writes, and guards the next two fields.
+	writeMutex sync.Mutex
+	// writer is nil in a read-only or closed log.
+	writer *segmentWriter
+	// obsolete lists the files to remove once a newer segment is durable.
+	obsolete []segmentNumber
+
+	// mutex guards the remaining fields. It is never held during I/O.
+	mutex    sync.Mutex
+	segments []*segment
+	last     gtid.Checkpoint
+	synced   gtid.Checkpoint
+	// tail holds the newest frames, including every unsynced one.
+	tail         []frame.Frame
+	tailSize     int64
+	unsyncedSize int
+	// spares are files without a header, in ascending order of number.
+	spares     []spare
+	nextNumber segmentNumber
+	activity   activity
+	// hasProvisionalDiscards is false if DiscardDirectory is known to have none.
+	hasProvisionalDiscards bool
+	// err is the first write error, or why the log accepts no writes.
+	err error
+}
+
+// Damaged reports whether Open found that a synced frame fails validation. The
+// log then ends before that frame.
+func (l *Log) Damaged() bool { return l.damaged }
+
+// IsCorruptAfter reports whether a cursor has failed to read a segment that
+// holds frames after sequence. Opening the log again finds the damage (D2).
+func (l *Log) IsCorruptAfter(sequence gtid.Sequence) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	first := max(l.countSegmentsBefore(sequence+1)-1, 0)
+	return l.synced.Position().Sequence > sequence && slices.ContainsFunc(l.segments[first:], func(s *segment) bool { return s.isCorrupt })
+}
+
+// Last returns the end of the last appended frame.
+func (l *Log) Last() gtid.Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.last.Position()
+}
+
+// History returns the GTIDs of all appended frames, purged ones included.
+func (l *Log) History() gtid.Set {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.last.History
+}
+
+// Synced returns the sequence up to which the log is durable.
+func (l *Log) Synced() gtid.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.synced.Position().Sequence
+}
+
+// Base returns the sequence after which frames are readable.
+func (l *Log) Base() gtid.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getBase().Sequence
+}
+
+// UnsyncedSize returns the bytes of the frames that are not yet durable. The
+// caller bounds the log's memory by pausing Append while it is high.
+func (l *Log) UnsyncedSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.unsyncedSize
+}
+
+// Size returns the bytes that the log's segments take on disk.
+func (l *Log) Size() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.sumFileSizes()
+}
+
+// Append adds f to the end of the log, in memory only, and keeps a reference to it.
+func (l *Log) Append(f frame.Frame) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.err != nil {
+		return l.err
+	}
+	if f.Previous() != l.last.Position() {
+		return fmt.Errorf("append frame with previous=%s to log with last=%s: %w", f.Previous(), l.last.Position(), ErrNotSuccessor)
+	}
+	l.last = l.last.Extend(f.Position())
+	l.tail = append(l.tail, f)
+	l.tailSize += int64(len(f))
+	l.unsyncedSize += len(f)
+	return nil
+}
+
+// Contains reports whether a frame of the log ends at position. It returns
+// ErrPurged if the history has that GTID but the hash is no longer known. It
+// reads the disk for a position before the in-memory tail.
+func (l *Log) Contains(position gtid.Position) (bool, error) {
+	if !l.History().Contains(position.GTID) {
+		return false, nil
+	}
+	if position.Sequence == 0 {
+		return position.Hash == 0, nil
+	}
+	cursor, err := l.NewCursor(position.Sequence)
+	if errors.Is(err, ErrNotFrameBoundary) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer cursor.Close()
+	return cursor.Position() == position, nil
+}
+
+func (l *Log) getBase() gtid.Position {
+	if len(l.segments) == 0 {
+		return l.synced.Position()
+	}
+	return l.segments[0].base.Position()
+}
+
+func (l *Log) sumFileSizes() (size int64) {
+	for _, s := range l.segments {
+		size += s.fileSize
+	}
+	return size
+}
+
+// searchTail returns the index of the first frame in memory that ends after sequence.
+func (l *Log) searchTail(sequence gtid.Sequence) int {
+	return sort.Search(len(l.tail), func(index int) bool { return l.tail[index].Position().Sequence > sequence })
+}
+
+// countSegmentsBefore returns how many segments have a base below sequence.
+func (l *Log) countSegmentsBefore(sequence gtid.Sequence) int {
+	return sort.Search(len(l.segments), func(index int) bool { return l.segments[index].getBaseSequence() >= sequence })
+}
+
+// evictTail drops the oldest synced frames from memory, down to CacheSize.
+func (l *Log) evictTail() {
+	for l.tailSize-int64(l.unsyncedSize) > l.options.CacheSize {
+		l.tailSize -= int64(len(l.tail[0]))
+		l.tail[0] = nil
+		l.tail = l.tail[1:]
+	}
+}
+
+func (l *Log) getPath(number segmentNumber) string {
+	return l.options.FS.PathJoin(l.options.Directory, number.formatName())
+}

@@ -1,0 +1,225 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// readOnlyAttemptCount bounds how often OpenReadOnly reads a log that is changing.
+const readOnlyAttemptCount = 4
+
+// Open opens the log in options.Directory, or creates an empty one. It drops a
+// torn tail and syncs the frames that it keeps.
+func Open(options Options) (*Log, error) {
+	l := &Log{options: options.applyDefaults(), hasProvisionalDiscards: true}
+	if err := l.open(); err != nil {
+		if l.writer != nil {
+			err = errors.Join(err, l.writer.file.Close())
+		}
+		return nil, fmt.Errorf("open log in directory=%s: %w", options.Directory, err)
+	}
+	return l, nil
+}
+
+// OpenReadOnly returns the log as it is now, and changes no file. Another
+// process may be writing it; cursors then fail if their segment is purged.
+func OpenReadOnly(options Options) (*Log, error) {
+	for attempt := 1; ; attempt++ {
+		l := &Log{options: options.applyDefaults(), err: ErrReadOnly}
+		// A concurrent writer can look like damage, or remove a listed file.
+		err := l.recover()
+		if (l.damaged || errors.Is(err, fs.ErrNotExist)) && attempt < readOnlyAttemptCount {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read log in directory=%s: %w", options.Directory, err)
+		}
+		return l, nil
+	}
+}
+
+func (l *Log) open() error {
+	if err := fsutil.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
+		return err
+	}
+	if err := l.options.FS.RemoveAll(l.options.FS.PathJoin(l.options.Directory, spareName)); err != nil {
+		return err
+	}
+	if err := l.recover(); err != nil {
+		return err
+	}
+	if l.damaged && l.options.OnDamage != nil {
+		if err := l.options.OnDamage(); err != nil {
+			return err
+		}
+	}
+	// A new segment cuts off the torn tail, in which valid records may follow
+	// the first invalid one, and records that all frames before it are synced.
+	return l.restart(l.last, true)
+}
+
+// recover finds the segments and the end of the log, without modifying them.
+func (l *Log) recover() error {
+	numbers, valid, err := l.readHeaders()
+	if err != nil {
+		return err
+	}
+	l.nextNumber = 1
+	if len(numbers) > 0 {
+		l.nextNumber = numbers[len(numbers)-1] + 1
+	}
+	// Files above the newest header are spares, unless one was ever synced.
+	newest := findNewest(numbers, valid, l.nextNumber)
+	for _, number := range numbers {
+		if !l.damaged && (newest == nil || number > newest.number) {
+			data, err := fsutil.ReadFile(l.options.FS, l.getPath(number))
+			if err != nil {
+				return err
+			}
+			l.damaged = (&location{number: number}).containsMarker(data)
+		}
+	}
+	l.linkSegments(newest, numbers, valid)
+	if err := l.verifySegments(); err != nil {
+		return err
+	}
+
+	l.synced = l.last
+	l.segments = l.segments[:l.countSegmentsBefore(l.last.Position().Sequence)]
+	isKept := make(map[segmentNumber]bool, len(l.segments))
+	for _, s := range l.segments {
+		isKept[s.number] = true
+	}
+	l.obsolete = slices.DeleteFunc(numbers, func(number segmentNumber) bool { return isKept[number] })
+	return nil
+}
+
+// readHeaders returns all file numbers in order, and the files with a valid header.
+func (l *Log) readHeaders() ([]segmentNumber, map[segmentNumber]*segment, error) {
+	names, err := l.options.FS.List(l.options.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	var numbers []segmentNumber
+	for _, name := range names {
+		if number, ok := parseSegmentName(name); ok {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	valid := make(map[segmentNumber]*segment, len(numbers))
+	for _, number := range numbers {
+		if s, err := l.loadSegment(number); err == nil {
+			valid[number] = s
+		} else if !errors.Is(err, ErrCorrupt) {
+			return nil, nil, fmt.Errorf("read segment=%s: %w", number.formatName(), err)
+		}
+	}
+	return numbers, valid, nil
+}
+
+func (l *Log) loadSegment(number segmentNumber) (*segment, error) {
+	file, err := l.options.FS.Open(l.getPath(number))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	parsed, size, err := readHeader(file, number)
+	start := location{number: number, offset: size, position: parsed.base.Position()}
+	return &segment{header: parsed, seekPoints: []location{start}, fileSize: info.Size()}, err
+}
+
+// findNewest returns the valid segment with the highest number below limit, or nil.
+func findNewest(numbers []segmentNumber, valid map[segmentNumber]*segment, limit segmentNumber) *segment {
+	for _, number := range slices.Backward(numbers) {
+		if number < limit && valid[number] != nil {
+			return valid[number]
+		}
+	}
+	return nil
+}
+
+// linkSegments follows the headers back from newest until a segment is purged.
+// If a needed header is corrupt, the chain restarts before it.
+func (l *Log) linkSegments(newest *segment, numbers []segmentNumber, valid map[segmentNumber]*segment) {
+	for s := newest; s != nil; {
+		l.segments = append(l.segments, s)
+		previous := valid[s.previous]
+		_, exists := slices.BinarySearch(numbers, s.previous)
+		switch {
+		case !exists || s.previous >= s.number:
+			s = nil
+		case previous != nil && previous.getBaseSequence() < s.getBaseSequence():
+			s = previous
+		case s.getBaseSequence() <= l.options.VerifyAfter:
+			s = nil
+		default:
+			l.damaged, l.segments = true, nil
+			s = findNewest(numbers, valid, s.previous)
+		}
+	}
+	slices.Reverse(l.segments)
+}
+
+// verifySegments sets last to the end of the last frame before any invalid record.
+func (l *Log) verifySegments() error {
+	for index, s := range l.segments {
+		end := gtid.Position{GTID: gtid.GTID{Sequence: math.MaxUint64}}
+		isNewest := index+1 == len(l.segments)
+		switch {
+		case isNewest && l.damaged:
+			// The corrupt header may have truncated any of this segment's frames.
+			l.last = s.base
+			return nil
+		case isNewest:
+			if err := l.syncSegment(s); err != nil {
+				return err
+			}
+		default:
+			if end = l.segments[index+1].base.Position(); end.Sequence <= l.options.VerifyAfter {
+				continue
+			}
+		}
+		data, err := fsutil.ReadFile(l.options.FS, l.getPath(s.number))
+		if err != nil {
+			return err
+		}
+		next := s.seekPoints[0]
+		l.last, data = s.base, data[min(next.offset, int64(len(data))):]
+		for err == nil && next.position.Sequence < end.Sequence {
+			if _, data, err = next.parseFrame(data); err == nil {
+				l.last = l.last.Extend(next.position)
+			}
+		}
+		if isNewest && next.containsMarker(data) || !isNewest && next.position != end {
+			l.damaged, l.segments = true, l.segments[:index+1]
+			return nil
+		}
+	}
+	return nil
+}
+
+// syncSegment makes what the last process wrote to s durable. It then evicts s
+// from the page cache, which after a failed fsync holds data that the disk lacks.
+func (l *Log) syncSegment(s *segment) error {
+	if errors.Is(l.err, ErrReadOnly) {
+		return nil
+	}
+	file, err := l.options.FS.Open(l.getPath(s.number))
+	if err != nil {
+		return err
+	}
+	err = file.SyncData()
+	fsutil.DropPageCache(file)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,240 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Sync makes all appended frames durable. After an error every write fails,
+// because a retried fsync can report success for lost data (D5).
+func (l *Log) Sync() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return l.syncTail()
+}
+
+// Truncate durably removes the frames that end after sequence, and first saves
+// them to a discard file (F6). Afterwards Synced equals Last, which is before
+// sequence if that was inside an errant frame. The caller must not append meanwhile.
+func (l *Log) Truncate(sequence gtid.Sequence) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.syncTail(); err != nil || sequence >= l.Last().Sequence {
+		return err
+	}
+	cursor := &Cursor{log: l}
+	defer cursor.Close()
+	if err := cursor.seek(sequence); err != nil && !errors.Is(err, ErrNotFrameBoundary) {
+		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
+	}
+	base := gtid.Checkpoint{History: l.History().Prefix(cursor.Position().Sequence), Hash: cursor.Position().Hash}
+	if err := l.saveDiscard(base, cursor); err != nil {
+		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
+	}
+	return l.fail(l.restart(base, true))
+}
+
+// Reset durably drops all frames and continues the log after checkpoint. The
+// caller must not append meanwhile.
+func (l *Log) Reset(checkpoint gtid.Checkpoint) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if err := l.getError(); err != nil {
+		return err
+	}
+	return l.fail(l.restart(checkpoint, false))
+}
+
+// Align makes the log continue from applied, the storage engine's checkpoint.
+// A log that is a prefix of that history is reset to it. The error wraps
+// ErrPurged if the log lacks frames after applied, and ErrCorrupt if the two
+// have different histories.
+func (l *Log) Align(applied gtid.Checkpoint) error {
+	position, last := applied.Position(), l.Last()
+	if last.Sequence < position.Sequence && applied.History.Contains(last.GTID) {
+		return l.Reset(applied)
+	}
+	if base := l.Base(); position.Sequence < base {
+		return fmt.Errorf("align log with storage at position=%s: %w: base_sequence=%d", position, ErrPurged, base)
+	}
+	isContained, err := l.Contains(position)
+	if err == nil && !isContained {
+		return fmt.Errorf("%w: log with last=%s lacks the storage's position=%s", ErrCorrupt, last, position)
+	}
+	return err
+}
+
+// Close syncs the log and releases its files, except those of open cursors.
+func (l *Log) Close() error {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	var err error
+	if l.getError() == nil {
+		if err = l.syncTail(); err == nil {
+			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
+		}
+	}
+	if l.writer != nil {
+		err = errors.Join(err, l.writer.file.Close())
+		l.writer = nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.err = ErrClosed
+	return err
+}
+
+func (l *Log) getError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.err
+}
+
+// fail makes a non-nil err sticky.
+func (l *Log) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.err = fmt.Errorf("write log in directory=%s: %w", l.options.Directory, err)
+	return l.err
+}
+
+func (l *Log) syncTail() error {
+	l.mutex.Lock()
+	// Only the holder of writeMutex modifies existing elements of the tail.
+	frames, hasSpare, err := l.tail[l.searchTail(l.synced.Position().Sequence):], len(l.spares) > 0, l.err
+	l.mutex.Unlock()
+	for err == nil && len(frames) > 0 {
+		var count int
+		count, err = l.syncBatch(frames, hasSpare)
+		frames, err = frames[count:], l.fail(err)
+	}
+	return err
+}
+
+// syncBatch syncs as many of frames as one segment takes, and returns their count.
+func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
+	isRotated := l.writer.hasFrames() && (l.writer.countFitting(frames) < len(frames) || hasSpare && !l.writer.isPrepared)
+	if isRotated {
+		if err := l.startSegment(l.synced, true); err != nil {
+			return 0, err
+		}
+	}
+	frames = frames[:max(l.writer.countFitting(frames), 1)]
+	seekPoints, err := l.writer.commit(frames)
+	if err != nil {
+		return 0, err
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isRotated {
+		l.segments = append(l.segments, l.writer.segment)
+	}
+	l.writer.segment.seekPoints = append(l.writer.segment.seekPoints, seekPoints...)
+	for _, f := range frames {
+		l.synced = l.synced.Extend(f.Position())
+		l.unsyncedSize -= len(f)
+		l.activity.writtenSize += int64(len(f))
+	}
+	l.activity.syncCount++
+	l.publishWriterSize()
+	l.evictTail()
+	return len(frames), nil
+}
+
+// restart durably makes base the end of the log, and keeps the frames before
+// it if keepPrefix is set.
+func (l *Log) restart(base gtid.Checkpoint, keepPrefix bool) error {
+	if err := l.startSegment(base, keepPrefix); err != nil {
+		return err
+	}
+	if _, err := l.writer.commit(nil); err != nil {
+		return err
+	}
+	// Without a durable marker, a damaged header would pass as never written,
+	// and the removed frames would return.
+	if err := l.writer.file.SyncData(); err != nil {
+		return err
+	}
+
+	l.mutex.Lock()
+	segmentCount, frameCount := 0, 0
+	if sequence := base.Position().Sequence; keepPrefix {
+		segmentCount, frameCount = l.countSegmentsBefore(sequence), l.searchTail(sequence)
+	}
+	for _, removed := range l.segments[segmentCount:] {
+		l.obsolete = append(l.obsolete, removed.number)
+	}
+	for _, removed := range l.tail[frameCount:] {
+		l.tailSize -= int64(len(removed))
+	}
+	l.segments = append(l.segments[:segmentCount], l.writer.segment)
+	l.tail = slices.Delete(l.tail, frameCount, len(l.tail))
+	l.last, l.synced, l.unsyncedSize = base, base, 0
+	l.publishWriterSize()
+	l.mutex.Unlock()
+	return l.removeObsolete()
+}
+
+// startSegment replaces the writer with one for a new segment after base. The
+// segment joins the log when its first commit makes its header durable.
+func (l *Log) startSegment(base gtid.Checkpoint, keepPrefix bool) error {
+	l.mutex.Lock()
+	next := l.takeSpare()
+	newHeader := header{number: next.number, base: base}
+	if count := l.countSegmentsBefore(base.Position().Sequence); keepPrefix && count > 0 {
+		newHeader.previous = l.segments[count-1].number
+	}
+	l.mutex.Unlock()
+
+	file, err := l.options.FS.OpenReadWrite(l.getPath(next.number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	encoded := newHeader.encode()
+	start := location{number: next.number, offset: int64(len(encoded)), position: base.Position()}
+	oldWriter := l.writer
+	l.writer = &segmentWriter{
+		segment: &segment{header: newHeader, seekPoints: []location{start}, isCached: true},
+		file:    file, capacity: next.size, isPrepared: next.size > 0, end: start, buffer: encoded, fileSize: next.size,
+	}
+	if oldWriter != nil {
+		err = oldWriter.file.Close()
+	}
+	if err != nil || l.writer.isPrepared {
+		return err
+	}
+	l.writer.capacity = l.options.SegmentSize
+	return fsutil.SyncDirectory(l.options.FS, l.options.Directory)
+}
+
+// publishWriterSize copies the writer's progress to the fields that mutex guards.
+func (l *Log) publishWriterSize() {
+	l.writer.segment.fileSize = l.writer.fileSize
+	l.activity.preparedSize = l.writer.fileSize - l.writer.end.offset
+}
+
+func (l *Log) removeObsolete() error {
+	if len(l.obsolete) == 0 {
+		return nil
+	}
+	for _, number := range l.obsolete {
+		if err := l.options.FS.Remove(l.getPath(number)); err != nil {
+			return err
+		}
+	}
+	l.obsolete = nil
+	return fsutil.SyncDirectory(l.options.FS, l.options.Directory)
+}

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"example.com/cascade/internal/model/durability"
+)
+
+// Role is a node's function in its shard.
+type Role string
+
+// The roles. RolePrimary is reported in a status, but never planned: the
+// primary is one of the voters.
+const (
+	RolePrimary Role = "primary"
+	RoleVoter   Role = "voter"
+	RoleRelay   Role = "relay"
+	RoleReader  Role = "reader"
+)
+
+// Peer is the plan for one node.
+type Peer struct {
+	ID     string
+	Role   Role
+	Zone   string
+	Region string
+	// Parent is the node to stream from. Empty means the current primary.
+	Parent     string
+	Promotable bool
+	Drained    bool
+}
+
+// Plan is what operators and the planner ask of a shard. Safety never depends
+// on nodes having the same or the latest plan.
+type Plan struct {
+	// Peers holds every node of the shard, sorted by ID.
+	Peers []Peer
+	// Rule is the rule that the primary changes to (A1).
+	Rule durability.Rule
+	// PreferredPrimary, if not empty, wins among equally advanced candidates.
+	PreferredPrimary string
+	// FailoverPaused stops automatic failover. Switchovers still run.
+	FailoverPaused bool
+}

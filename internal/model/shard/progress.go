@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// ErrNotPrimary reports that a request was refused, and certainly had no
+// effect, because the node is not accepting writes in the request's epoch.
+var ErrNotPrimary = errors.New("not the primary")
+
+// Progress is what the serving path needs to know after each step.
+type Progress struct {
+	// LeaderEpoch is the epoch in which this node is the published primary, or 0.
+	LeaderEpoch gtid.Epoch
+	// Accepting is true if the node is the primary and no switchover holds requests.
+	Accepting bool
+	// IsVoter is true if others may be waiting for this node's log to be synced.
+	IsVoter bool
+	// Primary is the newest published primary known, and PrimaryEpoch its epoch.
+	Primary      string
+	PrimaryEpoch gtid.Epoch
+	// PrimaryLost is true while Primary is unreachable from this voter or is
+	// being replaced: requests are better held than redirected to it.
+	PrimaryLost bool
+	// Last, Synced and Commit are the ends of the log, of its durable prefix
+	// and of its prefix known to be committed. A frame proposed in an epoch is
+	// committed only if Commit passes it while LeaderEpoch is that epoch.
+	Last, Synced, Commit gtid.Sequence
+	// ConfirmedRound is the highest round confirmed in LeaderEpoch (C5).
+	ConfirmedRound uint64
+	// Readable is true once the node has caught up after its start (D4),
+	// unless it is errant (T4). Reads must also wait until storage has applied
+	// ReadableFrom, the commit sequence at that moment.
+	Readable     bool
+	ReadableFrom gtid.Sequence
+	// CanDonate is true if the node's data is fit for a snapshot (T6): it is
+	// Readable, or a failover has chosen its log and may need to rebuild voters.
+	CanDonate bool
+	// CurrentAt is the latest time, on the primary's clock, at which the log
+	// up to Commit is known to have held the whole committed history.
+	CurrentAt time.Time
+}

@@ -1,0 +1,78 @@
+// Package shard defines the data that describes a shard: its record in the store,
+// its plan, and the durable state, progress, status and events of its nodes.
+package shard
+
+import (
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Record is the store's record of who leads a shard. It changes only by
+// compare-and-swap on Revision (S1).
+type Record struct {
+	// Revision is the store's revision of the last change to this record.
+	Revision int64 `json:"-" cbor:"revision"`
+	// StoreID identifies the store. A rebuilt store has a new identity (S3).
+	StoreID string `json:"store_id"`
+	// Epoch is the highest allocated epoch, and AttemptID its owner (F1).
+	Epoch     gtid.Epoch `json:"epoch"`
+	AttemptID string     `json:"attempt_id,omitempty"`
+	// PrimaryEpoch is the epoch of the published Configuration (F5).
+	PrimaryEpoch gtid.Epoch `json:"primary_epoch"`
+	durability.Configuration
+	// RecoverySource is set, in place of a primary and an ack set, by store
+	// recovery and forced failover. The next primary needs this member's log.
+	RecoverySource *durability.Member `json:"recovery_source,omitempty"`
+}
+
+// ListRevokers returns the members whose replies a failover counts (F2). A
+// RecoverySource stands in for the ack set, whatever its planned role.
+func (r Record) ListRevokers() []durability.Member {
+	if r.RecoverySource != nil {
+		return []durability.Member{*r.RecoverySource}
+	}
+	return r.AckSet
+}
+
+// BootRecord is the store's record of a node's latest start (D1).
+type BootRecord struct {
+	// Revision is the store's revision of this record, or 0 if it is absent.
+	Revision    int64  `json:"-"`
+	Incarnation string `json:"incarnation"`
+	BootCounter uint64 `json:"boot_counter"`
+}
+
+// Watermark is a committed GTID that an incarnation has acknowledged (D2). The
+// sequence alone would not do: an old disk may hold a longer, discarded suffix.
+type Watermark struct {
+	Incarnation string        `json:"incarnation"`
+	Epoch       gtid.Epoch    `json:"epoch"`
+	Sequence    gtid.Sequence `json:"sequence"`
+}
+
+// Watermarks maps the ID of each ack set member to its watermark.
+type Watermarks map[string]Watermark
+
+// BootView is what a starting node reads from the store in one linearizable read.
+type BootView struct {
+	Record Record
+	// Boot and Watermark are the node's own, and zero if absent.
+	Boot      BootRecord
+	Watermark Watermark
+}
+
+// DurableState is what a node keeps on disk beside its log.
+type DurableState struct {
+	// Incarnation is empty if the node must take a new one (D2).
+	Incarnation   string     `json:"incarnation"`
+	BootCounter   uint64     `json:"boot_counter"`
+	PromisedEpoch gtid.Epoch `json:"promised_epoch"`
+	// StoreID and StoreRevision name the newest shard record seen (S3).
+	StoreID       string `json:"store_id"`
+	StoreRevision int64  `json:"store_revision"`
+	// Errant is set once a primary has declared this node errant (T4).
+	Errant bool `json:"errant"`
+	// SnapshotFrom is, until the next start, the first sequence that the log
+	// lacked when the node found that no other node retains it, or 0 (T6).
+	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`
+}

@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// State summarizes what a node is doing.
+type State string
+
+// The states of a node.
+const (
+	StateStarting     State = "starting"     // waiting for the store (D1), or refusing it (S3)
+	StateConnecting   State = "connecting"   // without a stream
+	StateCatchingUp   State = "catching_up"  // streaming, but behind its parent
+	StateStreaming    State = "streaming"    // streaming and current
+	StateEstablishing State = "establishing" // nominated, not yet published (F3, F4)
+	StateLeading      State = "leading"      // the published primary
+	StateBlocked      State = "blocked"      // the published primary, unable to meet the rule
+	StateErrant       State = "errant"       // holds frames outside the history (T4)
+	StateRebuilding   State = "rebuilding"   // fetching a snapshot (T6)
+)
+
+// Status describes a node to operators and to the controller.
+type Status struct {
+	Role  Role  `json:"role"`
+	State State `json:"state"`
+	// Detail says why the node cannot proceed, and names any missing nodes.
+	Detail  string       `json:"detail,omitempty"`
+	Durable DurableState `json:"durable"`
+	// Parent is the node that this one streams from now.
+	Parent string `json:"parent"`
+	// ParentError says why the planned parent is not the current one.
+	ParentError  string        `json:"parent_error,omitempty"`
+	Children     []string      `json:"children"`
+	Primary      string        `json:"primary"`
+	PrimaryEpoch gtid.Epoch    `json:"primary_epoch"`
+	History      gtid.Set      `json:"gtid_set"`
+	Commit       gtid.Sequence `json:"commit"`
+	// LogBase is the sequence after which the node can serve frames.
+	LogBase   gtid.Sequence `json:"log_base"`
+	CurrentAt time.Time     `json:"current_at"`
+}

@@ -1,0 +1,160 @@
+// Package peer carries the protocol's messages and streams over
+// sockets. It makes no decisions: it implements the network half of
+// protocol.Effects and passes everything that arrives to the protocol.
+//
+// Each stream has a connection of its own, opened by the child, so a slow
+// child delays nobody else. Control messages share one connection for each
+// ordered pair of voters, and never queue behind frames.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+const (
+	// connectTimeout bounds a dial, and the wait for a new connection's hello.
+	connectTimeout = 2 * time.Second
+	// maxCatchUpReads bounds the feeds that read the disk at once (T5).
+	maxCatchUpReads = 4
+)
+
+// Counters are totals that outlive a Transport.
+type Counters struct {
+	StreamOpens atomic.Uint64
+	BytesSent   atomic.Uint64
+}
+
+// Options configures a Transport.
+type Options struct {
+	ClusterID string
+	Shard     int
+	NodeID    string
+	Log       *wal.Log
+	Dial      func(ctx context.Context, address string) (net.Conn, error)
+	// Step calls its argument with exclusive access to the replica.
+	Step func(func(*protocol.Replica))
+	// CatchUpLimiter is the node's budget, in bytes, for feeds that are behind.
+	CatchUpLimiter *rate.Limiter
+	Counters       *Counters
+	Logger         *slog.Logger
+}
+
+// Peer is another node of the shard.
+type Peer struct {
+	Address string
+	// IsWarm keeps a control connection open, so that a failover dials nothing.
+	IsWarm bool
+}
+
+// Transport connects one replica to the other nodes of its shard.
+type Transport struct {
+	options      Options
+	ctx          context.Context
+	goroutines   sync.WaitGroup
+	catchUpReads *semaphore.Weighted
+
+	mutex      sync.Mutex
+	peers      map[string]Peer
+	messengers map[string]*messenger
+	streams    map[protocol.StreamID]*stream
+	feeds      map[protocol.FeedID]*feed
+	lastFeedID protocol.FeedID
+	feedState  protocol.FeedState
+}
+
+// New returns a Transport that works until ctx ends.
+func New(ctx context.Context, options Options) *Transport {
+	return &Transport{
+		options:      options,
+		ctx:          ctx,
+		catchUpReads: semaphore.NewWeighted(maxCatchUpReads),
+		messengers:   map[string]*messenger{},
+		streams:      map[protocol.StreamID]*stream{},
+		feeds:        map[protocol.FeedID]*feed{},
+	}
+}
+
+// SetPeers replaces the shard's nodes, by ID.
+func (t *Transport) SetPeers(peers map[string]Peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, m := range t.messengers {
+		if peers[id] != t.peers[id] {
+			m.cancel()
+			delete(t.messengers, id)
+		}
+	}
+	t.peers = peers
+	for id, peer := range peers {
+		if peer.IsWarm && id != t.options.NodeID {
+			t.getMessenger(id)
+		}
+	}
+}
+
+// Serve accepts other nodes' connections until the Transport's context ends.
+func (t *Transport) Serve(listener net.Listener) error {
+	return network.Serve(t.ctx, listener, t.options.Logger, t.serveConnection)
+}
+
+// Wait returns once the Transport's goroutines have ended. Call it after its
+// context has ended and its effects are no longer used.
+func (t *Transport) Wait() { t.goroutines.Wait() }
+
+func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
+
+	var greeting hello
+	timer := time.AfterFunc(connectTimeout, cancel)
+	if err := c.readPacket(&greeting); err != nil || !timer.Stop() {
+		return
+	}
+	if expected := t.newHello(greeting.From, t.options.NodeID); greeting.identity != expected.identity {
+		t.options.Logger.Warn("refused peer connection", "received", fmt.Sprintf("%+v", greeting.identity), "expected", fmt.Sprintf("%+v", expected.identity))
+		return
+	}
+	if greeting.Subscription != nil {
+		t.serveFeed(ctx, cancel, c, *greeting.Subscription)
+	} else {
+		t.receiveMessages(c, greeting.From)
+	}
+}
+
+// connect opens a connection to the node id, which is closed when ctx ends.
+func (t *Transport) connect(ctx context.Context, id string, subscription *protocol.Subscription) (*connection, error) {
+	t.mutex.Lock()
+	peer, found := t.peers[id]
+	t.mutex.Unlock()
+	if !found {
+		return nil, fmt.Errorf("node=%s is not a member of shard=%d", id, t.options.Shard)
+	}
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := t.options.Dial(dialCtx, peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
+	greeting := t.newHello(t.options.NodeID, id)
+	greeting.Subscription = subscription
+	return c, c.writePacket(greeting, nil)
+}
+
+func (t *Transport) newHello(from, to string) hello {
+	return hello{identity: identity{Version: wireVersion, ClusterID: t.options.ClusterID, Shard: t.options.Shard, From: from, To: to}}
+}

@@ -1,0 +1,121 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// configurationChange is a change of the ack set or the rule in progress (A1-A4).
+type configurationChange struct {
+	// record is the one to swap in.
+	record    shard.Record
+	startedAt time.Duration
+	// isSwapSent is true once a swap may land at any time.
+	isSwapSent bool
+	swap       pacer
+}
+
+// planChange starts a change if the published configuration is not the best
+// one that the followers allow (A1).
+func (r *Replica) planChange() {
+	l := r.leadership
+	preferred := r.selectConfiguration(func(f *follower) bool { return r.isFitMember(f) && r.isPlannedMember(f.member.ID) })
+	l.needsVoters = !r.isViable(preferred)
+	if l.needsVoters {
+		preferred = r.selectConfiguration(r.isFitMember)
+	}
+	if l.change != nil || r.attempt != nil || r.record.Epoch != l.epoch || preferred.Equal(l.configuration) || !r.isViable(preferred) {
+		return
+	}
+	l.change = &configurationChange{record: r.record, startedAt: r.now}
+	l.change.record.Configuration = preferred
+}
+
+// isFitMember reports whether f should be in the ack set, going by its health.
+// A member that merely lags stays: it is still needed to revoke.
+func (r *Replica) isFitMember(f *follower) bool {
+	l := r.leadership
+	if !containsIncarnation(l.configuration.AckSet, f.member) {
+		return r.isCaughtUp(f) && r.hasTailFeed(f.member)
+	}
+	blocked := r.getBlockedDuration()
+	if !r.isReachable(f) {
+		return blocked <= r.options.FailureTimeout && r.now-f.heardAt < removalTimeout
+	}
+	return blocked <= slowMemberTimeout || f.synced >= l.probe.last || r.log.Synced() < l.probe.last
+}
+
+// isPlannedMember reports whether the plan has id streaming from the primary
+// as an undrained voter (T1).
+func (r *Replica) isPlannedMember(id string) bool {
+	peer, _ := r.findPeer(id)
+	return peer.Role == shard.RoleVoter && !peer.Drained && (peer.Parent == "" || peer.Parent == r.options.ID)
+}
+
+// advanceChange swaps the record once everything committed satisfies the new
+// configuration too (A3).
+func (r *Replica) advanceChange() {
+	change := r.leadership.change
+	if change == nil {
+		return
+	}
+	if !change.isSwapSent && durability.FindWatermark(change.record.Configuration, r.getSynced) < r.commit {
+		// A voter that moved away just as it was being added would stall commits (P5).
+		isGone := func(member durability.Member) bool {
+			return !containsIncarnation(r.leadership.configuration.AckSet, member) && !r.hasTailFeed(member)
+		}
+		if r.now-change.startedAt > r.options.FailureTimeout || slices.ContainsFunc(change.record.AckSet, isGone) {
+			r.leadership.change = nil
+		}
+		return
+	}
+	if change.swap.isDue(r.now, StoreTimeout) {
+		change.isSwapSent = true
+		r.effects.SwapShard(change.record)
+	}
+}
+
+// settleChange acts on a new record. Its revision is past the one that the
+// swap compares, so the swap has landed or never will, and the record holds
+// the one configuration that remains required (A4, S1).
+func (r *Replica) settleChange() {
+	if !r.isPrimary() {
+		return
+	}
+	l := r.leadership
+	l.change = nil
+	if !l.configuration.Equal(r.record.Configuration) {
+		l.configuration = r.record.Configuration
+		r.report(shard.EventAckSetChanged, l.epoch, "ack_set=%v rule=%s", listIDs(l.configuration.AckSet), l.configuration.Rule)
+		r.announce(func(string) bool { return true })
+	}
+}
+
+// selectConfiguration returns this leader's configuration with the selected followers.
+func (r *Replica) selectConfiguration(isSelected func(*follower) bool) durability.Configuration {
+	members := []durability.Member{r.getMember()}
+	for _, f := range r.leadership.followers {
+		if isSelected(f) {
+			members = append(members, f.member)
+		}
+	}
+	return r.newConfiguration(r.options.ID, members)
+}
+
+// newConfiguration applies the planned rule to members, keeping the first
+// incarnation given for each ID.
+func (r *Replica) newConfiguration(primary string, members []durability.Member) durability.Configuration {
+	ackSet := slices.Clone(members)
+	slices.SortStableFunc(ackSet, func(a, b durability.Member) int { return cmp.Compare(a.ID, b.ID) })
+	ackSet = slices.CompactFunc(ackSet, func(a, b durability.Member) bool { return a.ID == b.ID })
+	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: cmp.Or(r.plan.Rule, r.record.Rule)}
+}
+
+// isViable reports whether configuration may be published (A1).
+func (r *Replica) isViable(configuration durability.Configuration) bool {
+	return len(configuration.AckSet) >= r.options.MinAckSetSize && configuration.IsSatisfiable()
+}

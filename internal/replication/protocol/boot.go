@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"fmt"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+type bootPhase uint8
+
+const (
+	bootReading   bootPhase = iota // waiting for an acceptable BootView
+	bootRecording                  // saving the boot counter, then recording it in the store
+	bootDone
+)
+
+// bootProgress tracks D1 and D2. Until bootDone the node sends nothing to other nodes.
+type bootProgress struct {
+	phase    bootPhase
+	request  pacer
+	revision int64  // of the boot record to replace
+	refusal  string // why the store was refused (S3)
+}
+
+// HandleBootView takes the result of ReadBoot.
+func (r *Replica) HandleBootView(view shard.BootView) {
+	if r.boot.phase != bootReading {
+		return
+	}
+	if r.boot.refusal = r.findStoreMismatch(view.Record); r.boot.refusal != "" {
+		return
+	}
+	if reason := r.findStateLoss(view); reason != "" {
+		r.state.Incarnation = r.generateID()
+		r.report(shard.EventNewIncarnation, view.Record.Epoch, "incarnation=%s: %s", r.state.Incarnation, reason)
+	}
+	r.state.BootCounter = max(r.state.BootCounter, view.Boot.BootCounter) + 1
+	r.state.StoreID, r.state.SnapshotFrom = view.Record.StoreID, 0
+	r.boot = bootProgress{phase: bootRecording, revision: view.Boot.Revision}
+	r.observeRecord(view.Record)
+	r.raisePromise(view.Record.Epoch) // D1
+	r.advance()
+}
+
+// HandleBootRecord takes the result of SwapBoot.
+func (r *Replica) HandleBootRecord(record shard.BootRecord) {
+	if r.boot.phase != bootRecording || record.Revision <= r.boot.revision {
+		return
+	}
+	if record.Incarnation == r.savedState.Incarnation && record.BootCounter == r.state.BootCounter {
+		r.boot.phase = bootDone
+		r.detector.bootedAt = r.now
+		r.report(shard.EventBooted, r.state.PromisedEpoch, "incarnation=%s boot_counter=%d gtid_set=%s",
+			r.state.Incarnation, r.state.BootCounter, r.log.History())
+	} else {
+		r.boot = bootProgress{} // A swap of an earlier process landed late.
+	}
+	r.advance()
+}
+
+func (r *Replica) advanceBoot() {
+	switch {
+	case r.boot.phase == bootReading && r.boot.request.isDue(r.now, StoreTimeout):
+		r.effects.ReadBoot()
+	case r.boot.phase == bootRecording && r.savedState.BootCounter == r.state.BootCounter && r.boot.request.isDue(r.now, StoreTimeout):
+		r.effects.SwapBoot(shard.BootRecord{Revision: r.boot.revision, Incarnation: r.state.Incarnation, BootCounter: r.state.BootCounter})
+	}
+}
+
+// findStoreMismatch returns why record cannot come from the store that this
+// node has known, or "" (S3).
+func (r *Replica) findStoreMismatch(record shard.Record) string {
+	switch {
+	case r.state.StoreID != "" && record.StoreID != r.state.StoreID:
+		return fmt.Sprintf("store_id=%s differs from store_id=%s on disk; recover the store", record.StoreID, r.state.StoreID)
+	case record.Revision < r.state.StoreRevision || record.Epoch < r.state.PromisedEpoch:
+		return fmt.Sprintf("store has revision=%d epoch=%d, older than revision=%d promised_epoch=%d on disk; recover the store",
+			record.Revision, record.Epoch, r.state.StoreRevision, r.state.PromisedEpoch)
+	}
+	return ""
+}
+
+// findStateLoss returns why the disk may have lost durable state, or "" (D2).
+func (r *Replica) findStateLoss(view shard.BootView) string {
+	acknowledged := gtid.GTID{Epoch: view.Watermark.Epoch, Sequence: view.Watermark.Sequence}
+	switch state := r.state; {
+	case state.Incarnation == "":
+		return "the disk is empty, copied, damaged or was errant"
+	case state.BootCounter < view.Boot.BootCounter,
+		state.BootCounter == view.Boot.BootCounter && state.Incarnation != view.Boot.Incarnation:
+		return fmt.Sprintf("boot_counter=%d is not the store's latest, boot_counter=%d", state.BootCounter, view.Boot.BootCounter)
+	case r.log.Last().Sequence+1 < state.SnapshotFrom:
+		// Otherwise the snapshot, a prefix of the history, holds every frame of
+		// the replaced log that is or will be committed.
+		return fmt.Sprintf("the snapshot ends at sequence=%d, before the log that it replaced", r.log.Last().Sequence)
+	case state.Incarnation == view.Watermark.Incarnation && !r.log.History().Contains(acknowledged):
+		return fmt.Sprintf("gtid_set=%s lacks acknowledged gtid=%s", r.log.History(), acknowledged)
+	}
+	return ""
+}

@@ -1,0 +1,194 @@
+package protocol
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/durability"
+)
+
+// feed is the parent's end of a subscription. One that is not in
+// ModeCommitted exists only while its epoch is the promised one and the log
+// is not truncated.
+type feed struct {
+	id FeedID
+	Subscription
+	isStarted bool
+	// isConflicting is true if the log lacks the child's. A primary says so
+	// once conflictRound is confirmed (T4).
+	isConflicting bool
+	conflictRound uint64
+	notice        pacer
+}
+
+// HandleSubscription takes a child's request for a stream.
+func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
+	if subscription.Mode == ModeTail && r.leadership != nil && subscription.Epoch == r.leadership.epoch {
+		r.closeFeeds(func(f *feed) bool { return f.Mode == ModeTail && f.Child.ID == subscription.Child.ID })
+	}
+	r.feeds = append(r.feeds, &feed{id: id, Subscription: subscription})
+	r.advance()
+}
+
+// HandleFeedFailure reports that a started feed cannot go on. The reason is
+// RefusalConflict if the log has the child's last GTID under another hash or
+// inside a frame, and RefusalPurged if it no longer has the next frame.
+func (r *Replica) HandleFeedFailure(id FeedID, reason RefusalReason) {
+	f := r.findFeed(id)
+	if f == nil {
+		return
+	}
+	if reason == RefusalConflict {
+		r.markConflict(f)
+	} else {
+		r.refuseFeed(f, Refusal{Reason: reason})
+	}
+	r.advance()
+}
+
+// HandleFeedClosed reports that a child's connection failed or ended.
+func (r *Replica) HandleFeedClosed(id FeedID) {
+	r.closeFeeds(func(f *feed) bool { return f.id == id })
+}
+
+func (r *Replica) findFeed(id FeedID) *feed {
+	for _, f := range r.feeds {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (r *Replica) hasTailFeed(member durability.Member) bool {
+	return slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.Mode == ModeTail && f.isStarted && isSameIncarnation(f.Child, member) })
+}
+
+func (r *Replica) advanceFeeds() {
+	// Backwards, since a refusal removes its feed.
+	for index := len(r.feeds) - 1; index >= 0; index-- {
+		f := r.feeds[index]
+		if f.Mode == ModeCommitted && !r.isVerified && !r.state.Errant && !r.needsSnapshot() && !r.isPlannedVoter(f.Child.ID) {
+			// When a region starts, a refusal would send every reader across the long
+			// link. A voter does not wait, since a failover may need its search to end.
+			r.deferFeed(f)
+			continue
+		}
+		if !r.canServe(f) {
+			r.refuseFeed(f, Refusal{Reason: RefusalUnavailable})
+			continue
+		}
+		if !f.isStarted && !f.isConflicting {
+			r.admitFeed(f)
+		}
+		if f.isConflicting {
+			r.reportConflict(f)
+		}
+	}
+}
+
+func (r *Replica) canServe(f *feed) bool {
+	if !r.isActive() {
+		return false
+	}
+	switch f.Mode {
+	case ModeCommitted:
+		return r.isVerified && !r.needsSnapshot() // An unverified log may be errant (T4).
+	case ModeTail:
+		return r.leadership != nil && f.Epoch == r.leadership.epoch
+	case ModeCopy:
+		return f.Epoch == r.state.PromisedEpoch && r.truncation == nil
+	}
+	return false
+}
+
+// admitFeed compares the child's log with this one (T3).
+func (r *Replica) admitFeed(f *feed) {
+	child, limit := f.Log.Position(), r.log.Last().Sequence
+	if f.Mode == ModeCommitted {
+		limit = r.commit
+	}
+	r.isChosen = r.isChosen || f.Mode == ModeCopy
+	// A leader's log ends the history. Any other node knows only its prefix.
+	compared := child.Sequence
+	if r.leadership == nil {
+		compared = min(compared, limit)
+	}
+	switch {
+	case r.log.History().CommonPrefix(f.Log.History) < compared:
+		r.markConflict(f)
+	case child.Sequence > limit:
+		r.deferFeed(f)
+	case child.Sequence < r.log.Base():
+		r.refuseFeed(f, Refusal{Reason: RefusalPurged})
+	case r.shouldRedirect(f):
+		r.refuseFeed(f, Refusal{Reason: RefusalFarBehind})
+	default:
+		isUrgent := f.Mode == ModeCopy
+		if l := r.leadership; f.Mode == ModeTail {
+			isUrgent = !l.isPublished || containsIncarnation(l.configuration.AckSet, f.Child)
+			if l.findFollower(f.Child) == nil {
+				r.addFollower(f.Child)
+			}
+		}
+		f.isStarted = true
+		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
+	}
+}
+
+// deferFeed keeps the child waiting.
+func (r *Replica) deferFeed(f *feed) {
+	if f.notice.isDue(r.now, FeedHeartbeatInterval) {
+		r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
+	}
+}
+
+// shouldRedirect reports whether a returning voter should catch up from another
+// node, because that transfer would delay the frames that commits wait for
+// (T5). A voter that reaches no other node gets a committed feed from this one.
+func (r *Replica) shouldRedirect(f *feed) bool {
+	l := r.leadership
+	return f.Mode == ModeTail && l.isPublished && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
+		!containsIncarnation(l.configuration.AckSet, f.Child) && r.getBlockedDuration() <= r.options.FailureTimeout
+}
+
+func (r *Replica) markConflict(f *feed) {
+	f.isStarted, f.isConflicting = false, true
+	if r.isPrimary() {
+		r.leadership.round++
+		f.conflictRound = r.leadership.round
+	}
+}
+
+func (r *Replica) reportConflict(f *feed) {
+	refusal := Refusal{Reason: RefusalConflict}
+	if l := r.leadership; l != nil {
+		if l.confirmedRound < f.conflictRound && r.getBlockedDuration() <= r.options.FailureTimeout {
+			return
+		}
+		// Even unconfirmed, the refusal lets a voter discard its suffix and rejoin.
+		refusal.Epoch, refusal.History = l.epoch, r.log.History()
+		refusal.IsConfirmed = f.conflictRound > 0 && l.confirmedRound >= f.conflictRound
+	}
+	r.refuseFeed(f, refusal)
+}
+
+func (r *Replica) refuseFeed(f *feed, refusal Refusal) {
+	r.effects.SendRefusal(f.id, refusal)
+	r.closeFeeds(func(other *feed) bool { return other == f })
+}
+
+// closeUncommittedFeeds closes the feeds that depend on the promised epoch or
+// on the uncommitted suffix of the log.
+func (r *Replica) closeUncommittedFeeds() {
+	r.closeFeeds(func(f *feed) bool { return f.Mode != ModeCommitted || f.isConflicting })
+}
+
+func (r *Replica) closeFeeds(isSelected func(*feed) bool) {
+	r.feeds = slices.DeleteFunc(r.feeds, func(f *feed) bool {
+		if !isSelected(f) {
+			return false
+		}
+		r.effects.CloseFeed(f.id)
+		return true
+	})
+}

@@ -1,0 +1,200 @@
+package protocol
+
+import (
+	"cmp"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Message is a control message between voters. Exactly one pointer is set.
+type Message struct {
+	// StoreID is the sender's store. Epochs of different stores are unrelated.
+	StoreID      string
+	PreVote      *PreVote      `cbor:",omitempty"`
+	Fence        *Fence        `cbor:",omitempty"`
+	FenceReply   *FenceReply   `cbor:",omitempty"`
+	LogQuery     *LogQuery     `cbor:",omitempty"`
+	LogReport    *LogReport    `cbor:",omitempty"`
+	Nomination   *Nomination   `cbor:",omitempty"`
+	Announcement *Announcement `cbor:",omitempty"`
+}
+
+// PreVote says that the sender has lost the primary of Record (F0).
+type PreVote struct {
+	Record shard.Record
+	Member durability.Member
+}
+
+// Fence asks a voter to promise Epoch (F2).
+type Fence struct{ Epoch gtid.Epoch }
+
+// Handicap ranks voters as candidates. Lower is better.
+type Handicap uint8
+
+// The handicaps.
+const (
+	HandicapNone Handicap = iota
+	HandicapApplyBacklog
+	HandicapFailedCandidacy
+	HandicapRebuilding // refuses every nomination
+)
+
+// FenceReply reports a durable promise and the synced log behind it (F2).
+type FenceReply struct {
+	Epoch       gtid.Epoch
+	Member      durability.Member
+	BootCounter uint64
+	Log         gtid.Checkpoint
+	// IsRestarted is true if the voter has followed no primary since it started.
+	IsRestarted bool
+	Handicap    Handicap
+}
+
+// Witness is the end of another voter's log.
+type Witness struct {
+	ID       string
+	Position gtid.Position
+}
+
+// LogQuery asks the owner of the most advanced log to compare it with others.
+type LogQuery struct {
+	Epoch     gtid.Epoch
+	Witnesses []Witness
+}
+
+// LogReport names the witnesses that hold a GTID of the queried log under
+// another hash. One side of each such conflict is errant.
+type LogReport struct {
+	Epoch     gtid.Epoch
+	Conflicts []string
+}
+
+// Nomination asks one boot of one incarnation to lead Record.Epoch (F3).
+type Nomination struct {
+	Record      shard.Record
+	Incarnation string
+	BootCounter uint64
+	// Log is the chosen log, which Source reported.
+	Log    gtid.Checkpoint
+	Source string
+	// Voters are those who replied to the fence.
+	Voters       []durability.Member
+	IsSwitchover bool
+}
+
+// Announcement is the heartbeat of a candidate or primary to a voter that
+// does not stream from it.
+type Announcement struct {
+	Epoch  gtid.Epoch
+	Record shard.Record
+	// History is the sender's log. It is empty until the sender has appended
+	// its epoch-start frame, and only then may voters follow it.
+	History gtid.Set
+	// NeedsVoters recalls voters that were moved under other parents.
+	NeedsVoters  bool
+	IsAbdicating bool
+}
+
+// StreamID names a stream at its child.
+type StreamID uint64
+
+// FeedID names a stream at its parent.
+type FeedID uint64
+
+// Mode says which frames a stream carries.
+type Mode uint8
+
+const (
+	// ModeCommitted carries committed frames only, from any node (C4).
+	ModeCommitted Mode = iota
+	// ModeTail carries the whole log of an epoch's leader to a voter, which
+	// acknowledges it (C1, C2).
+	ModeTail
+	// ModeCopy carries the chosen log to a candidate (F3).
+	ModeCopy
+)
+
+// Subscription opens a stream.
+type Subscription struct {
+	Child durability.Member
+	Mode  Mode
+	// Epoch is the child's promised epoch. It is 0 in ModeCommitted.
+	Epoch gtid.Epoch
+	// Log is the child's log. The stream continues after it.
+	Log gtid.Checkpoint
+	// IsStandby marks a second stream, on which the child does not depend.
+	IsStandby bool
+}
+
+// Stamp is a moment at which a primary was confirmed. It travels down the
+// tree, and shows each replica that its ancestors are in touch with a primary.
+type Stamp struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch gtid.Epoch
+	// Index orders the stamps of one epoch. UnixNano cannot, because the primary's clock may be set back.
+	Index    uint64
+	UnixNano int64
+}
+
+func (s Stamp) isAfter(other Stamp) bool {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index)) > 0
+}
+
+// FeedState is what a parent tells its children in every shipment.
+type FeedState struct {
+	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
+	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
+	// Round is the leader's latest confirmation round (C5).
+	Round        uint64        `cbor:"2,keyasint,omitempty"`
+	IsAbdicating bool          `cbor:"3,keyasint,omitempty"`
+	Last         gtid.Sequence `cbor:"-"`
+	Commit       gtid.Sequence `cbor:"4,keyasint"`
+	// Stamp is when the log up to Commit held the whole committed history.
+	Stamp Stamp `cbor:"5,keyasint"`
+	// Ancestors lists the parent's own ancestors, to detect a cycle.
+	Ancestors []string `cbor:"6,keyasint,omitempty"`
+}
+
+// Shipment carries zero or more consecutive frames to a child. The first one
+// of a stream shows that the parent's log contains the child's.
+type Shipment struct {
+	FeedState
+	Frames []frame.Frame `cbor:"-"`
+}
+
+// Ack is a voter's progress on a ModeTail stream.
+type Ack struct {
+	_ struct{} `cbor:",toarray"`
+	// Synced is the end of the leader's log that the voter holds durably.
+	Synced gtid.Sequence
+	// Round was the latest seen while the stream's epoch was still the promised one.
+	Round    uint64
+	Handicap Handicap
+}
+
+// RefusalReason says why a parent does not ship frames.
+type RefusalReason string
+
+// The reasons. Every one but RefusalBehind ends the stream.
+const (
+	// RefusalBehind is repeated until the parent has passed the child (T3).
+	RefusalBehind      RefusalReason = "parent is behind"
+	RefusalUnavailable RefusalReason = "parent is unavailable"
+	RefusalPurged      RefusalReason = "parent has purged the next frame"
+	RefusalFarBehind   RefusalReason = "catch up from another voter first"
+	RefusalConflict    RefusalReason = "histories conflict"
+)
+
+// Refusal answers a subscription in place of shipments.
+type Refusal struct {
+	Reason RefusalReason
+	// Epoch and History are set with RefusalConflict by a leader.
+	Epoch   gtid.Epoch
+	History gtid.Set
+	// IsConfirmed is true if that leader is the published primary and
+	// confirmed its epoch after it found the conflict (T4).
+	IsConfirmed bool
+}

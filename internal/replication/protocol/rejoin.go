@@ -1,0 +1,125 @@
+package protocol
+
+import (
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// leader is the newest candidate or primary that this node could follow.
+type leader struct {
+	id          string
+	epoch       gtid.Epoch
+	needsVoters bool
+}
+
+// truncation is a pending discard of the log's suffix. While it exists the
+// node has no stream and answers no fence.
+type truncation struct {
+	sequence  gtid.Sequence
+	isRunning bool
+}
+
+func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
+	r.observeRecord(announcement.Record)
+	if announcement.Epoch < r.state.PromisedEpoch {
+		return
+	}
+	r.raisePromise(announcement.Epoch)
+	if announcement.History.Last().Epoch != announcement.Epoch {
+		r.postponePreVote(r.options.FailureTimeout) // The candidate is still copying.
+		return
+	}
+	r.followLeader(from, announcement.Epoch)
+	r.leader.needsVoters = announcement.NeedsVoters
+	r.observeLeaderAlive(announcement.IsAbdicating)
+	// If the suffix cannot be discarded, the leader's refusal says what to do.
+	r.discardSuffix(announcement.Epoch, announcement.History)
+}
+
+func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
+	if epoch > r.leader.epoch {
+		r.leader = leader{id: id, epoch: epoch}
+		r.postponePreVote(r.options.FailureTimeout)
+	}
+}
+
+// discardSuffix schedules the discard of the frames that history, the log of
+// the promised epoch, lacks (F6). It returns false if that is not allowed:
+// history may be out of date about epoch's own frames, and a committed frame
+// is never discarded.
+func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
+	own := r.log.History()
+	common := own.CommonPrefix(history)
+	if r.truncation != nil || common == own.Last().Sequence {
+		return true
+	}
+	if own.Last().Epoch >= epoch || common < r.commit {
+		return false
+	}
+	r.closeStreams(func(*stream) bool { return true })
+	r.closeUncommittedFeeds()
+	r.truncation = &truncation{sequence: common}
+	return true
+}
+
+func (r *Replica) advanceTruncation() {
+	if t := r.truncation; t != nil && !t.isRunning && r.isPromiseSaved() {
+		t.isRunning = true
+		r.report(shard.EventDiscarded, r.state.PromisedEpoch, "sequences %d-%d of gtid_set=%s", t.sequence+1, r.log.Last().Sequence, r.log.History())
+		r.effects.TruncateLog(t.sequence)
+	}
+}
+
+// HandleTruncated reports that TruncateLog has finished.
+func (r *Replica) HandleTruncated() {
+	r.truncation = nil
+	r.upstream.retry = pacer{}
+	r.advance()
+}
+
+// handleConflict acts on a parent's finding that its history lacks the
+// subscribed log. Only a leader of the promised epoch or later can tell which
+// side is wrong (F6, T4).
+func (r *Replica) handleConflict(s *stream, refusal Refusal) {
+	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch {
+		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", s.parent, s.start)
+		r.upstream.needsPrimary = true
+		return
+	}
+	r.raisePromise(refusal.Epoch)
+	// With equal GTIDs the conflict is in the hashes, which no failover explains.
+	isHashConflict := refusal.History.Contains(s.start.GTID)
+	if !isHashConflict && r.discardSuffix(refusal.Epoch, refusal.History) || !refusal.IsConfirmed {
+		return
+	}
+	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
+		s.start, r.log.History(), refusal.History, s.parent)
+	r.state.Errant = true
+	r.withdraw()
+}
+
+// needsSnapshot reports whether the node has fallen behind every retained log
+// (T6). Until the snapshot is installed its log does not grow, and it still
+// answers fences, since a failover may need its incarnation.
+func (r *Replica) needsSnapshot() bool { return r.state.SnapshotFrom > 0 }
+
+// advanceRebuild replaces the node's data once the reason is durable (T4, T6).
+func (r *Replica) advanceRebuild() {
+	saved := r.savedState
+	if r.boot.phase != bootDone || r.isRebuilding || len(r.plan.Peers) == 0 || !saved.Errant && saved.SnapshotFrom == 0 {
+		return
+	}
+	if saved.Errant {
+		r.report(shard.EventRebuild, r.state.PromisedEpoch, "the node is errant")
+	} else {
+		r.report(shard.EventRebuild, r.state.PromisedEpoch, "no reachable node has the frame after gtid=%s", r.log.Last().GTID)
+	}
+	r.isRebuilding = true
+	r.effects.Rebuild(r.rankDonors())
+}
+
+// withdraw stops streams and reads before a rebuild. advanceFeeds closes its feeds.
+func (r *Replica) withdraw() {
+	r.closeStreams(func(*stream) bool { return true })
+	r.attempt, r.isReadable, r.isChosen = nil, false, false
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// ErrSwitchoverRefused reports a switchover that was not started. The primary
+// has held no request.
+var ErrSwitchoverRefused = errors.New("switchover refused")
+
+// StartSwitchover hands the primary role to target, or to the best voter if
+// target is empty, and returns the voter chosen.
+//
+// The epoch is allocated while writes go on. Only then does the primary hold
+// new requests, let those in flight commit, and fence itself and the others.
+func (r *Replica) StartSwitchover(target string) (string, error) {
+	if !r.isPrimary() {
+		return "", fmt.Errorf("%w: node=%s is %w", ErrSwitchoverRefused, r.options.ID, shard.ErrNotPrimary)
+	}
+	if r.attempt != nil {
+		return "", fmt.Errorf("%w: the attempt for epoch=%d is still running", ErrSwitchoverRefused, r.attempt.record.Epoch)
+	}
+	target = cmp.Or(target, r.chooseSuccessor())
+	if target == "" {
+		return "", fmt.Errorf("%w: no promotable voter is within max_lag=%s of the primary", ErrSwitchoverRefused, maxFollowerLag)
+	}
+	if err := r.checkSuccessor(target); err != nil {
+		return "", fmt.Errorf("%w: target=%s %w", ErrSwitchoverRefused, target, err)
+	}
+	r.attempt = r.newAttempt()
+	r.attempt.target = target
+	r.advance()
+	return target, nil
+}
+
+// IsCoordinating reports whether this node is running a failover or switchover.
+func (r *Replica) IsCoordinating() bool { return r.attempt != nil }
+
+func (r *Replica) chooseSuccessor() string {
+	var best *follower
+	for _, f := range r.leadership.followers {
+		if r.checkSuccessor(f.member.ID) != nil {
+			continue
+		}
+		if f.member.ID == r.plan.PreferredPrimary {
+			return f.member.ID
+		}
+		if best == nil || f.synced > best.synced {
+			best = f
+		}
+	}
+	if best == nil {
+		return ""
+	}
+	return best.member.ID
+}
+
+func (r *Replica) checkSuccessor(id string) error {
+	followers := r.leadership.followers
+	index := slices.IndexFunc(followers, func(f *follower) bool { return f.member.ID == id })
+	switch {
+	case id == r.options.ID:
+		return errors.New("is already the primary")
+	case index < 0 || !r.isReachable(followers[index]):
+		return errors.New("is not a voter that streams from the primary")
+	case !r.canLead(id, r.selectConfiguration(r.isReachable).AckSet):
+		return errors.New("is drained, is not promotable, or could not satisfy the rule")
+	case !r.isCaughtUp(followers[index]):
+		return fmt.Errorf("lags by more than max_lag=%s: it has synced sequence=%d of %d", maxFollowerLag, followers[index].synced, r.log.Last().Sequence)
+	case followers[index].handicap == HandicapApplyBacklog:
+		return fmt.Errorf("has more than max_backlog=%d transactions left to apply", maxApplyBacklog)
+	}
+	return nil
+}
+
+// isDrained reports whether fencing would leave no write in doubt and nothing
+// for target to copy. Only a working primary has anything to drain.
+func (r *Replica) isDrained(target string) bool {
+	if !r.isPrimary() || r.leadership.isAbdicating {
+		return true
+	}
+	last := r.log.Last().Sequence
+	return r.commit == last && !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		return f.member.ID == target && f.synced < last
+	})
+}

@@ -1,0 +1,277 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"path"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
+)
+
+const (
+	defaultMaxTransfers = 2
+	// defaultSessionTimeout ends a session whose receiver has stopped renewing it.
+	defaultSessionTimeout = 20 * time.Second
+	// maxPinnedSize is by how much a session may make the donor's log grow (T5).
+	maxPinnedSize = 4 << 30
+)
+
+// Exporter is the part of the storage engine that a donor needs.
+type Exporter interface {
+	AppliedSequence() gtid.Sequence
+	// Export creates directory as a copy at AppliedSequence or later.
+	Export(directory string) (gtid.Checkpoint, error)
+}
+
+// DonorOptions configures a Donor.
+type DonorOptions struct {
+	FS vfs.FS
+	// Directory holds the exports, on the engine's file system. The donor owns its contents.
+	Directory string
+	Engine    Exporter
+	Log       *wal.Log
+	// Commit returns the last sequence that is known to be committed.
+	Commit    func() gtid.Sequence
+	ClusterID string
+	Shard     int
+	// Limiter, unless nil, is the budget in bytes that the node shares with catch-up (T5).
+	Limiter *rate.Limiter
+	// MaxTransfers bounds the concurrent sessions, and defaults to 2.
+	MaxTransfers int
+	// SessionTimeout defaults to 20 seconds.
+	SessionTimeout time.Duration
+	Logger         *slog.Logger
+}
+
+// Donor serves snapshots under /v1/snapshot/ and committed frames at /v1/log.
+type Donor struct {
+	options   DonorOptions
+	mux       *http.ServeMux
+	bandwidth *budget
+	// ctx ends with Close, which then waits for all work.
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mutex   sync.Mutex
+	exports map[string]*export
+}
+
+// export is the donor's side of a session. Donor.mutex guards its fields.
+type export struct {
+	fileSizes map[string]int64
+	// retained is the sequence after which the receiver still needs the log.
+	retained gtid.Sequence
+	// maxLogSize is the log size above which retained is ignored.
+	maxLogSize int64
+	// expiry is nil until the export is complete.
+	expiry *time.Timer
+}
+
+// NewDonor returns a donor, and removes the exports of an earlier process.
+func NewDonor(options DonorOptions) *Donor {
+	options.MaxTransfers = cmp.Or(options.MaxTransfers, defaultMaxTransfers)
+	options.SessionTimeout = cmp.Or(options.SessionTimeout, defaultSessionTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	d := &Donor{options: options, mux: http.NewServeMux(), bandwidth: newBudget(options.Limiter), exports: map[string]*export{}}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
+	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))
+	d.mux.Handle("DELETE "+sessionsPath+"/{session}", jsonhttp.Handle(d.deleteSession))
+	d.mux.Handle("GET "+sessionsPath+"/{session}/digest", jsonhttp.Handle(d.getDigest))
+	d.mux.Handle("GET "+sessionsPath+"/{session}/part", handleStream(d.sendPart))
+	d.mux.Handle("GET "+logPath, handleStream(d.sendLog))
+	d.removeDirectory(options.Directory)
+	return d
+}
+
+// ServeHTTP implements http.Handler.
+func (d *Donor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	if query.Get("version") != strconv.Itoa(protocolVersion) || query.Get("cluster_id") != d.options.ClusterID ||
+		query.Get("shard") != strconv.Itoa(d.options.Shard) {
+		jsonhttp.WriteError(writer, jsonhttp.Errorf(http.StatusMisdirectedRequest,
+			"request has version=%.16q cluster_id=%.64q shard=%.16q, but donor has version=%d cluster_id=%q shard=%d",
+			query.Get("version"), query.Get("cluster_id"), query.Get("shard"), protocolVersion, d.options.ClusterID, d.options.Shard))
+		return
+	}
+	if !d.startWork() {
+		jsonhttp.WriteError(writer, jsonhttp.Errorf(http.StatusServiceUnavailable, "donor is closed"))
+		return
+	}
+	defer d.work.Done()
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	defer context.AfterFunc(d.ctx, cancel)()
+	d.mux.ServeHTTP(writer, request.WithContext(ctx))
+}
+
+// RetainedSequence returns the sequence after which sessions need the log, or
+// the highest possible sequence if none does.
+func (d *Donor) RetainedSequence() gtid.Sequence {
+	retained, logSize := gtid.Sequence(math.MaxUint64), d.options.Log.Size()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, e := range d.exports {
+		if logSize <= e.maxLogSize {
+			retained = min(retained, e.retained)
+		}
+	}
+	return retained
+}
+
+// Close aborts all transfers and removes the exports. Afterwards the donor no
+// longer uses the engine or the log.
+func (d *Donor) Close() {
+	d.mutex.Lock()
+	d.stop()
+	d.mutex.Unlock()
+	d.work.Wait()
+	d.mutex.Lock()
+	for _, e := range d.exports {
+		e.expiry.Stop()
+	}
+	clear(d.exports)
+	d.mutex.Unlock()
+	d.removeDirectory(d.options.Directory)
+}
+
+// startWork returns false if the donor is closed. Otherwise Close waits for d.work.Done.
+func (d *Donor) startWork() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.ctx.Err() != nil {
+		return false
+	}
+	d.work.Add(1)
+	return true
+}
+
+func (d *Donor) createSession(request *http.Request) (Manifest, error) {
+	id := rand.Text()
+	created := &export{retained: d.options.Engine.AppliedSequence(), maxLogSize: d.options.Log.Size() + maxPinnedSize}
+	d.mutex.Lock()
+	isFull := len(d.exports) >= d.options.MaxTransfers
+	if !isFull {
+		d.exports[id] = created
+	}
+	d.mutex.Unlock()
+	if isFull {
+		return Manifest{}, jsonhttp.Errorf(http.StatusTooManyRequests, "donor is at max_transfers=%d", d.options.MaxTransfers)
+	}
+
+	manifest, err := d.exportStorage(id)
+	if err = cmp.Or(err, request.Context().Err()); err != nil {
+		d.endSession(id)
+		return Manifest{}, fmt.Errorf("export snapshot: %w", err)
+	}
+	d.options.Logger.Info("snapshot exported", "session", id, "receiver", request.RemoteAddr,
+		"gtid", manifest.Checkpoint.Position().GTID.String(), "size", SumSizes(manifest.Files))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	created.fileSizes = mapSizes(manifest.Files)
+	created.expiry = time.AfterFunc(d.options.SessionTimeout, func() {
+		if d.startWork() {
+			defer d.work.Done()
+			d.endSession(id)
+		}
+	})
+	return manifest, nil
+}
+
+func (d *Donor) exportStorage(id string) (manifest Manifest, err error) {
+	if err := d.options.FS.MkdirAll(d.options.Directory, 0o700); err != nil {
+		return Manifest{}, err
+	}
+	if manifest.Checkpoint, err = d.options.Engine.Export(d.getPath(id, "")); err != nil {
+		return Manifest{}, err
+	}
+	manifest.SessionID, manifest.Time = id, time.Now().UTC()
+	manifest.Files, err = listFiles(d.options.FS, d.getPath(id, ""), "")
+	return manifest, err
+}
+
+// listFiles returns the files in the tree at subdirectory, named relative to root.
+func listFiles(fileSystem vfs.FS, root, subdirectory string) (files []File, err error) {
+	names, err := fsutil.ListSorted(fileSystem, fileSystem.PathJoin(root, subdirectory))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		name = path.Join(subdirectory, name)
+		info, err := fileSystem.Stat(fileSystem.PathJoin(root, name))
+		if err != nil {
+			return nil, err
+		}
+		found := []File{{name, info.Size()}}
+		if info.IsDir() {
+			if found, err = listFiles(fileSystem, root, name); err != nil {
+				return nil, err
+			}
+		}
+		files = append(files, found...)
+	}
+	return files, nil
+}
+
+func (d *Donor) renewSession(request *http.Request) (struct{}, error) {
+	_, err := d.useSession(request.PathValue("session"), 0)
+	return struct{}{}, err
+}
+
+func (d *Donor) deleteSession(request *http.Request) (struct{}, error) {
+	id := request.PathValue("session")
+	_, err := d.useSession(id, 0)
+	if err == nil {
+		d.endSession(id)
+	}
+	return struct{}{}, err
+}
+
+// useSession renews a session, records that its receiver has the log up to
+// spooled, and returns the sizes of its files.
+func (d *Donor) useSession(id string, spooled gtid.Sequence) (map[string]int64, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	found := d.exports[id]
+	if found == nil || found.expiry == nil {
+		return nil, jsonhttp.Errorf(http.StatusNotFound, "snapshot session=%.64q is unknown or has expired", id)
+	}
+	found.expiry.Reset(d.options.SessionTimeout)
+	found.retained = max(found.retained, spooled)
+	return found.fileSizes, nil
+}
+
+func (d *Donor) endSession(id string) {
+	d.mutex.Lock()
+	if ended := d.exports[id]; ended != nil && ended.expiry != nil {
+		ended.expiry.Stop()
+	}
+	delete(d.exports, id)
+	d.mutex.Unlock()
+	d.removeDirectory(d.getPath(id, ""))
+}
+
+func (d *Donor) removeDirectory(directory string) {
+	if err := d.options.FS.RemoveAll(directory); err != nil {
+		d.options.Logger.Warn("cannot remove snapshot export", "directory", directory, "error", err)
+	}
+}
+
+func (d *Donor) getPath(id, name string) string {
+	return d.options.FS.PathJoin(d.options.Directory, id, name)
+}

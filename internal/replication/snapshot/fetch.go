@@ -1,0 +1,160 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+)
+
+const (
+	// streamCount is how many parts travel at once. The streams hide the round
+	// trip between parts, and the stall of one connection after a loss; see
+	// journal/snapshots-and-backups.md.
+	streamCount = 32
+	// A small snapshot gets small parts, so that every stream has several.
+	minPartSize    = 4 << 20
+	partsPerStream = 4
+	// The delay between passes over the donors doubles, because each attempt
+	// makes a donor flush its storage.
+	minPassDelay  = 250 * time.Millisecond
+	maxPassDelay  = 8 * time.Second
+	spoolInterval = 250 * time.Millisecond
+	// maxUnsyncedSize bounds the spool's memory.
+	maxUnsyncedSize = 4 << 20
+)
+
+// FetchOptions configures Fetch.
+type FetchOptions struct {
+	FS vfs.FS
+	// Directory is the data directory's staging directory.
+	Directory  string
+	HTTPClient *http.Client
+	// DonorURLs returns the base URLs of the current candidates, best first.
+	DonorURLs func() []string
+	ClusterID string
+	Shard     int
+	Logger    *slog.Logger
+}
+
+// Fetch fills options.Directory with a durable copy of a donor's storage, and a
+// log of the committed frames after it, ready for datadir's InstallStaging. It
+// tries the donors in turn until one succeeds or ctx ends. Bytes that an earlier
+// attempt or process received are kept if the current donor has the same.
+func Fetch(ctx context.Context, options FetchOptions) error {
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	staging := datadir.Layout{FS: options.FS, Path: options.Directory}
+	lastErr := errors.New("no donor is available")
+	for delay := minPassDelay; ; delay = min(2*delay, maxPassDelay) {
+		for _, url := range options.DonorURLs() {
+			start := time.Now()
+			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
+			err := client.WithSession(ctx, func(ctx context.Context, session *Session) error {
+				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
+				return (&receiver{Layout: staging, session: session}).receive(ctx)
+			})
+			if err == nil {
+				logger.Info("snapshot received", "donor", url, "duration", time.Since(start))
+				return nil
+			}
+			if ctx.Err() != nil {
+				break
+			}
+			lastErr = err
+			logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
+		}
+		if !wakeup.Sleep(ctx, delay) {
+			return fmt.Errorf("fetch snapshot: %w; last failure: %w", ctx.Err(), lastErr)
+		}
+	}
+}
+
+// receiver writes one session to the staging directory.
+type receiver struct {
+	datadir.Layout
+	session *Session
+	target  *Target
+}
+
+func (r *receiver) receive(ctx context.Context) (err error) {
+	r.target, err = NewTarget(r.FS, r.StoragePath(), r.session.Files)
+	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
+		return err
+	}
+	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})
+	if err != nil {
+		return err
+	}
+	if err := spool.Reset(r.session.Checkpoint); err != nil {
+		return errors.Join(err, spool.Close())
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	filesDone := make(chan struct{})
+	group.Go(func() error {
+		defer close(filesDone)
+		partSize := min(max(SumSizes(r.session.Files)/(streamCount*partsPerStream), minPartSize), MaxPartSize)
+		parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
+		return RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case <-filesDone:
+				// The snapshot is complete with any prefix of the log, and the
+				// node's parent supplies the rest. Close reports a disk error.
+				_, _ = r.spoolLog(ctx, spool)
+				return nil
+			case <-time.After(spoolInterval):
+				if err := retry(ctx, func() (bool, error) { return r.spoolLog(ctx, spool) }); err != nil {
+					return err
+				}
+			}
+		}
+	})
+	return errors.Join(group.Wait(), spool.Sync(), spool.Close())
+}
+
+func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bool, err error) {
+	err = r.session.client.readLog(ctx, r.session.SessionID, spool.Last(), func(next frame.Frame) error {
+		if err := spool.Append(next); err != nil {
+			return err
+		}
+		if hasProgress = true; spool.UnsyncedSize() > maxUnsyncedSize {
+			return errors.Join(spool.Sync(), spool.Maintain(0))
+		}
+		return nil
+	})
+	return hasProgress, err
+}
+
+// receivePart keeps the bytes of part that are on disk if the donor has the
+// same. A name proves nothing: each donor numbers its own files, and an
+// interrupted transfer leaves holes.
+func (r *receiver) receivePart(ctx context.Context, part Part) error {
+	if old := (Part{part.Name, part.Offset, min(part.Size, r.target.oldSizes[part.Name]-part.Offset)}); old.Size > 0 {
+		err := r.target.useFile(part.Name, func(file vfs.File) error {
+			expected, donorErr := r.session.GetDigest(ctx, old)
+			actual, localErr := old.computeDigest(file)
+			if actual == expected {
+				part = part.skip(old.Size)
+			}
+			return errors.Join(donorErr, localErr)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.target.WritePart(part, func(output io.Writer) error { return r.session.CopyPart(ctx, part, output) })
+}

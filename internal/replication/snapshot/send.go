@@ -1,0 +1,189 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// stallTimeout ends a response on which no byte moves.
+const stallTimeout = 15 * time.Second
+
+// stream is a response body whose writes end with ctx or after stallTimeout.
+type stream struct {
+	ctx       context.Context
+	writer    http.ResponseWriter
+	isStarted bool
+	// mutex orders the deadlines, so that a cancellation is never overwritten.
+	mutex sync.Mutex
+}
+
+// handleStream adapts send to an http.Handler. An error after the first byte
+// aborts the connection, so that the receiver cannot mistake it for the end.
+func handleStream(send func(*stream, *http.Request) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		response, cancelled := &stream{ctx: request.Context(), writer: writer}, make(chan struct{})
+		stop := context.AfterFunc(response.ctx, func() {
+			response.updateDeadline()
+			close(cancelled)
+		})
+		err := send(response, request)
+		if !stop() {
+			<-cancelled
+		}
+		if err != nil && response.isStarted {
+			panic(http.ErrAbortHandler)
+		}
+		if err != nil {
+			jsonhttp.WriteError(writer, err)
+		}
+	}
+}
+
+func (s *stream) updateDeadline() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	deadline := time.Now()
+	if s.ctx.Err() == nil {
+		deadline = deadline.Add(stallTimeout)
+	}
+	_ = http.NewResponseController(s.writer).SetWriteDeadline(deadline) // Without deadlines, TCP times out.
+}
+
+// send writes data as fast as bandwidth allows.
+func (s *stream) send(data []byte, bandwidth *budget) error {
+	for len(data) > 0 {
+		size, err := bandwidth.acquire(s.ctx, min(len(data), chunkHeaderSize+maxChunkSize))
+		if err != nil {
+			return err
+		}
+		s.updateDeadline()
+		s.isStarted = true
+		if _, err := s.writer.Write(data[:size]); err != nil {
+			return err
+		}
+		data = data[size:]
+	}
+	return nil
+}
+
+// openPart returns the part that request names, and its exported file.
+func (d *Donor) openPart(request *http.Request) (vfs.File, Part, error) {
+	id, query := request.PathValue("session"), request.URL.Query()
+	fileSizes, err := d.useSession(id, 0)
+	if err != nil {
+		return nil, Part{}, err
+	}
+	offset, offsetErr := strconv.ParseUint(query.Get("offset"), 10, 62)
+	size, sizeErr := strconv.ParseUint(query.Get("size"), 10, 62)
+	part := Part{query.Get("name"), int64(offset), int64(size)}
+	if offsetErr != nil || sizeErr != nil || size == 0 || size > MaxPartSize || part.Offset+part.Size > fileSizes[part.Name] {
+		return nil, Part{}, jsonhttp.Errorf(http.StatusBadRequest,
+			"name=%.200q offset=%.32q size=%.32q is not a part of the snapshot", part.Name, query.Get("offset"), query.Get("size"))
+	}
+	file, err := d.options.FS.Open(d.getPath(id, part.Name), vfs.SequentialReadsOption)
+	return file, part, err
+}
+
+func (d *Donor) sendPart(response *stream, request *http.Request) error {
+	file, part, err := d.openPart(request)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents := io.NewSectionReader(file, part.Offset, part.Size)
+	buffer := make([]byte, chunkHeaderSize+min(maxChunkSize, part.Size))
+	for sentSize := int64(0); sentSize < part.Size; sentSize += maxChunkSize {
+		chunk := buffer[:chunkHeaderSize+min(maxChunkSize, part.Size-sentSize)]
+		if _, err := io.ReadFull(contents, chunk[chunkHeaderSize:]); err != nil {
+			return err
+		}
+		sealChunk(chunk, part.Offset+sentSize)
+		if err := response.send(chunk, d.bandwidth); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Donor) getDigest(request *http.Request) (string, error) {
+	file, part, err := d.openPart(request)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return part.computeDigest(file)
+}
+
+// sendLog sends the frames that were committed when the request arrived (C4).
+func (d *Donor) sendLog(response *stream, request *http.Request) error {
+	query := request.URL.Query()
+	id, gtidErr := gtid.Parse(query.Get("after"))
+	hash, hashErr := strconv.ParseUint(query.Get("hash"), 16, 64)
+	if err := errors.Join(gtidErr, hashErr); err != nil {
+		return jsonhttp.Errorf(http.StatusBadRequest, "parse log position: %v", err)
+	}
+	bandwidth := d.bandwidth
+	if session := query.Get("session"); session != "" {
+		if _, err := d.useSession(session, id.Sequence); err != nil {
+			return err
+		}
+		// A spool is a live stream: a budget could keep it behind for ever.
+		bandwidth = nil
+	}
+	commit := min(max(d.options.Engine.AppliedSequence(), d.options.Commit()), d.options.Log.Last().Sequence)
+	cursor, err := d.openCursor(gtid.Position{GTID: id, Hash: hash}, commit)
+	if err != nil {
+		return err
+	}
+	defer cursor.Close()
+	for buffer := []byte(nil); ; buffer = buffer[:0] {
+		frames, err := cursor.Next(commit, maxChunkSize)
+		if errors.Is(err, wal.ErrPurged) {
+			return jsonhttp.Errorf(http.StatusGone, "%v", err)
+		}
+		if err != nil || len(frames) == 0 {
+			return err
+		}
+		for _, f := range frames {
+			buffer = append(buffer, f...)
+		}
+		if err := response.send(buffer, bandwidth); err != nil {
+			return err
+		}
+	}
+}
+
+// openCursor returns a cursor at after, if the history up to commit holds it.
+func (d *Donor) openCursor(after gtid.Position, commit gtid.Sequence) (*wal.Cursor, error) {
+	history := d.options.Log.History().Prefix(commit)
+	if after.Sequence > commit && after.Epoch >= history.Last().Epoch {
+		return nil, jsonhttp.Errorf(http.StatusServiceUnavailable, "donor has committed gtid=%s, which is behind position=%s", history.Last(), after)
+	}
+	diverged := jsonhttp.Errorf(http.StatusConflict, "position=%s is not in the donor's history, which ends at gtid=%s", after, history.Last())
+	if !history.Contains(after.GTID) {
+		return nil, diverged
+	}
+	cursor, err := d.options.Log.NewCursor(after.Sequence)
+	switch {
+	case errors.Is(err, wal.ErrPurged):
+		return nil, jsonhttp.Errorf(http.StatusGone, "%v", err)
+	case errors.Is(err, wal.ErrNotFrameBoundary):
+		return nil, diverged
+	case err == nil && cursor.Position() != after:
+		cursor.Close()
+		return nil, diverged
+	}
+	return cursor, err
+}

@@ -1,0 +1,131 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
+)
+
+const (
+	// callTimeout bounds an export or a digest, which wait for the donor's disk.
+	callTimeout   = time.Minute
+	closeTimeout  = time.Second
+	renewInterval = defaultSessionTimeout / 5
+	// maxAttemptCount is how often a request may fail in a row before the donor is given up.
+	maxAttemptCount = 3
+	retryDelay      = 100 * time.Millisecond
+)
+
+// Session is a receiver's hold on one export.
+type Session struct {
+	Manifest
+	client Client
+}
+
+// WithSession has the donor export its storage, and keeps that export until use returns.
+func (c Client) WithSession(ctx context.Context, use func(context.Context, *Session) error) error {
+	manifest, err := call[Manifest](ctx, c, http.MethodPost, sessionsPath, nil)
+	if err == nil {
+		err = manifest.validate()
+	}
+	if err != nil {
+		return fmt.Errorf("start snapshot on donor=%s: %w", c.URL, err)
+	}
+	session := &Session{Manifest: manifest, client: c}
+	ctx, cancel := context.WithCancel(ctx)
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		session.renewUntilDone(ctx)
+	}()
+	err = use(ctx, session)
+	cancel()
+	<-closed
+	return err
+}
+
+// renewUntilDone keeps the session until ctx ends. It ignores errors: transfers
+// notice a lost session, and the donor expires one that is not deleted.
+func (s *Session) renewUntilDone(ctx context.Context) {
+	for wakeup.Sleep(ctx, renewInterval) {
+		renewCtx, cancel := context.WithTimeout(ctx, renewInterval)
+		_, _ = call[struct{}](renewCtx, s.client, http.MethodPost, s.getPath(), nil)
+		cancel()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_, _ = call[struct{}](ctx, s.client, http.MethodDelete, s.getPath(), nil)
+}
+
+// GetDigest returns the hexadecimal SHA-256 of the donor's bytes of part.
+func (s *Session) GetDigest(ctx context.Context, part Part) (digest string, err error) {
+	err = retry(ctx, func() (bool, error) {
+		digest, err = call[string](ctx, s.client, http.MethodGet, s.getPath()+"/digest", part.formatQuery())
+		return false, err
+	})
+	return digest, err
+}
+
+// CopyPart writes the verified bytes of part to output. After a broken
+// connection or a corrupt chunk it resumes where it was.
+func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) error {
+	if part.Size == 0 {
+		return nil
+	}
+	buffer := make([]byte, min(maxChunkSize, part.Size))
+	var writeErr error
+	err := retry(ctx, func() (hasProgress bool, err error) {
+		err = s.client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), func(body io.Reader) error {
+			for part.Size > 0 {
+				data, err := readChunk(body, part.Offset, buffer[:min(maxChunkSize, part.Size)])
+				if err != nil {
+					return err
+				}
+				if _, writeErr = output.Write(data); writeErr != nil {
+					return nil
+				}
+				part, hasProgress = part.skip(int64(len(data))), true
+			}
+			_, _ = body.Read(buffer) // Reading the end of the body lets the connection be reused.
+			return nil
+		})
+		return hasProgress, err
+	})
+	if err != nil {
+		return fmt.Errorf("read snapshot file=%s at offset=%d from donor=%s: %w", part.Name, part.Offset, s.client.URL, err)
+	}
+	return writeErr
+}
+
+func (p Part) formatQuery() url.Values {
+	return url.Values{"name": {p.Name}, "offset": {strconv.FormatInt(p.Offset, 10)}, "size": {strconv.FormatInt(p.Size, 10)}}
+}
+
+func (s *Session) getPath() string { return sessionsPath + "/" + url.PathEscape(s.SessionID) }
+
+func call[Response any](ctx context.Context, c Client, method, path string, query url.Values) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return jsonhttp.Call[Response](ctx, c.HTTPClient, method, c.formatURL(path, query), nil)
+}
+
+// retry repeats attempt until it succeeds, is refused, or fails maxAttemptCount
+// times without progress.
+func retry(ctx context.Context, attempt func() (hasProgress bool, err error)) error {
+	for failureCount := 1; ; failureCount++ {
+		hasProgress, err := attempt()
+		if hasProgress {
+			failureCount = 0
+		}
+		if err == nil || jsonhttp.IsRefusal(err) || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
+			return err
+		}
+	}
+}

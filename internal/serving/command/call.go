@@ -1,0 +1,161 @@
+package command
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/resp"
+)
+
+// NoSlot is the slot of a call without keys.
+const NoSlot = -1
+
+// Call is a request together with what Session.Prepare derived from it. The
+// zero value is ready to be read into, and a Call can be reused.
+type Call struct {
+	resp.Request
+
+	// spec and operands describe the innermost command, after FCALL and the wrapper are removed.
+	spec     *Spec
+	operands [][]byte
+	// wrapper is WITHGTID, IDEMPOTENT, READAFTER or nil.
+	wrapper *Spec
+
+	keys  [][]byte
+	slot  int
+	size  int
+	flags Flags // For EXEC, the union over the queued calls.
+
+	transfer    transferOperands
+	token       gtid.Token     // READAFTER
+	idempotency idempotencyKey // IDEMPOTENT
+	queued      []*Call        // EXEC
+	watches     []*watchedKey  // WATCH and EXEC
+}
+
+// Name returns the name of the innermost command, in lower case.
+func (c *Call) Name() string { return c.spec.Name }
+
+// Keys returns the keys that the call may read or write, possibly with repetitions.
+func (c *Call) Keys() [][]byte { return c.keys }
+
+// Slot returns the hash slot that all the call's keys share, or NoSlot.
+func (c *Call) Slot() int { return c.slot }
+
+// IsWrite reports whether the call may write.
+func (c *Call) IsWrite() bool { return c.flags&FlagWrite != 0 }
+
+// IsIdempotent reports whether the call can be re-sent after an unknown outcome.
+// An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
+func (c *Call) IsIdempotent() bool {
+	if c.spec == execSpec && c.IsWrite() {
+		return len(c.watches) == 0 && !slices.ContainsFunc(c.queued, func(call *Call) bool { return !call.IsIdempotent() })
+	}
+	return !c.IsWrite() || c.spec == transferSpec || c.wrapper == idempotentSpec
+}
+
+// Operands returns the arguments that follow the name of the innermost command.
+func (c *Call) Operands() [][]byte { return c.operands }
+
+// IsWrapped reports whether the command is inside WITHGTID, IDEMPOTENT or READAFTER.
+func (c *Call) IsWrapped() bool { return c.wrapper != nil }
+
+// IsRangeRead reports whether the call may iterate over elements or keys, and so may be slow.
+func (c *Call) IsRangeRead() bool { return c.flags&(flagElementRange|flagKeyScan) != 0 }
+
+// IsKeyScan reports whether the call uses Reader.ScanKeys.
+func (c *Call) IsKeyScan() bool { return c.flags&flagKeyScan != 0 }
+
+// Size returns the total size in bytes of the arguments; for EXEC, of those queued.
+func (c *Call) Size() int { return c.size }
+
+// Reset drops the call's references to large buffers. Call it before pooling the Call.
+func (c *Call) Reset() {
+	const retainedSize, retainedKeyCount = 4 << 10, 64
+	if c.size > retainedSize || cap(c.keys) > retainedKeyCount || c.queued != nil {
+		*c = Call{}
+	}
+}
+
+// RequiresPrimary reports whether only Interpreter.Execute can run the call.
+func (c *Call) RequiresPrimary() bool { return c.IsWrite() || len(c.watches) > 0 }
+
+// ReadAfter returns the token of a READAFTER call. The caller must not execute
+// the call before it has applied that token.
+func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapper == readAfterSpec }
+
+// parse derives the unexported fields from Arguments.
+func (c *Call) parse() error {
+	c.wrapper, c.queued, c.watches = nil, nil, nil
+	c.keys, c.slot, c.size = c.keys[:0], NoSlot, c.Request.Size()
+	if err := c.resolveCommand(c.Arguments); err != nil {
+		return err
+	}
+	if c.spec.Flags&flagCountedKeys != 0 {
+		if err := c.resolveFunction(); err != nil {
+			return err
+		}
+	}
+	if isWrapper(c.spec) {
+		if err := c.unwrap(); err != nil {
+			return err
+		}
+	}
+	c.flags = c.spec.Flags
+	c.keys = c.spec.appendKeys(c.keys, c.operands)
+	for _, key := range c.keys {
+		if len(key) > MaxKeySize {
+			return newReplyError("ERR key_size=%d exceeds the limit of %d bytes", len(key), MaxKeySize)
+		}
+		if err := c.addSlot(hashslot.Compute(key)); err != nil {
+			return err
+		}
+	}
+	if c.spec.parse != nil {
+		return c.spec.parse(c)
+	}
+	return nil
+}
+
+func (c *Call) resolveCommand(arguments [][]byte) error {
+	c.spec, c.operands = findSpec(arguments[0]), arguments[1:]
+	if c.spec == nil {
+		return newUnknownCommandError(arguments[0], c.operands)
+	}
+	return c.checkArity()
+}
+
+func (c *Call) checkArity() error {
+	if !c.spec.AcceptsArgumentCount(len(c.operands) + 1) {
+		return newArityError(c.spec.Name)
+	}
+	return nil
+}
+
+func (c *Call) addSlot(slot int) error {
+	switch {
+	case c.slot == NoSlot:
+		c.slot = slot
+	case slot != NoSlot && slot != c.slot:
+		return errCrossSlot
+	}
+	return nil
+}
+
+// resolveFunction replaces "FCALL name key_count operands..." by "name operands...".
+func (c *Call) resolveFunction() error {
+	function := findSpec(c.operands[0])
+	if function != transferSpec && !isWrapper(function) {
+		return replyError("ERR Function not found")
+	}
+	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) {
+		return newReplyError("ERR function '%s' requires numkeys=%d, got '%s'",
+			function.Name, function.LastKey, truncateForError(c.operands[1]))
+	}
+	if c.spec == fcallReadOnlySpec && function.Flags&FlagWrite != 0 {
+		return newReplyError("ERR function '%s' writes; call it with FCALL", function.Name)
+	}
+	c.spec, c.operands = function, c.operands[2:]
+	return c.checkArity()
+}

@@ -1,0 +1,131 @@
+package command
+
+import (
+	"errors"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+)
+
+// execution is the state of one transaction. It is reused, with its buffers.
+type execution struct {
+	reader Reader
+	reply  *resp.Writer
+
+	// These three are set only on a primary.
+	transaction Transaction
+	gtid        gtid.GTID
+	primary     *primaryState
+
+	hasWritten        bool
+	collectionCount   uint32 // Collections that this transaction has created.
+	replyOffset       int    // Where this transaction's reply starts in reply.Buffer.
+	reservedSize      int    // Upper bound on the size of the write set.
+	visitedCount      int
+	readBuffer        [512]byte
+	writeBuffer       [512]byte
+	elementKeyBuffer  [256]byte
+	shortStringBuffer [64]byte
+}
+
+func (e *execution) begin(reader Reader, reply *resp.Writer) {
+	e.reader, e.reply = reader, reply
+	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
+	if reply != nil {
+		e.replyOffset = len(reply.Buffer)
+	}
+}
+
+// runCall runs call inside its wrapper, if it has one.
+func (e *execution) runCall(call *Call) error {
+	if call.wrapper != nil && call.wrapper.run != nil {
+		return e.runHandler(call.wrapper.run, call)
+	}
+	return e.runHandler((*execution).runCommand, call)
+}
+
+// runHandler replaces the output of a handler that returns a replyError by that error.
+func (e *execution) runHandler(run handler, call *Call) error {
+	offset := len(e.reply.Buffer)
+	err := run(e, call)
+	if err == nil {
+		return nil
+	}
+	message, ok := errors.AsType[replyError](err)
+	if !ok {
+		return err
+	}
+	e.reply.Buffer = e.reply.Buffer[:offset]
+	e.reply.WriteError(string(message))
+	return nil
+}
+
+func (e *execution) runCommand(call *Call) error {
+	if err := e.checkReplySize(); err != nil {
+		return err
+	}
+	if call.spec.Flags&FlagWrite != 0 {
+		// ZADD has the largest write set per byte of input: it writes each member three times.
+		const copyCount, overheadPerArgument = 3, 64
+		if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments)); err != nil {
+			return err
+		}
+	}
+	return call.spec.run(e, call)
+}
+
+// reserveWriteSize must precede writes whose size does not follow from the request's size.
+func (e *execution) reserveWriteSize(size int) error {
+	if e.reservedSize+size > MaxWriteSetSize {
+		return newReplyError("ERR the transaction would write more than the limit of %d bytes", MaxWriteSetSize)
+	}
+	e.reservedSize += size
+	return nil
+}
+
+func (e *execution) checkReplySize() error {
+	if len(e.reply.Buffer)-e.replyOffset > MaxReplySize {
+		return errReplyTooLarge
+	}
+	return nil
+}
+
+var errReplyTooLarge = newReplyError("ERR the reply exceeds the limit of %d bytes; request less data", MaxReplySize)
+
+// markModified must accompany every change to key or its elements.
+func (e *execution) markModified(key []byte) {
+	e.hasWritten = true
+	e.primary.watches.invalidate(key)
+}
+
+// getLatestGTID returns a GTID that covers everything that the transaction has read or written so far.
+func (e *execution) getLatestGTID() gtid.GTID {
+	if e.hasWritten {
+		return e.gtid
+	}
+	return gtid.GTID{Epoch: e.gtid.Epoch, Sequence: e.gtid.Sequence - 1}
+}
+
+func (e *execution) writeToken(id gtid.GTID) {
+	e.reply.WriteBulk(gtid.Token{Shard: e.primary.shard, GTID: id}.Append(e.shortStringBuffer[:0]))
+}
+
+func (e *execution) writeOK() { e.reply.WriteSimpleString("OK") }
+
+func (e *execution) writeCount(count int) { e.reply.WriteInteger(int64(count)) }
+
+func (e *execution) writeBoolean(value bool) {
+	if value {
+		e.reply.WriteInteger(1)
+	} else {
+		e.reply.WriteInteger(0)
+	}
+}
+
+func (e *execution) writeOptionalBulk(value []byte, found bool) {
+	if found {
+		e.reply.WriteBulk(value)
+	} else {
+		e.reply.WriteNull()
+	}
+}

@@ -1,0 +1,163 @@
+package command
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+)
+
+// IDEMPOTENT stores each request's reply in an element, in the same transaction
+// as the write. Elements are ordered by the issue time that the client states,
+// so one range deletion reclaims all that are older than the horizon. The horizon
+// is stored too, and a request below it is refused: a wrong clock can cause a
+// refusal, but never a second execution.
+//
+//	record key:   prefixIdempotencyRecord, issued_at_ms (8 bytes), request_id
+//	record value: fingerprint, protocol version, epoch, sequence (uvarints), reply
+
+const (
+	// IdempotencyRetention is the minimum time for which a request is remembered.
+	IdempotencyRetention = 10 * time.Minute
+	// horizonStep is the minimum advance of the horizon, and so the interval between range deletions.
+	horizonStep = time.Minute
+
+	maxRequestIDSize   = 128
+	maxStoredReplySize = 64 << 10
+)
+
+var horizonKey = []byte{prefixIdempotencyHorizon}
+
+// idempotencyKey identifies a request and its contents.
+type idempotencyKey struct {
+	issuedAtMs  int64
+	requestID   []byte
+	fingerprint uint64
+}
+
+func parseIdempotencyKey(issuedAt, requestID []byte, spec *Spec, operands [][]byte) (idempotencyKey, error) {
+	issuedAtMs, ok := resp.ParseInteger(issuedAt)
+	if !ok || issuedAtMs <= 0 {
+		return idempotencyKey{}, newReplyError("ERR issued_at_ms '%s' is not a Unix time in milliseconds", truncateForError(issuedAt))
+	}
+	if len(requestID) == 0 || len(requestID) > maxRequestIDSize {
+		return idempotencyKey{}, newReplyError("ERR request_id must have 1 to %d bytes, got %d", maxRequestIDSize, len(requestID))
+	}
+	fingerprint := xxh3.HashString(spec.Name)
+	for _, operand := range operands {
+		fingerprint = xxh3.HashSeed(operand, fingerprint)
+	}
+	return idempotencyKey{issuedAtMs: issuedAtMs, requestID: requestID, fingerprint: fingerprint}, nil
+}
+
+func (k idempotencyKey) appendRecordKey(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, prefixIdempotencyRecord), uint64(k.issuedAtMs))
+	return append(buffer, k.requestID...)
+}
+
+// runIdempotent replies like WITHGTID. A repeated request gets the first reply, even if that was an error.
+func runIdempotent(e *execution, call *Call) error {
+	key := call.idempotency
+	if err := e.loadHorizon(); err != nil {
+		return err
+	}
+	if horizon := e.primary.idempotencyHorizon; key.issuedAtMs < horizon {
+		return newReplyError("EXPIRED issued_at_ms=%d is before horizon_ms=%d; an earlier attempt may have been executed",
+			key.issuedAtMs, horizon)
+	}
+	record, found, err := e.reader.GetElement(key.appendRecordKey(e.elementKeyBuffer[:0]), e.readBuffer[:0])
+	if err != nil {
+		return err
+	}
+	if found {
+		return e.replayRequest(record, key.fingerprint)
+	}
+	nowMs := time.Now().UnixMilli()
+	if key.issuedAtMs > nowMs+IdempotencyRetention.Milliseconds() {
+		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, IdempotencyRetention, nowMs)
+	}
+	const recordOverhead = 256
+	if err := e.reserveWriteSize(recordOverhead + len(key.requestID)); err != nil {
+		return err
+	}
+	offset := len(e.reply.Buffer)
+	if err := e.runHandler((*execution).runCommand, call); err != nil {
+		return err
+	}
+	reply := slices.Clone(e.reply.Buffer[offset:])
+	e.reply.Buffer = e.reply.Buffer[:offset]
+	e.putIdempotencyRecord(key, reply)
+	// Taking the earlier clock means that one wrong clock cannot move the horizon into the future.
+	e.advanceHorizon(min(nowMs, key.issuedAtMs) - IdempotencyRetention.Milliseconds())
+	e.writeReplyWithToken(reply, e.gtid)
+	return nil
+}
+
+func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
+	if len(reply) > maxStoredReplySize || e.reserveWriteSize(len(reply)) != nil {
+		reply = nil
+	}
+	record := binary.AppendUvarint(e.writeBuffer[:0], key.fingerprint)
+	record = binary.AppendUvarint(record, uint64(max(e.reply.Version, resp.Version2)))
+	record = append(appendGTID(record, e.gtid), reply...)
+	e.hasWritten = true
+	e.transaction.PutElement(key.appendRecordKey(e.elementKeyBuffer[:0]), record)
+}
+
+func (e *execution) replayRequest(record []byte, fingerprint uint64) error {
+	input := decoder{remaining: record}
+	storedFingerprint, version, id := input.readUvarint(), input.readUvarint(), input.readGTID()
+	switch {
+	case input.err != nil:
+		return input.err
+	case storedFingerprint != fingerprint:
+		return replyError("CONFLICT request_id was already used for another command")
+	case len(input.remaining) == 0 || version != uint64(max(e.reply.Version, resp.Version2)):
+		return newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store "+
+			"or is in another protocol version", id)
+	}
+	if err := e.checkReplySize(); err != nil {
+		return err
+	}
+	e.writeReplyWithToken(input.remaining, id)
+	return nil
+}
+
+func (e *execution) writeReplyWithToken(reply []byte, id gtid.GTID) {
+	if reply[0] == '-' {
+		e.reply.Buffer = append(e.reply.Buffer, reply...)
+		return
+	}
+	e.reply.WriteArray(2)
+	e.reply.Buffer = append(e.reply.Buffer, reply...)
+	e.writeToken(id)
+}
+
+func (e *execution) loadHorizon() error {
+	if e.primary.idempotencyHorizon != 0 {
+		return nil
+	}
+	encoded, found, err := e.reader.GetElement(horizonKey, e.readBuffer[:0])
+	if err != nil || !found {
+		return err
+	}
+	input := decoder{remaining: encoded}
+	e.primary.idempotencyHorizon = int64(input.readUvarint())
+	return input.err
+}
+
+func (e *execution) advanceHorizon(horizonMs int64) {
+	previousMs := e.primary.idempotencyHorizon
+	if horizonMs < previousMs+horizonStep.Milliseconds() {
+		return
+	}
+	e.transaction.DeleteElementRange(
+		idempotencyKey{issuedAtMs: previousMs}.appendRecordKey(nil),
+		idempotencyKey{issuedAtMs: horizonMs}.appendRecordKey(nil))
+	e.transaction.PutElement(horizonKey, binary.AppendUvarint(nil, uint64(horizonMs)))
+	e.primary.idempotencyHorizon = horizonMs
+}

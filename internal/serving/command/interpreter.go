@@ -1,0 +1,103 @@
+// Package command implements the data commands. A command is a function of its
+// arguments and a Transaction: it reads, records a write set and appends a
+// reply. The package starts no goroutine and performs no I/O of its own.
+//
+// A request passes through two stages. Session.Prepare runs on the connection's
+// goroutine and does all the work that needs no data: lookup, validation, key
+// extraction and MULTI queueing. Interpreter.Execute then runs on the primary's
+// single executor goroutine, or ExecuteRead on any goroutine of any node.
+//
+// Commands validate before their first write, so a Transaction needs no rollback.
+package command
+
+import (
+	"sync"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+)
+
+// Reader reads the two key spaces of a shard. A returned or visited slice needs
+// to stay valid only until the next method call or visit. Get and GetElement may
+// append the value to buffer or return memory of their own.
+type Reader interface {
+	Get(key, buffer []byte) (value []byte, found bool, err error)
+	GetElement(key, buffer []byte) (value []byte, found bool, err error)
+	// IterateElements visits the keys in [lower, upper) until visit returns false.
+	IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error
+	// ScanKeys visits about count keys from cursor on. The next cursor is 0 at the end.
+	ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error)
+}
+
+// Transaction is a Reader that also records writes and reads them back. The
+// write methods must copy their arguments.
+type Transaction interface {
+	Reader
+	// GTID returns the GTID that the transaction gets if it writes. The GTID
+	// before it is always of the same epoch, because an epoch starts with a frame.
+	GTID() gtid.GTID
+	Put(key, value []byte)
+	// PutRecord is a Put of an absent key whose value is never overwritten.
+	PutRecord(key, value []byte)
+	Delete(key []byte)
+	PutElement(key, value []byte)
+	DeleteElement(key []byte)
+	// DeleteElementRange deletes the elements in [start, end). No command reads
+	// that range again, so it suffices to record the deletion in the write set.
+	DeleteElementRange(start, end []byte)
+}
+
+// Interpreter executes calls on a primary, one at a time. It remembers facts
+// about the transactions that it has executed, so it must be replaced whenever
+// one that succeeded is discarded.
+type Interpreter struct {
+	execution execution
+	state     primaryState
+}
+
+// primaryState is what commands share between transactions. None of it is replicated.
+type primaryState struct {
+	shard   int
+	epoch   gtid.Epoch
+	watches watchTable
+	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
+	idempotencyHorizon int64
+}
+
+// NewInterpreter returns an Interpreter whose tokens name shard.
+func NewInterpreter(shard int) *Interpreter {
+	return &Interpreter{state: primaryState{shard: shard}}
+}
+
+// Execute runs a prepared call as one transaction and appends its reply. A call
+// may be executed again if its first execution was discarded.
+//
+// An error is one that transaction returned. The caller must then discard the reply
+// and the transaction's writes.
+func (i *Interpreter) Execute(call *Call, transaction Transaction, reply *resp.Writer) error {
+	e := &i.execution
+	e.begin(transaction, reply)
+	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
+	if e.gtid.Epoch != i.state.epoch {
+		// Another primary may have written since the previous call.
+		i.state = primaryState{shard: i.state.shard, epoch: e.gtid.Epoch}
+	}
+	err := e.runCall(call)
+	if err != nil {
+		i.state.idempotencyHorizon = 0 // The discarded writes may have advanced it.
+	}
+	return err
+}
+
+var readExecutionPool = sync.Pool{New: func() any { return new(execution) }}
+
+// ExecuteRead runs a prepared call for which RequiresPrimary is false, and
+// appends its reply. It is safe for concurrent use. Errors are as for Execute.
+func ExecuteRead(call *Call, reader Reader, reply *resp.Writer) error {
+	e := readExecutionPool.Get().(*execution)
+	e.begin(reader, reply)
+	err := e.runCall(call)
+	e.begin(nil, nil)
+	readExecutionPool.Put(e)
+	return err
+}

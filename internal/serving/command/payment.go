@@ -1,0 +1,129 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+type paymentStatus uint64
+
+const (
+	paymentOK paymentStatus = iota
+	paymentInsufficient
+)
+
+func (s paymentStatus) String() string {
+	if s == paymentOK {
+		return "ok"
+	}
+	return "insufficient"
+}
+
+// paymentRecord is the stored outcome of a TRANSFER. With uvarint integers:
+//
+//	record:  status, epoch, sequence, terms
+//	terms:   amount, account (from), account (to), memo bytes
+//	account: length of the prefix shared with payment_key, suffix length, suffix bytes
+//
+// The shared prefix is normally the hash tag. The encoding of the terms is
+// canonical, so a retry is recognized by comparing bytes.
+type paymentRecord struct {
+	status paymentStatus
+	gtid   gtid.GTID
+	terms  []byte
+}
+
+// paymentTerms holds the parameters of a TRANSFER.
+type paymentTerms struct {
+	amount         int64
+	from, to, memo []byte
+}
+
+func (r paymentRecord) append(buffer []byte) []byte {
+	return append(appendGTID(binary.AppendUvarint(buffer, uint64(r.status)), r.gtid), r.terms...)
+}
+
+func (t paymentTerms) append(buffer, paymentKey []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(t.amount))
+	buffer = appendAccount(buffer, t.from, paymentKey)
+	buffer = appendAccount(buffer, t.to, paymentKey)
+	return append(buffer, t.memo...)
+}
+
+func appendAccount(buffer, account, paymentKey []byte) []byte {
+	sharedLength := 0
+	for sharedLength < min(len(account), len(paymentKey)) && account[sharedLength] == paymentKey[sharedLength] {
+		sharedLength++
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(sharedLength))
+	buffer = binary.AppendUvarint(buffer, uint64(len(account)-sharedLength))
+	return append(buffer, account[sharedLength:]...)
+}
+
+func appendGTID(buffer []byte, id gtid.GTID) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(id.Epoch)), uint64(id.Sequence))
+}
+
+func decodePaymentRecord(payload []byte) (paymentRecord, error) {
+	input := decoder{remaining: payload}
+	record := paymentRecord{status: paymentStatus(input.readUvarint()), gtid: input.readGTID()}
+	record.terms = input.remaining
+	return record, input.err
+}
+
+// decodePaymentFields copies the fields out of payload.
+func decodePaymentFields(paymentKey, payload []byte) ([]Field, error) {
+	record, err := decodePaymentRecord(payload)
+	if err != nil {
+		return nil, err
+	}
+	input := decoder{remaining: record.terms}
+	amount := input.readUvarint()
+	from := input.readAccount(paymentKey)
+	to := input.readAccount(paymentKey)
+	return []Field{
+		{"from", from},
+		{"to", to},
+		{"amount", strconv.AppendUint(nil, amount, 10)},
+		{"memo", slices.Clone(input.remaining)},
+		{"status", []byte(record.status.String())},
+		{"gtid", []byte(record.gtid.String())},
+	}, input.err
+}
+
+var errMalformedRecord = errors.New("decode stored record: a field is truncated or out of range")
+
+// decoder reads a stored record. After a failure err is set and reads return zero values.
+type decoder struct {
+	remaining []byte
+	err       error
+}
+
+func (d *decoder) readUvarint() uint64 {
+	value, size := binary.Uvarint(d.remaining)
+	if size <= 0 {
+		*d = decoder{err: errMalformedRecord}
+		return 0
+	}
+	d.remaining = d.remaining[size:]
+	return value
+}
+
+func (d *decoder) readGTID() gtid.GTID {
+	return gtid.GTID{Epoch: gtid.Epoch(d.readUvarint()), Sequence: gtid.Sequence(d.readUvarint())}
+}
+
+func (d *decoder) readAccount(paymentKey []byte) []byte {
+	sharedLength, suffixLength := d.readUvarint(), d.readUvarint()
+	if sharedLength > uint64(len(paymentKey)) || suffixLength > uint64(len(d.remaining)) {
+		*d = decoder{err: errMalformedRecord}
+		return nil
+	}
+	suffix := d.remaining[:suffixLength]
+	d.remaining = d.remaining[suffixLength:]
+	return slices.Concat(paymentKey[:sharedLength], suffix)
+}

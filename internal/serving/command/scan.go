@@ -1,0 +1,150 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	defaultScanCount = 10
+	// maxScanCount caps COUNT, which is a hint.
+	maxScanCount   = 1000
+	maxPatternSize = 256
+)
+
+// scanOptions holds the arguments of SCAN, HSCAN or ZSCAN.
+type scanOptions struct {
+	cursor      uint64
+	count       int
+	pattern     []byte // nil matches everything.
+	typeName    string // SCAN only; "" matches everything.
+	omitsValues bool
+}
+
+func parseScanCursor(text []byte) (uint64, error) {
+	cursor, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		return 0, replyError("ERR invalid cursor")
+	}
+	return cursor, nil
+}
+
+// parseScanOptions parses "cursor options...". extraOption is the one keyword
+// that the command accepts besides MATCH and COUNT.
+func parseScanOptions(arguments [][]byte, extraOption string) (scanOptions, error) {
+	cursor, err := parseScanCursor(arguments[0])
+	options := scanOptions{cursor: cursor, count: defaultScanCount}
+	for rest := arguments[1:]; err == nil && len(rest) > 0; {
+		switch {
+		case extraOption != "type" && isKeyword(rest[0], extraOption):
+			options.omitsValues, rest = true, rest[1:]
+		case len(rest) < 2:
+			err = errSyntax
+		default:
+			err, rest = options.setOption(rest[0], rest[1], extraOption), rest[2:]
+		}
+	}
+	return options, err
+}
+
+func (o *scanOptions) setOption(name, value []byte, extraOption string) error {
+	switch {
+	case isKeyword(name, "count"):
+		count, err := parseInteger(value)
+		if err == nil && count < 1 {
+			err = errSyntax
+		}
+		o.count = int(min(count, maxScanCount))
+		return err
+	case isKeyword(name, "match"):
+		if len(value) > maxPatternSize {
+			return newReplyError("ERR pattern_size=%d exceeds the limit of %d bytes", len(value), maxPatternSize)
+		}
+		o.pattern = value
+		return nil
+	case isKeyword(name, "type") && extraOption == "type":
+		typeNames := []string{"string", "hash", "zset", "list", "set", "stream"}
+		index := slices.IndexFunc(typeNames, func(typeName string) bool { return isKeyword(value, typeName) })
+		if index < 0 {
+			return newReplyError("ERR unknown type name '%s'", truncateForError(value))
+		}
+		o.typeName = typeNames[index]
+		return nil
+	default:
+		return errSyntax
+	}
+}
+
+func (o *scanOptions) matchesName(name []byte) bool {
+	return o.pattern == nil || matchGlob(o.pattern, name)
+}
+
+// scanPage collects the items of a reply whose length is not known in advance.
+type scanPage struct {
+	options   scanOptions
+	items     resp.Writer
+	itemCount int
+}
+
+func (p *scanPage) addItem(item []byte) {
+	p.items.WriteBulk(item)
+	p.itemCount++
+}
+
+func (p *scanPage) addMember(member, value []byte) {
+	if p.options.matchesName(member) {
+		p.addItem(member)
+		if !p.options.omitsValues {
+			p.addItem(value)
+		}
+	}
+}
+
+func (e *execution) writeScanPage(nextCursor uint64, page *scanPage) {
+	e.reply.WriteArray(2)
+	e.reply.WriteBulk(strconv.AppendUint(e.shortStringBuffer[:0], nextCursor, 10))
+	e.reply.WriteArray(page.itemCount)
+	e.reply.Buffer = append(e.reply.Buffer, page.items.Buffer...)
+}
+
+func runScan(e *execution, call *Call) error {
+	options, err := parseScanOptions(call.operands, "type")
+	if err != nil {
+		return err
+	}
+	var page scanPage
+	var decodeErr error
+	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
+		value, err := decodeValue(encoded)
+		decodeErr = cmp.Or(decodeErr, err)
+		if options.matchesName(key) && (options.typeName == "" || options.typeName == value.kind.String()) {
+			page.addItem(key)
+		}
+	})
+	e.writeScanPage(nextCursor, &page)
+	return cmp.Or(err, decodeErr)
+}
+
+// scanCollection replies with one page of members. The cursor is the hash of the next member.
+func (e *execution) scanCollection(c *collection, options scanOptions, formatValue func(value []byte) []byte) error {
+	const maxPageSize = 1 << 20
+	page := scanPage{options: options}
+	var nextCursor, previousHash uint64
+	visitedCount := 0
+	err := e.iterateMembers(c, options.cursor, func(hash uint64, member, value []byte) bool {
+		// Members with equal hashes cannot be split between pages.
+		if hash != previousHash && (visitedCount >= options.count || len(page.items.Buffer) > maxPageSize) {
+			nextCursor = hash
+			return false
+		}
+		previousHash = hash
+		visitedCount++
+		page.addMember(member, formatValue(value))
+		return true
+	})
+	e.writeScanPage(nextCursor, &page)
+	return err
+}

@@ -1,0 +1,181 @@
+package command
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+// Session is the MULTI and WATCH state of one connection. The zero value is a
+// new connection, and a Session holds nothing that must be released.
+type Session struct {
+	isInTransaction bool
+	// isAborted is set when a command is refused after MULTI.
+	isAborted           bool
+	queued              []*Call
+	queuedSize          int
+	queuedArgumentCount int
+	watches             []*watchedKey
+}
+
+// InTransaction reports whether the connection is between MULTI and EXEC.
+func (s *Session) InTransaction() bool { return s.isInTransaction }
+
+// IsQueueing reports whether a transaction is open and has accepted all its commands.
+func (s *Session) IsQueueing() bool { return s.isInTransaction && !s.isAborted }
+
+// IsWatching reports whether the next EXEC depends on watched keys.
+func (s *Session) IsWatching() bool { return len(s.watches) > 0 }
+
+// Size estimates the memory in bytes that the queued calls and watched keys occupy.
+func (s *Session) Size() int {
+	const sizePerCall, sizePerArgument, sizePerWatch = 512, 48, 48
+	return s.queuedSize + sizePerCall*len(s.queued) + sizePerArgument*s.queuedArgumentCount + sizePerWatch*len(s.watches)
+}
+
+// Abort makes the next EXEC fail, if a transaction is open. Call it after
+// refusing a command that was not passed to Prepare.
+func (s *Session) Abort() {
+	if s.isInTransaction {
+		*s = Session{isInTransaction: true, isAborted: true}
+	}
+}
+
+// Prepare parses and validates call, whose Arguments must not be empty. It
+// returns true if the call must be routed and executed. Otherwise it has
+// appended the reply. It keeps no reference to call.
+func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) {
+	err := call.parse()
+	status := ""
+	if err != nil {
+		s.Abort()
+	} else {
+		status, err = s.applyCall(call)
+	}
+	switch {
+	case err != nil:
+		reply.WriteError(err.Error())
+	case status != "":
+		reply.WriteSimpleString(status)
+	case call.spec.Flags&flagStateless != 0:
+		_ = ExecuteRead(call, nil, reply) // Only a Reader can fail.
+	default:
+		return true
+	}
+	return false
+}
+
+// applyCall returns the status reply, or "" if the call needs execution.
+func (s *Session) applyCall(call *Call) (status string, err error) {
+	if s.isInTransaction {
+		return s.applyCallInTransaction(call)
+	}
+	switch call.spec {
+	case multiSpec:
+		s.isInTransaction = true
+		return "OK", nil
+	case execSpec:
+		return "", replyError("ERR EXEC without MULTI")
+	case discardSpec:
+		return "", replyError("ERR DISCARD without MULTI")
+	case watchSpec:
+		return "", s.addWatches(call)
+	case unwatchSpec:
+		s.watches = nil
+		return "OK", nil
+	default:
+		return "", nil
+	}
+}
+
+func (s *Session) applyCallInTransaction(call *Call) (status string, err error) {
+	switch call.spec {
+	case execSpec:
+		return "", s.finishTransaction(call)
+	case discardSpec:
+		*s = Session{}
+		return "OK", nil
+	}
+	if err := s.queueCall(call); err != nil {
+		s.Abort()
+		return "", err
+	}
+	return "QUEUED", nil
+}
+
+func (s *Session) queueCall(call *Call) error {
+	switch {
+	case call.spec == multiSpec || call.spec == watchSpec:
+		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
+	case call.wrapper == readAfterSpec:
+		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)
+	case s.isAborted:
+		return nil
+	}
+	s.queuedSize += call.size
+	s.queuedArgumentCount += len(call.Arguments)
+	if s.queuedSize > resp.MaxRequestSize || s.queuedArgumentCount > resp.MaxArgumentCount {
+		return newReplyError("ERR transaction of size=%d and argument_count=%d exceeds the limit of %d bytes or %d arguments",
+			s.queuedSize, s.queuedArgumentCount, resp.MaxRequestSize, resp.MaxArgumentCount)
+	}
+	// The queue takes over the call's memory, and the caller's Call starts afresh.
+	queuedCall := *call
+	*call = Call{}
+	s.queued = append(s.queued, &queuedCall)
+	return nil
+}
+
+// finishTransaction moves the session's state into the EXEC call.
+func (s *Session) finishTransaction(exec *Call) error {
+	isAborted := s.isAborted
+	exec.queued, exec.watches, exec.size = s.queued, s.watches, s.queuedSize
+	*s = Session{}
+	if isAborted {
+		return replyError("EXECABORT Transaction discarded because of previous errors.")
+	}
+	for _, call := range exec.queued {
+		if err := exec.addSlot(call.slot); err != nil {
+			return err
+		}
+		exec.keys = append(exec.keys, call.keys...)
+		exec.flags |= call.flags
+	}
+	if exec.slot == NoSlot && len(exec.watches) > 0 {
+		exec.slot = exec.watches[0].slot
+	}
+	return nil
+}
+
+func (s *Session) addWatches(call *Call) error {
+	if count := len(s.watches) + len(call.keys); count > resp.MaxArgumentCount {
+		return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, resp.MaxArgumentCount)
+	}
+	start := len(s.watches)
+	for _, key := range call.keys {
+		s.watches = append(s.watches, &watchedKey{hash: hashWatchedKey(key), slot: call.slot})
+	}
+	call.watches = slices.Clip(s.watches[start:])
+	return nil
+}
+
+func runExec(e *execution, exec *Call) error {
+	for _, watch := range exec.watches {
+		if !e.primary.watches.isUnmodified(watch) {
+			e.reply.WriteNullArray()
+			return nil
+		}
+	}
+	e.reply.WriteArray(len(exec.queued))
+	for _, call := range exec.queued {
+		if err := e.runCall(call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runQueuedUnwatch has nothing to do: EXEC has already checked and dropped the watches.
+func runQueuedUnwatch(e *execution, _ *Call) error {
+	e.writeOK()
+	return nil
+}

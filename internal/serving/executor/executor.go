@@ -1,0 +1,219 @@
+// Package executor runs requests on the primary, and withholds each reply until
+// it is safe to send.
+//
+// Connections collect pipelined requests in a Group and prefetch their keys in
+// parallel. One goroutine then executes the groups in order on an overlay of the
+// writes that storage has not applied (C4). Consecutive groups form a batch, and
+// a batch is one frame:
+//
+//	queue -> open batch -> sealed batches -> OnComplete
+//
+// A batch with writes completes when its frame commits. One without completes
+// when all that it saw is committed and the epoch has been confirmed since (C5).
+//
+// A node that cannot execute holds its queue briefly, then refuses it with an
+// error that means "certainly not executed". Only a write whose frame was
+// proposed can end as UNCERTAIN.
+package executor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Replicator is the node's replication, as the executor needs it. Each method
+// returns protocol.ErrNotPrimary if it certainly had no effect.
+type Replicator interface {
+	// Propose appends a frame of count transactions that starts at sequence
+	// first. It copies payload.
+	Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error
+	// ProposeChecksum appends a checksum frame at sequence first.
+	ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error
+	// RequestConfirmation starts a round that confirms epoch (C5).
+	RequestConfirmation(epoch gtid.Epoch) (round uint64, err error)
+}
+
+// Engine is the part of storage.Engine that the serving path reads.
+type Engine interface {
+	storage.Reader
+	View(read func(storage.Reader) error) error
+	Prefetch(keys [][]byte)
+	Applied() gtid.Checkpoint
+	AppliedSequence() gtid.Sequence
+}
+
+// Options configures an Executor.
+type Options struct {
+	Shard      int
+	Engine     Engine
+	Replicator Replicator
+	// BatchInterval is the least time between batches that are in flight together.
+	// A longer one saves the voters processor time and adds half of itself to the
+	// mean latency (journal/batch-pacing.md). It defaults to 1 ms.
+	BatchInterval time.Duration
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// limits bounds every wait and every queue of the executor. The queue of groups
+// is bounded by the memory budget of the connections that submit them.
+type limits struct {
+	// holdTimeout is how long a request waits to be executed. It covers a
+	// failover, and is also the queueing delay at which overload is shed.
+	holdTimeout time.Duration
+	// commitTimeout is how long an executed request waits for its commit or confirmation.
+	commitTimeout time.Duration
+	// overlaySize bounds the overlay, and so the frames that storage has yet to apply.
+	overlaySize int
+	// uncommittedSize bounds the payload that is ahead of heartbeats on a link.
+	uncommittedSize int
+	// A batch is sealed after batchInterval, or when its payload reaches frameSize.
+	batchInterval time.Duration
+	frameSize     int
+}
+
+var defaultLimits = limits{
+	holdTimeout:     time.Second,
+	commitTimeout:   5 * time.Second,
+	overlaySize:     48 << 20,
+	uncommittedSize: 8 << 20,
+	frameSize:       512 << 10,
+	batchInterval:   time.Millisecond,
+}
+
+// timeoutCheckInterval is the resolution of the timeouts in limits.
+const timeoutCheckInterval = 20 * time.Millisecond
+
+// Executor executes the requests of one node. Its methods are safe for concurrent use.
+type Executor struct {
+	shard      int
+	engine     Engine
+	replicator Replicator
+	limits     limits
+	metrics    *metrics
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	monitor    monitor
+
+	// servingEpoch is the epoch that this node leads with every inherited frame applied, or 0.
+	servingEpoch     atomic.Uint64
+	checksumRequests chan chan<- checksumResult
+	prefetchHelpers  *semaphore.Weighted
+
+	inboxMutex sync.Mutex
+	inbox      []*Group
+	isStopped  bool
+}
+
+type checksumResult struct {
+	id  gtid.GTID
+	err error
+}
+
+// New returns an Executor. It executes nothing until Run is called.
+func New(options Options) *Executor {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	limits := defaultLimits
+	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
+	return &Executor{
+		shard:            options.Shard,
+		engine:           options.Engine,
+		replicator:       options.Replicator,
+		limits:           limits,
+		metrics:          newMetrics(options.Registerer),
+		logger:           options.Logger,
+		logLimiter:       rate.Sometimes{Interval: time.Second},
+		monitor:          monitor{wake: wakeup.New(), primaryChanged: make(chan struct{})},
+		prefetchHelpers:  semaphore.NewWeighted(maxHelpers),
+		checksumRequests: make(chan chan<- checksumResult, 1),
+	}
+}
+
+// Run executes requests until ctx ends, and then returns nil, or until the
+// Replicator fails. It completes every group before it returns. Call it once.
+func (e *Executor) Run(ctx context.Context) error {
+	p := newPipeline(e)
+	defer p.stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// The timer is reset only to an earlier time, which spares most steps the call.
+	var timerDeadline time.Time
+	for ctx.Err() == nil {
+		hasMore := p.step()
+		if p.failure != nil {
+			return fmt.Errorf("replicate on shard=%d: %w", e.shard, p.failure)
+		}
+		if hasMore {
+			continue
+		}
+		if timeout := p.getTimeout(); timeout > 0 && (timerDeadline.IsZero() || p.now.Add(timeout).Before(timerDeadline)) {
+			timerDeadline = p.now.Add(timeout)
+			timer.Reset(timeout)
+		}
+		select {
+		case <-e.monitor.wake:
+		case <-timer.C:
+			timerDeadline = time.Time{}
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// Submit queues a non-empty group. It never blocks, and OnComplete is always
+// called, possibly before Submit returns.
+func (e *Executor) Submit(group *Group) {
+	group.burst, group.submittedAt = group.Stream.burst.Load(), time.Now()
+	e.inboxMutex.Lock()
+	if e.isStopped {
+		e.inboxMutex.Unlock()
+		e.refuse(group, e.Progress(), refusalNoPrimary)
+		return
+	}
+	e.inbox = append(e.inbox, group)
+	isFirst := len(e.inbox) == 1
+	e.inboxMutex.Unlock()
+	if isFirst {
+		e.monitor.wake.Notify()
+	}
+}
+
+// IsServing reports whether the node is the primary and has applied every inherited frame.
+func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
+
+// ProposeChecksum appends a checksum frame, and returns its GTID once it has
+// committed. The error wraps protocol.ErrNotPrimary if this node cannot commit it.
+func (e *Executor) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
+	results := make(chan checksumResult, 1)
+	for requests := e.checksumRequests; ; {
+		select {
+		case requests <- results:
+			requests = nil
+			e.monitor.wake.Notify()
+		case result := <-results:
+			return result.id, result.err
+		case <-ctx.Done():
+			return gtid.GTID{}, fmt.Errorf("propose checksum on shard=%d: %w", e.shard, ctx.Err())
+		}
+	}
+}
+
+var errChecksumRefused = fmt.Errorf("propose checksum: %w", shard.ErrNotPrimary)

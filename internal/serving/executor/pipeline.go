@@ -1,0 +1,362 @@
+package executor
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
+)
+
+const (
+	// maxStepRequests is the number of requests after which the executor looks for
+	// commits again, which bounds the delay that execution adds to a reply.
+	maxStepRequests = 128
+	// maxPayloadBeforeTransaction leaves room in a frame for the largest transaction.
+	maxPayloadBeforeTransaction = frame.MaxPayloadSize - command.MaxWriteSetSize
+)
+
+// pipeline is the state of the executor's goroutine.
+type pipeline struct {
+	*Executor
+
+	progress shard.Progress
+	now      time.Time
+	// epoch is the epoch of the overlay and of all batches, or 0 on a replica.
+	epoch gtid.Epoch
+	// proposed is the last sequence that the executor has proposed in epoch.
+	proposed gtid.Sequence
+
+	// overlay and interpreter are nil while the node cannot execute.
+	overlay     *overlay
+	interpreter *command.Interpreter
+	transaction *transaction
+	// last is the sequence of the newest transaction in the overlay.
+	last gtid.Sequence
+
+	queue  []*Group
+	open   *batch
+	sealed []*batch
+	// uncommittedSize is the payload of sealed.
+	uncommittedSize int
+	unusedBatches   []*batch
+	// wasRefused is set for the rest of a step in which the Replicator refused.
+	wasRefused bool
+	// failure is an error of the Replicator that ends Run.
+	failure error
+}
+
+// batch is groups that were executed together, and complete together.
+type batch struct {
+	groups []*Group
+	// The batch saw the state up to sequence first-1, and wrote up to last.
+	first, last gtid.Sequence
+	payloadSize int
+	// round is the confirmation round of a batch that has no frame.
+	round    uint64
+	sealedAt time.Time
+	// checksumResults is set for a checksum frame.
+	checksumResults chan<- checksumResult
+}
+
+func (b *batch) hasFrame() bool { return b.last >= b.first }
+
+func newPipeline(executor *Executor) *pipeline {
+	return &pipeline{Executor: executor, transaction: newTransaction(executor.engine), open: new(batch)}
+}
+
+// step advances every stage once, and reports whether it could do more at once.
+func (p *pipeline) step() (hasMore bool) {
+	p.wasRefused = false
+	p.receive()
+	p.expireSealed()
+	p.updateOverlay()
+	p.refuseQueued()
+	hasMore = p.executeQueued()
+	if len(p.open.groups) > 0 && p.getSealDelay() <= 0 {
+		p.seal()
+	}
+	if len(p.checksumRequests) > 0 {
+		p.proposeChecksum(<-p.checksumRequests)
+	}
+	return hasMore && !p.wasRefused
+}
+
+// receive takes the submitted groups and then the node's progress, and completes
+// the batches that this progress settles.
+func (p *pipeline) receive() {
+	p.inboxMutex.Lock()
+	p.queue = append(p.queue, p.inbox...)
+	clear(p.inbox)
+	p.inbox = p.inbox[:0]
+	p.inboxMutex.Unlock()
+
+	p.monitor.mutex.Lock()
+	progress, finalProgress := p.monitor.progress, p.monitor.finalProgress
+	p.monitor.mutex.Unlock()
+	p.progress, p.now = progress, time.Now()
+
+	if progress.LeaderEpoch == p.epoch {
+		p.release(progress)
+		return
+	}
+	if finalProgress.LeaderEpoch == p.epoch {
+		p.release(finalProgress)
+	}
+	p.abandonEpoch()
+	p.epoch = progress.LeaderEpoch
+}
+
+// release completes the sealed batches that progress, which is of their epoch,
+// shows to be safe (C5). A later batch's commit or confirmation also confirms
+// the earlier ones, because it was requested after them.
+func (p *pipeline) release(progress shard.Progress) {
+	safeCount := 0
+	for index, sealed := range p.sealed {
+		if sealed.last > progress.Commit {
+			break
+		}
+		if sealed.hasFrame() || sealed.round <= progress.ConfirmedRound {
+			safeCount = index + 1
+		}
+	}
+	p.removeSealed(safeCount, func(sealed *batch) {
+		p.metrics.observeRelease(sealed, p.now)
+		for _, group := range sealed.groups {
+			group.OnComplete()
+		}
+		if sealed.checksumResults != nil {
+			sealed.checksumResults <- checksumResult{id: gtid.GTID{Epoch: p.epoch, Sequence: sealed.last}}
+		}
+	})
+}
+
+// removeSealed passes the oldest count sealed batches to settle, and recycles them.
+func (p *pipeline) removeSealed(count int, settle func(*batch)) {
+	for _, sealed := range p.sealed[:count] {
+		settle(sealed)
+		p.uncommittedSize -= sealed.payloadSize
+		clear(sealed.groups)
+		*sealed = batch{groups: sealed.groups[:0]}
+		p.unusedBatches = append(p.unusedBatches, sealed)
+	}
+	p.sealed = slices.Delete(p.sealed, 0, count)
+}
+
+// updateOverlay drops the overlay of a node that cannot commit, so that new
+// requests are held and never become uncertain, and starts one when it can.
+func (p *pipeline) updateOverlay() {
+	isStalled := len(p.sealed) > 0 && p.now.Sub(p.sealed[0].sealedAt) >= p.limits.holdTimeout
+	if p.epoch == 0 || !p.progress.Accepting || isStalled {
+		p.dropOverlay()
+		return
+	}
+	if p.overlay != nil {
+		return
+	}
+	// C5: every frame of the log must be visible before anything is executed.
+	p.last = max(p.progress.Last, p.proposed)
+	p.monitor.needsApplied.Store(true)
+	if p.engine.AppliedSequence() < p.last {
+		return
+	}
+	p.monitor.needsApplied.Store(false)
+	p.overlay, p.interpreter = newOverlay(p.last), command.NewInterpreter(p.shard)
+	p.servingEpoch.Store(uint64(p.epoch))
+	p.refreshPrefetched(p.queue)
+}
+
+// dropOverlay undoes the open batch, which no other node has seen, and queues it again.
+func (p *pipeline) dropOverlay() {
+	p.monitor.needsApplied.Store(false)
+	if p.overlay == nil {
+		return
+	}
+	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine)
+	p.queue = slices.Concat(p.open.groups, p.queue)
+	p.open = new(batch)
+	p.metrics.overlaySize.Set(0)
+}
+
+// executeQueued executes some queued groups, and reports whether more could follow at once.
+func (p *pipeline) executeQueued() bool {
+	if p.overlay == nil || len(p.queue) == 0 {
+		return false
+	}
+	p.overlay.trim(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt))
+	for requestCount := 0; p.overlay != nil && len(p.queue) > 0; {
+		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
+			return true
+		}
+		if !p.hasCapacity() {
+			return false
+		}
+		group := p.popQueued()
+		requestCount += group.Len()
+		if group.burst < group.Stream.firstAcceptedBurst {
+			p.refuse(group, p.progress, refusalOrder)
+			continue
+		}
+		p.executeGroup(group)
+	}
+	return false
+}
+
+func (p *pipeline) popQueued() *Group {
+	group := p.queue[0]
+	p.queue[0] = nil
+	if len(p.queue) == 1 {
+		p.queue = p.queue[:0]
+	} else {
+		p.queue = p.queue[1:]
+	}
+	return group
+}
+
+// hasCapacity reports whether replication and storage are close enough behind.
+func (p *pipeline) hasCapacity() bool {
+	if p.overlay.getSize() >= p.limits.overlaySize {
+		p.monitor.needsApplied.Store(true)
+		if !p.overlay.shrink(p.engine.AppliedSequence(), p.limits.overlaySize) {
+			return false
+		}
+		p.monitor.needsApplied.Store(false)
+	}
+	return p.uncommittedSize < p.limits.uncommittedSize
+}
+
+func (p *pipeline) executeGroup(group *Group) {
+	if len(p.open.groups) == 0 {
+		p.open.first = p.last + 1
+		p.metrics.queueDuration.Observe(p.now.Sub(group.submittedAt).Seconds())
+	}
+	p.open.groups = append(p.open.groups, group)
+	if group.readEpoch == p.epoch {
+		return
+	}
+	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
+	p.overlay.warmCache(group)
+	for index := range group.requests {
+		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
+			return
+		}
+		p.executeRequest(group, &group.requests[index])
+	}
+}
+
+// sealWithin cuts a frame after the first executedCount requests of group, which
+// moves on to the next batch. It reports whether execution can continue.
+func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
+	sealed := p.open
+	if p.seal(); p.overlay == nil {
+		return false
+	}
+	// These writes must not run again if the rest of the group has to.
+	markUncertain(group.requests[:executedCount])
+	sealed.groups = slices.Delete(sealed.groups, len(sealed.groups)-1, len(sealed.groups))
+	p.open.first, p.open.groups = p.last+1, append(p.open.groups, group)
+	return true
+}
+
+func (p *pipeline) executeRequest(group *Group, request *request) {
+	if request.isUncertain {
+		p.writeRefusal(group, refusalUncertain)
+		return
+	}
+	replyStart := len(group.Replies.Buffer)
+	p.transaction.begin(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay, group, request)
+	err := p.interpreter.Execute(request.call, p.transaction, &group.Replies)
+	if err == nil {
+		err = p.transaction.reserveReplies()
+	}
+	if err != nil {
+		p.transaction.abort()
+		group.Replies.Buffer = group.Replies.Buffer[:replyStart]
+		p.WriteFailure(&group.Replies, err)
+	} else if p.transaction.commit() {
+		p.last++
+	}
+}
+
+// getSealDelay returns how much longer the open batch should grow. Every batch
+// costs each voter system calls, and a frame an fsync, so batches that overlap
+// are spaced. A request that finds nothing in flight never waits.
+func (p *pipeline) getSealDelay() time.Duration {
+	if len(p.sealed) == 0 || p.transaction.Size() >= p.limits.frameSize {
+		return 0
+	}
+	return p.limits.batchInterval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
+}
+
+// getTimeout returns the time after which step has work without any event, or 0 for never.
+func (p *pipeline) getTimeout() time.Duration {
+	switch {
+	case len(p.open.groups) > 0:
+		return max(p.getSealDelay(), 1)
+	case len(p.queue) > 0 || len(p.sealed) > 0:
+		return timeoutCheckInterval
+	default:
+		return 0
+	}
+}
+
+// seal proposes the open batch's frame, or requests its confirmation.
+func (p *pipeline) seal() {
+	var err error
+	p.open.last, p.open.payloadSize = p.last, p.transaction.Size()
+	if p.open.hasFrame() {
+		err = p.replicator.Propose(p.epoch, p.open.first, p.transaction.Count(), p.transaction.Bytes())
+	} else {
+		p.open.round, err = p.replicator.RequestConfirmation(p.epoch)
+	}
+	p.metrics.prefetchMisses.Add(float64(p.transaction.base.missCount))
+	p.metrics.overlaySize.Set(float64(p.overlay.getSize()))
+	p.transaction.base.missCount = 0
+	p.transaction.Reset()
+	p.finishSeal(err)
+}
+
+// finishSeal handles the Replicator's result for the open batch. After an error
+// other than protocol.ErrNotPrimary the frame may be in the log.
+func (p *pipeline) finishSeal(err error) {
+	if errors.Is(err, shard.ErrNotPrimary) {
+		p.dropOverlay()
+		p.wasRefused = true
+		return
+	}
+	if p.open.hasFrame() {
+		p.proposed = p.open.last
+	}
+	p.uncommittedSize += p.open.payloadSize
+	p.open.sealedAt = p.now
+	p.sealed = append(p.sealed, p.open)
+	if count := len(p.unusedBatches); count > 0 {
+		p.open, p.unusedBatches = p.unusedBatches[count-1], p.unusedBatches[:count-1]
+	} else {
+		p.open = new(batch)
+	}
+	if err != nil {
+		p.failure = err
+		p.dropOverlay()
+	}
+}
+
+func (p *pipeline) proposeChecksum(results chan<- checksumResult) {
+	if len(p.open.groups) > 0 {
+		p.seal()
+	}
+	if p.overlay == nil {
+		results <- checksumResult{err: errChecksumRefused}
+		return
+	}
+	p.last++
+	p.open.first, p.open.last, p.open.checksumResults = p.last, p.last, results
+	err := p.replicator.ProposeChecksum(p.epoch, p.last)
+	if errors.Is(err, shard.ErrNotPrimary) {
+		results <- checksumResult{err: errChecksumRefused}
+	}
+	p.finishSeal(err)
+}

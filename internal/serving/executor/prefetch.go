@@ -1,0 +1,228 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/serving/command"
+)
+
+const (
+	// maxPrefetchProbes bounds the search for a key among a request's prefetched values.
+	maxPrefetchProbes = 16
+	// maxDeferredValueSize covers a balance and a usual payment record. Values up
+	// to this size count as part of keyOverhead.
+	maxDeferredValueSize = 256
+	// deferredBatchSize keys are announced to the engine together.
+	deferredBatchSize = 30
+	// A payment's three keys take about 1 us from memory. Above slowReadDuration
+	// they came from the disk, and helpers read the rest of the group concurrently.
+	keysPerPayment     = 3
+	slowReadDuration   = 60 * time.Microsecond
+	maxHelpersPerGroup = 16
+	maxHelpers         = 128
+)
+
+type prefetchedValue struct {
+	key []byte
+	entry
+	hash uint32
+	// isLoaded is false until entry has been read.
+	isLoaded, isElement bool
+	// balance is the memory of a short value whose read was deferred.
+	balance [24]byte
+}
+
+// Add appends call to group and, on the primary, reads its keys from the engine
+// so that the executor's goroutine need not. The group takes call; Add returns
+// an unused Call in exchange.
+//
+// On an error, which is from package memory, the group is unchanged.
+func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) {
+	if group.Len() == 0 {
+		group.prefetchedAt = e.engine.AppliedSequence()
+	}
+	added := request{call: call}
+	requestSize := group.requestSize + getRequestSize(call)
+	group.Memory.Cover(requestSize + 2*len(group.valueBuffer))
+	if e.IsServing() {
+		// A write goes ahead without its values: it may hold the memory that it would wait for.
+		if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
+			return call, err
+		}
+	}
+	return group.appendRequest(added), nil
+}
+
+// prefetch reads the keys and elements of target into group. Their size predicts
+// that of the reply, which lets the connection apply back-pressure in time. A
+// payment's reply is always short, so its reads are deferred to FinishPrefetch.
+func (e *Executor) prefetch(group *Group, target *request, requestSize int) error {
+	firstIndex, previousBuffer, keys := len(group.prefetched), group.valueBuffer, target.call.Keys()
+	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
+	var err error
+	if target.call.Name() == "transfer" {
+		for _, key := range keys {
+			group.deferred = append(group.deferred, len(group.prefetched))
+			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key)})
+		}
+	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
+		elementKeys := target.call.ListElementKeys(func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value })
+		err = e.prefetchValues(group, elementKeys, true, requestSize)
+	}
+	if err != nil {
+		clear(group.prefetched[firstIndex:])
+		group.prefetched, group.valueBuffer = group.prefetched[:firstIndex], previousBuffer
+		return err
+	}
+	target.prefetchEnd = len(group.prefetched)
+	return nil
+}
+
+// prefetchValues reserves each value twice, because the reply may repeat it. A
+// failed read is left to the executor, which repeats and reports it.
+func (e *Executor) prefetchValues(group *Group, keys [][]byte, isElement bool, requestSize int) error {
+	for _, key := range keys {
+		read := prefetchedValue{key: key, hash: hashKey(key), isElement: isElement}
+		if extended, exists, err := readValue(e.engine, key, group.valueBuffer, isElement); err == nil {
+			if err := group.Memory.Grow(requestSize+2*len(extended), true); err != nil {
+				return err
+			}
+			read.entry, read.isLoaded = entry{extended[len(group.valueBuffer):len(extended):len(extended)], exists}, true
+			group.valueBuffer = extended
+		}
+		group.prefetched = append(group.prefetched, read)
+	}
+	return nil
+}
+
+func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
+	if isElement {
+		return reader.GetElement(key, buffer)
+	}
+	return reader.Get(key, buffer)
+}
+
+// FinishPrefetch does the reads that Add has deferred, in batches, so that their
+// waits for memory or for the disk overlap. Call it before Submit.
+func (e *Executor) FinishPrefetch(group *Group) {
+	if len(group.deferred) == 0 {
+		return
+	}
+	start := time.Now()
+	var previousElapsed time.Duration
+	for position, index := range group.deferred {
+		if position%deferredBatchSize == 0 {
+			group.batchKeys = group.batchKeys[:0]
+			for _, index := range group.deferred[position:min(position+deferredBatchSize, len(group.deferred))] {
+				group.batchKeys = append(group.batchKeys, group.prefetched[index].key)
+			}
+			e.engine.Prefetch(group.batchKeys)
+		}
+		e.loadDeferred(&group.prefetched[index])
+		if position%keysPerPayment == keysPerPayment-1 {
+			elapsed := time.Since(start)
+			if elapsed-previousElapsed > slowReadDuration {
+				e.loadConcurrently(group, group.deferred[position+1:])
+				break
+			}
+			previousElapsed = elapsed
+		}
+	}
+	group.deferred = group.deferred[:0]
+}
+
+func (e *Executor) loadDeferred(target *prefetchedValue) {
+	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
+		target.entry, target.isLoaded = entry{value, exists}, true
+	}
+}
+
+// loadConcurrently loads group.prefetched at indexes with as many helpers as are free.
+func (e *Executor) loadConcurrently(group *Group, indexes []int) {
+	var takenCount atomic.Int64
+	loadRemaining := func() {
+		for count := takenCount.Add(1); count <= int64(len(indexes)); count = takenCount.Add(1) {
+			e.loadDeferred(&group.prefetched[indexes[count-1]])
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(len(indexes)/keysPerPayment-1, maxHelpersPerGroup) {
+		if e.prefetchHelpers.TryAcquire(1) {
+			helpers.Go(func() {
+				defer e.prefetchHelpers.Release(1)
+				loadRemaining()
+			})
+		}
+	}
+	loadRemaining()
+	helpers.Wait()
+}
+
+// refreshPrefetched prefetches again, in parallel, for the groups that were held
+// while the node had no overlay. Their values predate the new overlay's floor.
+func (e *Executor) refreshPrefetched(groups []*Group) {
+	var workers errgroup.Group
+	workers.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for _, group := range groups {
+		workers.Go(func() error {
+			group.prefetchedAt = e.engine.AppliedSequence()
+			group.prefetched, group.valueBuffer = group.prefetched[:0], group.valueBuffer[:0]
+			for index := range group.requests {
+				_ = e.prefetch(group, &group.requests[index], group.requestSize) // Without memory, the executor reads the engine itself.
+			}
+			e.FinishPrefetch(group)
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker fails.
+}
+
+// prefetchedReader is the engine, with one request's prefetched values in front of it.
+type prefetchedReader struct {
+	storage.Reader
+	values []prefetchedValue
+	// index is that of the last match. Commands mostly read keys in their order.
+	index     int
+	missCount int
+	// missSize counts the bytes that the request has read from the engine.
+	missSize int
+}
+
+// maxMissSize bounds the time for which one request that names a large value
+// many times can occupy the executor's goroutine.
+const maxMissSize = 256 << 20
+
+var errReadTooLarge = fmt.Errorf("it reads more than the limit of %d bytes", maxMissSize)
+
+func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
+	return r.findValue(key, buffer, false)
+}
+
+func (r *prefetchedReader) GetElement(key, buffer []byte) ([]byte, bool, error) {
+	return r.findValue(key, buffer, true)
+}
+
+func (r *prefetchedReader) findValue(key, buffer []byte, isElement bool) ([]byte, bool, error) {
+	for range min(len(r.values), maxPrefetchProbes) {
+		if candidate := &r.values[r.index]; candidate.isLoaded && candidate.isElement == isElement && bytes.Equal(candidate.key, key) {
+			return candidate.value, candidate.exists, nil
+		}
+		if r.index++; r.index == len(r.values) {
+			r.index = 0
+		}
+	}
+	r.missCount++
+	value, exists, err := readValue(r.Reader, key, buffer, isElement)
+	if r.missSize += len(value) - len(buffer); r.missSize > maxMissSize {
+		return buffer, false, errReadTooLarge
+	}
+	return value, exists, err
+}

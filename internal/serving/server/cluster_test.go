@@ -1,0 +1,152 @@
+package server
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/executor/executortest"
+)
+
+// expandNodeIDs replaces each "#name" by that node's identifier.
+func expandNodeIDs(text string) string {
+	for _, id := range []string{"self", "other", "far", "foreign"} {
+		text = strings.ReplaceAll(text, "#"+id, formatNodeID(id))
+	}
+	return text
+}
+
+func TestTopologyReplies(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		// The routes name no primary for this shard yet: the node knows it first.
+		f.Follow(2, "other")
+		c := f.connect()
+		c.send("CLUSTER SLOTS", "CLUSTER NODES", "CASCADE.ROUTE 1", "CASCADE.ROUTE 2").expectReplies(
+			expandNodeIDs("[[0 8191 [foreign 6379 #foreign]] [8192 16383 [other 6379 #other] [self 6379 #self]]]"),
+			expandNodeIDs("#foreign foreign:6379@0 master - 0 0 7 connected 0-8191\n"+
+				"#other other:6379@0 master - 0 0 2 connected 8192-16383\n"+
+				"#self self:6379@0 myself,slave #other 0 0 2 connected\n"),
+			"[2 2 other:6379 [[far:6379 reader remote] [other:6379 voter home] [self:6379 voter home]]]",
+			"-ERR shard")
+		c.send("CLIENT SETNAME ledger,region=remote", "CLUSTER SLOTS").expectReplies("OK",
+			expandNodeIDs("[[0 8191 [foreign 6379 #foreign]] [8192 16383 [other 6379 #other] [far 6379 #far]]]"))
+		if info := c.send("CLUSTER INFO").takeReplies()[0]; !strings.HasPrefix(info, "cluster_state:ok\r\ncluster_slots_assigned:16384\r\n") {
+			f.t.Errorf("CLUSTER INFO = %q, expected all slots served", info)
+		}
+	})
+}
+
+// newFleetRoutes returns 64 shards of 29 nodes.
+func newFleetRoutes() *metadata.Routes {
+	routes := metadata.NewRoutes(64)
+	for shardID := range routes.Shards {
+		route := &routes.Shards[shardID]
+		for _, kind := range []struct {
+			region string
+			role   shard.Role
+			count  int
+		}{
+			{"east", shard.RoleReader, 10}, {"east", shard.RoleRelay, 2}, {"home", shard.RoleVoter, 5},
+			{"west", shard.RoleReader, 10}, {"west", shard.RoleRelay, 2},
+		} {
+			for index := range kind.count {
+				id := fmt.Sprintf("s%d-%s-%s%d", shardID, kind.region, kind.role, index)
+				route.Nodes = append(route.Nodes, newNodeSpec(id, kind.role, kind.region))
+			}
+		}
+		route.Epoch, route.Primary = 9, fmt.Sprintf("s%d-home-voter0", shardID)
+	}
+	return routes
+}
+
+func TestFleetTopologyIsSmallAndRegional(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.routes.Store(newFleetRoutes())
+		reply := f.connect().send("CLIENT SETNAME region=west", "CLUSTER SLOTS").takeReplies()[1]
+		nodeCount, readerCount := strings.Count(reply, " 6379 "), strings.Count(reply, "west-reader")
+		if nodeCount != 64*(1+maxListedReplicas) || readerCount != 64*maxListedReplicas {
+			f.t.Errorf("node_count=%d reader_count=%d, expected a primary and %d readers a shard", nodeCount, readerCount, maxListedReplicas)
+		}
+	})
+}
+
+func TestSelectReplicasSpreadsClients(t *testing.T) {
+	route := newFleetRoutes().Shards[0]
+	route.Nodes[0].Drained = true
+	clientCounts := make(map[string]int)
+	for clientHash := range uint64(90) {
+		for _, node := range selectReplicas(route, "east", clientHash) {
+			clientCounts[node.ID]++
+		}
+	}
+	for _, reader := range route.Nodes[1:10] {
+		if count := clientCounts[reader.ID]; count != 10*maxListedReplicas {
+			t.Errorf("client_count=%d for node=%s, expected %d", count, reader.ID, 10*maxListedReplicas)
+		}
+	}
+}
+
+func TestWaitPrimary(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect()
+		c.send("CASCADE.WAITPRIMARY 0 1000", "CASCADE.WAITPRIMARY -1 0").expectReplies("[1 1 self:6379]", "-ERR")
+		c.send("CASCADE.WAITPRIMARY 1 1000").expectNoReply()
+		time.Sleep(time.Second)
+		c.expectReplies("[1 1 self:6379]")
+
+		c.send("CASCADE.WAITPRIMARY 1 1000").send("PING").expectNoReply()
+		f.Follow(2, "other")
+		c.expectReplies("[1 2 other:6379]", "PONG")
+
+		c.send("CASCADE.WAITPRIMARY 2 60000").socket.Close()
+		synctest.Wait()
+		if count := f.server.countConnections(); count != 0 {
+			f.t.Errorf("connection_count=%d after the client left, expected 0", count)
+		}
+	})
+}
+
+func TestClusterClientsConnect(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addresses := []string{listener.Addr().String()}
+	f := startFixture(t, Options{}, listener)
+	routes := metadata.NewRoutes(2)
+	for shard := range routes.Shards {
+		routes.Shards[shard].Epoch, routes.Shards[shard].Primary = 1, executortest.NodeID
+		routes.Shards[shard].Nodes = []metadata.NodeSpec{{ID: executortest.NodeID, ClientAddress: addresses[0]}}
+	}
+	f.routes.Store(routes)
+
+	for _, version := range []int{2, 3} {
+		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses, Protocol: version})
+		defer client.Close()
+		shards, err := client.ClusterShards(t.Context()).Result()
+		if err != nil || len(shards) != 2 || shards[1].Nodes[0].Role != "master" {
+			t.Fatalf("go-redis protocol=%d: CLUSTER SHARDS = %+v, %v", version, shards, err)
+		}
+		if count, err := client.Incr(t.Context(), "{a}").Result(); count != int64(version-1) || err != nil {
+			t.Fatalf("go-redis protocol=%d: INCR = %d, %v", version, count, err)
+		}
+	}
+	client, err := valkey.NewClient(valkey.ClientOption{InitAddress: addresses})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	values, err := client.Do(t.Context(), client.B().Mget().Key("{a}").Build()).AsStrSlice()
+	if !slices.Equal(values, []string{"2"}) || err != nil || client.Mode() != valkey.ClientModeCluster {
+		t.Fatalf("valkey-go mode=%s: MGET = %q, %v", client.Mode(), values, err)
+	}
+}

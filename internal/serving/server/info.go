@@ -1,0 +1,87 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+// compatibleVersion is the Redis version that clients are told, and choose features by.
+const compatibleVersion = "7.2.4"
+
+// formatRole returns the protocol's word for a role. Its word for a replica depends on the reply.
+func formatRole(isPrimary bool, replicaWord string) string {
+	if isPrimary {
+		return "master"
+	}
+	return replicaWord
+}
+
+// formatLines formats alternating names and values as the lines of INFO.
+func formatLines(namesAndValues ...any) string {
+	var text strings.Builder
+	for pair := range slices.Chunk(namesAndValues, 2) {
+		fmt.Fprintf(&text, "%v:%v\r\n", pair...)
+	}
+	return text.String()
+}
+
+func (c *connection) runInfo(operands [][]byte) {
+	s := c.server
+	progress, applied := s.executor.Progress(), s.options.Engine.Applied().History.Last()
+	sections := []struct{ name, lines string }{
+		{"Server", formatLines("redis_version", compatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
+			"process_id", os.Getpid(), "uptime_in_seconds", int(s.getUptime().Seconds()), "node_id", s.options.NodeID)},
+		{"Clients", formatLines("connected_clients", s.countConnections(), "maxclients", s.options.MaxConnections)},
+		{"Memory", formatLines("mem_clients_normal", s.budget.Used(), "maxmemory_clients", s.options.BufferSize)},
+		// A replica that is catching up still redirects, so clients need not wait for it.
+		{"Persistence", formatLines("loading", 0)},
+		{"Replication", formatLines("role", formatRole(progress.LeaderEpoch != 0, "slave"), "shard", s.options.Shard,
+			"primary", progress.Primary, "primary_epoch", progress.PrimaryEpoch, "applied_gtid", applied,
+			"master_repl_offset", applied.Sequence)},
+		{"Cluster", formatLines("cluster_enabled", 1)},
+	}
+	var selected []string
+	for _, section := range sections {
+		if len(operands) == 0 || slices.ContainsFunc(operands, func(name []byte) bool {
+			return isKeyword(name, section.name) || isKeyword(name, "all") || isKeyword(name, "default") || isKeyword(name, "everything")
+		}) {
+			selected = append(selected, "# "+section.name+"\r\n"+section.lines)
+		}
+	}
+	c.replies.WriteBulkString(strings.Join(selected, "\r\n"))
+}
+
+// runConfig answers CONFIG GET for the parameters that clients and tools ask about.
+func (c *connection) runConfig(operands [][]byte) {
+	if !isKeyword(operands[0], "get") || len(operands) < 2 {
+		c.writeSubcommandError("config", operands[0])
+		return
+	}
+	var selected []any
+	for _, parameter := range [][2]string{
+		{"appendfsync", "always"},
+		{"appendonly", "yes"},
+		{"cluster-enabled", "yes"},
+		{"databases", "1"},
+		{"maxclients", strconv.Itoa(c.server.options.MaxConnections)},
+		{"maxmemory-clients", strconv.Itoa(c.server.options.BufferSize)},
+		{"maxmemory-policy", "noeviction"},
+		{"proto-max-bulk-len", strconv.Itoa(resp.MaxRequestSize)},
+		{"save", ""},
+	} {
+		if slices.ContainsFunc(operands[1:], func(pattern []byte) bool {
+			isMatch, _ := path.Match(strings.ToLower(string(pattern)), parameter[0]) // A malformed pattern matches nothing.
+			return isMatch
+		}) {
+			selected = append(selected, parameter[0], parameter[1])
+		}
+	}
+	c.replies.WriteMap(len(selected) / 2)
+	c.writeValues(selected...)
+}

@@ -1,0 +1,250 @@
+// Package bench measures a running cluster from the client's side, and then
+// checks that the cluster holds exactly what it acknowledged.
+//
+// Open loads the accounts. Run and Start send load, any number of times. Check
+// verifies everything sent so far.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/testing/devcluster"
+)
+
+// Operation is the kind of request that a benchmark sends.
+type Operation string
+
+// The operations. All but OperationPayment use AccountCount keys with values
+// of ValueSize bytes, chosen uniformly.
+const (
+	OperationPayment   Operation = "payment"
+	OperationGet       Operation = "get"
+	OperationSet       Operation = "set"
+	OperationTokenRead Operation = "token-read"
+)
+
+// Options configures a Bench. Only Client.Addresses or Admin is required.
+type Options struct {
+	// Client's Addresses default to those in the cluster's status, and its
+	// ConnectionCount to 8.
+	Client client.Options
+	// Admin enables token reads on every reader, resource figures, churn, and
+	// the comparison of replicas.
+	Admin *adminapi.Client
+	// Shards defaults to all. Concurrent benchmarks need disjoint shards.
+	Shards []int
+	// Operation defaults to OperationPayment.
+	Operation Operation
+	// Seed determines the payments. It defaults to a random one, because a
+	// seed that the cluster has seen yields only duplicates.
+	Seed uint64
+	// AccountCount is per shard. The default is 1,000,000.
+	AccountCount int
+	// ValueSize defaults to 100 bytes.
+	ValueSize int
+	// MaxBatchSize limits the requests that are pipelined together. The
+	// default is 128, or fewer for large values. With 1, each connection
+	// carries one request at a time.
+	MaxBatchSize int
+	// CheckInterval makes Check read the record of only every CheckInterval-th
+	// payment. The balances still reflect every payment. The default is 1.
+	CheckInterval int
+	// Log receives progress lines. The default discards them.
+	Log io.Writer
+}
+
+// NewDevOptions returns the options that reach a dev cluster.
+func NewDevOptions(cluster *devcluster.Cluster) Options {
+	options := Options{Admin: cluster.Admin, Client: client.Options{Addresses: cluster.ListClientAddresses(), TLS: cluster.NewClientTLS()}}
+	if password := cluster.ReadPassword(config.DefaultUser); password != "" {
+		options.Client.Username, options.Client.Password = config.DefaultUser, password
+	}
+	return options
+}
+
+// source produces one shard's requests and checks their effects.
+type source interface {
+	prepare(ctx context.Context) error
+	send(ctx context.Context, batch load.Batch) load.Outcome
+	// check verifies the first sentCount requests.
+	check(ctx context.Context, sentCount uint64) (Check, error)
+}
+
+// stream is the load on one shard.
+type stream struct {
+	shard     int
+	source    source
+	generator *load.Generator
+}
+
+// Bench sends load to a cluster and remembers what was acknowledged. Its
+// methods must not be called concurrently.
+type Bench struct {
+	options    Options
+	client     *client.Client
+	streams    []stream
+	mismatches mismatchLog // Of token reads.
+
+	logMutex sync.Mutex
+}
+
+// Open connects to the cluster and sets every account to its opening balance.
+func Open(ctx context.Context, options Options) (*Bench, error) {
+	if err := options.complete(ctx); err != nil {
+		return nil, err
+	}
+	clusterClient, err := client.Connect(ctx, options.Client)
+	if err != nil {
+		return nil, err
+	}
+	b := &Bench{options: options, client: clusterClient}
+	if err := b.prepareStreams(ctx); err != nil {
+		b.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// complete fills in defaults and validates the options.
+func (o *Options) complete(ctx context.Context) error {
+	const defaultBatchBytes = 256 << 10
+	o.Operation = cmp.Or(o.Operation, OperationPayment)
+	o.Seed = cmp.Or(o.Seed, rand.Uint64()>>11) // Exact in a JSON number.
+	o.AccountCount = cmp.Or(o.AccountCount, 1_000_000)
+	o.ValueSize = cmp.Or(o.ValueSize, 100)
+	o.MaxBatchSize = cmp.Or(o.MaxBatchSize, min(128, max(1, defaultBatchBytes/o.ValueSize)))
+	o.CheckInterval = cmp.Or(o.CheckInterval, 1)
+	o.Client.ConnectionCount = cmp.Or(o.Client.ConnectionCount, 8)
+	o.Log = cmp.Or(o.Log, io.Discard)
+	if o.AccountCount < 2 || min(o.ValueSize, o.MaxBatchSize, o.CheckInterval) < 1 {
+		return fmt.Errorf("accounts=%d must be at least 2, and value_size=%d, batch_size=%d and check_interval=%d positive",
+			o.AccountCount, o.ValueSize, o.MaxBatchSize, o.CheckInterval)
+	}
+	if len(o.Client.Addresses) > 0 {
+		return nil
+	}
+	if o.Admin == nil {
+		return errors.New("the address of a node or of a controller is required")
+	}
+	status, err := o.Admin.GetShardStatus(ctx, 0)
+	for _, node := range status.Nodes {
+		o.Client.Addresses = append(o.Client.Addresses, node.Address)
+	}
+	return err
+}
+
+func (b *Bench) prepareStreams(ctx context.Context) error {
+	shardCount := b.client.ShardCount()
+	if len(b.options.Shards) == 0 {
+		for shard := range shardCount {
+			b.options.Shards = append(b.options.Shards, shard)
+		}
+	}
+	for _, shard := range b.options.Shards {
+		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
+			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
+		}
+		source, err := b.newSource(shard)
+		if err != nil {
+			return err
+		}
+		b.streams = append(b.streams, stream{shard: shard, source: source, generator: &load.Generator{
+			Stream:       shard,
+			MaxBatchSize: b.options.MaxBatchSize,
+			// Many shards at the default tick would spend the cores on wake-ups.
+			Tick: min(time.Duration(len(b.options.Shards))*100*time.Microsecond, 2*time.Millisecond),
+		}})
+	}
+	start := time.Now()
+	if err := b.forEachStream(ctx, func(ctx context.Context, stream stream) error { return stream.source.prepare(ctx) }); err != nil {
+		return fmt.Errorf("load keys: %w", err)
+	}
+	b.logf("loaded %d keys on each of %d shards in %.1f s; seed %d",
+		b.options.AccountCount, len(b.streams), time.Since(start).Seconds(), b.options.Seed)
+	return nil
+}
+
+func (b *Bench) newSource(shard int) (source, error) {
+	// One slot per shard, because any two accounts may meet in a payment.
+	hashTag := "{0}"
+	for number := 1; b.client.ShardIndex(hashTag) != shard; number++ {
+		hashTag = "{" + strconv.Itoa(number) + "}"
+	}
+	seed := load.Hash(b.options.Seed, uint64(shard))
+	switch b.options.Operation {
+	case OperationPayment:
+		return newLedger(b.client, hashTag, seed, &b.options), nil
+	case OperationGet, OperationSet, OperationTokenRead:
+		return newKeyValues(b.client, hashTag, seed, &b.options), nil
+	default:
+		return nil, fmt.Errorf("operation=%q: expected payment, get, set or token-read", b.options.Operation)
+	}
+}
+
+// Close closes the connections to the cluster.
+func (b *Bench) Close() {
+	b.client.Close()
+}
+
+func (b *Bench) findStream(shard int) *stream {
+	for index := range b.streams {
+		if b.streams[index].shard == shard {
+			return &b.streams[index]
+		}
+	}
+	return nil
+}
+
+// forEachStream runs task on a few shards at a time, and stops at an error.
+func (b *Bench) forEachStream(ctx context.Context, task func(context.Context, stream) error) error {
+	const parallelShardCount = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelShardCount)
+	for _, stream := range b.streams {
+		group.Go(func() error {
+			if err := task(ctx, stream); err != nil {
+				return fmt.Errorf("shard=%d: %w", stream.shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// forEachRange runs task in parallel on the ranges of at most rangeSize that
+// make up [0, count), and stops at an error.
+func forEachRange(ctx context.Context, count, rangeSize int, task func(ctx context.Context, first, end int) error) error {
+	const parallelRangeCount = 32
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRangeCount)
+	for first := 0; first < count && groupCtx.Err() == nil; first += rangeSize {
+		group.Go(func() error { return task(groupCtx, first, min(first+rangeSize, count)) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+func (b *Bench) logf(format string, arguments ...any) {
+	b.logMutex.Lock()
+	defer b.logMutex.Unlock()
+	_, _ = fmt.Fprintf(b.options.Log, format+"\n", arguments...)
+}
+
+// sleepUntil reports whether deadline was reached before ctx ended.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	return wakeup.Sleep(ctx, time.Until(deadline)) && ctx.Err() == nil
+}

@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/testing/bench/load"
+)
+
+// EventKind says what disrupted a shard.
+type EventKind string
+
+// The kinds of events. Those from EventKill to EventZoneLoss are the faults.
+const (
+	EventKill       EventKind = "kill"
+	EventPowerLoss  EventKind = "power-loss"
+	EventPause      EventKind = "pause"
+	EventPartition  EventKind = "partition"
+	EventZoneLoss   EventKind = "zone-loss"
+	EventSwitchover EventKind = "switchover"
+	// EventUnplanned is a change of primary that the benchmark did not cause:
+	// a needless failover, unless faults are injected from outside.
+	EventUnplanned EventKind = "unplanned"
+)
+
+// FaultKinds lists the faults of the churn run.
+var FaultKinds = []EventKind{EventKill, EventPowerLoss, EventPause, EventPartition, EventZoneLoss}
+
+// aftermathDuration is the time after a gap in which its effects are counted.
+const aftermathDuration = 3 * time.Second
+
+// Event is a disruption of one shard and what it cost.
+type Event struct {
+	Kind  EventKind `json:"kind"`
+	Shard int       `json:"shard"`
+	Time  time.Time `json:"time"`
+	// Target is the primary, or its zone, and Detail any variant of the fault.
+	Target string `json:"target,omitempty"`
+	Detail string `json:"detail,omitempty"`
+	// AckSetSize is from the last status before the event.
+	AckSetSize int `json:"ack_set_size,omitempty"`
+	// Err is why the event could not be caused or undone.
+	Err string `json:"error,omitempty"`
+
+	// GapMs is the longest time without an acknowledgement, and NewEpoch the
+	// first epoch after the event, or 0 if the primary stayed.
+	GapMs    float64 `json:"gap_ms"`
+	NewEpoch uint64  `json:"new_epoch"`
+	// EgressRatio is the new primary's replication traffic just after the gap
+	// over a primary's median. ReconnectCount counts the relays and readers
+	// that reopened a stream to a parent that had not failed.
+	EgressRatio    float64 `json:"egress_ratio,omitempty"`
+	ReconnectCount int     `json:"reconnects"`
+
+	// end is when the event was undone, and recovered when writes resumed.
+	end, recovered time.Time
+}
+
+// attributeGaps sets the gap of each planned event, and adds an event for each
+// change of epoch that none explains. Both arguments are in order of time.
+func attributeGaps(planned []Event, gaps []load.Gap) []Event {
+	events := slices.Clone(planned)
+	for index := range events {
+		events[index].recovered = events[index].Time
+	}
+	for _, gap := range gaps {
+		index := slices.IndexFunc(events[:len(planned)], func(event Event) bool {
+			return (event.Shard == gap.Stream || event.Kind == EventZoneLoss) &&
+				gap.End().After(event.Time) && gap.Start.Before(event.end)
+		})
+		event := Event{Kind: EventUnplanned, Shard: gap.Stream, Time: gap.Start}
+		switch {
+		case index >= 0 && events[index].Shard != gap.Stream:
+			event.Kind, event.Target = EventZoneLoss, events[index].Target
+		case index >= 0 && events[index].NewEpoch == 0:
+			events[index].addGap(gap)
+			continue
+		}
+		if gap.NewEpoch != 0 {
+			event.addGap(gap)
+			events = append(events, event)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	return events
+}
+
+func (e *Event) addGap(gap load.Gap) {
+	e.GapMs, e.NewEpoch, e.recovered = max(e.GapMs, gap.DurationMs), gap.NewEpoch, gap.End()
+}
+
+// overlaps reports whether the event or its aftermath intersects [start, end].
+func (e *Event) overlaps(start, end time.Time) bool {
+	return end.After(e.Time) && start.Before(e.recovered.Add(aftermathDuration))
+}

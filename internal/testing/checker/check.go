@@ -1,0 +1,185 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// maxExampleCount is the number of violations that a Report keeps for each promise.
+const maxExampleCount = 10
+
+// Promise names a promise of docs/guarantees.md.
+type Promise string
+
+// The promises.
+const (
+	PromiseDurability   Promise = "P1"
+	PromiseOnePrimary   Promise = "P2"
+	PromisePrefix       Promise = "P3"
+	PromiseAvailability Promise = "P4"
+	PromiseReparent     Promise = "P5"
+	// PromiseLinearizability covers every reply of a primary (C5).
+	PromiseLinearizability Promise = "linearizability"
+	// PromiseRefusal says that a refused write was not executed.
+	PromiseRefusal Promise = "refusal"
+	// PromiseLedger says that a payment executes at most once, and exactly as sent.
+	PromiseLedger Promise = "ledger"
+	// PromiseIdempotence says that a write in IDEMPOTENT executes at most once, and keeps its reply.
+	PromiseIdempotence Promise = "idempotence"
+	// PromiseTransaction says that a transaction is atomic, and aborts if a watched key changed.
+	PromiseTransaction Promise = "transaction"
+)
+
+// Limits holds the bounds on time that Check enforces. Zero turns one off.
+type Limits struct {
+	// MaxWriteGap is the longest time without an acknowledged write, outside outages (P4).
+	MaxWriteGap time.Duration
+	// MaxReparentGap is the same during a re-parent (P5).
+	MaxReparentGap time.Duration
+	// MaxStaleness is the longest time for which a replica read may lack a committed write.
+	MaxStaleness time.Duration
+}
+
+// DefaultLimits suit a cluster with default settings. MaxStaleness allows for
+// clocks that differ by 2 s.
+var DefaultLimits = Limits{MaxWriteGap: 30 * time.Second, MaxReparentGap: 2 * time.Second, MaxStaleness: 12 * time.Second}
+
+// Violation is one observation that contradicts a promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	Detail  string  `json:"detail"`
+}
+
+// Report is the result of Check.
+type Report struct {
+	Shard int `json:"shard"`
+	// Violations holds the first few violations of each promise.
+	Violations      []Violation     `json:"violations"`
+	ViolationCounts map[Promise]int `json:"violation_counts"`
+	// Counts holds the number of operations by kind and outcome.
+	Counts map[Kind]map[Outcome]int `json:"counts"`
+	// Primaries holds the node that acknowledged writes in each epoch.
+	Primaries map[gtid.Epoch]string `json:"primaries"`
+	// CommittedCount counts the payments in the history. The other two count the
+	// payments that no reply settled, by whether the history has them.
+	CommittedCount        int `json:"committed_payments"`
+	UnknownCommittedCount int `json:"unknown_committed_payments"`
+	UnknownDiscardedCount int `json:"unknown_discarded_payments"`
+	// LongestGaps holds the longest times without an acknowledged write, longest first.
+	LongestGaps        []Interval    `json:"longest_gaps"`
+	LongestReparentGap time.Duration `json:"longest_reparent_gap_ns"`
+	UnverifiedNodes    []string      `json:"unverified_nodes,omitempty"`
+}
+
+// Check tests record against every promise.
+func Check(record *Record, limits Limits) *Report {
+	c := &checker{record: record, limits: limits, Report: &Report{
+		Shard:           record.Shard,
+		ViolationCounts: map[Promise]int{},
+		Counts:          map[Kind]map[Outcome]int{},
+		Primaries:       map[gtid.Epoch]string{},
+		UnverifiedNodes: record.UnverifiedNodes,
+	}}
+	for index := range record.Operations {
+		c.operations = append(c.operations, &record.Operations[index])
+	}
+	slices.SortStableFunc(c.operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+	c.countOutcomes()
+	c.replayPayments()
+	c.checkPaymentReplies()
+	c.checkCounters()
+	c.checkEpochs()
+	c.checkOrder()
+	c.checkRegisters()
+	c.checkGaps()
+	return c.Report
+}
+
+type checker struct {
+	*Report
+	record *Record
+	limits Limits
+	// operations is sorted by Start.
+	operations []*Operation
+	// prefixes maps balances to the sequences after which the accounts had them, in order.
+	prefixes map[Balances][]sequenceRange
+	// executions holds, for each payment, the earliest attempt that may have executed it.
+	executions []*Operation
+	// increments holds one answered attempt of each increment, sorted by GTID.
+	increments []*Operation
+	// firstIncrementAttempts maps the earliest attempt that may have executed an increment to its entry in increments.
+	firstIncrementAttempts map[*Operation]*Operation
+}
+
+func (c *checker) addViolation(promise Promise, format string, arguments ...any) {
+	if c.ViolationCounts[promise]++; c.ViolationCounts[promise] <= maxExampleCount {
+		c.Violations = append(c.Violations, Violation{promise, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (c *checker) countOutcomes() {
+	for _, operation := range c.operations {
+		if c.Counts[operation.Kind] == nil {
+			c.Counts[operation.Kind] = map[Outcome]int{}
+		}
+		c.Counts[operation.Kind][operation.Outcome]++
+		if operation.Outcome == OutcomeInvalid {
+			promise := PromiseLedger
+			if operation.isCounterTransaction() {
+				promise = PromiseTransaction
+			}
+			c.addViolation(choosePromise(operation, promise), "%s: %s", operation, operation.Error)
+		}
+	}
+}
+
+// choosePromise returns P3 for a replica read, and otherwise primaryPromise.
+func choosePromise(operation *Operation, primaryPromise Promise) Promise {
+	if operation.isReplicaRead() {
+		return PromisePrefix
+	}
+	return primaryPromise
+}
+
+// String describes the report to a person.
+func (r *Report) String() string {
+	var text strings.Builder
+	countOutcome := func(outcome Outcome, kinds ...Kind) (count int) {
+		for _, kind := range kinds {
+			count += r.Counts[kind][outcome]
+		}
+		return count
+	}
+	fmt.Fprintf(&text, "shard %d\n", r.Shard)
+	fmt.Fprintf(&text, "  writes: %d acknowledged, %d refused, %d unknown\n", countOutcome(OutcomeOK, KindTransfer, KindSetRegister),
+		countOutcome(OutcomeRefused, KindTransfer, KindSetRegister), countOutcome(OutcomeUnknown, KindTransfer, KindSetRegister))
+	fmt.Fprintf(&text, "  payments: %d in the history; of those with an unknown outcome, %d committed and %d did not\n",
+		r.CommittedCount, r.UnknownCommittedCount, r.UnknownDiscardedCount)
+	fmt.Fprintf(&text, "  reads: %d linearizable, %d without a token, %d with a token (%d more refused)\n", countOutcome(OutcomeOK, readMix...),
+		countOutcome(OutcomeOK, KindReplicaRead), countOutcome(OutcomeOK, KindTokenRead), countOutcome(OutcomeRefused, KindTokenRead))
+	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
+		countOutcome(OutcomeAborted, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
+	fmt.Fprintf(&text, "  primaries by epoch: %s\n  longest write gaps:", strings.TrimPrefix(fmt.Sprint(r.Primaries), "map"))
+	for _, gap := range r.LongestGaps {
+		fmt.Fprintf(&text, " %v (at %.1fs)", gap.Duration().Round(time.Millisecond), gap.Start.Seconds())
+	}
+	if r.LongestReparentGap > 0 {
+		fmt.Fprintf(&text, "\n  longest write gap during a re-parent: %v", r.LongestReparentGap.Round(time.Millisecond))
+	}
+	if len(r.UnverifiedNodes) > 0 {
+		fmt.Fprintf(&text, "\n  nodes that did not serve the last write: %v", r.UnverifiedNodes)
+	}
+	if len(r.Violations) == 0 {
+		return text.String() + "\n  all promises held"
+	}
+	fmt.Fprintf(&text, "\n  VIOLATIONS: %s", strings.TrimPrefix(fmt.Sprint(r.ViolationCounts), "map"))
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&text, "\n    %s: %s", violation.Promise, violation.Detail)
+	}
+	return text.String()
+}

@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gomodule/redigo/redis"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// The key spaces of a run.
+const (
+	accountSpace  = "account"
+	paymentSpace  = "payment"
+	registerSpace = "register"
+	counterSpace  = "counter"
+)
+
+// refusalCodes are the errors that docs/commands.md defines as "not executed".
+var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "EXECABORT"}
+
+// request is one RESP command.
+type request struct {
+	name      string
+	arguments []any
+}
+
+// encodeRequests returns the requests of operation, each of which gets one reply.
+func (w *workload) encodeRequests(operation *Operation) []request {
+	if operation.isCounterTransaction() {
+		return w.encodeTransaction(operation)
+	}
+	name, arguments := w.encodeCommand(operation)
+	return []request{{name, arguments}}
+}
+
+// encodeCommand returns the command of operation and its arguments.
+func (w *workload) encodeCommand(operation *Operation) (string, []any) {
+	switch operation.Kind {
+	case KindTransfer:
+		terms := w.getTerms(operation.Payment)
+		return "TRANSFER", []any{w.formatKey(paymentSpace, operation.Payment),
+			w.formatKey(accountSpace, terms.From), w.formatKey(accountSpace, terms.To), terms.Amount, "MEMO", w.memo}
+	case KindReadPayment:
+		return "HGETALL", []any{w.formatKey(paymentSpace, operation.Payment)}
+	case KindSetRegister:
+		key := w.formatKey(registerSpace, operation.Register)
+		return "WITHGTID", []any{key, "SET", key, operation.Value}
+	case KindGetRegister:
+		return "GET", []any{w.formatKey(registerSpace, operation.Register)}
+	}
+	var accounts []any
+	for account := range accountCount {
+		accounts = append(accounts, w.formatKey(accountSpace, account))
+	}
+	if operation.Kind == KindTokenRead || operation.Kind == KindForeignRead {
+		return "READAFTER", append([]any{accounts[0], gtid.Token{Shard: w.shard, GTID: operation.GTID}.String(), "MGET"}, accounts...)
+	}
+	return "MGET", accounts
+}
+
+// decodeReplies sets the outcome and results of operation from its replies, or from the error of the last one.
+func (w *workload) decodeReplies(operation *Operation, replies []any, err error) {
+	if err == nil {
+		operation.Outcome = OutcomeOK
+		if err := w.decodeResult(operation, replies); err != nil {
+			operation.Outcome, operation.Error = OutcomeInvalid, fmt.Sprintf("replies=%.40q: %v", replies, err)
+		}
+		return
+	}
+	errorReply, isReply := errors.AsType[redis.Error](err)
+	code, _, _ := strings.Cut(string(errorReply), " ")
+	switch {
+	case !isReply:
+		operation.Outcome = OutcomeUnknown
+	case code == "UNCERTAIN" && operation.isWrite():
+		operation.Outcome, operation.Error = OutcomeUnknown, code
+	case code == "INSUFFICIENT" && operation.Kind == KindTransfer:
+		operation.Outcome = OutcomeInsufficient
+	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code), strings.HasPrefix(string(errorReply), "ERR The request was not executed"):
+		operation.Outcome, operation.Error = OutcomeRefused, code
+	default:
+		operation.Outcome, operation.Error = OutcomeInvalid, string(errorReply)
+	}
+}
+
+func (w *workload) decodeResult(operation *Operation, replies []any) error {
+	if operation.isCounterTransaction() {
+		return w.decodeTransaction(operation, replies)
+	}
+	reply := replies[0]
+	switch operation.Kind {
+	case KindForeignRead:
+		return errors.New("expected an error for a token that is not in the history")
+	case KindTransfer, KindSetRegister:
+		fields, err := redis.Strings(reply, nil)
+		if err != nil || len(fields) != 2 || !slices.Contains([]string{"ok", "OK", "duplicate"}, fields[0]) {
+			return errors.New("expected a status and a token")
+		}
+		operation.Outcome = Outcome(strings.ToLower(fields[0]))
+		return w.decodeToken(operation, fields[1])
+	case KindReadPayment:
+		return w.decodePayment(operation, reply)
+	case KindGetRegister:
+		var err error
+		operation.Value, err = decodeInteger(reply)
+		return err
+	}
+	values, err := redis.Values(reply, nil)
+	if err != nil || len(values) != accountCount {
+		return fmt.Errorf("expected %d balances", accountCount)
+	}
+	operation.Balances = new(Balances)
+	for account, value := range values {
+		if value == nil {
+			operation.Balances[account] = absentBalance
+		} else if operation.Balances[account], err = redis.Int64(value, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeInteger returns 0 for a null reply.
+func decodeInteger(reply any) (int64, error) {
+	if reply == nil {
+		return 0, nil
+	}
+	return redis.Int64(reply, nil)
+}
+
+func isErrorReply(reply any) bool {
+	_, isError := reply.(redis.Error)
+	return isError
+}
+
+func (w *workload) decodePayment(operation *Operation, reply any) error {
+	fields, err := redis.StringMap(reply, nil)
+	if err != nil || len(fields) == 0 {
+		operation.Outcome = OutcomeAbsent
+		return err
+	}
+	terms := w.getTerms(operation.Payment)
+	if fields["from"] != w.formatKey(accountSpace, terms.From) || fields["to"] != w.formatKey(accountSpace, terms.To) ||
+		fields["amount"] != strconv.FormatInt(terms.Amount, 10) || fields["memo"] != w.memo {
+		return fmt.Errorf("expected terms=%+v and the memo that was sent", terms)
+	}
+	if operation.Outcome = Outcome(fields["status"]); operation.Outcome != OutcomeOK && operation.Outcome != OutcomeInsufficient {
+		return errors.New("expected the status ok or insufficient")
+	}
+	operation.GTID, err = gtid.Parse(fields["gtid"])
+	return err
+}
+
+func (w *workload) decodeToken(operation *Operation, text string) error {
+	token, err := gtid.ParseToken(text)
+	if err == nil && token.Shard != w.shard {
+		err = fmt.Errorf("expected a token of shard=%d", w.shard)
+	}
+	operation.GTID = token.GTID
+	return err
+}

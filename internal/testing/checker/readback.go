@@ -1,0 +1,147 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+)
+
+const (
+	readBackBatchSize = 1024
+	readBackTimeout   = 10 * time.Second
+)
+
+// createAccounts uses MSETNX, so that a delayed attempt cannot reset the balances.
+func (r *Recorder) createAccounts(ctx context.Context) error {
+	var arguments []any
+	for account := range accountCount {
+		arguments = append(arguments, r.workload.formatKey(accountSpace, account), initialBalance)
+	}
+	return r.retryOnPrimary(ctx, func(connection *connection) error {
+		_, err := connection.Do("MSETNX", arguments...)
+		return err
+	})
+}
+
+// Finish stops the load and completes the record. Every node gets until
+// convergenceTimeout to serve the last acknowledged write. Finish then reads back
+// every payment, which needs a primary before ctx ends.
+func (r *Recorder) Finish(ctx context.Context, convergenceTimeout time.Duration) (*Record, error) {
+	r.StopLoad()
+	r.readFromEveryNode(ctx, convergenceTimeout)
+	r.record.Operations, r.record.Payments = r.ListOperations(), r.workload.payments
+	if err := r.retryOnPrimary(ctx, r.readFinalState); err != nil {
+		return &r.record, fmt.Errorf("read back the payments of shard=%d: %w", r.options.Shard, err)
+	}
+	return &r.record, nil
+}
+
+func (r *Recorder) readFromEveryNode(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isVerified := make([]bool, len(r.options.Nodes))
+	var group sync.WaitGroup
+	for index, node := range r.options.Nodes {
+		group.Go(func() {
+			for !isVerified[index] && wakeup.Sleep(ctx, attachedInterval) {
+				isVerified[index] = r.readLastWrite(ctx, node)
+			}
+		})
+	}
+	group.Wait()
+	for index, node := range r.options.Nodes {
+		if !isVerified[index] {
+			r.record.UnverifiedNodes = append(r.record.UnverifiedNodes, node.ID)
+		}
+	}
+}
+
+// readLastWrite records one token read, and reports whether node served it.
+func (r *Recorder) readLastWrite(ctx context.Context, node Node) bool {
+	connection, err := r.dial(ctx, node, routedTimeout)
+	if err != nil {
+		return false
+	}
+	defer connection.Close()
+	operations := []Operation{r.workload.generateOperation([]Kind{KindTokenRead})}
+	err = connection.execute(operations)
+	r.addOperation(operations[0])
+	return err == nil
+}
+
+// readFinalState reads the payments between two equal readings of the balances,
+// because a write that timed out may still execute after the load has ended.
+func (r *Recorder) readFinalState(connection *connection) error {
+	for previous := (Balances{}); ; previous = r.record.FinalBalances {
+		reading := []Operation{{Kind: KindReadBalances}}
+		if err := connection.execute(reading); err != nil {
+			return err
+		}
+		if r.record.FinalBalances = *reading[0].Balances; r.record.FinalBalances == previous {
+			return nil
+		}
+		if err := r.readAbsentPayments(connection); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Recorder) readAbsentPayments(connection *connection) error {
+	var reads []Operation
+	for index, payment := range r.record.Payments {
+		if payment.Outcome == OutcomeAbsent {
+			reads = append(reads, Operation{Kind: KindReadPayment, Payment: index})
+		}
+	}
+	for batch := range slices.Chunk(reads, readBackBatchSize) {
+		if err := connection.execute(batch); err != nil {
+			return err
+		}
+		for _, read := range batch {
+			payment := &r.record.Payments[read.Payment]
+			payment.Outcome, payment.GTID = read.Outcome, read.GTID
+		}
+	}
+	return nil
+}
+
+// execute pipelines operations. It returns an error unless each one has a result.
+func (c *connection) execute(operations []Operation) error {
+	for index := range operations {
+		c.send(&operations[index])
+	}
+	_ = c.Flush() // receive reports a failure.
+	for index := range operations {
+		operation := &operations[index]
+		if err := c.receive(operation); err != nil {
+			return err
+		}
+		if operation.Kind != KindReadPayment && operation.Outcome == OutcomeInvalid {
+			return fmt.Errorf("%s: %s", operation, operation.Error)
+		}
+	}
+	return nil
+}
+
+// retryOnPrimary runs attempt on one node after another, following redirects, until it succeeds.
+func (r *Recorder) retryOnPrimary(ctx context.Context, attempt func(*connection) error) error {
+	for index := 0; ; {
+		node := r.options.Nodes[index]
+		connection, err := r.dial(ctx, node, readBackTimeout)
+		if err == nil {
+			err = attempt(connection)
+			_ = connection.Close()
+		}
+		if err == nil {
+			return nil
+		}
+		if !wakeup.Sleep(ctx, redialInterval) {
+			return fmt.Errorf("%w; last attempt on node=%s: %w", context.Cause(ctx), node.ID, err)
+		}
+		index = findNextNode(r.options.Nodes, index, parseRedirect(err))
+	}
+}

@@ -1,0 +1,177 @@
+package checker
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+)
+
+const (
+	// DefaultRate is the default of Options.Rate.
+	DefaultRate = 1000
+
+	routedClientCount  = 4
+	routedInterval     = 5 * time.Millisecond
+	routedTimeout      = 2 * time.Second
+	counterClientCount = 2
+	counterInterval    = 10 * time.Millisecond
+	// An attached client outlasts a pause or partition, and keeps sending during
+	// it, so that a deposed primary finds requests from after the failover.
+	attachedInterval        = 50 * time.Millisecond
+	attachedTimeout         = time.Minute
+	maxAttachedPendingCount = 1024
+	chunkSize               = 4096
+	pollInterval            = 10 * time.Millisecond
+)
+
+// Node names one node of the shard and its RESP address.
+type Node struct{ ID, Address string }
+
+// Options configures a Recorder.
+type Options struct {
+	Shard, ShardCount int
+	// Nodes lists every node of the shard.
+	Nodes []Node
+	// TLS, Username and Password are optional.
+	TLS                *tls.Config
+	Username, Password string
+	// Seed chooses the operations. Their interleaving is not reproducible.
+	Seed uint64
+	// Rate is the number of operations per second for the primary. Each node
+	// gets another 100 per second from its attached clients, and the primary 200 on the counters.
+	Rate int
+	// MemoSize is the size of each payment's memo in bytes.
+	MemoSize int
+}
+
+// Recorder sends load to one shard and records it. It is safe for concurrent use.
+type Recorder struct {
+	options         Options
+	workload        *workload
+	stopClients     context.CancelFunc
+	clients         sync.WaitGroup
+	connectionCount atomic.Int64
+
+	mutex  sync.Mutex
+	record Record
+	// chunks holds the operations that record lacks so far. Growing one slice
+	// instead would stall every client for long enough to look like a write gap.
+	chunks [][]Operation
+}
+
+// StartRecorder creates accounts under a new hash tag and starts the load, which
+// runs until StopLoad or Finish. ctx bounds only the start.
+func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
+	if len(options.Nodes) == 0 || options.Shard < 0 || options.Shard >= options.ShardCount || options.Rate < 0 || options.MemoSize < 0 {
+		return nil, fmt.Errorf("record shard=%d of shard_count=%d with node_count=%d rate=%d memo_size=%d: expected an existing shard and no negative value",
+			options.Shard, options.ShardCount, len(options.Nodes), options.Rate, options.MemoSize)
+	}
+	r := &Recorder{
+		options:  options,
+		workload: newWorkload(options),
+		record:   Record{Version: formatVersion, Shard: options.Shard, Seed: options.Seed, StartedAt: time.Now()},
+	}
+	if err := r.createAccounts(ctx); err != nil {
+		return nil, fmt.Errorf("create accounts in shard=%d: %w", options.Shard, err)
+	}
+	r.record.Load.Start = r.Elapsed()
+	ctx, r.stopClients = context.WithCancel(context.WithoutCancel(ctx))
+	for _, client := range r.newClients() {
+		r.clients.Go(func() { client.run(ctx) })
+	}
+	return r, nil
+}
+
+func (r *Recorder) newClients() (clients []*client) {
+	rate := cmp.Or(r.options.Rate, DefaultRate)
+	batchSize := max(1, int(float64(rate)*routedInterval.Seconds())/routedClientCount)
+	for index := range routedClientCount {
+		clients = append(clients, &client{
+			recorder: r, mix: primaryMix, nodeIndex: index % len(r.options.Nodes), replyTimeout: routedTimeout,
+			interval:  time.Duration(batchSize*routedClientCount) * time.Second / time.Duration(rate),
+			batchSize: batchSize, maxPendingCount: 16 * batchSize,
+		})
+	}
+	for range counterClientCount {
+		clients = append(clients, &client{recorder: r, mix: counterMix, replyTimeout: routedTimeout, interval: counterInterval, batchSize: 1, maxPendingCount: 16})
+	}
+	// Reads have their own connections, because a refused write refuses the requests behind it.
+	// So do token reads: the reads behind them wait until a fault has ended, which would hide staleness.
+	for index := range r.options.Nodes {
+		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, tokenMix, counterMix} {
+			clients = append(clients, &client{
+				recorder: r, mix: mix, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
+				interval: attachedInterval, batchSize: 1, maxPendingCount: maxAttachedPendingCount,
+			})
+		}
+	}
+	return clients
+}
+
+// Elapsed returns the current time on the record's clock.
+func (r *Recorder) Elapsed() time.Duration { return time.Since(r.record.StartedAt) }
+
+func (r *Recorder) addOperation(operation Operation) {
+	r.workload.observeOutcome(&operation)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1]) == chunkSize {
+		r.chunks = append(r.chunks, nil)
+	}
+	chunk := &r.chunks[len(r.chunks)-1]
+	*chunk = append(*chunk, operation)
+}
+
+// MarkOutage runs during, and records that the rule could not be met meanwhile (P4).
+func (r *Recorder) MarkOutage(during func()) { r.markInterval(&r.record.Outages, during) }
+
+// MarkReparent runs during, and records that a re-parent was in progress meanwhile (P5).
+func (r *Recorder) MarkReparent(during func()) { r.markInterval(&r.record.Reparents, during) }
+
+func (r *Recorder) markInterval(intervals *[]Interval, during func()) {
+	start := r.Elapsed()
+	during()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*intervals = append(*intervals, Interval{start, r.Elapsed()})
+}
+
+// ListOperations returns the operations that have finished so far. The caller must not modify them.
+func (r *Recorder) ListOperations() []Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Operations, r.chunks = append(r.record.Operations, slices.Concat(r.chunks...)...), nil
+	return slices.Clip(r.record.Operations)
+}
+
+// WaitForOperation returns the first operation that starts after the call and that isExpected accepts.
+func (r *Recorder) WaitForOperation(ctx context.Context, isExpected func(Operation) bool) (Operation, error) {
+	start, seenCount := r.Elapsed(), len(r.ListOperations())
+	for wakeup.Sleep(ctx, pollInterval) {
+		for _, operation := range r.ListOperations()[seenCount:] {
+			if seenCount++; operation.Start >= start && isExpected(operation) {
+				return operation, nil
+			}
+		}
+	}
+	return Operation{}, fmt.Errorf("wait for an operation from %v to %v: %w", start, r.Elapsed(), context.Cause(ctx))
+}
+
+// StopLoad ends the load and waits for the clients. It may be called more than once.
+func (r *Recorder) StopLoad() {
+	r.mutex.Lock()
+	r.record.Load.End = cmp.Or(r.record.Load.End, r.Elapsed())
+	r.mutex.Unlock()
+	r.stopClients()
+	r.clients.Wait()
+}
+
+// GetAccountKey returns the key of an account that every replica read includes.
+func (r *Recorder) GetAccountKey() string { return r.workload.formatKey(accountSpace, 0) }

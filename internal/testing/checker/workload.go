@@ -1,0 +1,145 @@
+package checker
+
+import (
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"strings"
+	"sync"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+const (
+	// writesPerRegister bounds the search of porcupine, which is exponential in
+	// the number of concurrent operations. Reads go to the most recent registers.
+	writesPerRegister   = 6
+	recentRegisterCount = 4
+	// recentPaymentCount is how far back duplicates and payment reads reach.
+	recentPaymentCount = 32
+	retryQueueSize     = 256
+)
+
+// The mixes of operations. Each entry is equally likely.
+var (
+	writeMix   = []Kind{KindTransfer, KindTransfer, KindTransfer, KindSetRegister}
+	readMix    = []Kind{KindReadPayment, KindReadBalances, KindGetRegister}
+	replicaMix = []Kind{KindReplicaRead, KindReplicaRead, KindReplicaCounters}
+	// tokenMix has reads without a token too, which must not go back on their connection.
+	tokenMix   = []Kind{KindTokenRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaRead}
+	counterMix = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
+	primaryMix = append(append(writeMix, writeMix...), readMix...)
+)
+
+// workload chooses operations. All keys share one hash tag that is unique to the run.
+type workload struct {
+	shard     int
+	keyPrefix string
+	memo      string
+
+	mutex    sync.Mutex
+	random   *mathrand.Rand
+	payments []Payment
+	// retries holds payments whose last attempt had no final outcome.
+	retries            chan int
+	registerWriteCount int
+	lastAcknowledged   gtid.GTID
+	// incrementTimes holds the issued_at_ms of each increment.
+	incrementTimes     []int64
+	incrementRetries   chan int
+	isIncrementUnknown map[int]bool
+}
+
+func newWorkload(options Options) *workload {
+	w := &workload{
+		shard:              options.Shard,
+		random:             mathrand.New(mathrand.NewPCG(options.Seed, uint64(options.Shard))),
+		retries:            make(chan int, retryQueueSize),
+		incrementRetries:   make(chan int, retryQueueSize),
+		isIncrementUnknown: map[int]bool{},
+	}
+	for w.keyPrefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
+		w.keyPrefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
+	}
+	memo := make([]byte, options.MemoSize)
+	_, _ = rand.Read(memo) // It never fails.
+	w.memo = string(memo)
+	return w
+}
+
+func (w *workload) formatKey(space string, index int) string {
+	return fmt.Sprintf("%s%s%d", w.keyPrefix, space, index)
+}
+
+// generateOperation returns an operation of one of the kinds in mix.
+func (w *workload) generateOperation(mix []Kind) Operation {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	operation := Operation{Kind: mix[w.random.IntN(len(mix))]}
+	if operation.Kind == KindReadPayment && len(w.payments) == 0 {
+		operation.Kind = KindReadBalances
+	}
+	if operation.Kind == KindForeignRead && w.lastAcknowledged.Sequence == 0 {
+		operation.Kind = KindReplicaRead
+	}
+	switch operation.Kind {
+	case KindIncrement, KindWatchedIncrement:
+		w.chooseIncrement(&operation)
+	case KindForeignRead:
+		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
+	case KindTransfer:
+		operation.Payment = w.choosePaymentToSend()
+	case KindReadPayment:
+		operation.Payment = w.chooseRecentPayment()
+	case KindSetRegister:
+		operation.Register = w.registerWriteCount / writesPerRegister
+		w.registerWriteCount++
+		operation.Value = int64(w.registerWriteCount)
+	case KindGetRegister:
+		operation.Register = max(0, w.registerWriteCount/writesPerRegister-w.random.IntN(recentRegisterCount))
+	case KindTokenRead:
+		operation.GTID = w.lastAcknowledged
+	}
+	return operation
+}
+
+// choosePaymentToSend mostly creates a payment, and otherwise repeats one. Many
+// refused and unknown payments are never repeated, so their fate stays visible.
+func (w *workload) choosePaymentToSend() int {
+	switch choice := w.random.IntN(16); {
+	case choice == 0 && len(w.payments) > 0:
+		return w.chooseRecentPayment()
+	case choice == 1 && len(w.retries) > 0:
+		return <-w.retries
+	}
+	from := w.random.IntN(accountCount)
+	to := (from + 1 + w.random.IntN(accountCount-1)) % accountCount
+	w.payments = append(w.payments, Payment{Terms: Terms{from, to, 1 + w.random.Int64N(maxAmount)}, Outcome: OutcomeAbsent})
+	return len(w.payments) - 1
+}
+
+func (w *workload) chooseRecentPayment() int {
+	return len(w.payments) - 1 - w.random.IntN(min(len(w.payments), recentPaymentCount))
+}
+
+// observeOutcome lets later operations depend on a finished one.
+func (w *workload) observeOutcome(operation *Operation) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
+		w.lastAcknowledged = operation.GTID
+	}
+	if operation.isIncrement() {
+		w.observeIncrement(operation)
+	}
+	if operation.Kind == KindTransfer && operation.Outcome == OutcomeUnknown && len(w.retries) < cap(w.retries) {
+		w.retries <- operation.Payment
+	}
+}
+
+func (w *workload) getTerms(payment int) Terms {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.payments[payment].Terms
+}

@@ -1,0 +1,256 @@
+package simulator
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// checker sees every node at once, and checks the safety promises at each step.
+// It keeps the one committed history, which only a primary's commit or a
+// publication in the store may extend.
+type checker struct {
+	*simulation
+	// history holds the end of each committed frame at the index of its
+	// sequence, and the zero Position at sequences inside a frame.
+	history []gtid.Position
+	// previous maps the end of each frame that ever existed to its predecessor.
+	previous map[gtid.Position]gtid.Position
+	// isForged marks the frames that a fault planted on a disk.
+	isForged map[gtid.Position]bool
+	// adoptedFrameCount counts the forged frames in the history. A failover that
+	// needs a restarted voter cannot tell them from a dead primary's last frames.
+	adoptedFrameCount int
+	epochs            map[gtid.Epoch]*epochOwner
+	// logs holds the log that each incarnation last booted with.
+	logs map[incarnationKey]*wal.Log
+	// record is the last shard record with a primary.
+	record shard.Record
+}
+
+// epochOwner is the process that built an epoch's first frame.
+type epochOwner struct {
+	process     *process
+	start       gtid.Position
+	isPublished bool
+}
+
+type incarnationKey struct{ id, incarnation string }
+
+func newChecker(s *simulation) checker {
+	return checker{
+		simulation: s, history: []gtid.Position{{}}, previous: map[gtid.Position]gtid.Position{},
+		isForged: map[gtid.Position]bool{}, epochs: map[gtid.Epoch]*epochOwner{}, logs: map[incarnationKey]*wal.Log{},
+	}
+}
+
+func (c *checker) getLastCommitted() gtid.Position { return c.history[len(c.history)-1] }
+
+func (c *checker) isCommitted(position gtid.Position) bool {
+	return int(position.Sequence) < len(c.history) && c.history[position.Sequence] == position
+}
+
+// findEpoch returns the epoch in which sequence was committed, or 0.
+func (c *checker) findEpoch(sequence gtid.Sequence) gtid.Epoch {
+	for _, position := range c.history[min(int(sequence), len(c.history)):] {
+		if position.Epoch > 0 {
+			return position.Epoch
+		}
+	}
+	return 0
+}
+
+// findAncestor returns the end of the last frame at or before sequence, in the log that ends at position.
+func (c *checker) findAncestor(position gtid.Position, sequence gtid.Sequence) gtid.Position {
+	for position.Sequence > sequence {
+		position = c.previous[position]
+	}
+	return position
+}
+
+// checkAppend checks that one process builds all the frames of an epoch (P2).
+func (c *checker) checkAppend(p *process, f frame.Frame) {
+	position := f.Position()
+	if _, exists := c.previous[position]; exists {
+		return
+	}
+	c.previous[position] = f.Previous()
+	if owner := c.epochs[position.Epoch]; owner == nil {
+		c.epochs[position.Epoch] = &epochOwner{process: p, start: position}
+		c.checkCandidate()
+	} else if owner.process != p || f.Kind() == frame.KindEpochStart {
+		c.failf("P2", "node=%s built frame=%s in an epoch that node=%s started at %s", p.id, position, owner.process.id, owner.start)
+	}
+}
+
+// commit extends the history to position, whose log must contain the history (P1).
+func (c *checker) commit(id string, position gtid.Position) {
+	last := c.getLastCommitted()
+	if c.findAncestor(position, last.Sequence) != last {
+		c.failf("P1", "primary=%s committed a log that ends at %s and lacks committed frame=%s", id, position, last)
+	}
+	c.history = append(c.history, make([]gtid.Position, position.Sequence-last.Sequence)...)
+	for ; position != last; position = c.previous[position] {
+		c.history[position.Sequence] = position
+		if c.isForged[position] {
+			c.adoptedFrameCount++
+			c.statistics["adopted_forged_frame"]++
+		}
+	}
+}
+
+// checkRecord takes each write of the shard record. A publication commits the epoch's first frame (F5).
+func (c *checker) checkRecord(record shard.Record) {
+	if record.Primary == "" {
+		return
+	}
+	if record.PrimaryEpoch != c.record.PrimaryEpoch {
+		owner := c.epochs[record.PrimaryEpoch]
+		if owner == nil || owner.process.id != record.Primary || record.PrimaryEpoch < c.record.PrimaryEpoch {
+			c.failf("P2", "the store publishes %s after primary_epoch=%d", formatRecord(record), c.record.PrimaryEpoch)
+		}
+		owner.isPublished = true
+		c.commit(record.Primary, owner.start)
+	}
+	if len(record.AckSet) < c.config.minAckSetSize {
+		c.failf("A1", "the store publishes %s with min_ack_set_size=%d", formatRecord(record), c.config.minAckSetSize)
+	}
+	c.record = record
+	c.checkDurability()
+}
+
+// checkDurability checks the invariant from which P1 follows: the members whose
+// disks hold the whole history satisfy the published rule. An incarnation that
+// is lost can answer no fence, and so keeps the log that it last had.
+func (c *checker) checkDurability() {
+	last := c.getLastCommitted()
+	holders := slices.DeleteFunc(slices.Clone(c.record.AckSet), func(member durability.Member) bool {
+		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
+		return log == nil || log.Synced() < last.Sequence || !log.History().Contains(last.GTID)
+	})
+	if last.Sequence > 0 && !isRuleMet(c.record.Configuration, holders) {
+		c.failf("durability", "committed frame=%s is durable only on %v, with %s", last, holders, formatRecord(c.record))
+	}
+}
+
+// checkCandidate checks that the one candidate that can still be published has
+// the whole history, and so that its predecessor is revoked (F2, F3).
+func (c *checker) checkCandidate() {
+	last, owner := c.getLastCommitted(), c.epochs[c.store.record.Epoch]
+	if owner != nil && !owner.isPublished && !c.store.isRestored &&
+		c.findAncestor(owner.start, last.Sequence) != last {
+		c.failf("F3", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
+	}
+}
+
+// isRuleMet restates the rules, so that the checker does not trust package durability.
+func isRuleMet(configuration durability.Configuration, holders []durability.Member) bool {
+	countOthers := func(isSame func(a, b durability.Member) bool) int {
+		return len(slices.CompactFunc(slices.Clone(holders), isSame)) - 1
+	}
+	if !slices.ContainsFunc(holders, func(holder durability.Member) bool { return holder.ID == configuration.Primary }) ||
+		countOthers(func(a, b durability.Member) bool { return a.Zone == b.Zone }) == 0 {
+		return false
+	}
+	switch configuration.Rule {
+	case durability.Majority:
+		return 2*len(holders) > len(configuration.AckSet)
+	case durability.All:
+		return len(holders) == len(configuration.AckSet)
+	case durability.CrossRegion:
+		return countOthers(func(a, b durability.Member) bool { return a.Region == b.Region }) > 0
+	default:
+		return true
+	}
+}
+
+// checkProgress compares what a replica publishes with the history.
+func (c *checker) checkProgress(p *process, progress *shard.Progress) {
+	if epoch := progress.LeaderEpoch; epoch != 0 && epoch != p.progress.LeaderEpoch {
+		if owner := c.epochs[epoch]; owner == nil || owner.process != p || !owner.isPublished {
+			c.failf("P2", "node=%s acts as the primary of epoch=%d, which the store has not published for this process", p.id, epoch)
+		}
+	}
+	isNewlyReadable := progress.Readable && !p.progress.Readable
+	if isNewlyReadable && progress.LeaderEpoch == 0 && progress.ReadableFrom < p.lowestParentCommit {
+		c.failf("D4", "node=%s serves reads from sequence=%d, before it has caught up with any parent", p.id, progress.ReadableFrom)
+	}
+	if progress.Commit == p.progress.Commit && !isNewlyReadable {
+		return
+	}
+	position := c.findAncestor(p.log.Last(), progress.Commit)
+	switch {
+	case position.Sequence != progress.Commit || progress.Commit < p.progress.Commit:
+		c.failf("P3", "node=%s moved commit from %d to %d in a log with a frame at %s", p.id, p.progress.Commit, progress.Commit, position)
+	case c.isCommitted(position):
+	case c.isForged[position] && position == p.storage.applied.Position() && !progress.Readable:
+		// A fault put the frame into storage, and the node does not expose it.
+	case progress.LeaderEpoch != 0:
+		c.commit(p.id, position)
+		c.checkDurability()
+		c.checkCandidate()
+	default:
+		c.failf("P3", "node=%s takes frame=%s as committed, but the history ends at %s without it", p.id, position, c.getLastCommitted())
+	}
+}
+
+func (c *checker) checkApply(p *process, f frame.Frame) {
+	if !c.isCommitted(f.Position()) || f.Previous() != p.storage.applied.Position() {
+		c.failf("P3", "node=%s applies frame=%s after %s, which is not a prefix of the history", p.id, f.Position(), p.storage.applied.Position())
+	}
+}
+
+func (c *checker) checkShipment(p *process, mode protocol.Mode, frames []frame.Frame) {
+	if count := len(frames); count > 0 && mode == protocol.ModeCommitted && !c.isCommitted(frames[count-1].Position()) {
+		c.failf("C4", "node=%s ships uncommitted frame=%s down the tree", p.id, frames[count-1].Position())
+	}
+}
+
+func (c *checker) checkReply(p *process, r request) {
+	if !c.isCommitted(r.position) {
+		c.failf("P1", "node=%s replied from frame=%s, which is not in the history", p.id, r.position)
+	}
+	if r.position.Sequence < r.acknowledged {
+		c.failf("P3", "node=%s served a read at %s that was sent after sequence=%d was acknowledged", p.id, r.position, r.acknowledged)
+	}
+}
+
+func (c *checker) checkEvent(p *process, event shard.Event) {
+	if event.Kind == shard.EventBooted {
+		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
+		c.checkDurability()
+	}
+	if event.Kind == shard.EventErrant && !p.isErrant() {
+		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
+	}
+}
+
+// hasErrantFrame reports whether the log that ends at position has a forged frame
+// outside the history, or a genuine one whose GTID an adopted frame has taken.
+func (c *checker) hasErrantFrame(position gtid.Position) bool {
+	for ; !c.isCommitted(position); position = c.previous[position] {
+		if c.isForged[position] || c.adoptedFrameCount > 0 && c.findEpoch(position.Sequence) == position.Epoch {
+			return true
+		}
+	}
+	return false
+}
+
+// checkDiscards checks that the audit lists no committed frame as discarded (F6).
+func (c *checker) checkDiscards(n *node) {
+	err := wal.ReadFinalDiscards(n.disk, n.getLayout().DiscardPath(), func(f frame.Frame) error {
+		c.statistics["final_discard"]++
+		if c.isCommitted(f.Position()) {
+			c.failf("F6", "node=%s reports committed frame=%s as discarded", n.id, f.Position())
+		}
+		return nil
+	})
+	if err != nil {
+		c.failf("F6", "read the discard files of node=%s: %v", n.id, err)
+	}
+}

@@ -1,0 +1,92 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// clients send writes and reads to every node that acts as a primary, deposed
+// ones included, and get their replies when the executor would release them (C5).
+type clients struct {
+	*simulation
+	writeCount int
+	// acknowledged is the highest sequence that any reply has shown.
+	acknowledged gtid.Sequence
+	// lastWriteSentAt is when the newest acknowledged write was sent.
+	lastWriteSentAt time.Duration
+	maxWriteLatency time.Duration
+}
+
+// request is a write or a read that awaits its reply.
+type request struct {
+	epoch  gtid.Epoch
+	sentAt time.Duration
+	// position is the frame of a write, or the state that a read saw.
+	position gtid.Position
+	// round is the confirmation round of a read, and 0 for a write.
+	round uint64
+	// acknowledged is the highest sequence that a reply had shown at sentAt.
+	acknowledged gtid.Sequence
+}
+
+func (c *clients) sendRequests() {
+	for _, n := range c.nodes {
+		p := n.getRunningProcess()
+		if p == nil || !p.progress.Accepting {
+			continue
+		}
+		if c.drawChance(0.7) {
+			p.step(func() { c.sendWrite(p) })
+		} else {
+			p.step(func() { c.sendRead(p) })
+		}
+	}
+	// Bursts keep several frames in flight.
+	c.schedule(c.drawDuration(0, drawElement(c.random, c.config.syncLatency, 2*c.config.requestInterval)), c.sendRequests)
+}
+
+func (c *clients) sendWrite(p *process) {
+	c.writeCount++
+	header := frame.Header{Kind: frame.KindTransactions, Epoch: p.progress.LeaderEpoch, Count: 1 + c.random.IntN(3), Time: p.getWallTime()}
+	if p.replica.Propose(header, p.progress.Last+1, fmt.Append(nil, "write ", c.writeCount)) == nil {
+		p.requests = append(p.requests, request{epoch: header.Epoch, sentAt: c.now, position: p.log.Last()})
+	}
+}
+
+func (c *clients) sendRead(p *process) {
+	read := request{epoch: p.progress.LeaderEpoch, sentAt: c.now, position: p.log.Last(), acknowledged: c.acknowledged}
+	var err error
+	if read.round, err = p.replica.RequestConfirmation(read.epoch); err == nil {
+		p.requests = append(p.requests, read)
+	}
+}
+
+func (c *clients) releaseReplies(p *process) {
+	p.requests = slices.DeleteFunc(p.requests, func(r request) bool {
+		if r.epoch != p.progress.LeaderEpoch {
+			if r.round == 0 {
+				c.statistics["uncertain_write"]++
+			}
+			return true
+		}
+		if r.position.Sequence > p.progress.Commit || r.round > p.progress.ConfirmedRound {
+			return false
+		}
+		c.checker.checkReply(p, r)
+		c.acknowledged = max(c.acknowledged, r.position.Sequence)
+		if r.round > 0 {
+			c.statistics["confirmed_read"]++
+			return true
+		}
+		c.statistics["acknowledged_write"]++
+		if c.trace != nil {
+			c.tracef(p.id, "  acknowledge write=%s latency=%s", r.position, c.now-r.sentAt)
+		}
+		c.lastWriteSentAt, c.maxWriteLatency = max(c.lastWriteSentAt, r.sentAt), max(c.maxWriteLatency, c.now-r.sentAt)
+		return true
+	})
+}

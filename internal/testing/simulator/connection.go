@@ -1,0 +1,201 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// windowSize is the number of shipments in flight at which a feed blocks.
+const windowSize = 8
+
+// connection is a TCP connection that carries one stream.
+type connection struct {
+	child, parent socket
+	streamID      protocol.StreamID
+	feedID        protocol.FeedID
+
+	// cursor is not nil while the feed is started.
+	cursor    *wal.Cursor
+	shipper   protocol.Shipper
+	shippedAt time.Duration
+}
+
+// socket is one end of a connection.
+type socket struct {
+	node *node
+	// process is nil at the parent until it accepts the connection.
+	process *process
+	peer    *socket
+	// inbox holds the packets on their way to this socket, in order.
+	inbox []packet
+	// isClosed drops the packets that arrive.
+	isClosed bool
+	// reportClosed tells the replica that the peer has closed the connection.
+	reportClosed func()
+	receive      func()
+}
+
+type packet struct {
+	arrivesAt time.Duration
+	deliver   func()
+}
+
+// send queues deliver, which the peer's process runs after all earlier packets.
+func (s *socket) send(deliver func()) {
+	if s.isClosed || s.peer.isClosed {
+		return
+	}
+	latency := s.node.network.drawLatency(s.node.index, s.peer.node.index)
+	if s.peer.inbox = append(s.peer.inbox, packet{s.node.now + latency, deliver}); len(s.peer.inbox) == 1 {
+		s.node.schedule(latency, s.peer.receive)
+	}
+}
+
+// close lets the peer read what was sent, and then the end of the stream.
+func (s *socket) close() {
+	s.send(s.peer.reset)
+	s.isClosed = true
+}
+
+// reset ends the connection at this socket, and tells its process.
+func (s *socket) reset() {
+	if !s.isClosed && s.process != nil {
+		s.process.schedule(0, s.reportClosed)
+	}
+	s.isClosed = true
+}
+
+// receivePacket delivers the first packet of the inbox, or retries later.
+func (s *socket) receivePacket() {
+	n := s.node
+	switch {
+	case s.isClosed:
+		s.inbox = nil
+	case n.network.isCut(s.peer.node.index, n.index) || n.isPoweredOff:
+		n.schedule(n.drawDuration(retransmitInterval/4, retransmitInterval), s.receive)
+	case n.process != nil && n.process.isPaused():
+		n.schedule(min(n.process.pausedUntil-n.now, retransmitInterval), s.receive)
+	case n.getRunningProcess() == nil || s.process != nil && s.process != n.process:
+		s.close() // The kernel answers for a process that is gone.
+	default:
+		deliver := s.inbox[0].deliver
+		if s.inbox = s.inbox[1:]; len(s.inbox) > 0 {
+			n.schedule(max(s.inbox[0].arrivesAt-n.now, 0), s.receive)
+		}
+		n.process.step(deliver)
+	}
+}
+
+// OpenStream implements protocol.Effects.
+func (p *process) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
+	p.tracef(p.id, "  open stream=%d parent=%s mode=%d epoch=%d after=%s", id, parent, subscription.Mode, subscription.Epoch, subscription.Log.Position())
+	p.openedStreamCount++
+	c := &connection{streamID: id}
+	c.child = socket{node: p.node, process: p, peer: &c.parent, receive: c.child.receivePacket, reportClosed: func() {
+		p.tracef(p.id, "  stream=%d closed by parent=%s", id, parent)
+		p.replica.HandleStreamClosed(id)
+	}}
+	c.parent = socket{node: p.findNode(parent), peer: &c.child, receive: c.parent.receivePacket, reportClosed: func() {
+		c.parent.process.replica.HandleFeedClosed(c.feedID)
+	}}
+	p.streams = append(p.streams, c)
+	c.child.send(func() { c.parent.node.process.acceptConnection(c, subscription) })
+}
+
+func (p *process) acceptConnection(c *connection, subscription protocol.Subscription) {
+	p.lastFeedID++
+	c.parent.process, c.feedID = p, p.lastFeedID
+	p.feeds = append(p.feeds, c)
+	p.replica.HandleSubscription(c.feedID, subscription)
+}
+
+func (p *process) findStream(id protocol.StreamID) int {
+	return slices.IndexFunc(p.streams, func(c *connection) bool { return c.streamID == id })
+}
+
+func (p *process) findFeed(id protocol.FeedID) int {
+	return slices.IndexFunc(p.feeds, func(c *connection) bool { return c.feedID == id })
+}
+
+// SendAck implements protocol.Effects.
+func (p *process) SendAck(id protocol.StreamID, ack protocol.Ack) {
+	c := p.streams[p.findStream(id)]
+	c.child.send(func() { c.parent.process.replica.HandleAck(c.feedID, ack) })
+}
+
+// CloseStream implements protocol.Effects.
+func (p *process) CloseStream(id protocol.StreamID) {
+	index := p.findStream(id)
+	p.streams[index].child.close()
+	p.streams = slices.Delete(p.streams, index, index+1)
+}
+
+// StartFeed implements protocol.Effects.
+func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, _ bool) {
+	c := p.feeds[p.findFeed(id)]
+	cursor, err := p.log.NewCursor(after.Sequence)
+	if err == nil && cursor.Position() != after {
+		err = wal.ErrNotFrameBoundary
+	}
+	if err != nil {
+		p.failFeed(c, err)
+		return
+	}
+	c.cursor, c.shipper = cursor, protocol.Shipper{Mode: mode, Cursor: cursor}
+}
+
+func (p *process) failFeed(c *connection, err error) {
+	reason := protocol.RefusalUnavailable
+	if errors.Is(err, wal.ErrPurged) {
+		reason = protocol.RefusalPurged
+	} else if errors.Is(err, wal.ErrNotFrameBoundary) {
+		reason = protocol.RefusalConflict
+	}
+	c.cursor = nil
+	p.schedule(0, func() { p.replica.HandleFeedFailure(c.feedID, reason) })
+}
+
+// SendRefusal implements protocol.Effects.
+func (p *process) SendRefusal(id protocol.FeedID, refusal protocol.Refusal) {
+	c := p.feeds[p.findFeed(id)]
+	c.parent.send(func() {
+		p.tracef(c.child.node.id, "  stream=%d refused by parent=%s: %+v", c.streamID, p.id, refusal)
+		c.child.process.replica.HandleRefusal(c.streamID, refusal)
+	})
+}
+
+// CloseFeed implements protocol.Effects.
+func (p *process) CloseFeed(id protocol.FeedID) {
+	index := p.findFeed(id)
+	p.feeds[index].parent.close()
+	p.feeds = slices.Delete(p.feeds, index, index+1)
+}
+
+// ship sends what the feed's Shipper has, as far as the window allows.
+func (p *process) ship(c *connection) {
+	for c.cursor != nil && len(c.child.inbox) < windowSize {
+		shipment, isNeeded, err := c.shipper.Next(p.feedState, p.config.maxShipmentSize, p.now-c.shippedAt >= protocol.FeedHeartbeatInterval)
+		if err != nil {
+			p.failFeed(c, err)
+		}
+		if !isNeeded {
+			return
+		}
+		c.shippedAt = p.now
+		p.checker.checkShipment(p, c.shipper.Mode, shipment.Frames)
+		c.parent.send(func() { c.child.process.receiveShipment(c, shipment) })
+	}
+}
+
+func (p *process) receiveShipment(c *connection, shipment protocol.Shipment) {
+	if count := len(shipment.Frames); count > 0 && p.trace != nil {
+		p.tracef(p.id, "  from %s: stream=%d frames up to %s commit=%d", c.parent.node.id, c.streamID, shipment.Frames[count-1].Position(), shipment.Commit)
+	}
+	p.lowestParentCommit = min(p.lowestParentCommit, shipment.Commit)
+	p.replica.HandleShipment(c.streamID, shipment)
+}

@@ -1,0 +1,108 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestOldDiskTakesNewIncarnation(t *testing.T) {
+	// Each function leaves the voter with an image, and one kind of evidence against it.
+	for name, prepare := range map[string]func(*scenario, *node){
+		"earlier_boot": func(s *scenario, voter *node) {
+			s.captureImage(voter)
+			voter.kill()
+			s.expectRecovery()
+		},
+		"behind_watermark": func(s *scenario, voter *node) {
+			s.captureImage(voter)
+			s.runFor(2 * time.Second)
+		},
+		"longer_discarded_suffix": func(s *scenario, voter *node) {
+			s.separate(voter, s.others...)
+			s.extendLog(voter, 500)
+			s.runFor(time.Second)
+			s.captureImage(voter)
+			s.expectRecovery()
+			s.runFor(time.Second)
+		},
+		"copy_from_another_machine": func(s *scenario, voter *node) {
+			s.captureImage(voter)
+			voter.machineID = "another machine"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				prepare(s, s.primary)
+				incarnation := s.primary.incarnation
+				s.primary.replaceDisk(s.primary.image.root, 0)
+				s.expectRecovery()
+				s.expect(s.primary.incarnation != incarnation, "the voter takes a new incarnation")
+			})
+		})
+	}
+}
+
+func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.separateFromStore(s.primary) // No newer watermark is published.
+		s.others[1].die()
+		voter.kill()
+		image := voter.disk.root.clone()
+		voter.start()
+		for voter.process.stateWorker.isIdle() {
+			s.runFor(10 * time.Microsecond)
+		}
+		s.separateFromStore(voter)
+		s.runFor(200 * time.Millisecond)
+		voter.replaceDisk(image, 0)
+		s.expectRecovery()
+	}, useThreeVoters)
+}
+
+func TestStartRestoresLostPromise(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, candidate := s.others[0], s.others[1]
+		s.allowPromotionOf(candidate)
+		s.separateFromStore(s.primary)
+		s.separate(s.primary, s.others...)
+		s.runFor(100 * time.Millisecond)
+		s.captureImage(voter)
+		s.interruptAtEvent(shard.EventNominated, func() {}, func(*node) {
+			// No check of D2 can notice a disk that has lost only the promise.
+			voter.replaceDisk(voter.image.root, 0)
+			s.network.heal()
+			s.separateFromStore(s.primary)
+			s.separate(candidate, s.primary, voter)
+		})
+		s.runFor(time.Second)
+		s.expectRecovery()
+	}, useThreeVoters)
+}
+
+func TestOlderSnapshotCostsIncarnation(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, donor := s.others[0], s.findNode("reader1")
+		s.separateFromStore(s.primary) // No newer watermark is published.
+		donor.applyStalledUntil = forever
+		s.leaveBehind(s.others[1])
+		state := voter.process.directory.State()
+		state.SnapshotFrom = voter.process.log.Last().Sequence + 1
+		s.expect(voter.process.directory.SaveState(state) == nil, "the state can be saved")
+		voter.process.installSnapshot(donor.process)
+		s.expectRecovery()
+	}, useThreeVoters)
+}
+
+func TestFailedSyncEndsProcess(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.leaveBehind(s.others[1])
+		voter.disk.isSyncFailing = true
+		s.runFor(100 * time.Millisecond)
+		s.expect(s.statistics["exit"] == 1, "the process exits")
+		s.expectRecovery()
+	}, useThreeVoters)
+}

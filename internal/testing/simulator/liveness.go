@@ -1,0 +1,183 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	// resumeTimeout is the promise P4.
+	resumeTimeout      = 30 * time.Second
+	convergenceTimeout = 30 * time.Second
+)
+
+// checkRecoveryWithDeadNodes checks P4 while up to two more nodes are lost.
+func (s *simulation) checkRecoveryWithDeadNodes() {
+	if s.store.isRecovering() || s.drawChance(0.5) {
+		return
+	}
+	for range 1 + s.random.IntN(s.config.voterCount/2) {
+		n := s.drawNode()
+		s.tracef("FAULT", "node=%s stays down", n.id)
+		n.die()
+	}
+	if s.findBlocker() == "" && s.checkWritesResume() {
+		s.statistics["resumed_with_dead_nodes"]++
+	}
+	s.tracef("FAULT", "all nodes are back")
+	for _, n := range s.nodes {
+		n.revive()
+	}
+}
+
+// checkRecovery runs without faults until writes resume and every replica
+// follows the plan with the whole history.
+func (s *simulation) checkRecovery() {
+	if !s.checkWritesResume() || !s.checkConvergence() {
+		s.statistics["blocked_"+s.findBlocker()]++
+	}
+}
+
+// checkWritesResume checks P4 from the time that its conditions hold, and
+// returns false if they do not.
+func (s *simulation) checkWritesResume() bool {
+	startedAt, blockedAt := s.now, s.now
+	for !s.runUntil(time.Second, func() bool { return s.clients.lastWriteSentAt > startedAt }) {
+		if s.findBlocker() != "" {
+			if blockedAt = s.now; s.now-startedAt >= resumeTimeout {
+				return false
+			}
+		} else if s.now-blockedAt >= resumeTimeout {
+			s.failf("P4", "no write was acknowledged within timeout=%s of the last fault%s", resumeTimeout, s.describeShard())
+		}
+	}
+	s.statistics[fmt.Sprintf("resumed_within_%02ds", 5*(1+int((s.now-blockedAt)/(5*time.Second))))]++
+	return true
+}
+
+// checkConvergence returns false if a failover has begun that P4 does not cover.
+func (s *simulation) checkConvergence() bool {
+	committed := s.checker.getLastCommitted()
+	findDeviation := func() string {
+		for _, n := range s.nodes {
+			if p := n.getRunningProcess(); p == nil || !p.progress.Readable || p.storage.getApplied() < committed.Sequence {
+				return fmt.Sprintf("node=%s does not serve reads at %s", n.id, committed)
+			}
+		}
+		return s.findPlanDeviation()
+	}
+	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
+		primary := s.findNode(s.store.record.Primary).getRunningProcess()
+		isFailingOver := primary == nil || primary.progress.LeaderEpoch != s.store.record.Epoch
+		if isFailingOver && s.findBlocker() != "" {
+			return false
+		}
+		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())
+	}
+	for _, n := range s.nodes {
+		s.checker.checkDiscards(n)
+	}
+	return true
+}
+
+// findPlanDeviation returns how the tree or the shard record differs from the plan, or "".
+func (s *simulation) findPlanDeviation() string {
+	record := s.store.record
+	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
+		return "the record has an unpublished epoch or another rule than the plan"
+	}
+	for index, peer := range s.store.plan.Peers {
+		status := s.nodes[index].process.replica.GetStatus()
+		expectedState, expectedParent := shard.StateStreaming, cmp.Or(peer.Parent, record.Primary)
+		if peer.ID == record.Primary {
+			expectedState, expectedParent = shard.StateLeading, ""
+		}
+		if status.State != expectedState || status.Parent != expectedParent {
+			return fmt.Sprintf("node=%s is not %s with parent=%s", peer.ID, expectedState, expectedParent)
+		}
+		member, _ := record.FindMember(peer.ID)
+		isExpected := peer.ID == record.Primary || peer.Role == shard.RoleVoter && !peer.Drained && expectedParent == record.Primary
+		if isExpected != (member.Incarnation == status.Durable.Incarnation) || !isExpected && member.ID != "" {
+			return fmt.Sprintf("node=%s has ack set membership other than expected=%t", peer.ID, isExpected)
+		}
+	}
+	return ""
+}
+
+// findBlocker returns which condition of P4 the faults have broken, or "". The
+// shard must then refuse writes until a dead node returns or an operator acts.
+func (s *simulation) findBlocker() string {
+	switch {
+	case !s.isRevocableWithout():
+		return "by_lost_disks"
+	case !s.hasViableAckSet():
+		return "by_errant_voters"
+	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):
+		return "by_ambiguous_conflict"
+	}
+	return ""
+}
+
+func (n *node) isErrant() bool {
+	p := n.getRunningProcess()
+	return p != nil && n.checker.hasErrantFrame(p.log.Last())
+}
+
+// isNeededButInDoubt reports whether revocation needs n, although its log has
+// a GTID that an errant log has under another hash. Nobody can tell which is right.
+func (s *simulation) isNeededButInDoubt(n *node) bool {
+	return !s.isRevocableWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
+		if !other.isErrant() || n.getRunningProcess() == nil {
+			return false
+		}
+		own, errant := n.process.log, other.process.log
+		common := own.History().CommonPrefix(errant.History())
+		return s.checker.findAncestor(own.Last(), common) != s.checker.findAncestor(errant.Last(), common)
+	})
+}
+
+// isRevocableWithout reports whether a failover is possible without excluded,
+// the dead nodes, and the incarnations that faults have destroyed.
+func (s *simulation) isRevocableWithout(excluded ...*node) bool {
+	record := s.store.record
+	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
+		n := s.findNode(member.ID)
+		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !n.isDead && !slices.Contains(excluded, n)
+	})
+	return !isRuleMet(record.Configuration, lost)
+}
+
+// hasViableAckSet reports whether the live voters without forged frames could
+// publish a primary. Only that primary could have the others rebuilt (T4).
+func (s *simulation) hasViableAckSet() bool {
+	configuration := durability.Configuration{Rule: s.store.plan.Rule}
+	for _, n := range s.listVoters() {
+		if !n.isErrant() && !n.isDead {
+			peer := s.store.plan.Peers[n.index]
+			configuration.Primary = n.id
+			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})
+		}
+	}
+	return len(configuration.AckSet) >= s.config.minAckSetSize && isRuleMet(configuration, configuration.AckSet)
+}
+
+func (s *simulation) describeShard() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n  store: %s", formatRecord(s.store.record))
+	for _, n := range s.nodes {
+		fmt.Fprintf(&text, "\n  %s: ", n.id)
+		if p := n.getRunningProcess(); p != nil {
+			status := p.replica.GetStatus()
+			fmt.Fprintf(&text, "%s %s incarnation=%.4s promised_epoch=%d gtid_set=%s base=%d commit=%d parent=%s planned=%s %s",
+				status.Role, status.State, status.Durable.Incarnation, status.Durable.PromisedEpoch, status.History, status.LogBase,
+				status.Commit, status.Parent, s.store.plan.Peers[n.index].Parent, status.Detail)
+		}
+	}
+	return text.String()
+}

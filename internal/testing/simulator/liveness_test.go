@@ -1,0 +1,204 @@
+package simulator
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+func TestCoordinatorDiesWhilePrimaryIsHealthy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Fence != nil }
+		s.interruptAtEvent(shard.EventAllocated, func() { s.separate(s.primary, s.others...) }, func(coordinator *node) {
+			coordinator.die()
+			s.network.heal()
+		})
+		s.waitUntil("the allocated epoch is superseded", func() bool { return s.store.record.Epoch == s.store.record.PrimaryEpoch })
+		s.expectRecovery()
+	})
+}
+
+func TestCompetingCoordinatorsElectOnePrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// Each step of an attempt now takes about as long as the failure timeout.
+		s.config.zoneLatency, s.config.syncLatency = 150*time.Millisecond, 200*time.Millisecond
+		s.primary.die()
+		s.expectWrites()
+	})
+}
+
+func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.others[0]
+		s.separateFromStore(owner)
+		s.separate(s.primary, s.others[1:]...)
+		s.extendLog(s.primary, 3)
+		s.runFor(10 * time.Millisecond)
+		s.primary.die()
+		s.others[1].die() // The revocation now needs the owner's reply.
+		best := owner.process.log.Last()
+		s.expectWrites()
+		s.expect(s.getPrimary() != owner && s.checker.isCommitted(best), "another voter leads with the owner's log")
+	})
+}
+
+func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
+	for _, kind := range []shard.EventKind{
+		shard.EventAllocated, shard.EventRevoked, shard.EventNominated, shard.EventEstablished, shard.EventFailover,
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.interruptAtEvent(kind, s.primary.die, (*node).die)
+				s.expectWrites()
+				s.expectRecovery()
+			})
+		})
+	}
+}
+
+func TestFailoverUnderEveryRule(t *testing.T) {
+	for _, rule := range durability.Rules {
+		t.Run(string(rule), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				if s.primary.region != homeRegion {
+					s.requestSwitchover("voter1")
+					s.waitUntil("voter1 leads", func() bool { return s.getPrimary().id == "voter1" })
+				}
+				s.getPrimary().die()
+				s.expectWrites()
+				s.expectRecovery()
+			}, func(c *config) { c.rule, c.hasRemoteVoter = rule, true })
+		})
+	}
+}
+
+func TestStalledDiskCausesFailover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.diskStalledUntil = forever
+		s.expectWrites()
+		s.expectRecovery()
+	})
+}
+
+func TestPausedPrimaryRejoinsWithoutSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expectNoEvent(shard.EventRebuild, func() {
+			s.separate(s.primary, s.others...)
+			s.extendLog(s.primary, 3)
+			s.primary.pause(15 * time.Second)
+			s.expectWrites()
+			s.runFor(s.primary.process.pausedUntil - s.now)
+			s.expectRecovery()
+		})
+		s.expect(s.statistics[string(shard.EventDiscarded)] > 0, "the old primary discards its tail")
+	})
+}
+
+func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range []*node{s.primary, s.others[0], s.others[1]} {
+			n.die()
+		}
+		diedAt := s.now
+		s.expectNoEvent(shard.EventAllocated, func() { s.runFor(10 * time.Second) })
+		detail := s.others[2].getStatus().Detail
+		s.expect(s.clients.lastWriteSentAt <= diedAt && strings.Contains(detail, s.others[0].id), "the status names a missing voter")
+		s.others[0].revive()
+		s.expectWrites()
+	})
+}
+
+func TestAckSetShrinksToTwoVoters(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivor := s.findVoterInOtherZone(s.primary)
+		s.expectNoEvent(shard.EventAllocated, func() {
+			for _, n := range removeNodes(s.others, survivor) {
+				n.die()
+				s.runFor(3 * time.Second)
+				s.expectWrites()
+			}
+		})
+		s.expect(len(s.store.record.AckSet) == 2, "the ack set has two members")
+	})
+}
+
+func TestStoreOutageStopsNoWrites(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.store.disconnect(forever)
+		s.clients.maxWriteLatency = 0
+		s.runFor(10 * time.Second)
+		s.expectWrites()
+		s.expect(s.clients.maxWriteLatency < 20*time.Millisecond, "no write waits for the store")
+	})
+}
+
+func TestShortStallsCauseNoFailover(t *testing.T) {
+	const stall = 200 * time.Millisecond
+	for name, inject := range map[string]func(*node){
+		"process": func(n *node) { n.pause(stall) },
+		"disk":    func(n *node) { n.diskStalledUntil = n.now + stall },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.expectNoEvent(shard.EventAllocated, func() {
+					for range 20 {
+						for _, n := range drawElement(s.random, []*node{s.primary}, s.others, s.others[:1], s.nodes) {
+							inject(n)
+						}
+						s.runFor(stall + s.drawDuration(50*time.Millisecond, 500*time.Millisecond))
+					}
+					s.expectRecovery()
+				})
+			})
+		})
+	}
+}
+
+func TestOneBadLinkCausesNoFailover(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
+			t.Run(fmt.Sprintf("%s_of_%d", rule, voterCount), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					primary, voter := s.primary.index, drawElement(s.random, s.others...).index
+					s.expectNoEvent(shard.EventAllocated, func() {
+						for _, links := range [][][2]int{{{primary, voter}}, {{voter, primary}}, {{primary, voter}, {voter, primary}}} {
+							for _, link := range links {
+								s.network.cut(link[0], link[1], forever)
+							}
+							s.runFor(4 * time.Second)
+							s.expectWrites()
+							s.expectRecovery()
+						}
+					})
+				}, func(c *config) { c.voterCount, c.rule, c.readerCount = voterCount, rule, 0 })
+			})
+		}
+	}
+}
+
+func TestSwitchoverToLaggingVoterIsRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.others[0].diskStalledUntil = forever
+		s.runFor(time.Second)
+		s.expectNoEvent(shard.EventAllocated, func() {
+			s.requestSwitchover(s.others[0].id)
+			s.expectWrites()
+		})
+	})
+}
+
+func TestSwitchoverLeavesNoRequestInDoubt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, target := range s.others {
+			s.requestSwitchover(target.id)
+			s.waitUntil("the target leads", func() bool { return s.getPrimary() == target })
+			s.expectRecovery()
+		}
+		s.expect(s.statistics["uncertain_write"] == 0, "every write gets a definite reply")
+	})
+}

@@ -1,0 +1,125 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/replication/protocol"
+)
+
+const (
+	// retransmitInterval is how often TCP, or a watch, retries a link that is cut.
+	retransmitInterval = 200 * time.Millisecond
+	// maxMessageDelay outlasts several failovers.
+	maxMessageDelay = 4 * time.Second
+)
+
+// network holds the state of the directed links between endpoints: the nodes,
+// by index, and then the store.
+type network struct {
+	*simulation
+	// cutUntil is the time until which a link drops everything, by sender and receiver.
+	cutUntil [][]time.Duration
+	// These probabilities apply to each control message and store request.
+	// delayProbability also stalls streams.
+	lossProbability, duplicateProbability, delayProbability float64
+	// interceptMessage, if not nil, drops the messages for which it returns true.
+	interceptMessage func(from, to *node, message protocol.Message) bool
+}
+
+func newNetwork(s *simulation) network {
+	cutUntil := make([][]time.Duration, len(s.nodes)+1)
+	for index := range cutUntil {
+		cutUntil[index] = make([]time.Duration, len(cutUntil))
+	}
+	return network{simulation: s, cutUntil: cutUntil}
+}
+
+func (n *network) getStoreIndex() int { return len(n.nodes) }
+
+func (n *network) isCut(from, to int) bool { return n.now < n.cutUntil[from][to] }
+
+func (n *network) isConnected(a, b int) bool { return !n.isCut(a, b) && !n.isCut(b, a) }
+
+// cut drops what from sends to to for duration. The other direction is unaffected.
+func (n *network) cut(from, to int, duration time.Duration) {
+	n.cutUntil[from][to] = max(n.cutUntil[from][to], n.now+duration)
+}
+
+func (n *network) cutBothWays(a, b int, duration time.Duration) {
+	n.cut(a, b, duration)
+	n.cut(b, a, duration)
+}
+
+// heal ends every network fault.
+func (n *network) heal() { *n = newNetwork(n.simulation) }
+
+func (n *network) drawLatency(from, to int) time.Duration {
+	if n.drawChance(n.delayProbability) {
+		return n.drawSkewedDuration(maxMessageDelay)
+	}
+	latency := n.config.zoneLatency
+	if n.getRegion(from) != n.getRegion(to) {
+		latency = n.config.regionLatency
+	}
+	return n.drawDuration(latency/4, latency)
+}
+
+func (n *network) getRegion(index int) string {
+	if index == n.getStoreIndex() {
+		return homeRegion
+	}
+	return n.nodes[index].region
+}
+
+// transmit calls deliver zero, one or two times, each after its own delay.
+func (n *network) transmit(from, to int, deliver func()) {
+	if n.isCut(from, to) || n.drawChance(n.lossProbability) {
+		return
+	}
+	n.schedule(n.drawLatency(from, to), deliver)
+	if n.drawChance(n.duplicateProbability) {
+		n.schedule(n.drawSkewedDuration(maxMessageDelay), deliver)
+	}
+}
+
+// Send implements protocol.Effects.
+func (p *process) Send(to string, message protocol.Message) {
+	receiver := p.findNode(to)
+	if p.network.interceptMessage != nil && p.network.interceptMessage(p.node, receiver, message) {
+		return
+	}
+	p.network.transmit(p.index, receiver.index, func() { receiver.deliverMessage(p.id, message) })
+}
+
+// deliverMessage passes message to the process that runs now, which need not
+// be the one that ran when it was sent.
+func (n *node) deliverMessage(from string, message protocol.Message) {
+	if p := n.getRunningProcess(); p != nil {
+		p.step(func() {
+			if n.trace != nil {
+				n.tracef(n.id, "  from %s: %s", from, formatMessage(message))
+			}
+			p.replica.HandleMessage(from, message)
+		})
+	}
+}
+
+func formatMessage(m protocol.Message) string {
+	switch {
+	case m.PreVote != nil:
+		return fmt.Sprintf("PreVote revision=%d", m.PreVote.Record.Revision)
+	case m.Fence != nil:
+		return fmt.Sprintf("Fence %+v", *m.Fence)
+	case m.FenceReply != nil:
+		return fmt.Sprintf("FenceReply %+v", *m.FenceReply)
+	case m.LogQuery != nil:
+		return fmt.Sprintf("LogQuery %+v", *m.LogQuery)
+	case m.LogReport != nil:
+		return fmt.Sprintf("LogReport %+v", *m.LogReport)
+	case m.Nomination != nil:
+		return fmt.Sprintf("Nomination epoch=%d source=%s gtid_set=%s", m.Nomination.Record.Epoch, m.Nomination.Source, m.Nomination.Log.History)
+	}
+	a := m.Announcement
+	return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t is_abdicating=%t", a.Epoch, a.History, a.NeedsVoters, a.IsAbdicating)
+}

@@ -1,0 +1,133 @@
+package simulator
+
+import (
+	"time"
+
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/shard"
+)
+
+// node is a machine with its disk. It outlives the processes that run on it.
+type node struct {
+	*simulation
+	index      int
+	id, region string
+	machineID  string
+	disk       *fileSystem
+
+	// process is nil while the node is down.
+	process *process
+	// isPoweredOff makes the node silent, where a dead process refuses connections.
+	// isDead keeps it from starting.
+	isPoweredOff, isDead bool
+	diskStalledUntil     time.Duration
+	// applyStalledUntil keeps storage from applying committed frames.
+	applyStalledUntil time.Duration
+	clockOffset       time.Duration
+	// directoryChanges run in order at the next starts, each until it succeeds.
+	directoryChanges []func(*datadir.Directory) error
+
+	// incarnation is that of the last process to boot. destroyedIncarnation is
+	// the last one whose data a fault has removed or changed.
+	incarnation, destroyedIncarnation string
+	// These faults can stay hidden through a change of incarnation.
+	hasForgedDisk, hasFlippedBit bool
+	// image is an earlier copy of the disk.
+	image *diskImage
+	// pinnedWatermark stands in for the store's until the node has booted from
+	// an old disk. If a late write lowered it, the fault would leave D2's model.
+	pinnedWatermark shard.Watermark
+
+	openedStreamCount int
+}
+
+func newNode(s *simulation, index int, peer shard.Peer) *node {
+	n := &node{simulation: s, index: index, id: peer.ID, region: peer.Region, machineID: "machine"}
+	n.disk = &fileSystem{root: newDirectory(), random: s.random, waitForSync: n.waitForSync}
+	return n
+}
+
+// waitForSync takes no time outside a worker, where a fault edits a stopped node's disk.
+func (n *node) waitForSync() {
+	if w := n.runningWorker; w != nil {
+		w.sleep(n.drawDuration(n.config.syncLatency/10, n.config.syncLatency))
+		for n.now < n.diskStalledUntil {
+			w.sleep(min(n.diskStalledUntil-n.now, retransmitInterval))
+		}
+	}
+}
+
+func (n *node) getLayout() datadir.Layout { return datadir.Layout{FS: n.disk, Path: "/data"} }
+
+func (n *node) getWallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(n.now + n.clockOffset) }
+
+// getRunningProcess returns the node's process if that has opened its data, or nil.
+func (n *node) getRunningProcess() *process {
+	if n.process == nil || n.process.replica == nil {
+		return nil
+	}
+	return n.process
+}
+
+// start does nothing if the node is up or dead.
+func (n *node) start() {
+	if n.process == nil && !n.isDead {
+		n.tracef(n.id, "start")
+		n.isPoweredOff = false
+		n.process = startProcess(n)
+	}
+}
+
+// kill ends the process. Its connections close, and its unsynced writes stay in the page cache.
+func (n *node) kill() {
+	if p := n.process; p != nil {
+		for _, c := range p.streams {
+			c.child.close()
+		}
+		for _, c := range p.feeds {
+			c.parent.close()
+		}
+		n.endProcess()
+	}
+}
+
+// restartWithChange runs change while the log and the storage are closed.
+func (n *node) restartWithChange(change func(*datadir.Directory) error) {
+	n.kill()
+	n.directoryChanges = append(n.directoryChanges, change)
+	n.start()
+}
+
+// powerOff ends the process without closing its connections, and tears its unsynced writes.
+func (n *node) powerOff() {
+	n.endProcess()
+	n.isPoweredOff = true
+	n.disk.losePower()
+}
+
+// die powers the node off until revive.
+func (n *node) die() {
+	n.powerOff()
+	n.isDead = true
+}
+
+func (n *node) revive() {
+	n.isDead = false
+	n.start()
+}
+
+func (n *node) endProcess() {
+	if n.process != nil {
+		n.tracef(n.id, "stop")
+		n.process.stopWorkers()
+		n.process = nil
+	}
+}
+
+// pause freezes the process, if any, for duration.
+func (n *node) pause(duration time.Duration) {
+	if p := n.process; p != nil {
+		p.pausedUntil = n.now + duration
+		n.schedule(duration, p.resume)
+	}
+}

@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// reparent moves n under parent, unless that would make a cycle (T1).
+func (n *node) reparent(parent string) {
+	for ancestor := parent; ancestor != ""; ancestor = n.store.plan.Peers[n.findNode(ancestor).index].Parent {
+		if ancestor == n.id {
+			return
+		}
+	}
+	n.tracef("operator", "move node=%s under parent=%q", n.id, parent)
+	n.store.updatePlan(func(plan *shard.Plan) { plan.Peers[n.index].Parent = parent })
+}
+
+func (n *node) reparentAtRandom() {
+	n.reparent(drawElement(n.random, "", n.drawNode().id, drawElement(n.random, n.nodes...).id))
+}
+
+// requestSwitchover asks the published primary to hand its role to target.
+func (s *simulation) requestSwitchover(target string) {
+	if primary := s.findNode(s.store.record.Primary); primary != nil && primary.getRunningProcess() != nil {
+		p := primary.process
+		p.step(func() {
+			chosen, err := p.replica.StartSwitchover(target)
+			s.tracef("operator", "switchover from primary=%s to target=%s: error=%v", p.id, chosen, err)
+		})
+	}
+}
+
+func (n *node) changeRule(time.Duration) {
+	n.store.updatePlan(func(plan *shard.Plan) { plan.Rule = drawElement(n.random, n.config.listRules()...) })
+}
+
+func (n *node) changePeer(time.Duration) {
+	n.store.updatePlan(func(plan *shard.Plan) {
+		switch peer := &plan.Peers[n.index]; n.random.IntN(6) {
+		case 0, 1:
+			peer.Drained = !peer.Drained
+		case 2:
+			peer.Promotable = !peer.Promotable
+		case 3:
+			peer.Role = drawElement(n.random, shard.RoleVoter, shard.RoleReader)
+		case 4:
+			plan.PreferredPrimary = n.id
+		default:
+			plan.FailoverPaused = !plan.FailoverPaused
+		}
+		n.tracef("operator", "%+v failover_paused=%t", plan.Peers[n.index], plan.FailoverPaused)
+	})
+}
+
+// repairPlan restores the first plan's roles, and puts three voters in
+// different zones under the primary. The rest of the tree stays.
+func (s *simulation) repairPlan() {
+	peers := s.config.buildPlan().Peers
+	for index := range peers {
+		if !slices.Contains(s.listVoters()[:3], s.nodes[index]) {
+			peers[index].Parent = s.store.plan.Peers[index].Parent
+		}
+	}
+	s.store.updatePlan(func(plan *shard.Plan) { plan.Peers, plan.FailoverPaused = peers, false })
+}
+
+// checkReparenting moves nodes of every role, in the absence of faults, and
+// checks that no write waits longer than a commit can take anyway (P5).
+func (s *simulation) checkReparenting() {
+	s.checkRecovery()
+	epoch := s.store.record.Epoch
+	s.clients.maxWriteLatency = 0
+	for range 60 {
+		drawElement(s.random, s.nodes...).reparentAtRandom()
+		s.runFor(s.drawSkewedDuration(400 * time.Millisecond))
+	}
+	// A frame may wait for one fsync and need another, each with a segment rotation.
+	maxLatency := 4*s.config.regionLatency + 10*s.config.syncLatency
+	if s.store.record.Epoch != epoch || s.clients.maxWriteLatency > maxLatency {
+		s.failf("P5", "re-parenting took the shard from epoch=%d to epoch=%d with write_latency=%s, expected at most %s",
+			epoch, s.store.record.Epoch, s.clients.maxWriteLatency, maxLatency)
+	}
+	s.statistics["reparenting_run"]++
+}
+
+// isRecovering is true from a restore of the store until the next publication.
+func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
+
+// restoreStore replaces the store with a backup of its present contents after
+// duration, and then recovers it. It spares a shard whose disks may have lost
+// every copy of a write: recovery would then be a forced failover.
+func (n *node) restoreStore(duration time.Duration) {
+	backup := n.store.takeBackup()
+	n.schedule(duration/2, func() {
+		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
+			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk || other.hasFlippedBit
+		}) && n.isRevocableWithout()
+		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
+			n.store.restore(backup)
+			n.schedule(duration/2, n.store.recover)
+		}
+	})
+}
+
+func (s *store) takeBackup() storeContents {
+	backup := s.storeContents
+	backup.boots = slices.Clone(backup.boots)
+	return backup
+}
+
+// restore rolls the store back. A restored store has a new identity (S3).
+func (s *store) restore(backup storeContents) {
+	backup.record.StoreID = s.record.StoreID + "+"
+	s.storeContents, s.isRestored = backup, true
+	s.tracef("store", "restored to %s", formatRecord(s.record))
+	s.notifyWatchers()
+}
+
+// recover fences every node by making it adopt the store, and then writes a
+// record above all their promises that names the most advanced log (S3).
+func (s *store) recover() {
+	s.isRecordAbsent = true
+	for _, n := range s.nodes {
+		n.restartWithChange(func(directory *datadir.Directory) error {
+			state := directory.State()
+			state.StoreID, state.StoreRevision = s.record.StoreID, 0
+			return directory.SaveState(state)
+		})
+	}
+	s.finishRecovery()
+}
+
+func (s *store) finishRecovery() {
+	record := shard.Record{StoreID: s.record.StoreID, Configuration: durability.Configuration{Rule: s.plan.Rule}}
+	var best gtid.GTID
+	for _, n := range s.nodes {
+		p := n.getRunningProcess()
+		if p == nil {
+			s.schedule(retransmitInterval, s.finishRecovery)
+			return
+		}
+		n.image = nil // The evidence against an older disk is gone.
+		state := p.directory.State()
+		record.Epoch = max(record.Epoch, state.PromisedEpoch+1)
+		if last := p.log.Last().GTID; state.Incarnation != "" && !state.Errant && last.Compare(best) >= 0 {
+			best, record.RecoverySource = last, &durability.Member{ID: n.id, Incarnation: state.Incarnation}
+		}
+	}
+	record.PrimaryEpoch, s.isRestored = record.Epoch, false
+	s.statistics["store_recovery"]++
+	s.writeRecord(record)
+}

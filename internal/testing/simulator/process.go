@@ -1,0 +1,266 @@
+package simulator
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+const (
+	clusterID           = "simulated"
+	maintenanceInterval = time.Second
+	// restartDelay is the longest that a supervisor takes to restart a process that exits.
+	restartDelay = 500 * time.Millisecond
+)
+
+// process is one run of a node. It does for a protocol.Replica what package
+// node does in production, and implements protocol.Effects.
+type process struct {
+	*node
+	directory *datadir.Directory
+	log       *wal.Log
+	storage   storage
+	// replica is nil until the data directory is open.
+	replica   *protocol.Replica
+	progress  shard.Progress
+	feedState protocol.FeedState
+
+	logWorker, stateWorker, maintenanceWorker *worker
+
+	streams, feeds []*connection
+	lastFeedID     protocol.FeedID
+	isWatchDue     bool
+	requests       []request
+
+	tickedAt, maintainedAt time.Duration
+	pausedUntil            time.Duration
+	// deferred holds the steps that were due during a pause.
+	deferred []func()
+
+	// lowestParentCommit is the lowest commit sequence in any shipment received.
+	lowestParentCommit gtid.Sequence
+}
+
+func startProcess(n *node) *process {
+	p := &process{node: n, lowestParentCommit: math.MaxUint64}
+	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
+	p.logWorker.submit(p.openData, p.startReplica)
+	return p
+}
+
+func (p *process) stopWorkers() {
+	p.logWorker.stop()
+	p.stateWorker.stop()
+	p.maintenanceWorker.stop()
+}
+
+// exit ends the process after a disk error (D5), and gives up a corrupt log.
+func (p *process) exit(err error) {
+	p.tracef(p.id, "exit: %v", err)
+	p.statistics["exit"]++
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, wal.ErrPurged) {
+		p.statistics["quarantine"]++
+		p.destroyedIncarnation = p.incarnation
+		p.restartWithChange(func(directory *datadir.Directory) error { return directory.Quarantine("the log is corrupt") })
+		return
+	}
+	p.kill()
+	p.simulation.schedule(p.drawDuration(0, restartDelay), p.start)
+}
+
+func (p *process) schedule(delay time.Duration, action func()) {
+	p.events.push(event{time: p.now + delay, process: p, action: action})
+}
+
+func (p *process) isAlive() bool { return p.process == p }
+
+func (p *process) isPaused() bool { return p.now < p.pausedUntil }
+
+// step runs action, and then the goroutines that its effects would wake.
+func (p *process) step(action func()) {
+	if !p.isAlive() {
+		return
+	}
+	if p.isPaused() {
+		p.deferred = append(p.deferred, action)
+		return
+	}
+	action()
+	if !p.isAlive() || p.replica == nil {
+		return
+	}
+	for _, c := range p.feeds {
+		p.ship(c)
+	}
+	if p.progress.IsVoter {
+		p.syncLog()
+	}
+}
+
+func (p *process) syncLog() {
+	if p.logWorker.isIdle() && p.progress.Synced < p.progress.Last && p.log.UnsyncedSize() > 0 {
+		p.logWorker.submit(p.log.Sync, p.replica.HandleSynced)
+	}
+}
+
+// resume runs the deferred steps in a random order.
+func (p *process) resume() {
+	for _, action := range p.deferred {
+		p.schedule(p.drawDuration(0, time.Millisecond), action)
+	}
+	p.deferred = nil
+}
+
+func (n *node) openLog(verifyAfter gtid.Sequence, onDamage func() error) (*wal.Log, error) {
+	return wal.Open(wal.Options{
+		FS: n.disk, Directory: n.getLayout().LogPath(), DiscardDirectory: n.getLayout().DiscardPath(),
+		VerifyAfter: verifyAfter, OnDamage: onDamage,
+		SegmentSize: n.config.segmentSize, CacheSize: n.config.cacheSize, RetentionSize: n.config.retentionSize,
+	})
+}
+
+func (p *process) openData() (err error) {
+	p.directory, err = datadir.Open(datadir.Options{
+		FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID,
+	})
+	if err != nil {
+		return err
+	}
+	for ; len(p.directoryChanges) > 0; p.directoryChanges = p.directoryChanges[1:] {
+		if err := p.directoryChanges[0](p.directory); err != nil {
+			return err
+		}
+	}
+	applied, err := readStorage(p.disk, p.directory.StoragePath())
+	if err != nil {
+		return err
+	}
+	p.storage = storage{applied: applied, durable: applied.History.Last().Sequence}
+	if p.log, err = p.openLog(p.storage.durable, p.dropIncarnation); err != nil {
+		return err
+	}
+	if err := p.log.Align(applied); err != nil {
+		return err
+	}
+	p.storage.cursor, err = p.log.NewCursor(p.storage.durable)
+	return err
+}
+
+func (p *process) dropIncarnation() error {
+	p.statistics["damaged_log"]++
+	state := p.directory.State()
+	state.Incarnation = "" // D2
+	return p.directory.SaveState(state)
+}
+
+func (p *process) startReplica() {
+	p.replica = protocol.New(protocol.Options{
+		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
+		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
+		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
+	})
+	p.tickedAt, p.maintainedAt = p.now, p.now
+	p.watchStore()
+	var tick func()
+	tick = func() {
+		p.tick()
+		interval := p.replica.TickInterval()
+		p.schedule(p.drawDuration(interval, 2*interval), tick)
+	}
+	tick()
+}
+
+func (p *process) tick() {
+	p.replica.Tick(p.now-p.tickedAt, p.getWallTime())
+	p.tickedAt = p.now
+	p.syncLog()
+	if p.now >= p.applyStalledUntil {
+		p.applyCommitted()
+	}
+	if p.now-p.maintainedAt >= maintenanceInterval && p.maintenanceWorker.isIdle() {
+		p.maintainedAt = p.now
+		p.maintenanceWorker.submit(p.maintainData, nil)
+	}
+}
+
+// maintainData flushes storage and purges the log.
+func (p *process) maintainData() error {
+	if p.log.IsCorruptAfter(p.storage.getApplied()) {
+		return errors.New("verify the log after a read error")
+	}
+	if applied := p.storage.applied; applied.History.Last().Sequence > p.storage.durable {
+		if err := writeStorage(p.disk, p.directory.StoragePath(), applied); err != nil {
+			return err
+		}
+		p.storage.durable = applied.History.Last().Sequence
+	}
+	limit := p.storage.durable
+	if p.isErrant() {
+		limit = 0 // F3 can find a fork only in the retained log.
+	}
+	for _, err := range []error{p.log.Maintain(limit), p.log.FinalizeDiscards(p.progress.Commit)} {
+		if err != nil {
+			p.tracef(p.id, "maintenance: %v", err)
+		}
+	}
+	if base := p.log.Base(); base > p.storage.durable {
+		p.failf("T6", "node=%s purged its log up to sequence=%d, but storage is durable only up to sequence=%d", p.id, base, p.storage.durable)
+	}
+	return nil
+}
+
+// SaveState implements protocol.Effects.
+func (p *process) SaveState(state shard.DurableState) {
+	p.stateWorker.submit(func() error { return p.directory.SaveState(state) }, func() { p.replica.HandleStateSaved(state) })
+}
+
+// TruncateLog implements protocol.Effects.
+func (p *process) TruncateLog(sequence gtid.Sequence) {
+	p.logWorker.submit(func() error { return p.log.Truncate(sequence) }, func() {
+		p.checker.checkDurability()
+		p.replica.HandleTruncated()
+	})
+}
+
+// Publish implements protocol.Effects.
+func (p *process) Publish(progress shard.Progress, state protocol.FeedState) {
+	p.checker.checkProgress(p, &progress)
+	p.progress, p.feedState = progress, state
+	if len(p.requests) > 0 {
+		p.clients.releaseReplies(p)
+	}
+}
+
+// Report implements protocol.Effects.
+func (p *process) Report(event shard.Event) {
+	p.tracef(p.id, "%s epoch=%d %s", event.Kind, event.Epoch, event.Detail)
+	p.statistics[string(event.Kind)]++
+	if event.Kind == shard.EventBooted {
+		p.incarnation, p.pinnedWatermark = p.directory.State().Incarnation, shard.Watermark{}
+	}
+	if event.Kind == shard.EventErrant {
+		p.destroyedIncarnation = p.incarnation // It answers no more fences (T4).
+	}
+	p.checker.checkEvent(p, event)
+	if p.observeEvent != nil {
+		p.observeEvent(p.node, event)
+	}
+}
+
+// checkedLog shows each appended frame to the checker.
+type checkedLog struct {
+	*wal.Log
+	process *process
+}
+
+func (l checkedLog) Append(f frame.Frame) error {
+	l.process.checker.checkAppend(l.process, f)
+	return l.Log.Append(f)
+}

@@ -1,0 +1,117 @@
+package simulator
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+const defaultSeedCount = 300
+
+var (
+	firstSeed       = flag.Uint64("first-seed", 1, "first seed that TestSeeds runs")
+	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds that TestSeeds runs")
+	maxFailureCount = flag.Int("max-failures", 5, "number of failed seeds at which TestSeeds stops")
+	isSafetyOnly    = flag.Bool("safety-only", false, "ignore violations of liveness, so that only a safety check can catch a mutant")
+	isTraced        = flag.Bool("trace-steps", false, "print every step; use it with one seed or scenario")
+)
+
+func TestMain(m *testing.M) {
+	// A run's live heap is tiny, so the default would collect every few milliseconds.
+	debug.SetGCPercent(1000)
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	var (
+		startedCount atomic.Uint64
+		group        sync.WaitGroup
+		mutex        sync.Mutex
+		totals       = Statistics{}
+	)
+	runSeed := func(seed uint64) (shouldContinue bool) {
+		statistics, err := Run(seed, getTrace())
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, count := range statistics {
+			totals[name] += count
+		}
+		totals["seeds"]++
+		if violation, ok := errors.AsType[*ViolationError](err); ok && (!*isSafetyOnly || violation.IsSafety()) {
+			totals["failed_seeds"]++
+			t.Errorf("seed=%d: %v\nreplay: go test ./internal/testing/simulator -run TestSeeds -first-seed %[1]d -seed-count 1 -trace-steps", seed, err)
+		}
+		return totals["failed_seeds"] < *maxFailureCount
+	}
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for index := startedCount.Add(1) - 1; index < *seedCount && runSeed(*firstSeed+index); {
+				index = startedCount.Add(1) - 1
+			}
+		})
+	}
+	group.Wait()
+	var report bytes.Buffer
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&report, "\n%-28s %d", name, totals[name])
+	}
+	t.Log(report.String())
+	if totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
+		requireCoverage(t, totals)
+	}
+}
+
+// requireCoverage fails if the seeds passed without reaching the hard cases.
+func requireCoverage(t *testing.T, totals Statistics) {
+	names := []string{
+		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "reparenting_run", "resumed_with_dead_nodes",
+		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
+	}
+	for _, f := range faults {
+		names = append(names, "fault_"+f.name)
+	}
+	for _, name := range names {
+		if totals[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+	// Most runs must end in a state in which P4 promises writes.
+	blockedCount := totals["blocked_by_lost_disks"] + totals["blocked_by_errant_voters"] + totals["blocked_by_ambiguous_conflict"]
+	if blockedCount > totals["seeds"]/10 {
+		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a tenth", blockedCount, totals["seeds"])
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range 2 * *scenarioSeedCount {
+		var firstTrace, secondTrace bytes.Buffer
+		first, _ := Run(seed, &firstTrace)
+		_, _ = Run(seed, &secondTrace)
+		untraced, _ := Run(seed, nil)
+		if firstTrace.Len() == 0 || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+			t.Errorf("seed=%d gave traces of size=%d and size=%d, expected identical ones", seed, firstTrace.Len(), secondTrace.Len())
+		}
+		if !maps.Equal(first, untraced) {
+			t.Errorf("seed=%d gave %v with a trace and %v without", seed, first, untraced)
+		}
+	}
+}
+
+func getTrace() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package simulator
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path"
+	"time"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
+)
+
+const (
+	checkpointName = "checkpoint"
+	maxApplySize   = 4096
+	// maxSnapshotDuration is the longest transfer of a snapshot, or wait for a donor.
+	maxSnapshotDuration = 500 * time.Millisecond
+)
+
+// storage stands for the storage engine. Its whole state is the checkpoint of
+// the applied frames, whose chain hash identifies their contents.
+type storage struct {
+	applied gtid.Checkpoint
+	durable gtid.Sequence
+	cursor  *wal.Cursor
+}
+
+func (s *storage) getApplied() gtid.Sequence { return s.applied.History.Last().Sequence }
+
+func (p *process) applyCommitted() {
+	frames, err := p.storage.cursor.Next(p.progress.Commit, maxApplySize)
+	if err != nil {
+		p.schedule(0, func() { p.exit(err) })
+	}
+	for _, f := range frames {
+		p.checker.checkApply(p, f)
+		p.storage.applied = p.storage.applied.Extend(f.Position())
+	}
+}
+
+func readStorage(disk *fileSystem, directory string) (checkpoint gtid.Checkpoint, err error) {
+	contents, err := fsutil.ReadFile(disk, path.Join(directory, checkpointName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return checkpoint, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(contents, &checkpoint)
+	}
+	return checkpoint, err
+}
+
+func writeStorage(disk *fileSystem, directory string, checkpoint gtid.Checkpoint) error {
+	if disk.find(directory) == nil {
+		if err := fsutil.CreateDirectory(disk, directory); err != nil {
+			return err
+		}
+	}
+	contents, err := json.Marshal(checkpoint)
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFile(disk, path.Join(directory, checkpointName), contents)
+}
+
+// Rebuild implements protocol.Effects. The snapshot is of the first reachable
+// donor that is fit, as of the end of the transfer (T6).
+func (p *process) Rebuild(donors []string) {
+	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
+		for _, id := range donors {
+			donor := p.findNode(id).getRunningProcess()
+			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
+				p.installSnapshot(donor)
+				return
+			}
+		}
+		p.Rebuild(donors)
+	})
+}
+
+func (p *process) installSnapshot(donor *process) {
+	snapshot, isErrant := donor.storage.applied, p.directory.State().Errant
+	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
+	p.restartWithChange(func(directory *datadir.Directory) error {
+		staging := datadir.Layout{FS: p.disk, Path: directory.StagingPath()}
+		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), fsutil.CreateDirectory(p.disk, staging.LogPath())); err != nil {
+			return err
+		}
+		return directory.InstallStaging(isErrant)
+	})
+}

@@ -1,0 +1,157 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// store is a linearizable etcd. Requests and replies cross the network, so a
+// swap can land late, twice, or without its sender learning the outcome.
+type store struct {
+	*simulation
+	storeContents
+	plan shard.Plan
+	// isRestored is true from a restore until its recovery has written a
+	// record, and isRecordAbsent during that recovery (S3).
+	isRestored, isRecordAbsent bool
+}
+
+// storeContents is what a backup of the store holds.
+type storeContents struct {
+	revision int64
+	record   shard.Record
+	// boots is indexed like the nodes.
+	boots      []shard.BootRecord
+	watermarks shard.Watermarks
+}
+
+func newStore(s *simulation, plan shard.Plan) store {
+	record := shard.Record{Revision: 1, StoreID: "store", Configuration: durability.Configuration{Rule: plan.Rule}}
+	contents := storeContents{revision: 1, record: record, boots: make([]shard.BootRecord, len(s.nodes))}
+	return store{simulation: s, storeContents: contents, plan: plan}
+}
+
+func (s *store) writeRecord(record shard.Record) {
+	s.revision++
+	record.Revision = s.revision
+	s.tracef("store", "%s", formatRecord(record))
+	s.record, s.isRecordAbsent = record, false
+	s.checker.checkRecord(record)
+	s.notifyWatchers()
+}
+
+// updatePlan applies edit to a copy of the plan, since replicas keep the old one.
+func (s *store) updatePlan(edit func(*shard.Plan)) {
+	s.plan.Peers = slices.Clone(s.plan.Peers)
+	edit(&s.plan)
+	s.notifyWatchers()
+}
+
+func (s *store) notifyWatchers() {
+	for _, n := range s.nodes {
+		if p := n.getRunningProcess(); p != nil {
+			p.watchStore()
+		}
+	}
+}
+
+// watchStore delivers the plan and the record as they are after some delay.
+func (p *process) watchStore() {
+	if p.isWatchDue {
+		return
+	}
+	p.isWatchDue = true
+	var deliver func()
+	deliver = func() {
+		if !p.network.isConnected(p.index, p.network.getStoreIndex()) || p.store.isRecordAbsent {
+			p.schedule(retransmitInterval, deliver)
+			return
+		}
+		p.isWatchDue = false
+		p.replica.HandlePlan(p.store.plan)
+		p.replica.HandleRecord(p.store.record)
+	}
+	p.schedule(p.network.drawLatency(p.network.getStoreIndex(), p.index), deliver)
+}
+
+// requestStore runs execute at the store, and then the function that it
+// returns, if any, at the process. A request is bound to the store that its
+// sender knew.
+func (p *process) requestStore(execute func() (reply func())) {
+	storeIndex := p.network.getStoreIndex()
+	p.network.transmit(p.index, storeIndex, func() {
+		if p.store.isRecordAbsent {
+			return
+		}
+		if reply := execute(); reply != nil {
+			p.network.transmit(storeIndex, p.index, func() { p.step(reply) })
+		}
+	})
+}
+
+// ReadBoot implements protocol.Effects.
+func (p *process) ReadBoot() {
+	p.requestStore(func() func() {
+		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id]}
+		if p.pinnedWatermark.Incarnation != "" {
+			view.Watermark = p.pinnedWatermark
+		}
+		return func() { p.replica.HandleBootView(view) }
+	})
+}
+
+// SwapBoot implements protocol.Effects.
+func (p *process) SwapBoot(record shard.BootRecord) {
+	p.requestStore(func() func() {
+		if stored := &p.store.boots[p.index]; stored.Revision == record.Revision {
+			p.store.revision++
+			*stored = record
+			stored.Revision = p.store.revision
+		}
+		current := p.store.boots[p.index]
+		return func() {
+			p.replica.HandleBootRecord(current)
+			p.watchStore() // The replica ignored records until it had read its BootView.
+		}
+	})
+}
+
+// SwapShard implements protocol.Effects.
+func (p *process) SwapShard(record shard.Record) {
+	p.requestStore(func() func() {
+		if p.store.record.Revision == record.Revision && p.store.record.StoreID == record.StoreID {
+			p.store.writeRecord(record)
+		}
+		current := p.store.record
+		return func() { p.replica.HandleRecord(current) }
+	})
+}
+
+// PutWatermarks implements protocol.Effects.
+func (p *process) PutWatermarks(watermarks shard.Watermarks) {
+	p.requestStore(func() func() {
+		p.store.revision++
+		p.store.watermarks = watermarks
+		return nil
+	})
+}
+
+// disconnect cuts every node off from the store for duration.
+func (s *store) disconnect(duration time.Duration) {
+	for _, n := range s.nodes {
+		s.network.cutBothWays(n.index, s.network.getStoreIndex(), duration)
+	}
+}
+
+func formatRecord(record shard.Record) string {
+	text := fmt.Sprintf("revision=%d epoch=%d attempt=%s primary_epoch=%d primary=%s rule=%s ack_set=",
+		record.Revision, record.Epoch, record.AttemptID, record.PrimaryEpoch, record.Primary, record.Rule)
+	for _, member := range record.AckSet {
+		text += fmt.Sprintf("%s/%.4s ", member.ID, member.Incarnation)
+	}
+	return text
+}

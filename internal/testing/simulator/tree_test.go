@@ -1,0 +1,214 @@
+package simulator
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
+	for name, fail := range map[string]func(*scenario){
+		"crash":      func(s *scenario) { s.primary.kill() },
+		"power_loss": func(s *scenario) { s.primary.die() },
+		"switchover": func(s *scenario) { s.requestSwitchover("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				replicas := removeNodes(s.nodes, s.listVoters()...)
+				s.findNode("relay1").reparent(s.others[0].id)
+				s.findNode("relay2").reparent(s.others[1].id)
+				s.expectRecovery()
+				for _, n := range replicas {
+					n.openedStreamCount = 0
+				}
+				fail(s)
+				s.runFor(5 * time.Second)
+				for _, n := range replicas {
+					s.expect(n.openedStreamCount == 0, "node="+n.id+" opens no stream (T2)")
+					s.expect(n.process.log.Last().Epoch == 2, "node="+n.id+" receives the new epoch")
+				}
+			})
+		})
+	}
+}
+
+func TestMoveUnderDeeperParentCompletes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// The new parent is two distant hops further from the primary, so it
+		// receives every frame after its new child does.
+		child := s.others[0]
+		s.findNode("relay1").reparent(s.others[1].id)
+		child.reparent("reader1")
+		s.waitUntil("the child streams from reader1", func() bool { return child.getStatus().Parent == "reader1" })
+	}, func(c *config) { c.requestInterval = time.Millisecond })
+}
+
+func TestMoveUnderLaggingParentKeepsOldStream(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader, relay := s.findNode("reader1"), s.findNode("relay2")
+		s.separate(relay, removeNodes(s.nodes, reader)...)
+		s.separate(s.findNode("reader2"), reader)
+		s.runFor(100 * time.Millisecond)
+		s.expectNoEvent(shard.EventDivergence, func() {
+			reader.reparent(relay.id)
+			s.runFor(500 * time.Millisecond)
+		})
+		s.expect(reader.getStatus().Parent == "relay1", "the reader keeps its old parent (T3)")
+		s.expect(reader.process.progress.Commit > relay.process.progress.Commit, "the reader keeps receiving frames")
+		s.expectRecovery()
+	})
+}
+
+func TestReparentingStallsNoWrite(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		runScenario(t, (*scenario).checkReparenting, func(c *config) { c.voterCount = voterCount })
+	}
+}
+
+func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
+	// With three voters and min_ack_set_size=3, the voter cannot leave the ack set first.
+	for _, minAckSetSize := range []int{2, 3} {
+		runScenario(t, func(s *scenario) {
+			s.findNode("relay1").reparent(s.others[1].id)
+			s.findNode("relay2").reparent(s.others[1].id)
+			s.expectRecovery()
+			s.others[0].die()
+			s.findNode("reader1").die()
+			s.runFor(5 * time.Second)
+			s.expectRecovery()
+			s.expect(s.statistics[string(shard.EventRebuild)] == 2, "each of the two nodes fetches one snapshot")
+		}, useThreeVoters, func(c *config) { c.retentionSize, c.minAckSetSize = 8192, minAckSetSize })
+	}
+}
+
+func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
+	for name, promotableIndex := range map[string]int{"as_candidate": 0, "as_follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.allowPromotionOf(s.others[promotableIndex])
+				for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
+					n.die()
+				}
+				s.separateFromStore(s.primary) // The dead voter stays in the ack set.
+				s.runFor(5 * time.Second)
+				s.primary.die()
+				s.others[0].revive()
+				s.expectWrites()
+				s.expect(s.statistics[string(shard.EventRebuild)] == 1, "the voter was behind the retained log")
+			}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
+		})
+	}
+}
+
+func TestErrantReplicaIsRebuilt(t *testing.T) {
+	for _, role := range []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader} {
+		t.Run(string(role), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				errant := s.others[0]
+				if role != shard.RoleVoter {
+					errant = s.findNode(string(role) + "1")
+				}
+				errant.kill()
+				s.expect(errant.appendForgedFrames(5, s.drawChance(0.5)), "frames can be forged")
+				s.runFor(time.Second)
+				s.expectRecovery()
+				logs, err := errant.getLayout().ListErrantLogs()
+				s.expect(err == nil && len(logs) == 1, "the errant log is kept for audit")
+				s.expect(s.statistics[string(shard.EventErrant)] == 1 && s.checker.adoptedFrameCount == 0, "the errant frames do not spread")
+			})
+		})
+	}
+}
+
+func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separate(s.primary, s.others...)
+		s.separateFromStore(s.primary)
+		reader := s.findNode("reader1")
+		s.waitUntil("the reader has the new epoch", func() bool { return reader.process.log.Last().Epoch > 1 })
+		reader.reparent(s.primary.id)
+		s.runFor(2 * time.Second)
+		s.expect(reader.getStatus().ParentError == string(protocol.RefusalConflict), "the deposed primary refuses the reader")
+		s.expectRecovery()
+	})
+}
+
+func TestVoterMovesOnlyAfterLeavingAckSet(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separateFromStore(s.primary)
+		s.others[0].reparent(s.others[1].id)
+		s.runFor(time.Second)
+		s.expectWrites()
+		s.expect(s.others[0].getStatus().Parent == s.primary.id, "the member still streams from the primary (T1)")
+	}, func(c *config) { c.rule = durability.All })
+}
+
+func TestStandbyStreamHidesLossOfRelayParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		relay, reader := s.findNode("relay1"), s.findNode("reader1")
+		s.runFor(time.Second)
+		s.separate(relay, s.listVoters()...)
+		for range 20 {
+			s.runFor(100 * time.Millisecond)
+			committed := s.checker.getLastCommitted().Sequence
+			s.runFor(150 * time.Millisecond)
+			s.expect(reader.process.progress.Commit >= committed, "the reader receives each frame through the other relay")
+		}
+		s.expectRecovery()
+	})
+}
+
+func TestReadersWaitForTheirStartingRelay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		relay, reader := s.findNode("relay1"), s.findNode("reader1")
+		relay.kill()
+		reader.kill()
+		s.network.cutBothWays(relay.index, s.network.getStoreIndex(), 400*time.Millisecond)
+		reader.openedStreamCount = 0
+		s.expectRecovery()
+		s.expect(reader.openedStreamCount == 1, "the reader asks no other node")
+	})
+}
+
+func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
+	for name, reachesOthers := range map[string]bool{"another_voter": true, "primary_as_last_resort": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				voter := s.others[0]
+				voter.die()
+				s.waitUntil("the voter leaves the ack set", func() bool { return len(s.store.record.AckSet) == 4 })
+				if !reachesOthers {
+					s.separate(voter, removeNodes(s.nodes, s.primary)...)
+				}
+				var firstParent string
+				s.observeEvent = func(n *node, event shard.Event) {
+					if n == voter && event.Kind == shard.EventReparented {
+						s.schedule(0, func() { firstParent = cmp.Or(firstParent, voter.getStatus().Parent) })
+					}
+				}
+				s.expectNoEvent(shard.EventAllocated, func() {
+					voter.revive()
+					s.waitUntil("the voter is a member again", func() bool { return len(s.store.record.AckSet) == 5 })
+				})
+				s.expect((firstParent != s.primary.id) == reachesOthers, "the backlog comes from the primary only as a last resort (T5)")
+			})
+		})
+	}
+}
+
+func TestCorrectedClockRestoresStalenessBound(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.clockOffset += time.Hour
+		s.runFor(time.Second)
+		s.primary.clockOffset -= time.Hour
+		s.runFor(time.Second)
+		for _, n := range s.nodes {
+			age := s.primary.getWallTime().Sub(n.getStatus().CurrentAt)
+			s.expect(age >= 0 && age < time.Second, "node="+n.id+" was current within the last second, not age="+age.String()+" ago")
+		}
+	})
+}
