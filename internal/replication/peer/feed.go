@@ -80,7 +80,7 @@ func (t *Transport) PublishFeedState(state protocol.FeedState) {
 	old := t.feedState
 	t.feedState = state
 	for _, f := range t.feeds {
-		if protocol.HasNews(f.mode, old, state) {
+		if protocol.HasPendingUpdate(f.mode, old, state) {
 			f.changed.Notify()
 		}
 	}

@@ -66,24 +66,24 @@ type Transport struct {
 	goroutines   sync.WaitGroup
 	catchUpReads *semaphore.Weighted
 
-	mutex      sync.Mutex
-	peers      map[string]Peer
-	messengers map[string]*messenger
-	streams    map[protocol.StreamID]*stream
-	feeds      map[protocol.FeedID]*feed
-	lastFeedID protocol.FeedID
-	feedState  protocol.FeedState
+	mutex          sync.Mutex
+	peers          map[string]Peer
+	controlSenders map[string]*controlSender
+	streams        map[protocol.StreamID]*stream
+	feeds          map[protocol.FeedID]*feed
+	lastFeedID     protocol.FeedID
+	feedState      protocol.FeedState
 }
 
 // New returns a Transport that works until ctx ends.
 func New(ctx context.Context, options Options) *Transport {
 	return &Transport{
-		options:      options,
-		ctx:          ctx,
-		catchUpReads: semaphore.NewWeighted(maxCatchUpReads),
-		messengers:   map[string]*messenger{},
-		streams:      map[protocol.StreamID]*stream{},
-		feeds:        map[protocol.FeedID]*feed{},
+		options:        options,
+		ctx:            ctx,
+		catchUpReads:   semaphore.NewWeighted(maxCatchUpReads),
+		controlSenders: map[string]*controlSender{},
+		streams:        map[protocol.StreamID]*stream{},
+		feeds:          map[protocol.FeedID]*feed{},
 	}
 }
 
@@ -91,16 +91,16 @@ func New(ctx context.Context, options Options) *Transport {
 func (t *Transport) SetPeers(peers map[string]Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for id, m := range t.messengers {
+	for id, m := range t.controlSenders {
 		if peers[id] != t.peers[id] {
 			m.cancel()
-			delete(t.messengers, id)
+			delete(t.controlSenders, id)
 		}
 	}
 	t.peers = peers
 	for id, peer := range peers {
 		if peer.IsWarm && id != t.options.NodeID {
-			t.getMessenger(id)
+			t.getControlSender(id)
 		}
 	}
 }

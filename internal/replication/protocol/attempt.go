@@ -172,14 +172,14 @@ func (r *Replica) chooseLog() (FenceReply, bool) {
 	}
 	best := slices.MaxFunc(counted, compareLogs)
 	if best.IsRestarted && a.vetted != best.Member.ID {
-		r.vetLog(best.Member.ID)
+		r.requestLogComparison(best.Member.ID)
 		return FenceReply{}, false
 	}
 	return best, true
 }
 
-// vetLog asks owner whether its log conflicts with those of the other replies.
-func (r *Replica) vetLog(owner string) {
+// requestLogComparison asks owner whether its log conflicts with those of the other replies.
+func (r *Replica) requestLogComparison(owner string) {
 	a := r.attempt
 	if a.vetting == owner {
 		return
@@ -204,11 +204,11 @@ func (r *Replica) handleLogReport(from string, report LogReport) {
 		return
 	}
 	r.report(shard.EventDivergence, a.record.Epoch, "the log of voter=%s conflicts with those of %v", from, report.Conflicts)
-	a.excluded, a.vetting = append(a.excluded, a.listSuspects(from, report.Conflicts)...), ""
+	a.excluded, a.vetting = append(a.excluded, a.listDivergentVoters(from, report.Conflicts)...), ""
 }
 
-// listSuspects returns the side of a conflict that is probably errant, or both.
-func (a *attempt) listSuspects(owner string, conflicts []string) []string {
+// listDivergentVoters returns the side of a conflict that is probably errant, or both.
+func (a *attempt) listDivergentVoters(owner string, conflicts []string) []string {
 	var ownerLog gtid.Set
 	var conflictEnd gtid.Sequence
 	for _, reply := range a.replies {
@@ -224,12 +224,12 @@ func (a *attempt) listSuspects(owner string, conflicts []string) []string {
 	}
 	// Logs that agree with the owner's beyond the conflict decide it, unless they
 	// are outnumbered: an unpublished epoch may have copied errant frames to them.
-	supporters := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool {
+	matchingReplies := filterReplies(a.listTrustedReplies(), func(reply FenceReply) bool {
 		id, last := reply.Member.ID, reply.Log.History.Last()
 		return id != owner && !slices.Contains(conflicts, id) && last.Sequence >= conflictEnd && ownerLog.Contains(last)
 	})
 	switch {
-	case len(supporters) > 0 && len(supporters)+1 >= len(conflicts):
+	case len(matchingReplies) > 0 && len(matchingReplies)+1 >= len(conflicts):
 		return conflicts
 	case len(conflicts) == 1:
 		return []string{owner, conflicts[0]}
@@ -254,7 +254,7 @@ func (r *Replica) chooseCandidate(chosen gtid.Checkpoint) (FenceReply, bool) {
 	best := slices.MaxFunc(eligible, func(x, y FenceReply) int {
 		return cmp.Or(
 			prefer(a.target, x, y),
-			cmp.Compare(y.Handicap, x.Handicap),
+			cmp.Compare(y.Penalty, x.Penalty),
 			// The least to copy, and then nothing to discard, which may be errant.
 			cmp.Compare(x.Log.History.CommonPrefix(chosen.History), y.Log.History.CommonPrefix(chosen.History)),
 			compareBools(x.Log.Position() == chosen.Position(), y.Log.Position() == chosen.Position()),
@@ -262,7 +262,7 @@ func (r *Replica) chooseCandidate(chosen gtid.Checkpoint) (FenceReply, bool) {
 			prefer(r.options.ID, x, y), // The coordinator has just reached the store.
 		)
 	})
-	isSecondChoice := best.Member.ID != a.target && (a.target != "" || best.Handicap != HandicapNone || a.record.PrimaryEpoch == 0)
+	isSecondChoice := best.Member.ID != a.target && (a.target != "" || best.Penalty != PenaltyNone || a.record.PrimaryEpoch == 0)
 	if isSecondChoice && len(a.replies) < len(r.listVoters()) && r.now < a.revokedAt+candidateWait {
 		return FenceReply{}, false
 	}

@@ -162,5 +162,5 @@ func (r *Replica) abandonCandidacy(reason string) {
 	r.stepDown(reason)
 	r.candidacy = nil
 	r.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
-	r.handicappedUntil = r.now + handicapDuration
+	r.penalizedUntil = r.now + penaltyDuration
 }

@@ -33,20 +33,20 @@ func (r *Replica) advanceFence() {
 		BootCounter: r.state.BootCounter,
 		Log:         r.getCheckpoint(),
 		IsRestarted: !r.hasFollowedPrimary,
-		Handicap:    r.getHandicap(),
+		Penalty:     r.getPenalty(),
 	}})
 }
 
-func (r *Replica) getHandicap() Handicap {
+func (r *Replica) getPenalty() CandidatePenalty {
 	switch {
 	case r.needsSnapshot():
-		return HandicapRebuilding
-	case r.now < r.handicappedUntil:
-		return HandicapFailedCandidacy
+		return PenaltyRebuilding
+	case r.now < r.penalizedUntil:
+		return PenaltyFailedCandidacy
 	case r.commit > r.options.GetApplied()+maxApplyBacklog:
-		return HandicapApplyBacklog
+		return PenaltyApplyBacklog
 	}
-	return HandicapNone
+	return PenaltyNone
 }
 
 func (r *Replica) handleLogQuery(coordinator string, query LogQuery) {

@@ -25,9 +25,9 @@ type leadership struct {
 
 	round, confirmedRound uint64
 	// probe is the oldest heartbeat that is not yet both confirmed and committed.
-	probe        probe
-	isAbdicating bool
-	needsVoters  bool
+	probe            probe
+	requestsFailover bool
+	needsVoters      bool
 	// applied is storage's sequence, unchanged while behind since appliedAt.
 	applied   gtid.Sequence
 	appliedAt time.Duration
@@ -45,11 +45,11 @@ type probe struct {
 
 // follower is the leader's view of one incarnation of a voter.
 type follower struct {
-	member   durability.Member
-	synced   gtid.Sequence
-	round    uint64
-	handicap Handicap
-	heardAt  time.Duration
+	member  durability.Member
+	synced  gtid.Sequence
+	round   uint64
+	penalty CandidatePenalty
+	heardAt time.Duration
 	// currentAt is the latest time whose whole log the follower has synced,
 	// if isCurrentKnown. It moves each time that the follower passes target.
 	currentAt      time.Duration
@@ -90,7 +90,7 @@ func (r *Replica) HandleAck(id FeedID, ack Ack) {
 	}
 	f := r.leadership.findFollower(feed.Child)
 	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
-	f.handicap, f.heardAt = ack.Handicap, r.now
+	f.penalty, f.heardAt = ack.Penalty, r.now
 	r.advance()
 }
 
@@ -214,7 +214,7 @@ func (r *Replica) tickLeadership() {
 		return
 	}
 	r.planChange()
-	l.isAbdicating = r.shouldAbdicate()
+	l.requestsFailover = r.shouldRequestFailover()
 	if l.announce.isDue(r.now, resendInterval) {
 		// A voter that is to leave the ack set needs the news that it may move.
 		r.announce(func(id string) bool {
@@ -241,9 +241,9 @@ func (r *Replica) isCaughtUp(f *follower) bool {
 // getBlockedDuration returns how long the oldest heartbeat or frame has waited.
 func (r *Replica) getBlockedDuration() time.Duration { return r.now - r.leadership.probe.startedAt }
 
-// shouldAbdicate reports whether the primary cannot commit and cannot mend
+// shouldRequestFailover reports whether the primary cannot commit and cannot mend
 // that by changing the ack set. Voters then treat it as lost (F0).
-func (r *Replica) shouldAbdicate() bool {
+func (r *Replica) shouldRequestFailover() bool {
 	l, blocked := r.leadership, r.getBlockedDuration()
 	if applied := r.options.GetApplied(); applied != l.applied || applied >= r.commit {
 		l.applied, l.appliedAt = applied, r.now
@@ -266,7 +266,7 @@ func (r *Replica) shouldAbdicate() bool {
 func (r *Replica) announce(isSelected func(id string) bool) {
 	announcement := Announcement{Epoch: r.state.PromisedEpoch, Record: r.record}
 	if l := r.leadership; l != nil {
-		announcement.History, announcement.NeedsVoters, announcement.IsAbdicating = r.log.History(), l.needsVoters, l.isAbdicating
+		announcement.History, announcement.NeedsVoters, announcement.RequestsFailover = r.log.History(), l.needsVoters, l.requestsFailover
 	}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {

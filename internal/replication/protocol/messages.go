@@ -31,15 +31,15 @@ type PreVote struct {
 // Fence asks a voter to promise Epoch (F2).
 type Fence struct{ Epoch gtid.Epoch }
 
-// Handicap ranks voters as candidates. Lower is better.
-type Handicap uint8
+// CandidatePenalty ranks voters as candidates. Lower is better.
+type CandidatePenalty uint8
 
-// The handicaps.
+// The penalties.
 const (
-	HandicapNone Handicap = iota
-	HandicapApplyBacklog
-	HandicapFailedCandidacy
-	HandicapRebuilding // refuses every nomination
+	PenaltyNone CandidatePenalty = iota
+	PenaltyApplyBacklog
+	PenaltyFailedCandidacy
+	PenaltyRebuilding // refuses every nomination
 )
 
 // FenceReply reports a durable promise and the synced log behind it (F2).
@@ -50,7 +50,7 @@ type FenceReply struct {
 	Log         gtid.Checkpoint
 	// IsRestarted is true if the voter has followed no primary since it started.
 	IsRestarted bool
-	Handicap    Handicap
+	Penalty     CandidatePenalty `cbor:"Handicap"`
 }
 
 // Witness is the end of another voter's log.
@@ -94,8 +94,8 @@ type Announcement struct {
 	// its epoch-start frame, and only then may voters follow it.
 	History gtid.Set
 	// NeedsVoters recalls voters that were moved under other parents.
-	NeedsVoters  bool
-	IsAbdicating bool
+	NeedsVoters      bool
+	RequestsFailover bool `cbor:"IsAbdicating"`
 }
 
 // StreamID names a stream at its child.
@@ -148,10 +148,10 @@ type FeedState struct {
 	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
 	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
 	// Round is the leader's latest confirmation round (C5).
-	Round        uint64        `cbor:"2,keyasint,omitempty"`
-	IsAbdicating bool          `cbor:"3,keyasint,omitempty"`
-	Last         gtid.Sequence `cbor:"-"`
-	Commit       gtid.Sequence `cbor:"4,keyasint"`
+	Round            uint64        `cbor:"2,keyasint,omitempty"`
+	RequestsFailover bool          `cbor:"3,keyasint,omitempty"`
+	Last             gtid.Sequence `cbor:"-"`
+	Commit           gtid.Sequence `cbor:"4,keyasint"`
 	// Stamp is when the log up to Commit held the whole committed history.
 	Stamp Stamp `cbor:"5,keyasint"`
 	// Ancestors lists the parent's own ancestors, to detect a cycle.
@@ -171,8 +171,8 @@ type Ack struct {
 	// Synced is the end of the leader's log that the voter holds durably.
 	Synced gtid.Sequence
 	// Round was the latest seen while the stream's epoch was still the promised one.
-	Round    uint64
-	Handicap Handicap
+	Round   uint64
+	Penalty CandidatePenalty
 }
 
 // RefusalReason says why a parent does not ship frames.

@@ -33,8 +33,8 @@ func (r *Replica) postponePreVote(duration time.Duration) {
 }
 
 // observeLeaderAlive records a heartbeat of the leader of the promised epoch.
-func (r *Replica) observeLeaderAlive(isAbdicating bool) {
-	if isAbdicating {
+func (r *Replica) observeLeaderAlive(requestsFailover bool) {
+	if requestsFailover {
 		r.observeLeaderLost()
 		return
 	}
@@ -56,7 +56,7 @@ func (r *Replica) hasLostPrimary() bool {
 		return false
 	}
 	// A primary joins the pre-vote only if it could answer the fence.
-	return r.leadership == nil || r.leadership.isAbdicating && r.log.Synced() == r.log.Last().Sequence
+	return r.leadership == nil || r.leadership.requestsFailover && r.log.Synced() == r.log.Last().Sequence
 }
 
 func (r *Replica) handlePreVote(from string, preVote PreVote) {

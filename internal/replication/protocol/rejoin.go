@@ -31,7 +31,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.followLeader(from, announcement.Epoch)
 	r.leader.needsVoters = announcement.NeedsVoters
-	r.observeLeaderAlive(announcement.IsAbdicating)
+	r.observeLeaderAlive(announcement.RequestsFailover)
 	// If the suffix cannot be discarded, the leader's refusal says what to do.
 	r.discardSuffix(announcement.Epoch, announcement.History)
 }
@@ -95,7 +95,7 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
 		s.start, r.log.History(), refusal.History, s.parent)
 	r.state.Errant = true
-	r.withdraw()
+	r.stopServing()
 }
 
 // needsSnapshot reports whether the node has fallen behind every retained log
@@ -118,8 +118,8 @@ func (r *Replica) advanceRebuild() {
 	r.effects.Rebuild(r.rankDonors())
 }
 
-// withdraw stops streams and reads before a rebuild. advanceFeeds closes its feeds.
-func (r *Replica) withdraw() {
+// stopServing stops streams and reads before a rebuild. advanceFeeds closes its feeds.
+func (r *Replica) stopServing() {
 	r.closeStreams(func(*stream) bool { return true })
 	r.attempt, r.isReadable, r.isChosen = nil, false, false
 }

@@ -144,8 +144,8 @@ type Replica struct {
 	leadership *leadership // non-nil from the epoch-start frame until deposed
 	// nominatedEpoch is the last epoch for which a nomination was accepted.
 	nominatedEpoch gtid.Epoch
-	// handicappedUntil makes others preferred after a failed candidacy.
-	handicappedUntil time.Duration
+	// penalizedUntil makes others preferred after a failed candidacy.
+	penalizedUntil time.Duration
 
 	upstream upstream
 	feeds    []*feed

@@ -34,7 +34,7 @@ func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipm
 			return Shipment{}, false, err
 		}
 	}
-	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0 || s.Mode == ModeTail && hasNewsForVoter(s.sent, state)
+	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0 || s.Mode == ModeTail && hasVoterUpdate(s.sent, state)
 	if isNeeded {
 		s.sent, s.hasSent = state, true
 	}
@@ -49,14 +49,14 @@ func (s FeedState) GetLimit(mode Mode) gtid.Sequence {
 	return s.Last
 }
 
-// HasNews reports whether a feed in mode has something to send because the
+// HasPendingUpdate reports whether a feed in mode has something to send because the
 // state went from before to after.
-func HasNews(mode Mode, before, after FeedState) bool {
-	return after.GetLimit(mode) != before.GetLimit(mode) || mode == ModeTail && hasNewsForVoter(before, after)
+func HasPendingUpdate(mode Mode, before, after FeedState) bool {
+	return after.GetLimit(mode) != before.GetLimit(mode) || mode == ModeTail && hasVoterUpdate(before, after)
 }
 
-// hasNewsForVoter leaves out a commit sequence that later frames will soon supersede.
-func hasNewsForVoter(before, after FeedState) bool {
-	return after.Round != before.Round || after.IsAbdicating != before.IsAbdicating ||
+// hasVoterUpdate leaves out a commit sequence that later frames will soon supersede.
+func hasVoterUpdate(before, after FeedState) bool {
+	return after.Round != before.Round || after.RequestsFailover != before.RequestsFailover ||
 		after.Commit != before.Commit && after.Commit == after.Last
 }

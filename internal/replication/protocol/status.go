@@ -24,7 +24,7 @@ func (r *Replica) publish() {
 	}
 	state := FeedState{Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors}
 	if l := r.leadership; l != nil {
-		state.LeaderEpoch, state.Round, state.IsAbdicating = l.epoch, l.round, l.isAbdicating
+		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover
 	}
 	if r.isPrimary() {
 		progress.LeaderEpoch, progress.ConfirmedRound = r.leadership.epoch, r.leadership.confirmedRound

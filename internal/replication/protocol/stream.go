@@ -99,7 +99,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	}
 	if s.mode == ModeTail {
 		s.round, s.progressAt = shipment.Round, r.now
-		r.observeLeaderAlive(shipment.IsAbdicating)
+		r.observeLeaderAlive(shipment.RequestsFailover)
 	}
 	return nil
 }
@@ -192,7 +192,7 @@ func (r *Replica) acknowledge(s *stream) {
 	if s == nil || s.mode != ModeTail || !s.isAccepted {
 		return
 	}
-	ack := Ack{Synced: min(r.log.Synced(), s.received.Sequence), Round: s.round, Handicap: r.getHandicap()}
+	ack := Ack{Synced: min(r.log.Synced(), s.received.Sequence), Round: s.round, Penalty: r.getPenalty()}
 	if ack != s.lastAck {
 		s.lastAck = ack
 		r.effects.SendAck(s.id, ack)

@@ -72,7 +72,7 @@ func (r *Replica) checkSuccessor(id string) error {
 		return errors.New("is drained, is not promotable, or could not satisfy the rule")
 	case !r.isCaughtUp(followers[index]):
 		return fmt.Errorf("lags by more than max_lag=%s: it has synced sequence=%d of %d", maxFollowerLag, followers[index].synced, r.log.Last().Sequence)
-	case followers[index].handicap == HandicapApplyBacklog:
+	case followers[index].penalty == PenaltyApplyBacklog:
 		return fmt.Errorf("has more than max_backlog=%d transactions left to apply", maxApplyBacklog)
 	}
 	return nil
@@ -81,7 +81,7 @@ func (r *Replica) checkSuccessor(id string) error {
 // isDrained reports whether fencing would leave no write in doubt and nothing
 // for target to copy. Only a working primary has anything to drain.
 func (r *Replica) isDrained(target string) bool {
-	if !r.isPrimary() || r.leadership.isAbdicating {
+	if !r.isPrimary() || r.leadership.requestsFailover {
 		return true
 	}
 	last := r.log.Last().Sequence

@@ -33,8 +33,8 @@ const (
 	firstElectionWait = 2 * time.Second
 	// ackSetWait is how long a candidate waits for the ack set that it
 	// prefers before it publishes a smaller one.
-	ackSetWait       = 100 * time.Millisecond
-	handicapDuration = 10 * time.Second
+	ackSetWait      = 100 * time.Millisecond
+	penaltyDuration = 10 * time.Second
 	// stuckEpochTimeout is how long a primary tolerates a newer allocated epoch (F0).
 	stuckEpochTimeout = 2 * time.Second
 	// drainTimeout bounds how long a switchover holds requests before it fences.

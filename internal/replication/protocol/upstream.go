@@ -194,7 +194,7 @@ func (r *Replica) probeNextParent() {
 	}
 	if len(u.purged) > 0 {
 		r.state.SnapshotFrom = r.log.Last().Sequence + 1
-		r.withdraw()
+		r.stopServing()
 		return
 	}
 	u.tried, u.search.dueAt = nil, r.now+returnInterval

@@ -26,8 +26,8 @@ const (
 // FaultKinds lists the faults of the churn run.
 var FaultKinds = []EventKind{EventKill, EventPowerLoss, EventPause, EventPartition, EventZoneLoss}
 
-// aftermathDuration is the time after a gap in which its effects are counted.
-const aftermathDuration = 3 * time.Second
+// postFailoverWindow is the time after a gap in which its effects are counted.
+const postFailoverWindow = 3 * time.Second
 
 // Event is a disruption of one shard and what it cost.
 type Event struct {
@@ -91,5 +91,5 @@ func (e *Event) addGap(gap load.Gap) {
 
 // overlaps reports whether the event or its aftermath intersects [start, end].
 func (e *Event) overlaps(start, end time.Time) bool {
-	return end.After(e.Time) && start.Before(e.recovered.Add(aftermathDuration))
+	return end.After(e.Time) && start.Before(e.recovered.Add(postFailoverWindow))
 }

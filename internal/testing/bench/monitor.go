@@ -125,7 +125,7 @@ func (m *monitor) observeNode(now time.Time, shard int, node adminapi.NodeStatus
 	if node.PID != previous.PID || after.CPUSeconds < before.CPUSeconds {
 		before = nodeapi.Counters{} // The process has restarted.
 	}
-	hasFailed := func(id string) bool { return now.Sub(m.failedAt[id]) < aftermathDuration }
+	hasFailed := func(id string) bool { return now.Sub(m.failedAt[id]) < postFailoverWindow }
 	m.intervals = append(m.intervals, interval{
 		start: previous.time, end: now, shard: shard, role: node.Role, lagMs: node.LagMs,
 		keptLiveParent: node.Parent == previous.Parent && !hasFailed(node.Parent) && !hasFailed(node.ID),

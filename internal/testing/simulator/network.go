@@ -121,5 +121,5 @@ func formatMessage(m protocol.Message) string {
 		return fmt.Sprintf("Nomination epoch=%d source=%s gtid_set=%s", m.Nomination.Record.Epoch, m.Nomination.Source, m.Nomination.Log.History)
 	}
 	a := m.Announcement
-	return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t is_abdicating=%t", a.Epoch, a.History, a.NeedsVoters, a.IsAbdicating)
+	return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t is_abdicating=%t", a.Epoch, a.History, a.NeedsVoters, a.RequestsFailover)
 }

@@ -21,8 +21,8 @@ const (
 	idleRedialInterval = 500 * time.Millisecond
 )
 
-// messenger sends control messages to one peer.
-type messenger struct {
+// controlSender sends control messages to one peer.
+type controlSender struct {
 	queue  chan protocol.Message
 	cancel context.CancelFunc
 }
@@ -35,24 +35,24 @@ func (t *Transport) Send(to string, message protocol.Message) {
 		return
 	}
 	select {
-	case t.getMessenger(to).queue <- message:
+	case t.getControlSender(to).queue <- message:
 	default:
 	}
 }
 
-// getMessenger starts the messenger of id if needed. The caller holds t.mutex.
-func (t *Transport) getMessenger(id string) *messenger {
-	m := t.messengers[id]
+// getControlSender starts the controlSender of id if needed. The caller holds t.mutex.
+func (t *Transport) getControlSender(id string) *controlSender {
+	m := t.controlSenders[id]
 	if m == nil {
 		ctx, cancel := context.WithCancel(t.ctx)
-		m = &messenger{queue: make(chan protocol.Message, maxQueuedMessages), cancel: cancel}
-		t.messengers[id] = m
-		t.goroutines.Go(func() { t.runMessenger(ctx, id, m.queue) })
+		m = &controlSender{queue: make(chan protocol.Message, maxQueuedMessages), cancel: cancel}
+		t.controlSenders[id] = m
+		t.goroutines.Go(func() { t.runControlSender(ctx, id, m.queue) })
 	}
 	return m
 }
 
-func (t *Transport) runMessenger(ctx context.Context, id string, queue chan protocol.Message) {
+func (t *Transport) runControlSender(ctx context.Context, id string, queue chan protocol.Message) {
 	var first protocol.Message
 	for ctx.Err() == nil {
 		t.sendMessages(ctx, id, first, queue)
