@@ -39,4 +39,6 @@ type Plan struct {
 	PreferredPrimary string
 	// FailoverPaused stops automatic failover. Switchovers still run.
 	FailoverPaused bool
+	// FormatVersion is the version that every node of the shard supports.
+	FormatVersion FormatVersion
 }

@@ -13,6 +13,8 @@ var ErrNotPrimary = errors.New("not the primary")
 
 // Progress is what the serving path needs to know after each step.
 type Progress struct {
+	// FormatVersion is the active version, once it is durable on this node.
+	FormatVersion FormatVersion
 	// LeaderEpoch is the epoch in which this node is the published primary, or 0.
 	LeaderEpoch gtid.Epoch
 	// Accepting is true if the node is the primary and no switchover holds requests.

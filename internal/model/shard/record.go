@@ -75,4 +75,6 @@ type DurableState struct {
 	// SnapshotFrom is, until the next start, the first sequence that the log
 	// lacked when the node found that no other node retains it, or 0 (T6).
 	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`
+	// FormatVersion is the highest version that the node knows to be active.
+	FormatVersion FormatVersion `json:"format_version,omitempty"`
 }

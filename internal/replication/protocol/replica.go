@@ -187,6 +187,7 @@ func (r *Replica) TickInterval() time.Duration {
 // HandlePlan replaces the plan.
 func (r *Replica) HandlePlan(plan shard.Plan) {
 	r.plan = plan
+	r.state.FormatVersion = max(r.state.FormatVersion, plan.FormatVersion)
 	r.self, _ = r.findPeer(r.options.ID)
 	r.advance()
 }

@@ -10,17 +10,18 @@ import (
 
 func (r *Replica) publish() {
 	progress := shard.Progress{
-		Accepting:    r.isAccepting(),
-		IsVoter:      r.isVoter() || r.fence.coordinator != "",
-		Primary:      r.record.Primary,
-		PrimaryEpoch: r.record.PrimaryEpoch,
-		Last:         r.log.Last().Sequence,
-		Synced:       r.log.Synced(),
-		Commit:       r.commit,
-		Readable:     r.isReadable,
-		ReadableFrom: r.readableFrom,
-		CanDonate:    r.isReadable || r.isChosen,
-		CurrentAt:    r.getCurrentAt(),
+		FormatVersion: r.savedState.FormatVersion,
+		Accepting:     r.isAccepting(),
+		IsVoter:       r.isVoter() || r.fence.coordinator != "",
+		Primary:       r.record.Primary,
+		PrimaryEpoch:  r.record.PrimaryEpoch,
+		Last:          r.log.Last().Sequence,
+		Synced:        r.log.Synced(),
+		Commit:        r.commit,
+		Readable:      r.isReadable,
+		ReadableFrom:  r.readableFrom,
+		CanDonate:     r.isReadable || r.isChosen,
+		CurrentAt:     r.getCurrentAt(),
 	}
 	state := FeedState{Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors}
 	if l := r.leadership; l != nil {

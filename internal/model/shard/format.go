@@ -1,0 +1,16 @@
+package shard
+
+// FormatVersion says which stored formats, messages and command results a shard
+// uses. It rises only once every node of the shard supports the new version,
+// and never falls. Until then a node writes nothing that the previous release
+// cannot read, so it can be rolled back.
+type FormatVersion int
+
+const (
+	// FormatVersion1 is that of the first release. The zero value means the same.
+	FormatVersion1 FormatVersion = 1
+	// FormatVersion2 adds elections among the voters, and payments' times and digests.
+	FormatVersion2 FormatVersion = 2
+	// MaxFormatVersion is the highest version that this build supports.
+	MaxFormatVersion = FormatVersion2
+)
