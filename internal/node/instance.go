@@ -223,6 +223,9 @@ func (i *instance) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error 
 	return i.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1, Time: time.Now()}, first, nil)
 }
 
+// ProposeControlFrame implements executor.Replicator. The replica announces no control frame yet.
+func (i *instance) ProposeControlFrame(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
+
 func (i *instance) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
 	err := shard.ErrNotPrimary
 	i.step(func(replica *protocol.Replica) { err = replica.Propose(header, first, payload) })

@@ -19,6 +19,9 @@ type Progress struct {
 	LeaderEpoch gtid.Epoch
 	// Accepting is true if the node is the primary and no switchover holds requests.
 	Accepting bool
+	// NeedsControlFrame is true while the primary has a frame of the protocol's own
+	// to append. The executor, which assigns the sequences, then gives it the next.
+	NeedsControlFrame bool
 	// IsVoter is true if others may be waiting for this node's log to be synced.
 	IsVoter bool
 	// Primary is the newest published primary known, and PrimaryEpoch its epoch.

@@ -43,6 +43,9 @@ type Replicator interface {
 	Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error
 	// ProposeChecksum appends a checksum frame at sequence first.
 	ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error
+	// ProposeControlFrame appends the frame that Progress.NeedsControlFrame
+	// announces, which takes the one sequence first.
+	ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error
 	// RequestConfirmation starts a round that confirms epoch (C5).
 	RequestConfirmation(epoch gtid.Epoch) (round uint64, err error)
 }

@@ -201,6 +201,32 @@ func TestChecksumFrameTakesOneSequence(t *testing.T) {
 	})
 }
 
+func TestControlFrameFollowsOpenBatch(t *testing.T) {
+	runWithPacing(t, func(f *fixture) {
+		c := f.newClient()
+		c.submit("SET {a} 1")
+		before := c.submit("WITHGTID {a} SET {a} 2")
+		f.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = true })
+		after := c.submit("WITHGTID {a} SET {a} 3")
+		f.advanceClock(0)
+		f.Commit()
+		before.expectReplies("[OK 0:1:3]")
+		after.expectReplies("[OK 0:1:5]")
+	})
+}
+
+func TestStalledPrimaryProposesControlFrame(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.newClient().submit("SET {a} 1")
+		f.advanceClock(defaultLimits.holdTimeout)
+		f.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = true })
+		synctest.Wait()
+		if count := f.GetFrameCount(); count != 2 {
+			f.t.Errorf("frame_count=%d, expected 2", count)
+		}
+	})
+}
+
 // listAmplifiedWrites returns a pipeline of small requests with large write sets.
 func (f *fixture) listAmplifiedWrites() []string {
 	value := strings.Repeat("x", 3<<20)

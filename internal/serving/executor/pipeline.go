@@ -82,6 +82,9 @@ func (p *pipeline) step() (hasMore bool) {
 	if len(p.checksumRequests) > 0 {
 		p.proposeChecksum(<-p.checksumRequests)
 	}
+	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
+		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
+	}
 	return hasMore && !p.wasRefused
 }
 
@@ -296,7 +299,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.sealed) > 0:
+	case len(p.queue) > 0 || len(p.sealed) > 0 || p.progress.NeedsControlFrame:
 		return timeoutCheckInterval
 	default:
 		return 0
@@ -359,4 +362,22 @@ func (p *pipeline) proposeChecksum(results chan<- checksumResult) {
 		results <- checksumResult{err: errChecksumRefused}
 	}
 	p.finishSeal(err)
+}
+
+// proposeControlFrame offers the next sequence to the protocol, and reports whether
+// it was taken. It needs no overlay: the frame may be what ends a stall.
+func (p *pipeline) proposeControlFrame() bool {
+	if len(p.open.groups) > 0 {
+		p.seal()
+	}
+	if p.epoch == 0 || p.failure != nil {
+		return false
+	}
+	next := max(p.progress.Last, p.proposed) + 1
+	err := p.replicator.ProposeControlFrame(p.epoch, next)
+	if errors.Is(err, shard.ErrNotPrimary) {
+		return false
+	}
+	p.last, p.proposed, p.failure = next, next, err
+	return true
 }

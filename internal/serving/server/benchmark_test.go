@@ -44,6 +44,8 @@ func (n *nullNode) Propose(_ gtid.Epoch, _ gtid.Sequence, count int, _ []byte) e
 	return nil
 }
 
+func (n *nullNode) ProposeControlFrame(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
+
 func (n *nullNode) ProposeChecksum(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
 
 func (n *nullNode) RequestConfirmation(epoch gtid.Epoch) (uint64, error) {

@@ -155,6 +155,12 @@ func (n *Node) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error {
 	return n.Propose(epoch, first, 1, nil)
 }
 
+// ProposeControlFrame implements executor.Replicator.
+func (n *Node) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {
+	n.Update(func(progress *shard.Progress) { progress.NeedsControlFrame = false })
+	return n.Propose(epoch, first, 1, nil)
+}
+
 // RequestConfirmation implements executor.Replicator.
 func (n *Node) RequestConfirmation(epoch gtid.Epoch) (uint64, error) {
 	n.mutex.Lock()
