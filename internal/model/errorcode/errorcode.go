@@ -1,0 +1,84 @@
+// Package errorcode is the table of the codes that start error replies. The
+// server writes them, and the Go client and the gateway decide by them alone
+// whether a request was executed. The text after a code is for people.
+package errorcode
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Code is the first word of an error reply.
+type Code string
+
+// docs/commands.md describes each code.
+const (
+	ClusterDown   Code = "CLUSTERDOWN"
+	Conflict      Code = "CONFLICT"
+	CrossSlot     Code = "CROSSSLOT"
+	ExecAbort     Code = "EXECABORT"
+	Executed      Code = "EXECUTED"
+	Expired       Code = "EXPIRED"
+	Generic       Code = "ERR"
+	Immutable     Code = "IMMUTABLE"
+	Insufficient  Code = "INSUFFICIENT"
+	Loading       Code = "LOADING"
+	Moved         Code = "MOVED"
+	NoAccount     Code = "NOACCOUNT"
+	NoAuth        Code = "NOAUTH"
+	NoPermission  Code = "NOPERM"
+	NoProtocol    Code = "NOPROTO"
+	OutOfMemory   Code = "OOM"
+	Overflow      Code = "OVERFLOW"
+	Stale         Code = "STALE"
+	TryAgain      Code = "TRYAGAIN"
+	Uncertain     Code = "UNCERTAIN"
+	WrongPassword Code = "WRONGPASS"
+	WrongType     Code = "WRONGTYPE"
+)
+
+// Outcome is what an error reply says about its request.
+type Outcome int
+
+const (
+	// OutcomeRejected means that this attempt was not executed, and that a retry
+	// would not help. It says nothing about an earlier attempt.
+	OutcomeRejected Outcome = iota
+	// OutcomeRetryable means that this attempt was not executed, and that a retry may be.
+	OutcomeRetryable
+	// OutcomeUnknown means that the request may have been executed.
+	OutcomeUnknown
+	// OutcomeFailed is the command's own error. It is stored only under IDEMPOTENT.
+	OutcomeFailed
+	// OutcomeFinal follows from a stored result, so no attempt can execute any more.
+	OutcomeFinal
+)
+
+var outcomes = map[Code]Outcome{
+	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
+	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected,
+
+	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
+	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable,
+
+	Uncertain: OutcomeUnknown,
+
+	CrossSlot: OutcomeFailed, ExecAbort: OutcomeFailed, Generic: OutcomeFailed, Immutable: OutcomeFailed,
+	NoAccount: OutcomeFailed, Overflow: OutcomeFailed, WrongType: OutcomeFailed,
+
+	Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
+}
+
+// Parse returns the code of message, an error reply without its leading '-'.
+func Parse(message string) Code {
+	code, _, _ := strings.Cut(message, " ")
+	return Code(code)
+}
+
+// Outcome is OutcomeRejected, which claims least, for a code that is not in the table.
+func (c Code) Outcome() Outcome { return outcomes[c] }
+
+// Sprintf returns the message of an error reply with this code.
+func (c Code) Sprintf(format string, values ...any) string {
+	return string(c) + " " + fmt.Sprintf(format, values...)
+}
