@@ -67,6 +67,8 @@ type Layout struct {
 	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
 	// or 0. A node that has seen only lower epochs missed it, and is fenced.
 	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
+	// FormatVersion is the shard's active version. It never falls.
+	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
 
 // NewLayout returns a layout in which every node streams from the primary.
@@ -99,7 +101,8 @@ func (l Layout) Equal(other Layout) bool {
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
-		l.RecoveryEpoch == other.RecoveryEpoch && maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
+		l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
+		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
 }
 
 // ListNodes returns the members sorted by ID.
@@ -113,7 +116,7 @@ func (l Layout) ListNodes() []NodeSpec {
 
 // BuildPlan returns the part of the layout that the protocol acts on.
 func (l Layout) BuildPlan() shard.Plan {
-	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused}
+	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused, FormatVersion: l.FormatVersion}
 	for _, node := range l.ListNodes() {
 		plan.Peers = append(plan.Peers, shard.Peer{
 			ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region,

@@ -6,21 +6,23 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
 )
 
 // PlanBootstrap returns the first layout of a shard whose Layout lists only its
 // members and rule. It refuses if a node has data, which a record at epoch 0
 // would deny (S4).
-func PlanBootstrap(shard Shard) (metadata.Layout, error) {
-	for _, node := range shard.Layout.ListNodes() {
-		health := shard.Health[node.ID]
+func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
+	for _, node := range shardView.Layout.ListNodes() {
+		health := shardView.Health[node.ID]
 		if status := health.Status; health.Reachable && (status.Durable.PromisedEpoch > 0 || status.History.Last().Sequence > 0) {
 			return metadata.Layout{}, fmt.Errorf("node=%s has gtid_set=%q and promised_epoch=%d, so the shard is not new; run `cascade recover-store`",
 				node.ID, status.History, status.Durable.PromisedEpoch)
 		}
 	}
-	shard.Layout.PreferredPrimary = chooseFirstPrimary(shard)
-	return buildTree(shard, func(string) bool { return true }), nil
+	shardView.Layout.PreferredPrimary = chooseFirstPrimary(shardView)
+	shardView.Layout.FormatVersion = shard.MaxFormatVersion
+	return buildTree(shardView, func(string) bool { return true }), nil
 }
 
 // chooseFirstPrimary rotates over zones and then over their voters by shard ID,
