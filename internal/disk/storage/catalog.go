@@ -94,11 +94,8 @@ func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
 			}
 			return err
 		}))
-	if err != nil {
-		return contents, err
-	}
 	c.files.lastNumber.Store(lastNumber)
-	return contents, c.files.removeOrphans(contents.listFiles())
+	return contents, err
 }
 
 // checkVersion refuses other formats, and marks a new directory with this one.

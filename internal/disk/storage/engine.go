@@ -58,12 +58,17 @@ type Engine struct {
 	flushTimer *time.Timer
 }
 
-// Open opens or creates the engine in options.Directory.
-func Open(options Options) (*Engine, error) {
+func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New()}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.changed.L = &e.mutex
 	e.memtables.arenaCapacity = e.options.tuning.memtableSize
+	return e
+}
+
+// Open opens or creates the engine in options.Directory.
+func Open(options Options) (*Engine, error) {
+	e := newEngine(options)
 	if err := e.open(); err != nil {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage directory=%s: %w", options.Directory, err)
@@ -84,8 +89,10 @@ func (e *Engine) open() error {
 	if options.MemoryBudget < MinMemoryBudget {
 		return fmt.Errorf("memory_budget=%d is below the minimum of %d bytes", options.MemoryBudget, MinMemoryBudget)
 	}
-	if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
-		return err
+	if !options.isReadOnly {
+		if err := fsutil.CreateDirectory(options.FS, options.Directory); err != nil {
+			return err
+		}
 	}
 	lock, err := pebble.LockDirectory(options.Directory, options.FS)
 	if err != nil {
@@ -100,8 +107,9 @@ func (e *Engine) open() error {
 	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
 	contents, err := e.catalog.load(e.ctx)
 	e.publishFirstView(contents)
-	if err == nil {
+	if err == nil && !options.isReadOnly {
 		_, err = e.adjustSummaries()
+		err = errors.Join(err, e.files.removeOrphans(contents.listFiles()))
 	}
 	if err != nil {
 		return errors.Join(err, e.releaseResources())

@@ -20,6 +20,7 @@ func openPebble(options Options, lock *pebble.Lock, fail func(error)) (*pebble.D
 		return nil, err
 	}
 	pebbleOptions := &pebble.Options{
+		ReadOnly:           options.isReadOnly,
 		Lock:               lock,
 		FS:                 options.FS,
 		Logger:             pebbleLogger{options.Logger},

@@ -56,7 +56,8 @@ type Options struct {
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 
-	tuning tuning
+	isReadOnly bool
+	tuning     tuning
 }
 
 // tuning holds the sizes that follow from the budget. Tests shrink them.

@@ -32,7 +32,8 @@ const (
 	Put
 	// PutRecord is a Put with a promise that lets storage keep Value out of
 	// compaction: Key was absent, and Value is rarely read and is never
-	// overwritten unless Key is deleted first.
+	// overwritten unless Key is deleted first. See DecodeRecordSequence for
+	// how Value starts.
 	PutRecord
 	// Delete removes Key.
 	Delete
@@ -43,6 +44,12 @@ const (
 	// DeleteElementRange removes the elements from Key up to, but not
 	// including, Value.
 	DeleteElementRange
+	// ExpireRecord sets Key to ExpiredValue, of which storage keeps only a
+	// digest of Key. It needs format version 2.
+	ExpireRecord
+	// AdvanceHorizon expires every record up to a sequence: see Write.Horizon.
+	// It needs format version 2.
+	AdvanceHorizon
 )
 
 var kinds = [...]struct {
@@ -56,6 +63,8 @@ var kinds = [...]struct {
 	PutElement:         {"put_element", 2},
 	DeleteElement:      {"delete_element", 1},
 	DeleteElementRange: {"delete_element_range", 2},
+	ExpireRecord:       {"expire_record", 1},
+	AdvanceHorizon:     {"advance_horizon", 1},
 }
 
 func (k Kind) String() string {
