@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
@@ -145,9 +146,7 @@ func (n *node) AdoptStore(ctx context.Context, storeID string) (nodeapi.NodeStat
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	if n.directory.State().StoreID != storeID {
-		i.stop(&restartError{"adopt store_id=" + storeID, func() error {
-			return n.saveState(func(state *shard.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
-		}})
+		i.stop(lifecycle.RestartWithStore(storeID))
 	}
 	for ticker := time.Tick(pollInterval); ; {
 		if status := n.GetStatus(); status.Durable.StoreID == storeID {

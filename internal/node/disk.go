@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -36,25 +36,14 @@ func (n *node) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	log, err := wal.Open(wal.Options{
-		FS: n.FS, Directory: n.directory.LogPath(), DiscardDirectory: n.directory.DiscardPath(),
-		CacheSize: logCacheSize, RetentionSize: int64(n.Cluster.Settings.LogRetention), VerifyAfter: engine.AppliedSequence(),
-		OnDamage: n.dropIncarnation,
+	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: int64(n.Cluster.Settings.LogRetention)}
+	log, err := lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
+		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
 	}
-	d := disk{engine, log}
-	if err := log.Align(engine.Applied()); err != nil {
-		return disk{}, errors.Join(err, d.close())
-	}
-	return d, nil
-}
-
-// dropIncarnation makes the node count for nothing until it has caught up (D2, D3).
-func (n *node) dropIncarnation() error {
-	n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
-	return n.saveState(func(state *shard.DurableState) { state.Incarnation = "" })
+	return disk{engine, log}, nil
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
@@ -90,9 +79,8 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if i.log.IsCorruptAfter(i.engine.AppliedSequence()) {
-			// No snapshot of this node would help a child past the damage.
-			return &restartError{"verify the log after a read error", func() error { return nil }}
+		if err := lifecycle.CheckUnappliedLog(i.log, i.engine.AppliedSequence()); err != nil {
+			return err
 		}
 		err := i.log.Maintain(min(i.engine.Durable(), i.donor.RetainedSequence()))
 		if err = errors.Join(err, i.log.FinalizeDiscards(i.getCommit())); err != nil {

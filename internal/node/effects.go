@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/peer"
@@ -57,7 +58,7 @@ func (e effects) Rebuild(donors []string) {
 			return fmt.Errorf("fetch a snapshot: %w", err)
 		}
 		i.snapshotCount.Add(1)
-		return &restartError{"install a snapshot", func() error { return i.directory.InstallStaging(i.directory.State().Errant) }}
+		return lifecycle.RestartWithSnapshot()
 	})
 }
 

@@ -21,10 +21,8 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
-	"example.com/cascade/internal/disk/storage"
-	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/peer"
 )
 
@@ -59,15 +57,6 @@ type node struct {
 	counters      peer.Counters
 	snapshotCount atomic.Uint64
 }
-
-// restartError stops an instance so that change can run on the closed data
-// directory, after which a new instance starts.
-type restartError struct {
-	reason string
-	change func() error
-}
-
-func (e *restartError) Error() string { return "restart: " + e.reason }
 
 // Run runs a node until ctx ends, then hands over the primary role if it has
 // it. It returns an error if the node cannot start or its disk fails (D5).
@@ -135,25 +124,13 @@ func (n *node) serve(ctx context.Context) (err error) {
 func (n *node) runInstances(ctx context.Context) error {
 	for ctx.Err() == nil {
 		err := n.runInstance(ctx)
-		var restart *restartError
-		switch {
-		case errors.As(err, &restart):
-			n.Logger.Info("restarting the replica", "reason", restart.reason)
-			err = restart.change()
-		case errors.Is(err, storage.ErrCorrupt), errors.Is(err, wal.ErrCorrupt), errors.Is(err, wal.ErrPurged):
-			n.Logger.Error("moving damaged data to quarantine; the node will copy another replica", "error", err)
-			err = n.directory.Quarantine(err.Error())
+		if restart := lifecycle.FindRestart(err); restart != nil {
+			n.Logger.Info("restarting the replica", "reason", restart.Reason)
+			err = restart.Change(n.directory)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// saveState changes the durable state while no replica is running.
-func (n *node) saveState(change func(*shard.DurableState)) error {
-	state := n.directory.State()
-	change(&state)
-	return n.directory.SaveState(state)
 }

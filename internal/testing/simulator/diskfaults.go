@@ -118,7 +118,10 @@ func (n *node) forgeFrames(duration time.Duration) bool {
 // appendForgedFrames extends a stopped node's log with frames that no primary
 // built, and with isApplied also puts them into its storage (T4).
 func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
-	log, err := n.openLog(0, func() error { return wal.ErrCorrupt })
+	options := n.config.getLogOptions()
+	options.FS, options.Directory, options.DiscardDirectory = n.disk, n.getLayout().LogPath(), n.getLayout().DiscardPath()
+	options.OnDamage = func() error { return wal.ErrCorrupt }
+	log, err := wal.Open(options)
 	if err != nil || log.Last().Sequence == 0 {
 		return false
 	}

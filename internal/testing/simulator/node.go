@@ -24,8 +24,6 @@ type node struct {
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
 	clockOffset       time.Duration
-	// directoryChanges run in order at the next starts, each until it succeeds.
-	directoryChanges []func(*datadir.Directory) error
 
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
@@ -74,7 +72,7 @@ func (n *node) start() {
 	if n.process == nil && !n.isDead {
 		n.tracef(n.id, "start")
 		n.isPoweredOff = false
-		n.process = startProcess(n)
+		n.process = startProcess(n, nil)
 	}
 }
 
@@ -89,13 +87,6 @@ func (n *node) kill() {
 		}
 		n.endProcess()
 	}
-}
-
-// restartWithChange runs change while the log and the storage are closed.
-func (n *node) restartWithChange(change func(*datadir.Directory) error) {
-	n.kill()
-	n.directoryChanges = append(n.directoryChanges, change)
-	n.start()
 }
 
 // powerOff ends the process without closing its connections, and tears its unsynced writes.

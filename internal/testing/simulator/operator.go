@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/disk/datadir"
-	"example.com/cascade/internal/model/durability"
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -87,72 +84,4 @@ func (s *simulation) checkReparenting() {
 			epoch, s.store.record.Epoch, s.clients.maxWriteLatency, maxLatency)
 	}
 	s.statistics["reparenting_run"]++
-}
-
-// isRecovering is true from a restore of the store until the next publication.
-func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
-
-// restoreStore replaces the store with a backup of its present contents after
-// duration, and then recovers it. It spares a shard whose disks may have lost
-// every copy of a write: recovery would then be a forced failover.
-func (n *node) restoreStore(duration time.Duration) {
-	backup := n.store.takeBackup()
-	n.schedule(duration/2, func() {
-		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
-			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk || other.hasFlippedBit
-		}) && n.isRevocableWithout()
-		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
-			n.store.restore(backup)
-			n.schedule(duration/2, n.store.recover)
-		}
-	})
-}
-
-func (s *store) takeBackup() storeContents {
-	backup := s.storeContents
-	backup.boots = slices.Clone(backup.boots)
-	return backup
-}
-
-// restore rolls the store back. A restored store has a new identity (S3).
-func (s *store) restore(backup storeContents) {
-	backup.record.StoreID = s.record.StoreID + "+"
-	s.storeContents, s.isRestored = backup, true
-	s.tracef("store", "restored to %s", formatRecord(s.record))
-	s.notifyWatchers()
-}
-
-// recover fences every node by making it adopt the store, and then writes a
-// record above all their promises that names the most advanced log (S3).
-func (s *store) recover() {
-	s.isRecordAbsent = true
-	for _, n := range s.nodes {
-		n.restartWithChange(func(directory *datadir.Directory) error {
-			state := directory.State()
-			state.StoreID, state.StoreRevision = s.record.StoreID, 0
-			return directory.SaveState(state)
-		})
-	}
-	s.finishRecovery()
-}
-
-func (s *store) finishRecovery() {
-	record := shard.Record{StoreID: s.record.StoreID, Configuration: durability.Configuration{Rule: s.plan.Rule}}
-	var best gtid.GTID
-	for _, n := range s.nodes {
-		p := n.getRunningProcess()
-		if p == nil {
-			s.schedule(retransmitInterval, s.finishRecovery)
-			return
-		}
-		n.image = nil // The evidence against an older disk is gone.
-		state := p.directory.State()
-		record.Epoch = max(record.Epoch, state.PromisedEpoch+1)
-		if last := p.log.Last().GTID; state.Incarnation != "" && !state.Errant && last.Compare(best) >= 0 {
-			best, record.RecoverySource = last, &durability.Member{ID: n.id, Incarnation: state.Incarnation}
-		}
-	}
-	record.PrimaryEpoch, s.isRestored = record.Epoch, false
-	s.statistics["store_recovery"]++
-	s.writeRecord(record)
 }

@@ -1,11 +1,11 @@
 package simulator
 
 import (
-	"errors"
 	"math"
 	"time"
 
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -48,10 +48,11 @@ type process struct {
 	lowestParentCommit gtid.Sequence
 }
 
-func startProcess(n *node) *process {
+// startProcess opens the node's data, after the change of restart if that is not nil.
+func startProcess(n *node, restart *lifecycle.RestartError) *process {
 	p := &process{node: n, lowestParentCommit: math.MaxUint64}
 	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
-	p.logWorker.submit(p.openData, p.startReplica)
+	p.logWorker.submit(func() error { return p.openData(restart) }, p.startReplica)
 	return p
 }
 
@@ -61,17 +62,15 @@ func (p *process) stopWorkers() {
 	p.maintenanceWorker.stop()
 }
 
-// exit ends the process after a disk error (D5), and gives up a corrupt log.
-func (p *process) exit(err error) {
-	p.tracef(p.id, "exit: %v", err)
-	p.statistics["exit"]++
-	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, wal.ErrPurged) {
-		p.statistics["quarantine"]++
-		p.destroyedIncarnation = p.incarnation
-		p.restartWithChange(func(directory *datadir.Directory) error { return directory.Quarantine("the log is corrupt") })
+// stop ends the replica, and the process too unless cause calls for a restart (D5).
+func (p *process) stop(cause error) {
+	p.tracef(p.id, "exit: %v", cause)
+	p.kill()
+	if restart := lifecycle.FindRestart(cause); restart != nil {
+		p.process = startProcess(p.node, restart)
 		return
 	}
-	p.kill()
+	p.statistics["exit"]++
 	p.simulation.schedule(p.drawDuration(0, restartDelay), p.start)
 }
 
@@ -118,23 +117,19 @@ func (p *process) resume() {
 	p.deferred = nil
 }
 
-func (n *node) openLog(verifyAfter gtid.Sequence, onDamage func() error) (*wal.Log, error) {
-	return wal.Open(wal.Options{
-		FS: n.disk, Directory: n.getLayout().LogPath(), DiscardDirectory: n.getLayout().DiscardPath(),
-		VerifyAfter: verifyAfter, OnDamage: onDamage,
-		SegmentSize: n.config.segmentSize, CacheSize: n.config.cacheSize, RetentionSize: n.config.retentionSize,
-	})
+func (c config) getLogOptions() wal.Options {
+	return wal.Options{SegmentSize: c.segmentSize, CacheSize: c.cacheSize, RetentionSize: c.retentionSize}
 }
 
-func (p *process) openData() (err error) {
+func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 	p.directory, err = datadir.Open(datadir.Options{
 		FS: p.disk, Path: p.getLayout().Path, ClusterID: clusterID, NodeID: p.id, MachineID: p.machineID,
 	})
 	if err != nil {
 		return err
 	}
-	for ; len(p.directoryChanges) > 0; p.directoryChanges = p.directoryChanges[1:] {
-		if err := p.directoryChanges[0](p.directory); err != nil {
+	if restart != nil {
+		if err := restart.Change(p.directory); err != nil {
 			return err
 		}
 	}
@@ -143,21 +138,12 @@ func (p *process) openData() (err error) {
 		return err
 	}
 	p.storage = storage{applied: applied, durable: applied.History.Last().Sequence}
-	if p.log, err = p.openLog(p.storage.durable, p.dropIncarnation); err != nil {
-		return err
-	}
-	if err := p.log.Align(applied); err != nil {
+	p.log, err = lifecycle.OpenLog(p.directory, applied, p.config.getLogOptions(), func() { p.statistics["damaged_log"]++ })
+	if err != nil {
 		return err
 	}
 	p.storage.cursor, err = p.log.NewCursor(p.storage.durable)
 	return err
-}
-
-func (p *process) dropIncarnation() error {
-	p.statistics["damaged_log"]++
-	state := p.directory.State()
-	state.Incarnation = "" // D2
-	return p.directory.SaveState(state)
 }
 
 func (p *process) startReplica() {
@@ -192,8 +178,8 @@ func (p *process) tick() {
 
 // maintainData flushes storage and purges the log.
 func (p *process) maintainData() error {
-	if p.log.IsCorruptAfter(p.storage.getApplied()) {
-		return errors.New("verify the log after a read error")
+	if err := lifecycle.CheckUnappliedLog(p.log, p.storage.getApplied()); err != nil {
+		return err
 	}
 	if applied := p.storage.applied; applied.History.Last().Sequence > p.storage.durable {
 		if err := writeStorage(p.disk, p.directory.StoragePath(), applied); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 )
@@ -33,7 +34,7 @@ func (s *storage) getApplied() gtid.Sequence { return s.applied.History.Last().S
 func (p *process) applyCommitted() {
 	frames, err := p.storage.cursor.Next(p.progress.Commit, maxApplySize)
 	if err != nil {
-		p.schedule(0, func() { p.exit(err) })
+		p.schedule(0, func() { p.stop(err) })
 	}
 	for _, f := range frames {
 		p.checker.checkApply(p, f)
@@ -81,13 +82,13 @@ func (p *process) Rebuild(donors []string) {
 }
 
 func (p *process) installSnapshot(donor *process) {
-	snapshot, isErrant := donor.storage.applied, p.directory.State().Errant
+	snapshot := donor.storage.applied
 	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
-	p.restartWithChange(func(directory *datadir.Directory) error {
-		staging := datadir.Layout{FS: p.disk, Path: directory.StagingPath()}
+	p.maintenanceWorker.submit(func() error {
+		staging := datadir.Layout{FS: p.disk, Path: p.directory.StagingPath()}
 		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), fsutil.CreateDirectory(p.disk, staging.LogPath())); err != nil {
 			return err
 		}
-		return directory.InstallStaging(isErrant)
-	})
+		return lifecycle.RestartWithSnapshot()
+	}, nil)
 }

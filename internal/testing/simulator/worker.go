@@ -20,7 +20,7 @@ type worker struct {
 	stop    func()
 }
 
-// task is blocking work. If work fails the process exits (D5); otherwise
+// task is blocking work. If work fails the replica stops; otherwise
 // finish, if not nil, runs as a step of the process.
 type task struct {
 	work   func() error
@@ -67,7 +67,7 @@ func (w *worker) runTasks(yield func(struct{}) bool) {
 		for ; !w.isIdle(); w.tasks = w.tasks[1:] {
 			current := w.tasks[0]
 			if err := current.work(); err != nil {
-				w.process.schedule(0, func() { w.process.exit(err) })
+				w.process.schedule(0, func() { w.process.stop(err) })
 				return
 			}
 			if current.finish != nil {

@@ -1,0 +1,85 @@
+// Package lifecycle decides how a replica's data is opened, purged and replaced.
+// A node and the simulator both run it, each with its own storage engine.
+package lifecycle
+
+import (
+	"errors"
+
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// OpenLog opens the log of directory so that it contains what storage has
+// applied. It takes the sizes from options. If a synced frame is damaged, the
+// node loses its incarnation (D2, D3), and reportDamage is called.
+func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
+	options.FS, options.Directory, options.DiscardDirectory = directory.FS, directory.LogPath(), directory.DiscardPath()
+	options.VerifyAfter = applied.History.Last().Sequence
+	options.OnDamage = func() error {
+		reportDamage()
+		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })
+	}
+	log, err := wal.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.Align(applied); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
+}
+
+// RestartError stops a replica so that Change can run while the log and the
+// storage are closed, after which a new replica starts in the same process.
+type RestartError struct {
+	Reason string
+	Change func(*datadir.Directory) error
+}
+
+func (e *RestartError) Error() string { return "restart: " + e.Reason }
+
+// FindRestart returns the restart that follows cause, the error that stopped a
+// replica or kept it from starting, or nil if the process must exit (D5).
+func FindRestart(cause error) *RestartError {
+	if restart, found := errors.AsType[*RestartError](cause); found {
+		return restart
+	}
+	if errors.Is(cause, storage.ErrCorrupt) || errors.Is(cause, wal.ErrCorrupt) || errors.Is(cause, wal.ErrPurged) {
+		return &RestartError{"replace damaged data by a copy of another replica", func(directory *datadir.Directory) error {
+			return directory.Quarantine(cause.Error())
+		}}
+	}
+	return nil
+}
+
+// CheckUnappliedLog returns a *RestartError if a read has found damage after
+// applied. No snapshot of this node would help a child past it.
+func CheckUnappliedLog(log *wal.Log, applied gtid.Sequence) error {
+	if log.IsCorruptAfter(applied) {
+		return &RestartError{"verify the log after a read error", func(*datadir.Directory) error { return nil }}
+	}
+	return nil
+}
+
+// RestartWithSnapshot returns the restart that installs the staged snapshot (T4, T6).
+func RestartWithSnapshot() error {
+	return &RestartError{"install a snapshot", func(directory *datadir.Directory) error {
+		return directory.InstallStaging(directory.State().Errant)
+	}}
+}
+
+// RestartWithStore returns the restart that makes the node adopt storeID (S3).
+func RestartWithStore(storeID string) error {
+	return &RestartError{"adopt store_id=" + storeID, func(directory *datadir.Directory) error {
+		return updateState(directory, func(state *shard.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
+	}}
+}
+
+func updateState(directory *datadir.Directory, update func(*shard.DurableState)) error {
+	state := directory.State()
+	update(&state)
+	return directory.SaveState(state)
+}

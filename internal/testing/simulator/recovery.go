@@ -1,0 +1,129 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// isRecovering is true from a restore of the store until the next publication.
+func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
+
+// restoreStore replaces the store with a backup of its present contents after
+// duration, and then recovers it. It spares a shard whose disks may have lost
+// every copy of a write: recovery would then be a forced failover.
+func (n *node) restoreStore(duration time.Duration) {
+	backup := n.store.takeBackup()
+	n.schedule(duration/2, func() {
+		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
+			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk || other.hasFlippedBit
+		}) && n.isRevocableWithout()
+		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
+			n.store.restore(backup)
+			n.schedule(duration/2, n.store.recover)
+		}
+	})
+}
+
+func (s *store) takeBackup() storeContents {
+	backup := s.storeContents
+	backup.boots = slices.Clone(backup.boots)
+	return backup
+}
+
+// restore rolls the store back. A restored store has a new identity (S3).
+func (s *store) restore(backup storeContents) {
+	backup.record.StoreID = s.record.StoreID + "+"
+	s.storeContents, s.isRestored = backup, true
+	s.tracef("store", "restored to %s", formatRecord(s.record))
+	s.notifyWatchers()
+}
+
+// recover does the controller's I/O for `cascade recover-store`, and leaves the
+// decisions to package planner. It fences every node by making it adopt the store (S3).
+func (s *store) recover() {
+	s.isRecordAbsent = true
+	isFenced := true
+	for _, n := range s.nodes {
+		p := n.getRunningProcess()
+		if p != nil && p.directory.State().StoreID == s.record.StoreID {
+			continue
+		}
+		isFenced = false
+		if p != nil {
+			p.step(func() { p.stop(lifecycle.RestartWithStore(s.record.StoreID)) })
+		}
+	}
+	if !isFenced || !s.replaceShard() {
+		s.schedule(retransmitInterval, s.recover)
+	}
+}
+
+// replaceShard stores the planner's recovery, and reports whether there is one.
+// The request accepts data loss, but the checker does not.
+func (s *store) replaceShard() bool {
+	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}
+	recovery, err := planner.PlanRecovery(request, s.pollShard(), s.watermarks)
+	if err != nil {
+		s.tracef("operator", "recover the store: %v", err)
+		return false
+	}
+	for _, n := range s.nodes {
+		n.image = nil // The evidence against an older disk is gone.
+	}
+	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
+	s.statistics["store_recovery"]++
+	s.updatePlan(func(plan *shard.Plan) {
+		plan.PreferredPrimary, plan.FailoverPaused = recovery.Layout.PreferredPrimary, recovery.Layout.Paused
+		for _, peer := range recovery.Layout.BuildPlan().Peers {
+			plan.Peers[s.findNode(peer.ID).index] = peer
+		}
+	})
+	recovery.Record.StoreID = s.record.StoreID
+	s.writeRecord(recovery.Record)
+	s.awaitFailover(recovery.Report.History)
+	return true
+}
+
+// awaitFailover follows the recovery source's incarnation until there is a primary.
+func (s *store) awaitFailover(history gtid.Set) {
+	if s.record.RecoverySource == nil || s.isRestored {
+		return
+	}
+	if s.observeEvent == nil {
+		s.repairPlan() // The faults have stopped.
+	}
+	if record, isChanged := planner.RebindSource(s.pollShard(), history); isChanged {
+		s.writeRecord(record)
+	}
+	s.schedule(retransmitInterval, func() { s.awaitFailover(history) })
+}
+
+// pollShard returns the controller's view of the shard.
+func (s *store) pollShard() planner.Shard {
+	layout := metadata.NewLayout(nil, s.plan.Rule)
+	layout.PreferredPrimary, layout.Paused = s.plan.PreferredPrimary, s.plan.FailoverPaused
+	health := map[string]planner.Health{}
+	for index, peer := range s.plan.Peers {
+		layout.Nodes[peer.ID] = metadata.NodeSpec{
+			ID: peer.ID, Role: peer.Role, Host: peer.ID, Zone: peer.Zone, Region: peer.Region, Promotable: peer.Promotable, Drained: peer.Drained,
+		}
+		if peer.Parent != "" {
+			layout.Parents[peer.ID] = peer.Parent
+		}
+		if p := s.nodes[index].getRunningProcess(); p != nil {
+			health[peer.ID] = planner.Health{Reachable: true, Status: nodeapi.NodeStatus{ID: peer.ID, Status: p.replica.GetStatus()}}
+		}
+	}
+	return planner.Shard{
+		Shard:  metadata.Shard{Record: s.record, Layout: layout, Restored: s.isRestored},
+		Health: health, MinAckSetSize: s.config.minAckSetSize,
+	}
+}
