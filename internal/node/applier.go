@@ -8,19 +8,14 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/frame"
-	"example.com/cascade/internal/model/shard"
 )
 
-const (
-	maxApplySize = 1 << 20
-	// idleAfter is how long after its last frame a replica counts as idle.
-	idleAfter = time.Second
-)
+const maxApplySize = 1 << 20
 
 // applier is the state of runApplier that others read.
 type applier struct {
-	// appliedAt and frameTime are when the last frame was applied and built,
-	// in Unix nanoseconds.
+	// appliedAt is when the last frame was applied, in nanoseconds since the
+	// node's start, and frameTime when it was built, in Unix nanoseconds.
 	appliedAt, frameTime atomic.Int64
 	// finishedSequence is the last applied sequence whose checksum, if any, has been started.
 	finishedSequence atomic.Uint64
@@ -76,32 +71,11 @@ func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
 	for _, f := range frames {
 		i.metrics.applyDelay.Observe(now.Sub(f.Time()).Seconds())
 	}
-	i.applier.appliedAt.Store(now.UnixNano())
+	i.applier.appliedAt.Store(int64(now.Sub(i.startedAt)))
 	i.applier.frameTime.Store(last.Time().UnixNano())
 	defer i.applier.finishedSequence.Store(uint64(last.Position().Sequence))
 	if needsChecksum {
 		return i.startChecksum(last.Position().GTID)
 	}
 	return nil
-}
-
-// getLag returns how far the stored state trails the primary. It compares two
-// machines' clocks, and serves only to inform operators and the planner.
-func (i *instance) getLag(status shard.Status) time.Duration {
-	now := time.Now()
-	appliedAt, frameTime := time.Unix(0, i.applier.appliedAt.Load()), time.Unix(0, i.applier.frameTime.Load())
-	isApplied := i.engine.AppliedSequence() >= status.Commit
-	switch {
-	case status.Role == shard.RolePrimary:
-		return 0
-	case now.Sub(appliedAt) < idleAfter:
-		return max(appliedAt.Sub(frameTime), 0)
-	case status.CurrentAt.IsZero():
-		return now.Sub(i.startedAt)
-	case !isApplied && frameTime.Unix() > 0:
-		return now.Sub(frameTime)
-	case now.Sub(status.CurrentAt) < idleAfter:
-		return 0
-	}
-	return now.Sub(status.CurrentAt)
 }

@@ -104,6 +104,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Identity:       fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
 		Log:            d.log,
 		Effects:        effects{i.transport, i},
+		ReadClock:      func() time.Duration { return time.Since(n.startedAt) },
 		GetApplied:     d.engine.AppliedSequence,
 		State:          n.directory.State(),
 		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
@@ -89,6 +90,35 @@ func TestIncident14NewParentHasPurgedLog(t *testing.T) {
 			r.ExpectSnapshots()
 		})
 	}
+}
+
+func TestVoterBeyondRetentionIsRebuiltPromptly(t *testing.T) {
+	const maxDelay = 2500 * time.Millisecond
+	options := configureCluster(func(cluster *config.Cluster) {
+		cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, 4*config.MiB
+	})
+	options.MemoSize = 8192
+	r := faulttest.Start(t, options)
+	primary := r.WaitForPrimary()
+	voter := primary.Followers[0]
+	r.Require(r.Kill(voter))
+	last := r.GetStatus(primary.ID).History.Last().Sequence
+	for _, id := range append(primary.Followers[1:], primary.ID) {
+		r.WaitUntil(id+" has purged the voter's next frame", func() bool { return r.GetStatus(id).LogBase > last })
+	}
+	r.Require(r.Partition([]string{voter}, []string{r.GetNode(faulttest.Relay).Region}))
+	r.Require(r.StartProcesses(voter))
+	times := map[shard.EventKind]time.Time{}
+	r.WaitUntil("the voter requests a snapshot", func() bool {
+		for _, event := range slices.Backward(r.GetStatus(voter).Events) {
+			times[event.Kind] = event.Time
+		}
+		return !times[shard.EventRebuild].IsZero()
+	})
+	if delay := times[shard.EventRebuild].Sub(times[shard.EventBooted]); delay > maxDelay {
+		t.Errorf("the voter sought the frame for delay=%v; expected one timeout for all unreachable nodes, below %v", delay, maxDelay)
+	}
+	r.Finish()
 }
 
 // Patroni issue 3369: the primary waited for an acknowledger that did not stream from it.

@@ -44,7 +44,8 @@ type Progress struct {
 	// CanDonate is true if the node's data is fit for a snapshot (T6): it is
 	// Readable, or a failover has chosen its log and may need to rebuild voters.
 	CanDonate bool
-	// CurrentAt is the latest time, on the primary's clock, at which the log
-	// up to Commit is known to have held the whole committed history.
+	// CurrentAt is the latest time, on this node's clock, at which the log up to
+	// Commit is known to have held the whole committed history. It has a
+	// monotonic reading, so its age does not depend on any wall clock (T7).
 	CurrentAt time.Time
 }

@@ -39,6 +39,9 @@ type Status struct {
 	History      gtid.Set      `json:"gtid_set"`
 	Commit       gtid.Sequence `json:"commit"`
 	// LogBase is the sequence after which the node can serve frames.
-	LogBase   gtid.Sequence `json:"log_base"`
-	CurrentAt time.Time     `json:"current_at"`
+	LogBase gtid.Sequence `json:"log_base"`
+	// CurrentAt is that of Progress.
+	CurrentAt time.Time `json:"current_at"`
+	// PrimaryClockOffset is about how far the primary's wall clock is ahead of this node's.
+	PrimaryClockOffset time.Duration `json:"-"`
 }

@@ -106,8 +106,8 @@ func (t *Transport) serveFeed(ctx context.Context, cancel context.CancelFunc, c 
 
 	t.goroutines.Go(func() {
 		defer cancel()
-		var ack protocol.Ack
-		handleAck := func(replica *protocol.Replica) { replica.HandleAck(id, ack) }
+		var ack receivedAck
+		handleAck := func(replica *protocol.Replica) { replica.HandleAck(id, ack.Ack) }
 		for c.readPacket(&ack) == nil {
 			t.options.Step(handleAck)
 		}

@@ -24,7 +24,7 @@ type feedSender struct {
 
 // run returns nil when the protocol closes the feed or has an order for it.
 func (s *feedSender) run(ctx context.Context) error {
-	shipper := protocol.Shipper{Mode: s.feed.mode, Cursor: s}
+	shipper := protocol.Shipper{Feed: s.id, Mode: s.feed.mode, Cursor: s}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var sentAt time.Time
@@ -38,7 +38,7 @@ func (s *feedSender) run(ctx context.Context) error {
 			return err
 		}
 		if isNeeded {
-			if err := s.connection.writePacket(delivery{State: state, FrameCount: len(shipment.Frames)}, shipment.Frames); err != nil {
+			if err := s.connection.writePacket(delivery{State: shipment.FeedState, FrameCount: len(shipment.Frames)}, shipment.Frames); err != nil {
 				return err
 			}
 			sentAt = time.Now()

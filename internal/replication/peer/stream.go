@@ -70,7 +70,7 @@ func (s *stream) sendAcks(ctx context.Context, c *connection) {
 	for {
 		select {
 		case ack := <-s.latestAck:
-			if c.writePacket(ack, nil) != nil {
+			if c.writePacket(encodeAck(ack), nil) != nil {
 				s.cancel()
 			}
 		case <-ctx.Done():

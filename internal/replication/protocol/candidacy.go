@@ -36,7 +36,7 @@ func (r *Replica) handleNomination(nomination Nomination) {
 	r.nominatedEpoch = epoch
 	r.attempt = nil
 	r.candidacy = &candidacy{nomination: nomination, deadline: r.now + r.scaleByFailedAttempts(r.record, attemptTimeout)}
-	r.closeStreams(func(*stream) bool { return true })
+	r.upstream.closeAllStreams()
 	if !r.discardSuffix(epoch, nomination.Log.History) {
 		r.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", nomination.Log.History, r.commit))
 	}
@@ -88,18 +88,19 @@ func (r *Replica) copyChosenLog() {
 	last, chosen := r.log.Last(), c.nomination.Log.Position()
 	switch {
 	case last == chosen:
-		r.closeStreams(func(*stream) bool { return true })
+		r.upstream.closeAllStreams()
 		header := frame.Header{Kind: frame.KindEpochStart, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}
 		payload := fmt.Appendf(nil, "%s primary=%s attempt=%s", r.options.Identity, r.options.ID, c.nomination.Record.AttemptID)
 		r.appendFrame(frame.Build(last, header, payload))
 		r.leadership = &leadership{epoch: header.Epoch, epochStart: last.Sequence + 1}
+		r.leadership.probe = r.startProbe()
 		r.isChosen = true
 		r.followLeader(r.options.ID, header.Epoch)
 		c.establishedAt, c.announce = r.now, pacer{}
 	case last.Sequence >= chosen.Sequence:
 		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
-	case r.upstream.current == nil && r.upstream.retry.isDue(r.now, reconnectInterval):
-		r.upstream.current = r.openStream(source{parent: c.nomination.Source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
+	default:
+		r.upstream.follow(r.now, source{parent: c.nomination.Source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
 	}
 }
 
@@ -161,6 +162,6 @@ func (r *Replica) abandonCandidacy(reason string) {
 	r.report(shard.EventAbandoned, r.candidacy.nomination.Record.Epoch, "%s", reason)
 	r.stepDown(reason)
 	r.candidacy = nil
-	r.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
 	r.penalizedUntil = r.now + penaltyDuration
 }

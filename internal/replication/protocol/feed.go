@@ -18,6 +18,7 @@ type feed struct {
 	isConflicting bool
 	conflictRound uint64
 	notice        pacer
+	clock         ClockSample
 }
 
 // HandleSubscription takes a child's request for a stream.
@@ -25,7 +26,9 @@ func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
 	if subscription.Mode == ModeTail && r.leadership != nil && subscription.Epoch == r.leadership.epoch {
 		r.closeFeeds(func(f *feed) bool { return f.Mode == ModeTail && f.Child.ID == subscription.Child.ID })
 	}
-	r.feeds = append(r.feeds, &feed{id: id, Subscription: subscription})
+	f := &feed{id: id, Subscription: subscription}
+	r.feeds = append(r.feeds, f)
+	r.sampleClock(f, subscription.Clock)
 	r.advance()
 }
 

@@ -40,7 +40,7 @@ type probe struct {
 	round     uint64
 	last      gtid.Sequence
 	startedAt time.Duration
-	wallTime  time.Time
+	clock     Instant
 }
 
 // follower is the leader's view of one incarnation of a voter.
@@ -85,6 +85,9 @@ func (r *Replica) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error
 func (r *Replica) HandleAck(id FeedID, ack Ack) {
 	// ModeTail feeds are closed when the leadership ends.
 	feed := r.findFeed(id)
+	if feed != nil {
+		r.sampleClock(feed, ack.Clock)
+	}
 	if feed == nil || feed.Mode != ModeTail || !feed.isStarted {
 		return
 	}
@@ -111,8 +114,10 @@ func (r *Replica) startLeading() {
 		}
 	}
 	r.commit = max(r.commit, l.epochStart)
-	r.markCurrent(Stamp{Epoch: l.epoch, UnixNano: r.wallTime.UnixNano()})
-	r.hasFollowedPrimary, r.upstream.ancestors = true, nil
+	// The news of the publication may be old, but the probe precedes the publication itself.
+	r.confirmProbe(0)
+	r.hasFollowedPrimary = true
+	r.upstream.clearAncestors()
 	l.round++
 	l.probe = r.startProbe()
 	r.announce(func(string) bool { return true })
@@ -193,7 +198,14 @@ func (r *Replica) addFollower(member durability.Member) {
 }
 
 func (r *Replica) startProbe() probe {
-	return probe{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.now, wallTime: r.wallTime}
+	return probe{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.now, clock: r.readClock()}
+}
+
+// confirmProbe records that the committed log holds the whole history as of the probe's start (T7).
+func (r *Replica) confirmProbe(stampIndex uint64) {
+	l := r.leadership
+	r.freshness.observe(historyEnd{commit: r.commit, at: l.probe.clock}, r.commit)
+	r.markCurrent(Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.convertToTime(l.probe.clock).UnixNano()})
 }
 
 func (r *Replica) tickLeadership() {
@@ -201,7 +213,7 @@ func (r *Replica) tickLeadership() {
 	if l.heartbeat.isDue(r.now, heartbeatInterval) {
 		l.round++
 		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
-			r.markCurrent(Stamp{Epoch: l.epoch, Index: r.stamp.Index + 1, UnixNano: l.probe.wallTime.UnixNano()})
+			r.confirmProbe(r.stamp.Index + 1)
 			l.probe = r.startProbe()
 		}
 	}

@@ -127,6 +127,8 @@ type Subscription struct {
 	Log gtid.Checkpoint
 	// IsStandby marks a second stream, on which the child does not depend.
 	IsStandby bool
+	// Clock is the child's clock when it subscribed (T7).
+	Clock Instant `cbor:",omitempty"`
 }
 
 // Stamp is a moment at which a primary was confirmed. It travels down the
@@ -156,6 +158,12 @@ type FeedState struct {
 	Stamp Stamp `cbor:"5,keyasint"`
 	// Ancestors lists the parent's own ancestors, to detect a cycle.
 	Ancestors []string `cbor:"6,keyasint,omitempty"`
+	// CurrentAt is when the log up to Commit held the whole committed history
+	// (T7). A Shipper translates it from the parent's clock to its child's.
+	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
+	// HasClock is false from a build of format version 1, which lacks CurrentAt and Ack.Clock.
+	HasClock     bool          `cbor:"8,keyasint,omitempty"`
+	ClockSamples []ClockSample `cbor:"-"`
 }
 
 // Shipment carries zero or more consecutive frames to a child. The first one
@@ -165,14 +173,15 @@ type Shipment struct {
 	Frames []frame.Frame `cbor:"-"`
 }
 
-// Ack is a voter's progress on a ModeTail stream.
+// Ack is a voter's progress on a ModeTail stream. On other streams only Clock is set.
 type Ack struct {
-	_ struct{} `cbor:",toarray"`
 	// Synced is the end of the leader's log that the voter holds durably.
-	Synced gtid.Sequence
+	Synced gtid.Sequence `cbor:"1,keyasint,omitempty"`
 	// Round was the latest seen while the stream's epoch was still the promised one.
-	Round   uint64
-	Penalty CandidatePenalty
+	Round   uint64           `cbor:"2,keyasint,omitempty"`
+	Penalty CandidatePenalty `cbor:"3,keyasint,omitempty"`
+	// Clock is a recent reading of the child's clock (T7). It is set if the parent's FeedState.HasClock is.
+	Clock Instant `cbor:"4,keyasint,omitempty"`
 }
 
 // RefusalReason says why a parent does not ship frames.

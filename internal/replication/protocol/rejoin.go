@@ -56,7 +56,7 @@ func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
 	if own.Last().Epoch >= epoch || common < r.commit {
 		return false
 	}
-	r.closeStreams(func(*stream) bool { return true })
+	r.upstream.closeAllStreams()
 	r.closeUncommittedFeeds()
 	r.truncation = &truncation{sequence: common}
 	return true
@@ -73,7 +73,7 @@ func (r *Replica) advanceTruncation() {
 // HandleTruncated reports that TruncateLog has finished.
 func (r *Replica) HandleTruncated() {
 	r.truncation = nil
-	r.upstream.retry = pacer{}
+	r.upstream.retryNow()
 	r.advance()
 }
 
@@ -83,7 +83,7 @@ func (r *Replica) HandleTruncated() {
 func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch {
 		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", s.parent, s.start)
-		r.upstream.needsPrimary = true
+		r.upstream.recordConflict()
 		return
 	}
 	r.raisePromise(refusal.Epoch)
@@ -115,11 +115,11 @@ func (r *Replica) advanceRebuild() {
 		r.report(shard.EventRebuild, r.state.PromisedEpoch, "no reachable node has the frame after gtid=%s", r.log.Last().GTID)
 	}
 	r.isRebuilding = true
-	r.effects.Rebuild(r.rankDonors())
+	r.effects.Rebuild(r.upstream.rankDonors(r.getTreeView()))
 }
 
 // stopServing stops streams and reads before a rebuild. advanceFeeds closes its feeds.
 func (r *Replica) stopServing() {
-	r.closeStreams(func(*stream) bool { return true })
+	r.upstream.closeAllStreams()
 	r.attempt, r.isReadable, r.isChosen = nil, false, false
 }

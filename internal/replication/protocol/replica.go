@@ -89,6 +89,8 @@ type Options struct {
 	Effects  Effects
 	// GetApplied returns the last sequence that storage has applied.
 	GetApplied func() gtid.Sequence
+	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
+	ReadClock func() time.Duration
 	// State is the durable state found at start.
 	State  shard.DurableState
 	Random *rand.Rand
@@ -108,8 +110,12 @@ type Replica struct {
 
 	// now counts the time that the process has been seen running, so that a
 	// pause of this node is not mistaken for the silence of another.
-	now      time.Duration
-	wallTime time.Time
+	now time.Duration
+	// wallTime and tickClock are the two clocks at the last Tick.
+	wallTime  time.Time
+	tickClock Instant
+	// primaryClockOffset is about how far the primary's wall clock is ahead of this node's.
+	primaryClockOffset time.Duration
 
 	// state takes effect at once for refusals. Nothing is promised to another
 	// node until savedState has caught up with it.
@@ -122,8 +128,9 @@ type Replica struct {
 	self   shard.Peer // this node's entry in plan
 
 	// commit is the end of the log's prefix that is known to be committed.
-	commit gtid.Sequence
-	stamp  Stamp
+	commit    gtid.Sequence
+	stamp     Stamp
+	freshness freshness
 	// isVerified is true once the log has matched a published primary's
 	// history since this process started.
 	isVerified bool
@@ -149,13 +156,15 @@ type Replica struct {
 
 	upstream upstream
 	feeds    []*feed
+	// clockSamples is shared with feeds, and so replaced rather than modified.
+	clockSamples []ClockSample
 }
 
 // New returns a Replica that has yet to boot (D1). The log must be synced and
 // must contain everything that storage has applied. A Replica never starts as
 // the primary, whatever the store says (C6).
 func New(options Options) *Replica {
-	return &Replica{
+	r := &Replica{
 		options:    options,
 		log:        options.Log,
 		effects:    options.Effects,
@@ -163,13 +172,15 @@ func New(options Options) *Replica {
 		savedState: options.State,
 		commit:     options.GetApplied(),
 	}
+	r.upstream = upstream{dialer: r, random: options.Random}
+	return r
 }
 
 // Tick reports that elapsed has passed, and the wall clock. Call it every
 // TickInterval.
 func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 	r.now += min(elapsed, maxTickStep)
-	r.wallTime = wallTime
+	r.wallTime, r.tickClock = wallTime, r.readClock()
 	if r.leadership != nil {
 		r.tickLeadership()
 	}
@@ -294,7 +305,7 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}
-	r.closeStreams(func(s *stream) bool { return s.mode != ModeCommitted })
+	r.upstream.closeStreams(func(s *stream) bool { return s.mode != ModeCommitted })
 	r.closeUncommittedFeeds()
 }
 

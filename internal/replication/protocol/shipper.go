@@ -15,6 +15,7 @@ type Cursor interface {
 // Shipper decides what a started feed sends. It runs apart from the Replica,
 // on published FeedStates, so that no child can delay its parent (T5).
 type Shipper struct {
+	Feed   FeedID
 	Mode   Mode
 	Cursor Cursor
 
@@ -28,6 +29,7 @@ type Shipper struct {
 // published before the call.
 func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipment, bool, error) {
 	shipment := Shipment{FeedState: state}
+	shipment.CurrentAt = s.translateCurrentAt(state)
 	if s.hasSent {
 		var err error
 		if shipment.Frames, err = s.Cursor.Next(state.GetLimit(s.Mode), maxSize); err != nil {
@@ -39,6 +41,15 @@ func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipm
 		s.sent, s.hasSent = state, true
 	}
 	return shipment, isNeeded, nil
+}
+
+func (s *Shipper) translateCurrentAt(state FeedState) Instant {
+	for _, sample := range state.ClockSamples {
+		if sample.Feed == s.Feed {
+			return sample.translate(state.CurrentAt)
+		}
+	}
+	return 0
 }
 
 // GetLimit returns the last sequence that a feed in mode may ship (C4).

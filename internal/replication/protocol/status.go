@@ -3,7 +3,6 @@ package protocol
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"example.com/cascade/internal/model/shard"
 )
@@ -21,9 +20,12 @@ func (r *Replica) publish() {
 		Readable:      r.isReadable,
 		ReadableFrom:  r.readableFrom,
 		CanDonate:     r.isReadable || r.isChosen,
-		CurrentAt:     r.getCurrentAt(),
+		CurrentAt:     r.convertToTime(r.freshness.currentAt),
 	}
-	state := FeedState{Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors}
+	state := FeedState{
+		Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors,
+		CurrentAt: r.freshness.currentAt, HasClock: true, ClockSamples: r.clockSamples,
+	}
 	if l := r.leadership; l != nil {
 		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover
 	}
@@ -36,26 +38,20 @@ func (r *Replica) publish() {
 	r.effects.Publish(progress, state)
 }
 
-func (r *Replica) getCurrentAt() time.Time {
-	if r.stamp.Epoch == 0 {
-		return time.Time{}
-	}
-	return time.Unix(0, r.stamp.UnixNano)
-}
-
 // GetStatus describes the replica to an operator.
 func (r *Replica) GetStatus() shard.Status {
 	status := shard.Status{
-		Role:         r.self.Role,
-		Durable:      r.savedState,
-		ParentError:  r.upstream.plannedError,
-		Children:     []string{},
-		Primary:      r.record.Primary,
-		PrimaryEpoch: r.record.PrimaryEpoch,
-		History:      r.log.History(),
-		Commit:       r.commit,
-		LogBase:      r.log.Base(),
-		CurrentAt:    r.getCurrentAt(),
+		Role:               r.self.Role,
+		Durable:            r.savedState,
+		ParentError:        r.upstream.plannedError,
+		Children:           []string{},
+		Primary:            r.record.Primary,
+		PrimaryEpoch:       r.record.PrimaryEpoch,
+		History:            r.log.History(),
+		Commit:             r.commit,
+		PrimaryClockOffset: r.primaryClockOffset,
+		LogBase:            r.log.Base(),
+		CurrentAt:          r.convertToTime(r.freshness.currentAt),
 	}
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {
@@ -91,7 +87,7 @@ func (r *Replica) describeState() (shard.State, string) {
 		return shard.StateLeading, ""
 	case r.attempt != nil || r.detector.isVoting:
 		return shard.StateConnecting, r.describeFailover()
-	case current == nil || r.isSilent(current):
+	case current == nil || current.isSilent(r.now):
 		return shard.StateConnecting, r.upstream.plannedError
 	case current.isBehind || !r.isReadable:
 		return shard.StateCatchingUp, ""

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // source is what a stream subscribes to.
@@ -33,22 +34,14 @@ type stream struct {
 	stamp      Stamp // the newest received
 	round      uint64
 	lastAck    Ack
+	// hasClock is true if the parent takes samples of this node's clock.
+	hasClock    bool
+	clockSample pacer
 
 	openedAt, heardAt, progressAt time.Duration
 }
 
-func (r *Replica) openStream(from source) *stream {
-	u := &r.upstream
-	u.lastStreamID++
-	log := r.getCheckpoint()
-	r.effects.OpenStream(u.lastStreamID, from.parent, Subscription{
-		Child: r.getMember(), Mode: from.mode, Epoch: from.epoch, Log: log, IsStandby: from.isStandby,
-	})
-	return &stream{
-		id: u.lastStreamID, source: from, start: log.Position(), startStamp: r.stamp, received: log.Position(),
-		openedAt: r.now, heardAt: r.now, progressAt: r.now,
-	}
-}
+func (s *stream) isSilent(now time.Duration) bool { return now-s.heardAt >= parentTimeout }
 
 // HandleShipment appends a shipment's frames (C2) and takes its commit sequence.
 func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
@@ -56,14 +49,14 @@ func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
 	if s == nil {
 		return
 	}
+	// Heartbeats delay a stamp at each level of an idle tree.
+	isRecent := shipment.CurrentAt.add(2*FeedHeartbeatInterval) >= r.freshness.currentAt
 	if err := r.acceptShipment(s, shipment); err != nil {
-		r.failStream(s, err.Error())
-	} else if s == r.upstream.probe {
-		r.considerProbe(shipment.Stamp)
+		r.upstream.failStream(s, err.Error())
+	} else if r.upstream.considerProbe(r.now, s, isRecent) {
+		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", s.parent, s.start.GTID)
 	}
-	if s == r.upstream.current {
-		r.upstream.setAncestors(shipment.Ancestors, s.parent)
-	}
+	r.upstream.setAncestors(s, shipment.Ancestors)
 	r.advance()
 }
 
@@ -82,7 +75,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 			return err
 		}
 	}
-	s.isAccepted, s.heardAt = true, r.now
+	s.isAccepted, s.heardAt, s.hasClock = true, r.now, shipment.HasClock
 	if s.mode == ModeCopy {
 		return nil
 	}
@@ -90,6 +83,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
 		r.commit = max(r.commit, min(shipment.Commit, s.received.Sequence))
 		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
+		r.observeHistoryEnd(s, shipment)
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
 			r.markCurrent(shipment.Stamp)
 		}
@@ -114,7 +108,7 @@ func (r *Replica) acceptFrame(s *stream, f frame.Frame) error {
 		r.raisePromise(end.Epoch)
 		r.appendFrame(f)
 	case !r.log.History().Contains(end.GTID) || end.Sequence == last.Sequence && end != last:
-		r.upstream.needsPrimary = true
+		r.upstream.recordConflict()
 		return fmt.Errorf("frame=%s conflicts with the log at %s", end, last)
 	}
 	s.received, s.progressAt = end, r.now
@@ -150,19 +144,9 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	if s == nil {
 		return
 	}
-	if refusal.Reason == RefusalBehind {
-		s.heardAt = r.now
-		r.upstream.recordFailure(s, string(refusal.Reason))
-		return
-	}
-	r.failStream(s, string(refusal.Reason))
-	if refusal.Reason == RefusalPurged {
-		r.upstream.recordPurge(s.parent)
-	}
+	r.upstream.handleRefusal(r.now, s, refusal.Reason)
 	switch {
-	case s.isStandby:
-	case refusal.Reason == RefusalFarBehind:
-		r.upstream.isRedirected = true
+	case s.isStandby || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
 	case s.mode == ModeCopy:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
@@ -180,7 +164,7 @@ func (r *Replica) HandleStreamClosed(id StreamID) {
 	if s == nil {
 		return
 	}
-	r.failStream(s, "connection closed")
+	r.upstream.failStream(s, "connection closed")
 	if s.mode == ModeTail {
 		r.observeLeaderLost()
 	}
@@ -188,27 +172,21 @@ func (r *Replica) HandleStreamClosed(id StreamID) {
 }
 
 // acknowledge reports what is both durable and known to be the leader's (C2).
+// On any stream it renews the parent's sample of this node's clock (T7).
 func (r *Replica) acknowledge(s *stream) {
-	if s == nil || s.mode != ModeTail || !s.isAccepted {
+	if s == nil || !s.isAccepted {
 		return
 	}
-	ack := Ack{Synced: min(r.log.Synced(), s.received.Sequence), Round: s.round, Penalty: r.getPenalty()}
+	ack := Ack{Clock: s.lastAck.Clock}
+	if s.hasClock && s.clockSample.isDue(r.now, clockSampleInterval) {
+		ack.Clock = r.readClock()
+	}
+	if s.mode == ModeTail {
+		ack.Synced = min(r.log.Synced(), s.received.Sequence)
+		ack.Round, ack.Penalty = s.round, r.getPenalty()
+	}
 	if ack != s.lastAck {
 		s.lastAck = ack
 		r.effects.SendAck(s.id, ack)
-	}
-}
-
-func (r *Replica) failStream(s *stream, reason string) {
-	r.upstream.recordFailure(s, reason)
-	r.closeStreams(func(other *stream) bool { return other == s })
-}
-
-func (r *Replica) closeStreams(isSelected func(*stream) bool) {
-	for _, slot := range []**stream{&r.upstream.current, &r.upstream.probe, &r.upstream.standby} {
-		if s := *slot; s != nil && isSelected(s) {
-			*slot = nil
-			r.effects.CloseStream(s.id)
-		}
 	}
 }

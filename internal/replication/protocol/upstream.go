@@ -1,63 +1,202 @@
 package protocol
 
 import (
-	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/gtid"
 )
 
-// upstream chooses a node's parent. A change is make-before-break: the new
-// stream starts as a probe beside the current one, and replaces it only once
-// it delivers (T3). While the planned parent fails, the node tries the others
-// by itself, and keeps probing the planned one.
+// streamDialer opens and closes the streams that an upstream selects.
+type streamDialer interface {
+	// dialStream subscribes after the log's end, and returns that end and the log's stamp.
+	dialStream(StreamID, source) (gtid.Position, Stamp)
+	closeStream(StreamID)
+}
+
+// upstream selects a node's parent, and owns the streams from it. A change is
+// make-before-break: the new stream starts as a probe beside the current one,
+// and replaces it only once it delivers (T3). While the planned parent fails,
+// the node tries the others by itself, and keeps probing the planned one.
 type upstream struct {
-	current, probe *stream
-	lastStreamID   StreamID
-	// ancestors lists the nodes above this one, the parent last. It is shared
-	// with feeds, and so replaced rather than modified.
-	ancestors []string
+	dialer streamDialer
+	random *rand.Rand
+
+	current *stream
+	// probes holds one stream at most, except in the search for a purged frame.
+	probes []*stream
 	// standby is a relay's second stream. See advanceStandby.
 	standby      *stream
 	standbyRetry pacer
+	lastStreamID StreamID
+	// ancestors lists the nodes above this one, the parent last. It is shared
+	// with feeds, and so replaced rather than modified.
+	ancestors []string
 
 	planned source
 	// plannedError is the last failure of a stream from the planned parent.
 	plannedError string
 	retry        pacer
 
-	// workingAt is the last time that the node had a working stream.
-	workingAt time.Duration
-	// tried lists the parents that were probed since then, and purged those
-	// that no longer had the next frame.
+	search parentSearch
+}
+
+// parentSearch is what a node has learned since it last had a working stream.
+type parentSearch struct {
+	startedAt time.Duration
+	// tried lists the parents that were probed, and purged those that no
+	// longer had the next frame.
 	tried, purged []string
-	search        pacer
-	// failedSearchCount counts the passes over all nodes since workingAt.
-	failedSearchCount int
-	// isSearchNext follows a probe of the planned parent. One with a round trip
-	// above reconnectInterval is always due again, and would starve the search.
-	isSearchNext bool
+	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
+	failedPassCount int
+	nextPassAt      time.Duration
+	// isNext follows a probe of the planned parent. One with a round trip above
+	// reconnectInterval is always due again, and would starve the search.
+	isNext bool
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
 	needsPrimary bool
+	// hasStalledParent does the same for an unverified log, which may be ahead of the history.
+	hasStalledParent bool
 	// isRedirected is true if the primary has sent this voter to catch up elsewhere.
 	isRedirected bool
 }
 
-func (u *upstream) findStream(id StreamID) *stream {
-	for _, s := range []*stream{u.current, u.probe, u.standby} {
-		if s != nil && s.id == id {
-			return s
-		}
+// advance opens and closes streams. It reports whether only a snapshot helps,
+// because some nodes have purged the next frame and none has it (T3, T6).
+func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool) {
+	if tree.planned != u.planned {
+		u.planned, u.plannedError, u.retry, u.search.isNext = tree.planned, "", pacer{}, false
+		u.closeStreams(u.isProbe)
 	}
-	return nil
+	isWorking := u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
+	if isWorking {
+		u.search = parentSearch{startedAt: now}
+	}
+	u.advanceStandby(now, tree, isWorking)
+	for index := len(u.probes) - 1; index >= 0; index-- {
+		u.expireProbe(now, u.probes[index], isWorking)
+	}
+	if len(u.probes) > 0 {
+		return false
+	}
+	isOnPlan := u.current != nil && u.current.source == u.planned && !u.current.isSilent(now)
+	isSearchDue := !isWorking && u.shouldSearch(now, tree)
+	isSearchFirst := isSearchDue && (u.search.isNext || len(u.search.purged) > 0)
+	switch {
+	case !isOnPlan && u.planned.parent != "" && now >= u.retry.dueAt && !isSearchFirst:
+		u.openProbe(now, u.planned)
+		u.search.isNext, u.retry.dueAt = true, now+reconnectInterval
+		if isWorking {
+			u.retry.dueAt = now + returnInterval
+		}
+	case isSearchDue:
+		u.search.isNext = false
+		return u.continueSearch(now, tree)
+	}
+	return false
 }
 
-func (u *upstream) recordPurge(parent string) {
-	if !slices.Contains(u.purged, parent) {
-		u.purged = append(u.purged, parent)
+// suspend replaces advance while the node needs no parent.
+func (u *upstream) suspend(now time.Duration) { u.search.startedAt = now }
+
+// follow keeps a stream from one source open, while the upstream is suspended.
+func (u *upstream) follow(now time.Duration, from source) {
+	if u.current == nil && u.retry.isDue(now, reconnectInterval) {
+		u.current = u.openStream(now, from)
 	}
 }
+
+// retryNow ends the wait before the next attempt to reach the planned parent.
+func (u *upstream) retryNow() { u.retry = pacer{} }
+
+// expireProbe ends a probe that is not needed or does not deliver. Beside a
+// working stream, a planned parent that is behind may take as long as it needs.
+//
+// Opening a stream takes up to three round trips, which on a congested link
+// exceed parentTimeout. Only a node's first search uses that short timeout.
+func (u *upstream) expireProbe(now time.Duration, s *stream, isWorking bool) {
+	timeout := slowLinkTimeout
+	if !isWorking && u.search.failedPassCount == 0 {
+		timeout = parentTimeout
+	}
+	switch {
+	case isWorking && (s.source != u.planned || u.current.source == u.planned):
+		u.closeStream(s)
+	case now-s.heardAt >= timeout:
+		u.failStream(s, "no reply")
+		u.retry.dueAt = now + returnInterval
+	case !isWorking && now-s.openedAt >= parentTimeout && s.heardAt > s.openedAt:
+		u.failStream(s, "parent makes no progress")
+		u.retry.dueAt = now + returnInterval
+		u.search.hasStalledParent = true
+	}
+}
+
+// considerProbe switches to a probe that has passed the log's end at the time
+// of the request, and reports whether it did. Leaving a live parent takes one
+// that is more current than this node was. For the planned parent, isRecent
+// suffices: it is about as current as this node.
+func (u *upstream) considerProbe(now time.Duration, probe *stream, isRecent bool) bool {
+	isBetter := probe.stamp.isAfter(probe.startStamp) || probe.source == u.planned && isRecent
+	if !u.isProbe(probe) || probe.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
+		return false
+	}
+	u.closeStreams(func(s *stream) bool { return s != probe && s != u.standby })
+	u.current, u.probes, probe.progressAt = probe, nil, now
+	if probe.source == u.planned {
+		u.plannedError = ""
+	}
+	return true
+}
+
+// shouldSearch reports whether to look beyond the planned parent. A voter
+// first waits out a failover, which gives it a new one.
+func (u *upstream) shouldSearch(now time.Duration, tree treeView) bool {
+	s := &u.search
+	return now >= s.nextPassAt &&
+		(len(s.purged) > 0 || s.isRedirected || tree.hasHistory && (!tree.isVoter || now-s.startedAt >= parentTimeout))
+}
+
+// continueSearch tries each other node once, and reports whether the pass has
+// shown that the next frame is purged. Nodes retain about the same log, so after
+// one has purged it, all others are asked at once: writes may be waiting for this node.
+func (u *upstream) continueSearch(now time.Duration, tree treeView) (isPurged bool) {
+	s := &u.search
+	parents := tree.rankParents(u.random)
+	if (s.needsPrimary || s.hasStalledParent && !tree.isVerified) && tree.primary != "" && tree.primary != tree.self.ID {
+		parents = slices.Insert(parents, 0, tree.primary)
+	}
+	for _, parent := range parents {
+		if !slices.Contains(s.tried, parent) && (len(u.probes) == 0 || len(s.purged) > 0) {
+			s.tried = append(s.tried, parent)
+			u.openProbe(now, source{parent: parent})
+		}
+	}
+	if len(u.probes) > 0 {
+		return false
+	}
+	s.tried, s.nextPassAt = nil, now+returnInterval
+	s.failedPassCount++
+	return len(s.purged) > 0
+}
+
+// handleRefusal ends s, unless its parent only asks it to wait.
+func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalReason) {
+	if reason == RefusalBehind {
+		s.heardAt = now
+		u.recordFailure(s, string(reason))
+		return
+	}
+	u.failStream(s, string(reason))
+	if reason == RefusalPurged && !slices.Contains(u.search.purged, s.parent) {
+		u.search.purged = append(u.search.purged, s.parent)
+	}
+	u.search.isRedirected = u.search.isRedirected || reason == RefusalFarBehind
+}
+
+// recordConflict makes the search ask the primary first (T4).
+func (u *upstream) recordConflict() { u.search.needsPrimary = true }
 
 func (u *upstream) recordFailure(s *stream, reason string) {
 	if s.source == u.planned {
@@ -65,192 +204,74 @@ func (u *upstream) recordFailure(s *stream, reason string) {
 	}
 }
 
-func (u *upstream) setAncestors(above []string, parent string) {
-	if count := len(above); len(u.ancestors) != count+1 || u.ancestors[count] != parent || !slices.Equal(u.ancestors[:count], above) {
-		u.ancestors = append(slices.Clone(above), parent)
-	}
-}
-
-// getPlannedSource returns where the node should stream from. Its parent is
-// empty if there is no such node now (T1).
-func (r *Replica) getPlannedSource() source {
-	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isInAckSet() ||
-		r.leader.needsVoters || r.leader.epoch > r.record.PrimaryEpoch
-	planned := source{parent: cmp.Or(r.self.Parent, r.record.Primary)}
-	if r.isVoter() && isTailNeeded {
-		if r.leader.epoch != r.state.PromisedEpoch || !r.isPromiseSaved() {
-			return source{}
-		}
-		planned = source{parent: r.leader.id, mode: ModeTail, epoch: r.leader.epoch}
-	}
-	if planned.parent == r.options.ID {
-		return source{}
-	}
-	return planned
-}
-
-func (r *Replica) advanceUpstream() {
-	u := &r.upstream
-	r.acknowledge(u.current)
-	if r.leadership != nil || r.candidacy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
-		u.workingAt = r.now
-		return
-	}
-	if planned := r.getPlannedSource(); planned != u.planned {
-		u.planned, u.plannedError, u.retry, u.isSearchNext = planned, "", pacer{}, false
-		r.closeStreams(func(s *stream) bool { return s == u.probe })
-	}
-	isWorking := u.current != nil && !r.isSilent(u.current) && r.now-u.current.progressAt < stallTimeout
-	if isWorking {
-		u.workingAt, u.tried, u.purged, u.needsPrimary, u.isRedirected = r.now, nil, nil, false, false
-		u.failedSearchCount = 0
-	}
-	r.advanceStandby(isWorking)
-	r.expireProbe(isWorking)
-	if u.probe != nil {
-		return
-	}
-	isOnPlan := u.current != nil && u.current.source == u.planned && !r.isSilent(u.current)
-	isSearchDue := !isWorking && r.shouldSearch()
-	switch {
-	case !isOnPlan && u.planned.parent != "" && r.now >= u.retry.dueAt && (!isSearchDue || !u.isSearchNext):
-		u.probe, u.isSearchNext = r.openStream(u.planned), true
-		u.retry.dueAt = r.now + reconnectInterval
-		if isWorking {
-			u.retry.dueAt = r.now + returnInterval
-		}
-	case isSearchDue:
-		u.isSearchNext = false
-		r.probeNextParent()
-	}
-}
-
-func (r *Replica) isSilent(s *stream) bool { return r.now-s.heardAt >= parentTimeout }
-
-// expireProbe ends a probe that is not needed or does not deliver. Beside a
-// working stream, a planned parent that is behind may take as long as it needs.
-//
-// Opening a stream takes up to three round trips, which on a congested link
-// exceed parentTimeout. Only a node's first search uses that short timeout.
-func (r *Replica) expireProbe(isWorking bool) {
-	u := &r.upstream
-	timeout := slowLinkTimeout
-	if !isWorking && u.failedSearchCount == 0 {
-		timeout = parentTimeout
-	}
-	switch s := u.probe; {
-	case s == nil:
-	case isWorking && (s.source != u.planned || u.current.source == u.planned):
-		r.closeStreams(func(other *stream) bool { return other == s })
-	case r.now-s.heardAt >= timeout:
-		r.failStream(s, "no reply")
-		u.retry.dueAt = r.now + returnInterval
-	case !isWorking && r.now-s.openedAt >= parentTimeout && s.heardAt > s.openedAt:
-		// The parent is behind or stalled, unless this log is ahead of the history.
-		r.failStream(s, "parent makes no progress")
-		u.retry.dueAt = r.now + returnInterval
-		u.needsPrimary = u.needsPrimary || !r.isVerified
-	}
-}
-
-// considerProbe switches to the probe, which has passed the log's end at the
-// time of the request, unless its parent is no more current than the old one was.
-func (r *Replica) considerProbe(stamp Stamp) {
-	u := &r.upstream
-	probe := u.probe
-	if probe.mode != ModeTail && u.current != nil && !r.isSilent(u.current) && !stamp.isAfter(probe.startStamp) {
-		return
-	}
-	r.closeStreams(func(s *stream) bool { return s == u.current })
-	u.current, u.probe, probe.progressAt = probe, nil, r.now
-	if probe.source == u.planned {
-		u.plannedError = ""
-	}
-	r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", probe.parent, probe.start.GTID)
-}
-
-// shouldSearch reports whether to look beyond the planned parent. A voter
-// first waits out a failover, which gives it a new one.
-func (r *Replica) shouldSearch() bool {
-	u := &r.upstream
-	return r.now >= u.search.dueAt &&
-		(len(u.purged) > 0 || u.isRedirected || r.record.PrimaryEpoch > 0 && (!r.isVoter() || r.now-u.workingAt >= parentTimeout))
-}
-
-// probeNextParent tries each other node once. If some lack the next frame and
-// none has it, only a snapshot helps (T3, T6).
-func (r *Replica) probeNextParent() {
-	u := &r.upstream
-	parents := r.rankParents()
-	if u.needsPrimary && r.record.Primary != "" && r.record.Primary != r.options.ID {
-		parents = slices.Insert(parents, 0, r.record.Primary)
-	}
-	for _, parent := range parents {
-		if !slices.Contains(u.tried, parent) {
-			u.tried = append(u.tried, parent)
-			u.probe = r.openStream(source{parent: parent})
-			return
-		}
-	}
-	if len(u.purged) > 0 {
-		r.state.SnapshotFrom = r.log.Last().Sequence + 1
-		r.stopServing()
-		return
-	}
-	u.tried, u.search.dueAt = nil, r.now+returnInterval
-	u.failedSearchCount++
-}
-
-// rankParents orders the other nodes as substitutes for the planned parent:
-// from the tier above, nearby first, and the primary only before the tiers below.
-func (r *Replica) rankParents() []string {
-	return r.rankPeers(func(peer shard.Peer) int {
-		switch {
-		case peer.ID == r.record.Primary:
-			return 2
-		case peer.Role == shard.RoleVoter:
-			return 1
-		case peer.Role == shard.RoleRelay && r.self.Role == shard.RoleReader && peer.Region == r.self.Region:
-			return 0
-		case peer.Region == r.self.Region:
-			return 3
-		}
-		return 4
-	})
-}
-
-// rankDonors orders the other nodes as sources of a snapshot: nearby first,
-// sparing the voters, and the primary last (T6). Those known to be ahead of
-// this node precede all others, whose snapshots may be no newer than its data.
-func (r *Replica) rankDonors() []string {
-	donors := r.rankPeers(func(peer shard.Peer) int {
-		switch {
-		case peer.ID == r.record.Primary:
-			return 3
-		case peer.Region != r.self.Region:
-			return 2
-		case peer.Role == shard.RoleVoter:
-			return 1
-		}
-		return 0
-	})
+// rankDonors orders the sources of a snapshot. Those known to be ahead of this
+// node precede all others, whose snapshots may be no newer than its data.
+func (u *upstream) rankDonors(tree treeView) []string {
+	donors := tree.rankDonors(u.random)
 	slices.SortStableFunc(donors, func(a, b string) int {
-		return compareBools(slices.Contains(r.upstream.purged, b), slices.Contains(r.upstream.purged, a))
+		return compareBools(slices.Contains(u.search.purged, b), slices.Contains(u.search.purged, a))
 	})
 	return donors
 }
 
-// rankPeers sorts the other nodes by rank, undrained ones first. Ties are
-// broken at random, so that the children of a dead parent spread out.
-func (r *Replica) rankPeers(getRank func(shard.Peer) int) []string {
-	peers := slices.DeleteFunc(slices.Clone(r.plan.Peers), func(peer shard.Peer) bool { return peer.ID == r.options.ID })
-	r.options.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	slices.SortStableFunc(peers, func(a, b shard.Peer) int {
-		return cmp.Or(compareBools(a.Drained, b.Drained), cmp.Compare(getRank(a), getRank(b)))
-	})
-	ids := make([]string, len(peers))
-	for index, peer := range peers {
-		ids[index] = peer.ID
+// setAncestors takes the ancestors of the parent of s, if s is the current stream.
+func (u *upstream) setAncestors(s *stream, above []string) {
+	if count := len(above); s == u.current && (len(u.ancestors) != count+1 || u.ancestors[count] != s.parent || !slices.Equal(u.ancestors[:count], above)) {
+		u.ancestors = append(slices.Clone(above), s.parent)
 	}
-	return ids
+}
+
+// clearAncestors makes this node the root of the tree.
+func (u *upstream) clearAncestors() { u.ancestors = nil }
+
+func (u *upstream) openStream(now time.Duration, from source) *stream {
+	u.lastStreamID++
+	start, stamp := u.dialer.dialStream(u.lastStreamID, from)
+	return &stream{
+		id: u.lastStreamID, source: from, start: start, startStamp: stamp, received: start,
+		openedAt: now, heardAt: now, progressAt: now,
+	}
+}
+
+func (u *upstream) openProbe(now time.Duration, from source) {
+	u.probes = append(u.probes, u.openStream(now, from))
+}
+
+func (u *upstream) isProbe(s *stream) bool { return slices.Contains(u.probes, s) }
+
+func (u *upstream) findStream(id StreamID) *stream {
+	for _, s := range append([]*stream{u.current, u.standby}, u.probes...) {
+		if s != nil && s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+func (u *upstream) failStream(s *stream, reason string) {
+	u.recordFailure(s, reason)
+	u.closeStream(s)
+}
+
+func (u *upstream) closeStream(s *stream) {
+	u.closeStreams(func(other *stream) bool { return other == s })
+}
+
+func (u *upstream) closeAllStreams() { u.closeStreams(func(*stream) bool { return true }) }
+
+func (u *upstream) closeStreams(isSelected func(*stream) bool) {
+	for _, s := range append([]*stream{u.current, u.standby}, u.probes...) {
+		if s == nil || !isSelected(s) {
+			continue
+		}
+		u.dialer.closeStream(s.id)
+		switch s {
+		case u.current:
+			u.current = nil
+		case u.standby:
+			u.standby = nil
+		default:
+			u.probes = slices.DeleteFunc(u.probes, func(probe *stream) bool { return probe == s })
+		}
+	}
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/durability"
@@ -19,6 +20,8 @@ type checker struct {
 	// history holds the end of each committed frame at the index of its
 	// sequence, and the zero Position at sequences inside a frame.
 	history []gtid.Position
+	// commitTimes holds the time at which each sequence joined history.
+	commitTimes []time.Duration
 	// previous maps the end of each frame that ever existed to its predecessor.
 	previous map[gtid.Position]gtid.Position
 	// isForged marks the frames that a fault planted on a disk.
@@ -95,6 +98,7 @@ func (c *checker) commit(id string, position gtid.Position) {
 		c.failf("P1", "primary=%s committed a log that ends at %s and lacks committed frame=%s", id, position, last)
 	}
 	c.history = append(c.history, make([]gtid.Position, position.Sequence-last.Sequence)...)
+	c.recordCommitTimes()
 	for ; position != last; position = c.previous[position] {
 		c.history[position.Sequence] = position
 		if c.isForged[position] {

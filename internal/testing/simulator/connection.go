@@ -146,7 +146,7 @@ func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.P
 		p.failFeed(c, err)
 		return
 	}
-	c.cursor, c.shipper = cursor, protocol.Shipper{Mode: mode, Cursor: cursor}
+	c.cursor, c.shipper = cursor, protocol.Shipper{Feed: id, Mode: mode, Cursor: cursor}
 }
 
 func (p *process) failFeed(c *connection, err error) {

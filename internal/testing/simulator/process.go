@@ -149,6 +149,7 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 func (p *process) startReplica() {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
+		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
 		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
@@ -218,6 +219,7 @@ func (p *process) TruncateLog(sequence gtid.Sequence) {
 // Publish implements protocol.Effects.
 func (p *process) Publish(progress shard.Progress, state protocol.FeedState) {
 	p.checker.checkProgress(p, &progress)
+	p.checker.checkCurrentAt(p, &state)
 	p.progress, p.feedState = progress, state
 	if len(p.requests) > 0 {
 		p.clients.releaseReplies(p)

@@ -200,15 +200,29 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 	}
 }
 
-func TestCorrectedClockRestoresStalenessBound(t *testing.T) {
+func TestStalenessIgnoresWallClockOfPrimary(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.primary.clockOffset += time.Hour
-		s.runFor(time.Second)
-		s.primary.clockOffset -= time.Hour
-		s.runFor(time.Second)
-		for _, n := range s.nodes {
-			age := s.primary.getWallTime().Sub(n.getStatus().CurrentAt)
-			s.expect(age >= 0 && age < time.Second, "node="+n.id+" was current within the last second, not age="+age.String()+" ago")
+		for _, offset := range []time.Duration{time.Hour, -15 * time.Second, 0} {
+			s.primary.clockOffset = offset
+			s.runFor(2 * time.Second)
+			for _, n := range s.nodes {
+				age := n.getWallTime().Sub(n.getStatus().CurrentAt)
+				s.expect(age >= 0 && age < time.Second, "node="+n.id+" was current within the last second, not age="+age.String()+" ago")
+			}
 		}
 	})
+}
+
+func TestVoterBeyondRetentionWaitsOnceForUnreachableNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
+			n.die()
+		}
+		s.runFor(5 * time.Second)
+		voter.revive()
+		s.waitUntilBooted(voter)
+		s.runFor(1500 * time.Millisecond)
+		s.expect(s.statistics[string(shard.EventRebuild)] == 1, "the voter has requested a snapshot")
+	}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
 }

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// idleAfter is how long after its last frame a replica counts as idle.
+const idleAfter = time.Second
+
+// getLag returns how far the stored state trails the primary: the same bound, on
+// this node's monotonic clock, that decides whether a read is stale (T7).
+func (i *instance) getLag(status shard.Status) time.Duration {
+	if status.Role == shard.RolePrimary {
+		return 0
+	}
+	currentAt, uptime := i.executor.Progress().CurrentAt, time.Since(i.startedAt)
+	if currentAt.IsZero() {
+		// The state is older than the process, so only its last frame's time tells its age.
+		if frameTime := i.applier.frameTime.Load(); frameTime != 0 {
+			return max(uptime, time.Since(time.Unix(0, frameTime))+status.PrimaryClockOffset)
+		}
+		return uptime
+	}
+	lag := time.Since(currentAt)
+	isIdle := i.engine.AppliedSequence() >= status.Commit && uptime-time.Duration(i.applier.appliedAt.Load()) >= idleAfter
+	if isIdle && lag < idleAfter {
+		return 0 // Without writes, the bound only measures the interval between heartbeats.
+	}
+	return lag
+}

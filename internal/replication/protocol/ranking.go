@@ -1,0 +1,96 @@
+package protocol
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// treeView is all that parent selection knows about the shard.
+type treeView struct {
+	self  shard.Peer
+	peers []shard.Peer // every node of the shard, sorted by ID
+	// primary is the newest primary known, if any. hasHistory is true once there has been one.
+	primary    string
+	hasHistory bool
+	// planned is where the node should stream from. Its parent is empty if there is no such node now (T1).
+	planned source
+	isVoter bool
+	// isVerified is true if the log has matched a primary's history since the process started.
+	isVerified bool
+}
+
+// The ranks of a substitute for the planned parent. Lower is better.
+const (
+	rankNearbyRelay = iota
+	rankNearbyVoter
+	rankPrecedingReader
+	rankDistantVoter
+	rankPrimary
+	rankNearbyNode
+	rankDistantNode
+)
+
+// rankParents orders the other nodes as substitutes for the planned parent:
+// from the tier above, nearby first, and the primary only before the tiers below.
+//
+// A reader tries the readers of its region that precede it by ID before it leaves
+// the region. Without relays, only the first live one then uses the long link.
+func (t treeView) rankParents(random *rand.Rand) []string {
+	getRank := func(peer shard.Peer) int {
+		isNearby, isReader := peer.Region == t.self.Region, t.self.Role == shard.RoleReader
+		switch {
+		case peer.ID == t.primary:
+			return rankPrimary
+		case peer.Role == shard.RoleVoter && isNearby:
+			return rankNearbyVoter
+		case peer.Role == shard.RoleVoter:
+			return rankDistantVoter
+		case !isNearby:
+			return rankDistantNode
+		case isReader && peer.Role == shard.RoleRelay:
+			return rankNearbyRelay
+		case isReader && peer.ID < t.self.ID:
+			return rankPrecedingReader
+		}
+		return rankNearbyNode
+	}
+	return t.rankPeers(random, func(a, b shard.Peer) int {
+		if getRank(a) == rankPrecedingReader && getRank(b) == rankPrecedingReader {
+			return cmp.Compare(a.ID, b.ID)
+		}
+		return cmp.Compare(getRank(a), getRank(b))
+	})
+}
+
+// rankDonors orders the other nodes as sources of a snapshot: nearby first,
+// sparing the voters, and the primary last (T6).
+func (t treeView) rankDonors(random *rand.Rand) []string {
+	getRank := func(peer shard.Peer) int {
+		switch {
+		case peer.ID == t.primary:
+			return 3
+		case peer.Region != t.self.Region:
+			return 2
+		case peer.Role == shard.RoleVoter:
+			return 1
+		}
+		return 0
+	}
+	return t.rankPeers(random, func(a, b shard.Peer) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+// rankPeers sorts the other nodes, undrained ones first. Ties are broken at
+// random, so that the children of a dead parent spread out.
+func (t treeView) rankPeers(random *rand.Rand, compare func(a, b shard.Peer) int) []string {
+	peers := slices.DeleteFunc(slices.Clone(t.peers), func(peer shard.Peer) bool { return peer.ID == t.self.ID })
+	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	slices.SortStableFunc(peers, func(a, b shard.Peer) int { return cmp.Or(compareBools(a.Drained, b.Drained), compare(a, b)) })
+	ids := make([]string, len(peers))
+	for index, peer := range peers {
+		ids[index] = peer.ID
+	}
+	return ids
+}

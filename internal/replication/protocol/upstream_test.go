@@ -1,0 +1,193 @@
+package protocol
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// upstreamScript drives an upstream, and stands in for its Replica and its parents.
+type upstreamScript struct {
+	t        *testing.T
+	upstream upstream
+	tree     treeView
+	now      time.Duration
+	stamp    Stamp
+	// parents holds the parent of each open stream.
+	parents       map[StreamID]string
+	needsSnapshot bool
+}
+
+func newUpstreamScript(t *testing.T, id, plannedParent string) *upstreamScript {
+	peers := []shard.Peer{
+		{ID: "reader1", Role: shard.RoleReader, Region: "east"},
+		{ID: "reader2", Role: shard.RoleReader, Region: "east"},
+		{ID: "reader3", Role: shard.RoleReader, Region: "east"},
+		{ID: "relay1", Role: shard.RoleRelay, Region: "east"},
+		{ID: "relay2", Role: shard.RoleRelay, Region: "west"},
+		{ID: "relay3", Role: shard.RoleRelay, Region: "west"},
+		{ID: "voter1", Role: shard.RoleVoter, Region: "home"},
+		{ID: "voter2", Role: shard.RoleVoter, Region: "home"},
+	}
+	self := peers[slices.IndexFunc(peers, func(peer shard.Peer) bool { return peer.ID == id })]
+	s := &upstreamScript{t: t, parents: map[StreamID]string{}, stamp: Stamp{Epoch: 1}, tree: treeView{
+		self: self, peers: peers, primary: "voter1", hasHistory: true, planned: source{parent: plannedParent},
+		isVoter: self.Role == shard.RoleVoter, isVerified: true,
+	}}
+	s.upstream = upstream{dialer: s, random: rand.New(rand.NewPCG(1, 2))}
+	s.wait(0)
+	return s
+}
+
+func (s *upstreamScript) dialStream(id StreamID, from source) (gtid.Position, Stamp) {
+	s.parents[id] = from.parent
+	return gtid.Position{}, s.stamp
+}
+
+func (s *upstreamScript) closeStream(id StreamID) { delete(s.parents, id) }
+
+func (s *upstreamScript) wait(duration time.Duration) {
+	s.now += duration
+	s.needsSnapshot = s.upstream.advance(s.now, s.tree)
+}
+
+func (s *upstreamScript) findStream(parent string) *stream {
+	s.t.Helper()
+	for id, other := range s.parents {
+		if other == parent {
+			return s.upstream.findStream(id)
+		}
+	}
+	s.t.Fatalf("no stream from parent=%s among %v", parent, s.parents)
+	return nil
+}
+
+// deliver passes a shipment from parent, which is current or as stale as the node.
+func (s *upstreamScript) deliver(parent string, isCurrent bool) {
+	s.t.Helper()
+	stream := s.findStream(parent)
+	if isCurrent {
+		s.stamp.Index++
+		stream.progressAt = s.now
+	}
+	stream.isAccepted, stream.heardAt, stream.stamp = true, s.now, s.stamp
+	s.upstream.considerProbe(s.now, stream, isCurrent)
+	s.wait(0)
+}
+
+func (s *upstreamScript) refuse(reason RefusalReason, parents ...string) {
+	s.t.Helper()
+	for _, parent := range parents {
+		s.upstream.handleRefusal(s.now, s.findStream(parent), reason)
+		s.wait(0)
+	}
+}
+
+func (s *upstreamScript) expectStreams(expected ...string) {
+	s.t.Helper()
+	if actual := slices.Sorted(maps.Values(s.parents)); !slices.Equal(actual, expected) || s.needsSnapshot {
+		s.t.Fatalf("at time=%v streams=%v and needs_snapshot=%t; expected streams=%v", s.now, actual, s.needsSnapshot, expected)
+	}
+}
+
+func TestReparentKeepsOldStreamUntilNewOneDelivers(t *testing.T) {
+	s := newUpstreamScript(t, "reader1", "relay1")
+	s.deliver("relay1", true)
+	s.tree.planned = source{parent: "reader2"}
+	for range 10 {
+		s.wait(parentTimeout / 2)
+		s.deliver("relay1", true)
+		s.refuse(RefusalBehind, "reader2")
+		s.expectStreams("reader2", "relay1")
+	}
+	s.deliver("reader2", true)
+	s.expectStreams("reader2")
+}
+
+func TestReparentNeedsNoNewStampFromRecentParent(t *testing.T) {
+	for _, isRecent := range []bool{false, true} {
+		s := newUpstreamScript(t, "reader1", "relay1")
+		s.deliver("relay1", true)
+		s.tree.planned = source{parent: "reader2"}
+		s.wait(0)
+		if isMoved := s.upstream.considerProbe(s.now, s.findStream("reader2"), isRecent); isMoved != isRecent {
+			t.Errorf("is_moved=%t with is_recent=%t", isMoved, isRecent)
+		}
+	}
+}
+
+func TestReaderLeavesRegionOnlyAfterPrecedingReaders(t *testing.T) {
+	s := newUpstreamScript(t, "reader3", "")
+	s.refuse(RefusalUnavailable, "relay1", "reader1", "reader2", "voter2")
+	s.expectStreams("voter1")
+}
+
+func TestNodeReturnsToPlannedParent(t *testing.T) {
+	s := newUpstreamScript(t, "reader2", "relay1")
+	s.refuse(RefusalUnavailable, "relay1", "relay1")
+	s.deliver("reader1", true)
+	s.expectStreams("reader1")
+	s.wait(reconnectInterval)
+	s.deliver("relay1", true)
+	s.expectStreams("relay1")
+}
+
+func TestStalledParentIsKeptUnlessAnotherIsMoreCurrent(t *testing.T) {
+	s := newUpstreamScript(t, "reader1", "reader2")
+	s.deliver("reader2", true)
+	for s.now < stallTimeout {
+		s.expectStreams("reader2")
+		s.wait(FeedHeartbeatInterval)
+		s.deliver("reader2", false)
+	}
+	for _, expected := range []string{"reader2", "relay1"} {
+		if s.deliver("relay1", expected == "relay1"); s.upstream.current.parent != expected {
+			t.Errorf("parent=%s, expected %s", s.upstream.current.parent, expected)
+		}
+	}
+}
+
+func TestConflictSendsSearchToPrimary(t *testing.T) {
+	s := newUpstreamScript(t, "reader1", "relay1")
+	s.tree.primary = "voter2"
+	s.upstream.recordConflict()
+	s.refuse(RefusalConflict, "relay1")
+	s.expectStreams("voter2")
+}
+
+func TestPurgedFrameIsSoughtEverywhereAtOnce(t *testing.T) {
+	start := func(t *testing.T) *upstreamScript {
+		s := newUpstreamScript(t, "voter2", "voter1")
+		s.refuse(RefusalPurged, "voter1")
+		s.expectStreams("reader1", "reader2", "reader3", "relay1", "relay2", "relay3", "voter1")
+		return s
+	}
+	t.Run("one node has it", func(t *testing.T) {
+		s := start(t)
+		s.refuse(RefusalPurged, "voter1", "relay1")
+		s.deliver("relay2", true)
+		s.expectStreams("relay2")
+	})
+	t.Run("the others are unreachable", func(t *testing.T) {
+		s := start(t)
+		s.refuse(RefusalPurged, "voter1")
+		s.wait(parentTimeout)
+		if donors := s.upstream.rankDonors(s.tree); !s.needsSnapshot || donors[0] != "voter1" {
+			t.Errorf("needs_snapshot=%t with donors=%v; expected a snapshot from voter1", s.needsSnapshot, donors)
+		}
+	})
+}
+
+func TestRelayKeepsStandbyStreamWithinItsRegion(t *testing.T) {
+	s := newUpstreamScript(t, "relay2", "voter2")
+	s.deliver("voter2", true)
+	s.expectStreams("relay3", "voter2")
+	s = newUpstreamScript(t, "relay1", "voter2")
+	s.deliver("voter2", true)
+	s.expectStreams("voter2")
+}
