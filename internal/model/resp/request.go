@@ -16,6 +16,8 @@ const (
 	MaxRequestSize = 8 << 20
 	// MaxArgumentCount is the maximum number of arguments, the command name included.
 	MaxArgumentCount = 1 << 16
+	// MaxUnauthenticatedSize is all that a server buffers of a request before AUTH.
+	MaxUnauthenticatedSize = 32 << 10
 
 	// readBufferSize also bounds the length of a header line and of an inline request.
 	readBufferSize = 16 << 10
@@ -33,6 +35,9 @@ type ProtocolError struct {
 
 // Error returns the text of the error reply, with its ERR prefix.
 func (e *ProtocolError) Error() string { return "ERR Protocol error: " + e.Reason }
+
+// ErrUnauthenticatedSize reports a request beyond MaxUnauthenticatedSize.
+var ErrUnauthenticatedSize = newProtocolError("the request is too large for an unauthenticated connection")
 
 func newProtocolError(format string, values ...any) error {
 	return &ProtocolError{Reason: fmt.Sprintf(format, values...)}

@@ -109,7 +109,7 @@ func TestWaitPrimary(t *testing.T) {
 
 		c.send("CASCADE.WAITPRIMARY 2 60000").socket.Close()
 		synctest.Wait()
-		if count := f.server.countConnections(); count != 0 {
+		if count := f.server.connections.count(); count != 0 {
 			f.t.Errorf("connection_count=%d after the client left, expected 0", count)
 		}
 	})

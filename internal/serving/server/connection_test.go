@@ -26,7 +26,7 @@ func TestDeepPipelineRunsInOrder(t *testing.T) {
 		const requestCount = 30_000
 		resume := f.pauseReplication()
 		c := f.connectWithoutReading().send(slices.Repeat([]string{"INCR {a}"}, requestCount)...)
-		if used := f.server.budget.Used(); used > 2*maxPendingSize {
+		if used := f.server.memory.Used(); used > 2*maxPendingSize {
 			f.t.Errorf("buffer_bytes=%d while nothing commits, expected at most %d", used, 2*maxPendingSize)
 		}
 		// The client reads only after its whole pipeline has run.

@@ -81,8 +81,15 @@ func startServices(t testing.TB, executor *executor.Executor, server *Server, li
 		if err := services.Wait(); err != nil {
 			t.Error(err)
 		}
-		if used := server.budget.Used(); used != 0 || len(server.overdraft)+len(server.storageReaders) != 0 {
-			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no semaphore held", used)
+		if used := server.memory.Used(); used != 0 || server.memory.isOverdrawn.Load() {
+			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no overdraft", used)
+		}
+		for class, queue := range server.scheduler {
+			queue.mutex.Lock()
+			if queue.activeCount != 0 || queue.pendingSize.Load() != 0 {
+				t.Errorf("after shutdown: class=%d has turn_count=%d pending_size=%d", class, queue.activeCount, queue.pendingSize.Load())
+			}
+			queue.mutex.Unlock()
 		}
 	}
 	t.Cleanup(stop)

@@ -31,14 +31,14 @@ func formatLines(namesAndValues ...any) string {
 	return text.String()
 }
 
-func (c *connection) runInfo(operands [][]byte) {
+func runInfo(c *connection, operands [][]byte) {
 	s := c.server
 	progress, applied := s.executor.Progress(), s.options.Engine.Applied().History.Last()
 	sections := []struct{ name, lines string }{
 		{"Server", formatLines("redis_version", compatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
-			"process_id", os.Getpid(), "uptime_in_seconds", int(s.getUptime().Seconds()), "node_id", s.options.NodeID)},
-		{"Clients", formatLines("connected_clients", s.countConnections(), "maxclients", s.options.MaxConnections)},
-		{"Memory", formatLines("mem_clients_normal", s.budget.Used(), "maxmemory_clients", s.options.BufferSize)},
+			"process_id", os.Getpid(), "uptime_in_seconds", int(s.clock.getUptime().Seconds()), "node_id", s.options.NodeID)},
+		{"Clients", formatLines("connected_clients", s.connections.count(), "maxclients", s.connections.limit.Load())},
+		{"Memory", formatLines("mem_clients_normal", s.memory.Used(), "maxmemory_clients", s.options.BufferSize)},
 		// A replica that is catching up still redirects, so clients need not wait for it.
 		{"Persistence", formatLines("loading", 0)},
 		{"Replication", formatLines("role", formatRole(progress.LeaderEpoch != 0, "slave"), "shard", s.options.Shard,
@@ -58,9 +58,9 @@ func (c *connection) runInfo(operands [][]byte) {
 }
 
 // runConfig answers CONFIG GET for the parameters that clients and tools ask about.
-func (c *connection) runConfig(operands [][]byte) {
+func runConfig(c *connection, operands [][]byte) {
 	if !isKeyword(operands[0], "get") || len(operands) < 2 {
-		c.writeSubcommandError("config", operands[0])
+		writeSubcommandError(&c.replies, "config", operands[0])
 		return
 	}
 	var selected []any
@@ -69,7 +69,7 @@ func (c *connection) runConfig(operands [][]byte) {
 		{"appendonly", "yes"},
 		{"cluster-enabled", "yes"},
 		{"databases", "1"},
-		{"maxclients", strconv.Itoa(c.server.options.MaxConnections)},
+		{"maxclients", strconv.FormatInt(c.server.connections.limit.Load(), 10)},
 		{"maxmemory-clients", strconv.Itoa(c.server.options.BufferSize)},
 		{"maxmemory-policy", "noeviction"},
 		{"proto-max-bulk-len", strconv.Itoa(resp.MaxRequestSize)},
@@ -83,5 +83,5 @@ func (c *connection) runConfig(operands [][]byte) {
 		}
 	}
 	c.replies.WriteMap(len(selected) / 2)
-	c.writeValues(selected...)
+	writeValues(&c.replies, selected...)
 }

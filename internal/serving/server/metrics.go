@@ -15,11 +15,11 @@ func newMetrics(server *Server) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "cascade_client_connections",
 		Help: "Open client connections.",
-	}, func() float64 { return float64(server.countConnections()) })
+	}, func() float64 { return float64(server.connections.count()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "cascade_client_buffer_bytes",
 		Help: "Memory that the requests and replies of clients hold.",
-	}, func() float64 { return float64(server.budget.Used()) })
+	}, func() float64 { return float64(server.memory.Used()) })
 	return &metrics{
 		requests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_requests_total",
@@ -28,4 +28,8 @@ func newMetrics(server *Server) *metrics {
 			Name: "cascade_client_connections_closed_total",
 			Help: "Client connections that the server closed."}, []string{"reason"}),
 	}
+}
+
+func (m *metrics) countRefusedConnection() {
+	m.closedConnections.WithLabelValues("max_connections").Inc()
 }

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"io"
 	"sync"
 	"sync/atomic"
 
 	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/executor"
 )
 
@@ -17,6 +19,8 @@ type exchange struct {
 	executor.Group
 	output *output
 	next   *exchange
+	// queue granted the turn in which the group was filled.
+	queue *turnQueue
 	// submittedSize and usesOverlay describe the group when it was submitted.
 	submittedSize int
 	usesOverlay   bool
@@ -27,13 +31,13 @@ type exchange struct {
 
 var exchangePool sync.Pool
 
-func (c *connection) newExchange() *exchange {
+func (o *output) newExchange(stream *executor.Stream, version resp.Version) *exchange {
 	x, ok := exchangePool.Get().(*exchange)
 	if !ok {
 		x = new(exchange)
 		x.OnComplete = func() { x.output.completeExchange(x) }
 	}
-	x.output, x.Stream, x.Memory.Account, x.Replies.Version = &c.output, &c.stream, c.account, c.replies.Version
+	x.output, x.Stream, x.Memory.Account, x.Replies.Version = o, stream, o.account, version
 	return x
 }
 
@@ -54,8 +58,10 @@ func recycleChunk(chunk []byte) []byte {
 // output puts a connection's replies in order. The reader goroutine and the
 // executor add to it, and the writer goroutine takes from it.
 type output struct {
+	socket  io.Writer
 	account *memorybudget.Account
-	// writingSince is when the current write began, on Server.getUptime's clock, or 0.
+	clock   clock
+	// writingSince is when the current write began, on clock, or 0.
 	writingSince atomic.Int64
 
 	mutex sync.Mutex
@@ -71,13 +77,15 @@ type output struct {
 	isClosed bool
 }
 
-func (o *output) initialize(account *memorybudget.Account) {
-	o.account, o.hasChunks.L, o.hasShrunk.L = account, &o.mutex, &o.mutex
+func (o *output) initialize(socket io.Writer, account *memorybudget.Account, clock clock) {
+	o.socket, o.account, o.clock = socket, account, clock
+	o.hasChunks.L, o.hasShrunk.L = &o.mutex, &o.mutex
 }
 
 // addExchange reserves the position of x's replies. Call it before submitting x.
-func (o *output) addExchange(x *exchange) {
-	x.submittedSize, x.usesOverlay = x.Memory.Size(), !x.IsCommittedRead()
+func (o *output) addExchange(x *exchange, queue *turnQueue) {
+	x.queue, x.submittedSize, x.usesOverlay = queue, x.Memory.Size(), !x.IsCommittedRead()
+	queue.addPending(x.submittedSize)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.tail == nil {
@@ -107,6 +115,7 @@ func (o *output) addReplies(replies []byte) []byte {
 
 // completeExchange moves the replies that are now in order to chunks.
 func (o *output) completeExchange(completed *exchange) {
+	completed.queue.addPending(-completed.submittedSize)
 	o.mutex.Lock()
 	completed.isComplete = true
 	for o.head != nil && o.head.isComplete {
@@ -194,22 +203,23 @@ func (o *output) close() {
 	o.hasChunks.Signal()
 }
 
-// writeReplies is the writer goroutine. After a failed write it goes on releasing memory.
-func (c *connection) writeReplies() {
+// writeReplies is the writer goroutine. After a failed write it calls onFailure,
+// and goes on releasing memory.
+func (o *output) writeReplies(onFailure func()) {
 	var err error
-	for chunks := c.output.takeChunks(nil); len(chunks) > 0; chunks = c.output.takeChunks(chunks) {
-		c.output.writingSince.Store(int64(c.server.getUptime()))
+	for chunks := o.takeChunks(nil); len(chunks) > 0; chunks = o.takeChunks(chunks) {
+		o.writingSince.Store(int64(o.clock.getUptime()))
 		for index, chunk := range chunks {
 			if err == nil {
-				if _, err = c.socket.Write(chunk); err != nil {
-					c.abort()
+				if _, err = o.socket.Write(chunk); err != nil {
+					onFailure()
 				}
 			}
-			c.account.Add(-len(chunk))
+			o.account.Add(-len(chunk))
 			if index < len(chunks)-1 {
 				chunks[index] = nil
 			}
 		}
-		c.output.writingSince.Store(0)
+		o.writingSince.Store(0)
 	}
 }

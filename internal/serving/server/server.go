@@ -10,16 +10,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
-	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
@@ -36,14 +31,8 @@ const (
 	DefaultStallTimeout   = time.Second
 )
 
-const (
-	// maxStorageReaders bounds the connections that read storage at once, and
-	// with that both the threads blocked on the disk and the goroutines that
-	// compete with replication for the processors.
-	maxStorageReaders = 128
-	// closeTimeout bounds the wait for a client to take its last replies.
-	closeTimeout = time.Second
-)
+// closeTimeout bounds the wait for a client to take its last replies.
+const closeTimeout = time.Second
 
 // Options configures a Server.
 type Options struct {
@@ -53,6 +42,11 @@ type Options struct {
 	Engine   executor.Engine
 	// Routes returns the current routes, or nil until they are known.
 	Routes func() *metadata.Routes
+	// VerifyRoutes is called when a client is told of another shard's primary. It
+	// must not block, and may be nil.
+	VerifyRoutes func()
+	// GetConnectivity may be nil for a node that is always Connected.
+	GetConnectivity func() Connectivity
 	// Users must authenticate, if there are any.
 	Users          config.Accounts
 	MaxConnections int
@@ -76,18 +70,13 @@ type Server struct {
 	options    Options
 	executor   *executor.Executor
 	metrics    *metrics
-	startedAt  time.Time
+	clock      clock
 	localSpecs []command.Spec
 
-	budget *memorybudget.Budget
-	// overdraft and storageReaders are semaphores.
-	overdraft       chan struct{}
-	storageReaders  chan struct{}
-	evictionLimiter rate.Sometimes
-
-	mutex            sync.Mutex
-	connections      map[*connection]struct{}
-	lastConnectionID int64
+	topology    *topology
+	memory      *memoryPool
+	scheduler   *scheduler
+	connections registry
 }
 
 // New returns a Server. Options that are zero take their defaults.
@@ -98,17 +87,23 @@ func New(options Options) *Server {
 	options.TokenTimeout = cmp.Or(options.TokenTimeout, DefaultTokenTimeout)
 	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{
-		options:         options,
-		executor:        options.Executor,
-		startedAt:       time.Now(),
-		localSpecs:      listLocalSpecs(),
-		budget:          memorybudget.NewBudget(options.BufferSize),
-		overdraft:       make(chan struct{}, 1),
-		storageReaders:  make(chan struct{}, maxStorageReaders),
-		evictionLimiter: rate.Sometimes{Interval: options.StallTimeout / 10},
-		connections:     make(map[*connection]struct{}),
+	if options.VerifyRoutes == nil {
+		options.VerifyRoutes = func() {}
 	}
+	if options.GetConnectivity == nil {
+		options.GetConnectivity = func() Connectivity { return Connected }
+	}
+	s := &Server{
+		options:     options,
+		executor:    options.Executor,
+		clock:       clock{time.Now()},
+		localSpecs:  listLocalSpecs(),
+		scheduler:   newScheduler(),
+		connections: registry{members: make(map[*connection]struct{})},
+	}
+	s.connections.limit.Store(int64(options.MaxConnections))
+	s.topology = &topology{&s.options}
+	s.memory = newMemoryPool(options.BufferSize, options.StallTimeout, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -117,48 +112,31 @@ func New(options Options) *Server {
 // listener, sends the replies that are outstanding, and returns only when no
 // connection uses the engine any more.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	return network.Serve(ctx, listener, s.options.Logger, s.serveSocket)
+	return network.Serve(ctx, boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}, s.options.Logger, s.serveSocket)
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
+	defer s.connections.socketCount.Add(-1)
 	defer socket.Close()
 	c := newConnection(ctx, s, socket)
 	defer c.cancel(nil)
-	if !s.addConnection(c) {
-		s.metrics.closedConnections.WithLabelValues("max_connections").Inc()
+	if !s.connections.add(c) {
+		s.metrics.countRefusedConnection()
 		_ = socket.SetDeadline(time.Now().Add(closeTimeout)) // The connection is closed either way.
 		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
 		return
 	}
-	defer s.removeConnection(c)
+	defer s.connections.remove(c)
 	c.run()
 }
 
-func (s *Server) addConnection(c *connection) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.connections) >= s.options.MaxConnections {
-		return false
-	}
-	s.lastConnectionID++
-	c.id, s.connections[c] = s.lastConnectionID, struct{}{}
-	return true
-}
+// CountSockets returns the number of file descriptors that clients hold.
+func (s *Server) CountSockets() int { return int(s.connections.socketCount.Load()) }
 
-func (s *Server) removeConnection(c *connection) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.connections, c)
-}
-
-func (s *Server) listConnections() []*connection {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.connections))
-}
-
-func (s *Server) countConnections() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.connections)
+// LimitSockets lowers the limit on connections below MaxConnections, if necessary, so
+// that clients hold at most count file descriptors. It closes no connection.
+func (s *Server) LimitSockets(count int) (connectionLimit int) {
+	connectionLimit = max(1, min(s.options.MaxConnections, count-maxRefusalCount))
+	s.connections.limit.Store(int64(connectionLimit))
+	return connectionLimit
 }

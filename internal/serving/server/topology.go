@@ -8,6 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -19,6 +21,50 @@ const (
 	regionPrefix = "region="
 )
 
+// Connectivity says how far a node can vouch for its routes.
+type Connectivity int
+
+const (
+	// Connected is a node that leads its shard or hears from the one that does.
+	Connected Connectivity = iota
+	// ShardUnreachable is a node that has lost its shard, but reaches another.
+	ShardUnreachable
+	// Isolated is a node that reaches no shard.
+	Isolated
+)
+
+// topology is the node's knowledge of who serves which slots.
+type topology struct{ options *Options }
+
+// checkRoutes reports whether routes is known, and otherwise replies.
+func (t *topology) checkRoutes(replies *resp.Writer, routes *metadata.Routes) bool {
+	if routes == nil {
+		t.options.Executor.WriteRefusal(replies, "loading", errorcode.Loading.Sprintf("The node has not yet read the cluster's routes from the store"))
+	}
+	return routes != nil
+}
+
+// findSelf returns the zero NodeSpec if routes is nil or does not list this node.
+func (t *topology) findSelf(routes *metadata.Routes) metadata.NodeSpec {
+	return t.findShardMember(routes, t.options.NodeID)
+}
+
+func (t *topology) findShardMember(routes *metadata.Routes, nodeID string) metadata.NodeSpec {
+	if routes == nil || t.options.Shard >= len(routes.Shards) {
+		return metadata.NodeSpec{}
+	}
+	node, _ := routes.Shards[t.options.Shard].FindNode(nodeID)
+	return node
+}
+
+// findPeerAddress implements executor.Stream.FindAddress.
+func (t *topology) findPeerAddress(nodeID string) string {
+	if nodeID == t.options.NodeID {
+		return ""
+	}
+	return t.findShardMember(t.options.Routes(), nodeID).ClientAddress
+}
+
 // shardView is one shard as a client is told about it.
 type shardView struct {
 	metadata.ShardRoute
@@ -28,10 +74,10 @@ type shardView struct {
 
 // getRoute returns the route of shard. A node learns its own shard's primary from
 // replication, usually before the store's watch reports it.
-func (s *Server) getRoute(routes *metadata.Routes, shard int) metadata.ShardRoute {
+func (t *topology) getRoute(routes *metadata.Routes, shard int) metadata.ShardRoute {
 	route := routes.Shards[shard]
-	if shard == s.options.Shard {
-		if progress := s.executor.Progress(); progress.PrimaryEpoch > route.Epoch {
+	if shard == t.options.Shard {
+		if progress := t.options.Executor.Progress(); progress.PrimaryEpoch > route.Epoch {
 			route.SetPrimary(progress.PrimaryEpoch, progress.Primary)
 		}
 	}
@@ -40,17 +86,24 @@ func (s *Server) getRoute(routes *metadata.Routes, shard int) metadata.ShardRout
 
 // listShards returns the shards that have a primary, each with a few replicas in
 // the client's region. That is the one in its name, or else this node's.
-func (c *connection) listShards(routes *metadata.Routes) []shardView {
-	region := c.server.findSelf(routes).Region
-	if _, rest, ok := strings.Cut(c.name, regionPrefix); ok {
+//
+// A node that has lost its shard has probably been replaced, so it does not name itself.
+func (t *topology) listShards(routes *metadata.Routes, clientName string, clientAddress net.Addr) []shardView {
+	t.options.VerifyRoutes()
+	connectivity := t.options.GetConnectivity()
+	if connectivity == Isolated {
+		return nil
+	}
+	region := t.findSelf(routes).Region
+	if _, rest, ok := strings.Cut(clientName, regionPrefix); ok {
 		region, _, _ = strings.Cut(rest, ",")
 	}
-	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
-	clientHash := xxh3.HashString(host + " " + c.name)
+	host, _, _ := net.SplitHostPort(clientAddress.String())
+	clientHash := xxh3.HashString(host + " " + clientName)
 	var shards []shardView
 	for shard := range routes.Shards {
-		route := c.server.getRoute(routes, shard)
-		if primary, ok := route.FindNode(route.Primary); ok {
+		route := t.getRoute(routes, shard)
+		if primary, ok := route.FindNode(route.Primary); ok && (connectivity == Connected || primary.ID != t.options.NodeID) {
 			members := append([]metadata.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
 			shards = append(shards, shardView{route, members})
 		}

@@ -13,7 +13,7 @@ var largeValue = strings.Repeat("x", 256<<10)
 
 func (f *fixture) checkMemoryBound() {
 	f.t.Helper()
-	if used := f.server.budget.Used(); used > testBufferSize*5/4 {
+	if used := f.server.memory.Used(); used > testBufferSize*5/4 {
 		f.t.Fatalf("buffer_bytes=%d, expected at most about buffer_size=%d", used, testBufferSize)
 	}
 }
@@ -55,8 +55,8 @@ func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 					f.connectWithoutReading().sendBytes(testCase.input)
 					f.checkMemoryBound()
 				}
-				if !f.server.budget.IsUnderPressure() {
-					f.t.Fatalf("buffer_bytes=%d, expected pressure", f.server.budget.Used())
+				if !f.server.memory.IsUnderPressure() {
+					f.t.Fatalf("buffer_bytes=%d, expected pressure", f.server.memory.Used())
 				}
 				healthy.send("EXISTS {a}small").expectReplies("0")
 
@@ -64,7 +64,7 @@ func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 				time.Sleep(memoryTimeoutFactor * DefaultStallTimeout)
 				healthy.expectReplies(largeValue)
 				f.checkMemoryBound()
-				if count := f.server.countConnections(); count > 12 {
+				if count := f.server.connections.count(); count > 12 {
 					f.t.Errorf("connection_count=%d, expected an eviction", count)
 				}
 			})

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	// freeInputSize is the part of an unfinished request that counts as the
+	// connection's fixed overhead. It is also all that a client gets before AUTH.
+	freeInputSize = resp.MaxUnauthenticatedSize
+	// Connections poll for memory, with exponential backoff. Waking thousands of
+	// them on every release would cost most when the node has least to spare.
+	minMemoryPollDelay = time.Millisecond
+	maxMemoryPollDelay = 64 * time.Millisecond
+	// memoryTimeoutFactor times StallTimeout is how long a read waits for memory.
+	memoryTimeoutFactor = 5
+)
+
+// clock is a monotonic clock whose readings fit an atomic integer and are never 0.
+type clock struct{ startedAt time.Time }
+
+func (c clock) getUptime() time.Duration { return time.Since(c.startedAt) + 1 }
+
+// memoryPool is the memory for the requests and replies of all connections.
+type memoryPool struct {
+	*memorybudget.Budget
+	clock        clock
+	stallTimeout time.Duration
+	// isOverdrawn is set while one quota has the overdraft.
+	isOverdrawn atomic.Bool
+	// evict frees memory by disconnecting clients.
+	evict           func()
+	evictionLimiter rate.Sometimes
+}
+
+func newMemoryPool(size int, stallTimeout time.Duration, clock clock, evict func()) *memoryPool {
+	return &memoryPool{
+		Budget: memorybudget.NewBudget(size), clock: clock, stallTimeout: stallTimeout,
+		evict: evict, evictionLimiter: rate.Sometimes{Interval: stallTimeout / 10},
+	}
+}
+
+// poll frees what it can, sleeps for delay, and returns the next delay.
+func (m *memoryPool) poll(delay time.Duration) time.Duration {
+	if m.IsUnderPressure() {
+		m.evictionLimiter.Do(m.evict)
+	}
+	time.Sleep(delay)
+	return min(2*delay, maxMemoryPollDelay)
+}
+
+// retry calls attempt until it does not fail for lack of memory, or a timeout
+// or ctx ends. It calls beforeWait after each such failure.
+func (m *memoryPool) retry(ctx context.Context, attempt func() error, beforeWait func()) error {
+	var deadline time.Duration
+	for delay := minMemoryPollDelay; ; delay = m.poll(delay) {
+		err := attempt()
+		if err == nil || !errors.Is(err, memorybudget.ErrExhausted) {
+			return err
+		}
+		now := m.clock.getUptime()
+		deadline = cmp.Or(deadline, now+memoryTimeoutFactor*m.stallTimeout)
+		if beforeWait(); now >= deadline || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// quota is one connection's share of the memoryPool.
+type quota struct {
+	pool    *memoryPool
+	account *memorybudget.Account
+	// input covers the unfinished request and MULTI's queue.
+	input memorybudget.Reservation
+	// inputWait is the time spent waiting for the client while holding input.
+	inputWait time.Duration
+	// stalledSince is when the client began to delay that input, on the pool's clock, or 0.
+	stalledSince atomic.Int64
+	hasOverdraft bool
+}
+
+func (q *quota) initialize(pool *memoryPool) {
+	q.pool, q.account = pool, pool.NewAccount()
+	q.input.Account = q.account
+}
+
+// reserveInput charges for the unfinished request and the commands queued by MULTI.
+func (q *quota) reserveInput(unfinishedSize, queuedSize int) {
+	// The parser's buffer grows ahead of the bytes, and indexes each argument.
+	const expansionFactor = 2
+	q.input.Resize(max(0, expansionFactor*(unfinishedSize-freeInputSize)) + max(0, queuedSize-freeInputSize))
+}
+
+// releaseInput ends the charge for a finished request. If it reports an overdraft,
+// the caller must wait for the request's reply and then call releaseOverdraft.
+func (q *quota) releaseInput(queuedSize int) (hasOverdraft bool) {
+	if q.input.Size() == 0 || queuedSize > freeInputSize {
+		return false
+	}
+	q.input.Resize(0)
+	q.inputWait = 0
+	return q.hasOverdraft
+}
+
+func (q *quota) releaseOverdraft() {
+	q.hasOverdraft = false
+	q.pool.isOverdrawn.Store(false)
+}
+
+// startInputWait precedes a read from the socket, which may keep memory from others.
+func (q *quota) startInputWait() {
+	if q.input.Size() > 0 {
+		q.stalledSince.Store(int64(max(1, q.pool.clock.getUptime()-q.inputWait)))
+	}
+}
+
+func (q *quota) stopInputWait() {
+	if q.input.Size() > 0 {
+		q.inputWait = q.pool.clock.getUptime() - time.Duration(q.stalledSince.Swap(0))
+	}
+}
+
+// waitForCapacity blocks until the connection may take on more requests, or ctx ends.
+func (q *quota) waitForCapacity(ctx context.Context) error {
+	for delay := minMemoryPollDelay; ctx.Err() == nil && !q.hasCapacity(); {
+		delay = q.pool.poll(delay)
+	}
+	return ctx.Err()
+}
+
+func (q *quota) hasCapacity() bool {
+	outputSize := q.account.Used() - q.input.Size()
+	switch {
+	case outputSize >= q.pool.AccountLimit():
+		return false
+	case !q.pool.IsUnderPressure():
+		return true
+	case outputSize > 0:
+		return false
+	case q.input.Size() == 0:
+		return !q.pool.IsExhausted()
+	}
+	// Unfinished requests can hold the whole budget, and free it only by
+	// finishing. One connection at a time may therefore overdraw.
+	q.hasOverdraft = q.hasOverdraft || q.pool.isOverdrawn.CompareAndSwap(false, true)
+	return q.hasOverdraft
+}
+
+// evictStalledClients ends memory pressure by disconnecting the clients that hold
+// the most memory while they keep the server waiting. Without pressure, a slow
+// client is only slowed down.
+func (s *Server) evictStalledClients() {
+	type candidate struct {
+		*connection
+		size int
+	}
+	var candidates []candidate
+	threshold := int64(s.clock.getUptime() - s.options.StallTimeout)
+	isStalled := func(since int64) bool { return since != 0 && since <= threshold }
+	excessSize := s.memory.Used() - s.options.BufferSize/2
+	for _, c := range s.connections.list() {
+		if c.ctx.Err() != nil {
+			excessSize -= c.quota.account.Used()
+		} else if isStalled(c.output.writingSince.Load()) || isStalled(c.quota.stalledSince.Load()) {
+			candidates = append(candidates, candidate{c, c.quota.account.Used()})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.size, a.size) })
+	for _, evicted := range candidates {
+		if excessSize < 0 {
+			return
+		}
+		excessSize -= evicted.size
+		s.metrics.closedConnections.WithLabelValues("stalled").Inc()
+		s.options.Logger.Warn("disconnected a stalled client under memory pressure",
+			"client_address", evicted.socket.RemoteAddr().String(), "buffer_bytes", evicted.size)
+		evicted.abort()
+	}
+}
