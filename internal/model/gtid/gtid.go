@@ -13,9 +13,6 @@ import (
 // ErrSyntax marks text that is not a valid GTID, GTID set or token.
 var ErrSyntax = errors.New("invalid syntax")
 
-// Epoch numbers the primaries of a shard. Each epoch has at most one.
-type Epoch uint64
-
 // Sequence numbers transactions densely over a shard's whole history, from 1.
 type Sequence uint64
 

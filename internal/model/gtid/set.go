@@ -4,134 +4,188 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strconv"
-	"strings"
 )
 
-// Set is the set of GTIDs in a log: one sequence interval for each epoch,
-// together covering every sequence from 1 to the last. A Set is an immutable
-// value, and the zero Set is empty.
+// RecentEpochCount is the number of epochs that Compact leaves exact.
+const RecentEpochCount = 32
+
+// Set is the set of GTIDs in a log: adjacent sequence intervals that cover
+// every sequence from 1 to the last. A Set is an immutable value, and the zero
+// Set is empty.
+//
+// An interval is exact, and belongs to one epoch, or is a summary of several
+// that Compact has merged. A summary knows only its range of epochs and its
+// last GTID. Contains and CommonPrefix therefore answer what is proven, and
+// MayContain and MaxCommonPrefix what is not excluded. Where the two differ,
+// only the chain hash can decide.
 type Set struct {
-	// ends holds the last GTID of each epoch before last.Epoch, in order.
 	// Keeping last apart lets Extend run without allocation within an epoch.
-	ends []GTID
-	last GTID
+	earlier []interval
+	last    interval
 }
 
-// ParseSet reads a set in the form "1:1-900,4:901-2400". Epochs must increase
-// and the intervals must be adjacent, starting at sequence 1.
-func ParseSet(text string) (Set, error) {
-	var set Set
-	if text == "" {
-		return set, nil
-	}
-	for interval := range strings.SplitSeq(text, ",") {
-		firstText, lastText, _ := strings.Cut(interval, "-")
-		first, firstErr := Parse(firstText)
-		last, lastErr := strconv.ParseUint(lastText, 10, 63)
-		if firstErr != nil || lastErr != nil || first.Epoch <= set.last.Epoch ||
-			first.Sequence != set.last.Sequence+1 || Sequence(last) < first.Sequence {
-			return Set{}, fmt.Errorf("parse gtid_set interval=%.64q: %w: expected epoch:first-last with epoch > %d and last >= first = %d",
-				interval, ErrSyntax, set.last.Epoch, set.last.Sequence+1)
-		}
-		if set.last.Sequence > 0 {
-			set.ends = append(set.ends, set.last)
-		}
-		set.last = GTID{first.Epoch, Sequence(last)}
-	}
-	return set, nil
+// interval holds the sequences after the previous interval's, up to end.
+type interval struct {
+	firstEpoch Epoch
+	end        GTID
 }
+
+func (i interval) isExact() bool { return i.firstEpoch == i.end.Epoch }
 
 // Last returns the highest GTID, or the zero GTID for an empty set.
-func (s Set) Last() GTID { return s.last }
+func (s Set) Last() GTID { return s.last.end }
 
 // Extend returns s with every sequence up to last.Sequence added in
 // last.Epoch. It panics unless last follows s.Last().
 func (s Set) Extend(last GTID) Set {
-	if last.Epoch < s.last.Epoch || last.Sequence <= s.last.Sequence {
+	if last.Epoch < s.Last().Epoch || last.Sequence <= s.Last().Sequence {
 		panic(fmt.Sprintf("extend gtid_set=%s with gtid=%s, which does not follow it", s, last))
 	}
-	if last.Epoch > s.last.Epoch && s.last.Sequence > 0 {
-		s.ends = append(slices.Clip(s.ends), s.last)
+	if last.Epoch > s.last.firstEpoch && s.Last().Sequence > 0 {
+		s.earlier = append(slices.Clip(s.earlier), s.last)
 	}
-	s.last = last
+	s.last = interval{last.Epoch, last}
 	return s
 }
 
-// EpochAt returns the epoch of sequence, or 0 if the set lacks that sequence.
-func (s Set) EpochAt(sequence Sequence) Epoch {
-	if sequence == 0 || sequence > s.last.Sequence {
-		return 0
-	}
-	return s.getEnd(s.findInterval(sequence)).Epoch
-}
-
-// Contains reports whether id is in the set. Every set contains the zero GTID.
-func (s Set) Contains(id GTID) bool {
-	return id.Sequence <= s.last.Sequence && s.EpochAt(id.Sequence) == id.Epoch
-}
-
-// Prefix returns the GTIDs of s up to and including sequence.
-func (s Set) Prefix(sequence Sequence) Set {
-	if sequence >= s.last.Sequence {
+// Compact merges all but the last RecentEpochCount intervals into summaries.
+// No summary spans a recovery, so the GTIDs that one lost stay excluded. Builds
+// that support only format version 1 cannot parse the result.
+func (s Set) Compact() Set {
+	oldCount := len(s.earlier) + 1 - RecentEpochCount
+	if oldCount < 2 {
 		return s
 	}
-	if sequence == 0 {
-		return Set{}
+	summaries := []interval{s.earlier[0]}
+	for _, next := range s.earlier[1:oldCount] {
+		if previous := &summaries[len(summaries)-1]; isRecovery(previous.end.Epoch, next.firstEpoch) {
+			summaries = append(summaries, next)
+		} else {
+			previous.end = next.end
+		}
 	}
-	index := s.findInterval(sequence)
-	return Set{s.ends[:index], GTID{s.getEnd(index).Epoch, sequence}}
+	s.earlier = append(summaries, s.earlier[oldCount:]...)
+	return s
 }
 
-// CommonPrefix returns the highest sequence up to which both sets are equal.
-func (s Set) CommonPrefix(other Set) Sequence {
-	var common Sequence
-	for index := range min(len(s.ends), len(other.ends)) + 1 {
-		end, otherEnd := s.getEnd(index), other.getEnd(index)
-		if end.Epoch != otherEnd.Epoch {
-			break
+// EpochAt returns the epoch of sequence, or 0 if the set lacks that sequence or
+// holds it inside a summary.
+func (s Set) EpochAt(sequence Sequence) Epoch {
+	if lowest, highest := s.getEpochRange(sequence); lowest == highest {
+		return lowest
+	}
+	return 0
+}
+
+// Contains reports whether id is certainly in the set. Every set contains the zero GTID.
+func (s Set) Contains(id GTID) bool { return s.MayContain(id) && s.EpochAt(id.Sequence) == id.Epoch }
+
+// MayContain reports whether the set does not exclude id. For a GTID that was
+// committed that is proof, because only a recovery can lose one.
+func (s Set) MayContain(id GTID) bool {
+	lowest, highest := s.getEpochRange(id.Sequence)
+	return id.Sequence <= s.Last().Sequence && lowest <= id.Epoch && id.Epoch <= highest
+}
+
+// HasRecoveryAfter reports whether an operator may have started one of the set's
+// epochs above epoch, and so may have lost writes that epoch had committed.
+func (s Set) HasRecoveryAfter(epoch Epoch) bool {
+	var previous Epoch
+	for index := range len(s.earlier) + 1 {
+		next := s.getInterval(index)
+		if next.firstEpoch > epoch && isRecovery(previous, next.firstEpoch) {
+			return true
 		}
-		common = min(end.Sequence, otherEnd.Sequence)
-		if end != otherEnd {
-			break
+		previous = next.end.Epoch
+	}
+	return false
+}
+
+// Prefix returns the GTIDs of s up to and including sequence. If sequence is
+// inside a summary, it returns only those before the summary.
+func (s Set) Prefix(sequence Sequence) Set {
+	if sequence >= s.Last().Sequence {
+		return s
+	}
+	if epoch := s.EpochAt(sequence); epoch != 0 {
+		return s.Truncate(GTID{epoch, sequence})
+	}
+	if index := s.findInterval(sequence); index > 0 {
+		return s.Truncate(s.earlier[index-1].end)
+	}
+	return Set{}
+}
+
+// Truncate returns the GTIDs of s up to and including last, which the caller
+// knows to be in the log. It panics if s excludes last.
+func (s Set) Truncate(last GTID) Set {
+	if !s.MayContain(last) {
+		panic(fmt.Sprintf("truncate gtid_set=%s to gtid=%s, which it lacks", s, last))
+	}
+	if last.Sequence == 0 {
+		return Set{}
+	}
+	index := s.findInterval(last.Sequence)
+	return Set{s.earlier[:index], interval{s.getInterval(index).firstEpoch, last}}
+}
+
+// CommonPrefix returns the highest sequence up to which both sets are certainly
+// equal. The logs fork there only if MaxCommonPrefix returns the same.
+func (s Set) CommonPrefix(other Set) Sequence {
+	proven, _ := s.compare(other)
+	return proven
+}
+
+// MaxCommonPrefix returns the highest sequence up to which both sets may be equal.
+func (s Set) MaxCommonPrefix(other Set) Sequence {
+	_, possible := s.compare(other)
+	return possible
+}
+
+// compare walks the ranges of sequences in which neither set changes interval.
+// An epoch has one primary, so a common GTID proves the summaries before it equal.
+func (s Set) compare(other Set) (proven, possible Sequence) {
+	mayAgree := func(sequence Sequence) bool {
+		lowest, highest := s.getEpochRange(sequence)
+		otherLowest, otherHighest := other.getEpochRange(sequence)
+		return lowest <= otherHighest && otherLowest <= highest
+	}
+	for possible < min(s.Last().Sequence, other.Last().Sequence) && mayAgree(possible+1) {
+		end := min(s.getInterval(s.findInterval(possible+1)).end.Sequence, other.getInterval(other.findInterval(possible+1)).end.Sequence)
+		if !mayAgree(end) {
+			return proven, end - 1
+		}
+		if possible = end; s.EpochAt(end) != 0 && other.EpochAt(end) != 0 {
+			proven = end
 		}
 	}
-	return common
+	return proven, possible
 }
 
 // Equal reports whether both sets hold the same GTIDs.
-func (s Set) Equal(other Set) bool { return s.last == other.last && slices.Equal(s.ends, other.ends) }
+func (s Set) Equal(other Set) bool {
+	return s.Last() == other.Last() && s.CommonPrefix(other) == s.Last().Sequence
+}
+
+// getEpochRange bounds the epoch of sequence. It returns zeros if the set lacks sequence.
+func (s Set) getEpochRange(sequence Sequence) (lowest, highest Epoch) {
+	if sequence == 0 || sequence > s.Last().Sequence {
+		return 0, 0
+	}
+	found := s.getInterval(s.findInterval(sequence))
+	if sequence == found.end.Sequence {
+		return found.end.Epoch, found.end.Epoch
+	}
+	return found.firstEpoch, found.end.Epoch
+}
 
 func (s Set) findInterval(sequence Sequence) int {
-	return sort.Search(len(s.ends), func(index int) bool { return s.ends[index].Sequence >= sequence })
+	return sort.Search(len(s.earlier), func(index int) bool { return s.earlier[index].end.Sequence >= sequence })
 }
 
-func (s Set) getEnd(index int) GTID {
-	if index < len(s.ends) {
-		return s.ends[index]
+func (s Set) getInterval(index int) interval {
+	if index < len(s.earlier) {
+		return s.earlier[index]
 	}
 	return s.last
-}
-
-func (s Set) String() string {
-	var text []byte
-	for index, first := 0, Sequence(1); first <= s.last.Sequence; index++ {
-		if index > 0 {
-			text = append(text, ',')
-		}
-		end := s.getEnd(index)
-		text = append(GTID{end.Epoch, first}.Append(text), '-')
-		text = strconv.AppendUint(text, uint64(end.Sequence), 10)
-		first = end.Sequence + 1
-	}
-	return string(text)
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (s Set) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Set) UnmarshalText(text []byte) (err error) {
-	*s, err = ParseSet(string(text))
-	return err
 }
