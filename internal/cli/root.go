@@ -8,10 +8,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.com/cascade/internal/base/release"
 )
 
 // Main runs the command in os.Args and returns the process's exit code. The
@@ -32,7 +33,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cascade",
 		Short:         "A replicated payments database that speaks the Redis Cluster protocol",
-		Version:       getVersion(),
+		Version:       release.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -90,22 +91,11 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// version is set by packaging/build. Other builds report their commit.
-var version string
-
-func getVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
-
 // writeJSON prints value in the format of every --json flag.
 func writeJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
+
+func getVersion() string { return release.GetVersion() }

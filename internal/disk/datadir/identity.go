@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/shard"
 )
 
 const machineIDPath = "/etc/machine-id"
@@ -50,7 +51,7 @@ func (l Layout) writeIdentity(identity Identity) error {
 		if err != nil {
 			return err
 		}
-		encoded, err := encodeRecord(identityRecord{identity, fingerprint})
+		encoded, err := encodeRecord(shard.FormatVersion1, identityRecord{identity, fingerprint})
 		if err == nil {
 			_, err = file.Write(encoded)
 		}

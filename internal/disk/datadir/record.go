@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/shard"
 )
 
 // The identity and state files hold one line: "CHECKSUM VERSION JSON". The
 // checksum is the XXH3-64 of the rest of the line, in 16 hexadecimal digits.
-const formatVersion = "1"
+// A state's VERSION is its format version, so that a build which would take the
+// directory's data for damaged stops before it reads any.
 
 var errCorrupt = errors.New("checksum mismatch")
 
@@ -24,9 +27,9 @@ func isMissingOrCorrupt(err error) bool {
 
 func formatChecksum(body []byte) string { return fmt.Sprintf("%016x", xxh3.Hash(body)) }
 
-func encodeRecord(value any) ([]byte, error) {
+func encodeRecord(version shard.FormatVersion, value any) ([]byte, error) {
 	encoded, err := json.Marshal(value)
-	body := append([]byte(formatVersion+" "), encoded...)
+	body := fmt.Appendf(nil, "%d %s", max(version, shard.FormatVersion1), encoded)
 	return fmt.Appendf(nil, "%s %s\n", formatChecksum(body), body), err
 }
 
@@ -40,9 +43,13 @@ func (l Layout) readRecord(name string, value any) error {
 	if string(checksum) != formatChecksum(body) {
 		return fmt.Errorf("read path=%s: %w", l.join(name), errCorrupt)
 	}
-	version, encoded, _ := bytes.Cut(body, []byte(" "))
-	if string(version) != formatVersion {
-		return fmt.Errorf("read path=%s: unsupported format version=%.16q, expected %s", l.join(name), version, formatVersion)
+	versionText, encoded, _ := bytes.Cut(body, []byte(" "))
+	version, err := strconv.Atoi(string(versionText))
+	if err == nil {
+		err = shard.CurrentBuild.CheckFormat("this process", shard.FormatVersion(version))
+	}
+	if err != nil {
+		return fmt.Errorf("read path=%s: unsupported format version: %w", l.join(name), err)
 	}
 	return json.Unmarshal(encoded, value)
 }

@@ -58,6 +58,7 @@ func (d *Directory) loadRecord() error {
 }
 
 func (d *Directory) saveRecord(record stateRecord) error {
+	record.State.FormatVersion = max(record.State.FormatVersion, d.record.State.FormatVersion)
 	for _, name := range stateNames {
 		if err := d.writeStateFile(name, record); err != nil {
 			return fmt.Errorf("save state to path=%s: %w", d.join(name), err)
@@ -70,7 +71,7 @@ func (d *Directory) saveRecord(record stateRecord) error {
 }
 
 func (d *Directory) writeStateFile(name string, record stateRecord) error {
-	encoded, err := encodeRecord(record)
+	encoded, err := encodeRecord(record.State.FormatVersion, record)
 	if err != nil {
 		return err
 	}

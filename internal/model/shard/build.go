@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"net/url"
+	"strconv"
 
 	"example.com/cascade/internal/base/release"
 )
@@ -30,4 +32,16 @@ func (b Build) CheckFormat(process string, active FormatVersion) error {
 			process, b.Version, b.MaxFormatVersion, active)
 	}
 	return nil
+}
+
+// Encode adds the build to the parameters of an HTTP request or response.
+func (b Build) Encode(parameters url.Values) {
+	parameters.Set("build", b.Version)
+	parameters.Set("max_format_version", strconv.Itoa(int(b.MaxFormatVersion)))
+}
+
+// DecodeBuild is the inverse of Encode. Absent parameters mean the first release.
+func DecodeBuild(parameters url.Values) Build {
+	version, _ := strconv.Atoi(parameters.Get("max_format_version"))
+	return Build{parameters.Get("build"), FormatVersion(version)}.ApplyDefaults()
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // maxErrorSize bounds the error message that is read from a donor.
@@ -72,6 +73,7 @@ func (c Client) readLog(ctx context.Context, sessionID string, after gtid.Positi
 
 func (c Client) formatURL(path string, query url.Values) string {
 	all := url.Values{"version": {strconv.Itoa(protocolVersion)}, "cluster_id": {c.ClusterID}, "shard": {strconv.Itoa(c.Shard)}}
+	shard.CurrentBuild.Encode(all)
 	for key, values := range query {
 		all[key] = values
 	}

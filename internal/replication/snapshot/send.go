@@ -172,7 +172,7 @@ func (d *Donor) openCursor(after gtid.Position, commit gtid.Sequence) (*wal.Curs
 		return nil, jsonhttp.Errorf(http.StatusServiceUnavailable, "donor has committed gtid=%s, which is behind position=%s", history.Last(), after)
 	}
 	diverged := jsonhttp.Errorf(http.StatusConflict, "position=%s is not in the donor's history, which ends at gtid=%s", after, history.Last())
-	if !history.Contains(after.GTID) {
+	if after.Sequence > commit || !d.options.Log.History().MayContain(after.GTID) {
 		return nil, diverged
 	}
 	cursor, err := d.options.Log.NewCursor(after.Sequence)

@@ -118,7 +118,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return false
 	}
 	history := r.getView().history
-	if history.Contains(token.GTID) {
+	if history.MayContain(token.GTID) {
 		return true
 	}
 	// An applied frame of a later epoch, or at the token's sequence, decides.
@@ -139,7 +139,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		}
 	}
 	r.getView().history = history
-	if !history.Contains(token.GTID) {
+	if !history.MayContain(token.GTID) {
 		r.refuse("token", errorcode.Generic, "token=%s is not in this shard's history", token)
 		return false
 	}

@@ -33,6 +33,8 @@ type Plan struct {
 	// last and lastTime bound the transactions to restore; a zero lastTime does not.
 	last     gtid.Sequence
 	lastTime time.Time
+	// target is checked against its frame, as the catalog may hold its epoch only in a summary.
+	target gtid.GTID
 	// highestEpoch is the highest of the whole repository.
 	highestEpoch gtid.Epoch
 }
@@ -43,7 +45,7 @@ func (r Repository) PlanRestore(ctx context.Context, target Target) (Plan, error
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Repository: r, lastTime: target.Time}
+	plan := Plan{Repository: r, lastTime: target.Time, target: target.GTID}
 	for _, generation := range catalog.Generations {
 		plan.highestEpoch = max(plan.highestEpoch, generation.End.Position().Epoch)
 	}
@@ -51,7 +53,7 @@ func (r Repository) PlanRestore(ctx context.Context, target Target) (Plan, error
 		generation, isCovered := catalog.FindGeneration(candidate.Generation)
 		plan.Snapshot, plan.Generation, plan.last = candidate, generation, generation.End.Position().Sequence
 		if target.GTID != (gtid.GTID{}) {
-			isCovered, plan.last = isCovered && generation.End.History.Contains(target.GTID), target.GTID.Sequence
+			isCovered, plan.last = isCovered && generation.End.History.MayContain(target.GTID), target.GTID.Sequence
 			if target.IsExclusive {
 				plan.last--
 			}

@@ -86,6 +86,8 @@ func (r *replay) readBatch(contents io.Reader) (batch []frame.Frame, err error) 
 			continue
 		case next.Previous() != r.position:
 			return nil, fmt.Errorf("frame with previous=%s does not follow position=%s", next.Previous(), r.position)
+		case r.position.Sequence < r.plan.target.Sequence && r.plan.target.Sequence <= next.Position().Sequence && next.Epoch() != r.plan.target.Epoch:
+			return nil, fmt.Errorf("%w: the sequence of gtid=%s has epoch=%d", ErrNotCovered, r.plan.target, next.Epoch())
 		case !r.plan.lastTime.IsZero() && next.Time().After(r.plan.lastTime):
 			r.plan.last = r.position.Sequence
 			return batch, nil
