@@ -82,8 +82,8 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 		if err := lifecycle.CheckUnappliedLog(i.log, i.engine.AppliedSequence()); err != nil {
 			return err
 		}
-		err := i.log.Maintain(min(i.engine.Durable(), i.donor.RetainedSequence()))
-		if err = errors.Join(err, i.log.FinalizeDiscards(i.getCommit())); err != nil {
+		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence())
+		if err := lifecycle.MaintainLog(i.log, i.getProgress(), purgeLimit); err != nil {
 			i.Logger.Warn("maintain the log", "error", err)
 		}
 	}

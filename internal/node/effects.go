@@ -90,9 +90,9 @@ func (e effects) SwapShard(record shard.Record) {
 	})
 }
 
-func (e effects) PutWatermarks(watermarks shard.Watermarks) {
+func (e effects) RaiseWatermarks(record shard.Record, watermarks shard.Watermarks) {
 	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, e.i.store.PutWatermarks(ctx, e.i.spec.Shard, watermarks)
+		return struct{}{}, e.i.store.RaiseWatermarks(ctx, e.i.spec.Shard, record, watermarks)
 	})
 }
 

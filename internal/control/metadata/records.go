@@ -84,25 +84,6 @@ func (s *Store) SwapShard(ctx context.Context, shardID int, record shard.Record)
 	return decodeShardRecord(getSwapResult(response), response.Header)
 }
 
-// PutWatermarks replaces the shard's watermarks (D2). A late attempt can
-// restore older ones, which only weakens the check until the next call.
-func (s *Store) PutWatermarks(ctx context.Context, shard int, watermarks shard.Watermarks) error {
-	if _, err := s.run(ctx, clientv3.OpPut(s.formatKey(watermarksPrefix, shard, ""), encode(watermarks))); err != nil {
-		return fmt.Errorf("put watermarks of shard=%d: %w", shard, err)
-	}
-	return nil
-}
-
-// ReadWatermarks returns the shard's watermarks, or nil if there are none.
-func (s *Store) ReadWatermarks(ctx context.Context, shard int) (watermarks shard.Watermarks, err error) {
-	response, err := s.run(ctx, clientv3.OpGet(s.formatKey(watermarksPrefix, shard, "")))
-	if err != nil {
-		return nil, fmt.Errorf("read watermarks of shard=%d: %w", shard, err)
-	}
-	err = decode(getEntry(response, 0), &watermarks)
-	return watermarks, err
-}
-
 func (s *Store) buildPrimaryRoute(shard int, record shard.Record) clientv3.Op {
 	return putIfChanged(s.formatKey(routesPrefix, shard, primaryName), encode(primaryRoute{record.PrimaryEpoch, record.Primary}))
 }

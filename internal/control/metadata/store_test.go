@@ -130,7 +130,7 @@ func TestBootViewAndReplacement(t *testing.T) {
 		t.Errorf("a late SwapBoot returned %+v; expected %+v", late, boot)
 	}
 	watermark := shard.Watermark{Incarnation: "x", Sequence: 7}
-	if err := store.PutWatermarks(t.Context(), 0, shard.Watermarks{"a": watermark}); err != nil {
+	if err := store.RaiseWatermarks(t.Context(), 0, record, shard.Watermarks{"a": watermark}); err != nil {
 		t.Fatal(err)
 	}
 	if view := must(store.ReadBoot(t.Context(), 0, "a")); view.Boot != boot || view.Watermark != watermark || view.Record.Revision != record.Revision {

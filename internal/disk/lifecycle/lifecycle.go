@@ -32,6 +32,16 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 	return log, nil
 }
 
+// MaintainLog purges the log to its retention, but no frame after purgeLimit
+// (T6), and settles discards (F6). It leaves an unverified log whole, because a
+// failover can find a fork only among the retained frames (F3).
+func MaintainLog(log *wal.Log, progress shard.Progress, purgeLimit gtid.Sequence) error {
+	if !progress.Verified {
+		purgeLimit = 0
+	}
+	return errors.Join(log.Maintain(purgeLimit), log.FinalizeDiscards(progress.Commit))
+}
+
 // RestartError stops a replica so that Change can run while the log and the
 // storage are closed, after which a new replica starts in the same process.
 type RestartError struct {

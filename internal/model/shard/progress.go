@@ -36,6 +36,8 @@ type Progress struct {
 	Last, Synced, Commit gtid.Sequence
 	// ConfirmedRound is the highest round confirmed in LeaderEpoch (C5).
 	ConfirmedRound uint64
+	// Verified is true once the log has matched a primary's history since the node started (D4).
+	Verified bool
 	// Readable is true once the node has caught up after its start (D4),
 	// unless it is errant (T4). Reads must also wait until storage has applied
 	// ReadableFrom, the commit sequence at that moment.

@@ -23,11 +23,9 @@ type configurationChange struct {
 // one that the followers allow (A1).
 func (r *Replica) planChange() {
 	l := r.leadership
-	preferred := r.selectConfiguration(func(f *follower) bool { return r.isFitMember(f) && r.isPlannedMember(f.member.ID) })
-	l.needsVoters = !r.isViable(preferred)
-	if l.needsVoters {
-		preferred = r.selectConfiguration(r.isFitMember)
-	}
+	var members []durability.Member
+	members, l.needsVoters = l.policy.selectMembers(r.buildAckSetView())
+	preferred := r.newConfiguration(r.options.ID, members)
 	if l.change != nil || r.attempt != nil || r.record.Epoch != l.epoch || preferred.Equal(l.configuration) || !r.isViable(preferred) {
 		return
 	}
@@ -35,25 +33,38 @@ func (r *Replica) planChange() {
 	l.change.record.Configuration = preferred
 }
 
-// isFitMember reports whether f should be in the ack set, going by its health.
-// A member that merely lags stays: it is still needed to revoke.
-func (r *Replica) isFitMember(f *follower) bool {
+func (r *Replica) buildAckSetView() ackSetView {
 	l := r.leadership
-	if !containsIncarnation(l.configuration.AckSet, f.member) {
-		return r.isCaughtUp(f) && r.hasTailFeed(f.member)
+	view := ackSetView{
+		now: r.now, blockedDuration: r.getBlockedDuration(), primary: r.getMember(),
+		isViable: func(members []durability.Member) bool { return r.isViable(r.newConfiguration(r.options.ID, members)) },
 	}
-	blocked := r.getBlockedDuration()
-	if !r.isReachable(f) {
-		return blocked <= r.options.FailureTimeout && r.now-f.heardAt < removalTimeout
+	for _, peer := range r.plan.Peers {
+		if peer.Role == shard.RoleVoter {
+			view.voterCount++
+		}
 	}
-	return blocked <= slowMemberTimeout || f.synced >= l.probe.last || r.log.Synced() < l.probe.last
+	for _, f := range l.followers {
+		view.followers = append(view.followers, followerHealth{
+			member:     f.member,
+			placement:  r.getPlacement(f.member.ID),
+			isMember:   containsIncarnation(l.configuration.AckSet, f.member),
+			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.member),
+			isAwaited:  f.synced < l.probe.last && r.log.Synced() >= l.probe.last,
+			silence:    r.now - f.heardAt,
+		})
+	}
+	return view
 }
 
-// isPlannedMember reports whether the plan has id streaming from the primary
-// as an undrained voter (T1).
-func (r *Replica) isPlannedMember(id string) bool {
-	peer, _ := r.findPeer(id)
-	return peer.Role == shard.RoleVoter && !peer.Drained && (peer.Parent == "" || peer.Parent == r.options.ID)
+func (r *Replica) getPlacement(id string) placement {
+	switch peer, _ := r.findPeer(id); {
+	case peer.Role != shard.RoleVoter || peer.Drained:
+		return placementExcluded
+	case peer.Parent != "" && peer.Parent != r.options.ID:
+		return placementMoved
+	}
+	return placementDirect
 }
 
 // advanceChange swaps the record once everything committed satisfies the new

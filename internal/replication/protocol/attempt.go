@@ -203,6 +203,11 @@ func (r *Replica) handleLogReport(from string, report LogReport) {
 		a.vetted = from
 		return
 	}
+	if slices.Contains(report.Conflicts, from) {
+		r.report(shard.EventDivergence, a.record.Epoch, "voter=%s cannot read its log to compare it", from)
+		a.excluded, a.vetting = append(a.excluded, from), ""
+		return
+	}
 	r.report(shard.EventDivergence, a.record.Epoch, "the log of voter=%s conflicts with those of %v", from, report.Conflicts)
 	a.excluded, a.vetting = append(a.excluded, a.listDivergentVoters(from, report.Conflicts)...), ""
 }
@@ -283,7 +288,7 @@ func (r *Replica) describeFailover() string {
 			return "waiting for the store to allocate an epoch"
 		}
 		if len(r.attempt.excluded) > 0 {
-			return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict", r.attempt.excluded)
+			return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict or are unreadable", r.attempt.excluded)
 		}
 		voters = listMembers(r.attempt.replies)
 	}

@@ -21,6 +21,8 @@ type candidacy struct {
 	deadline      time.Duration
 	announce      pacer
 	establishedAt time.Duration
+	// lackedHoldersAt is the last time that the holders of the epoch-start frame could not form an ack set.
+	lackedHoldersAt time.Duration
 	// publication is the record to swap in, once the epoch is established.
 	publication *shard.Record
 	swap        pacer
@@ -92,7 +94,7 @@ func (r *Replica) copyChosenLog() {
 		header := frame.Header{Kind: frame.KindEpochStart, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}
 		payload := fmt.Appendf(nil, "%s primary=%s attempt=%s", r.options.Identity, r.options.ID, c.nomination.Record.AttemptID)
 		r.appendFrame(frame.Build(last, header, payload))
-		r.leadership = &leadership{epoch: header.Epoch, epochStart: last.Sequence + 1}
+		r.leadership = &leadership{epoch: header.Epoch, epochStart: last.Sequence + 1, policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout}}
 		r.leadership.probe = r.startProbe()
 		r.isChosen = true
 		r.followLeader(r.options.ID, header.Epoch)
@@ -123,8 +125,15 @@ func (r *Replica) preparePublication() {
 		}
 	}
 	configuration := r.newConfiguration(r.options.ID, members)
+	if !r.isViable(r.selectConfiguration(func(f *follower) bool { return isHolder(f.member) })) {
+		c.lackedHoldersAt = r.now
+	}
 	if !configuration.IsSatisfied(isHolder) && r.now >= c.establishedAt+ackSetWait {
-		configuration.AckSet = slices.DeleteFunc(configuration.AckSet, func(member durability.Member) bool { return !isHolder(member) })
+		// A voter that is catching up may be waiting for this node, and gets as long as A1 would give it.
+		configuration.AckSet = slices.DeleteFunc(configuration.AckSet, func(member durability.Member) bool {
+			f := l.findFollower(member)
+			return !isHolder(member) && (f == nil || r.now > c.lackedHoldersAt+slowMemberTimeout)
+		})
 	}
 	if !configuration.IsSatisfied(isHolder) || !r.isViable(configuration) {
 		return

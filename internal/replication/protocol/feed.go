@@ -50,6 +50,9 @@ func (r *Replica) HandleFeedFailure(id FeedID, reason RefusalReason) {
 
 // HandleFeedClosed reports that a child's connection failed or ended.
 func (r *Replica) HandleFeedClosed(id FeedID) {
+	if f := r.findFeed(id); f != nil && f.Mode == ModeTail && f.isStarted {
+		r.leadership.watermarks = pacer{} // The voter may be about to restart (D2).
+	}
 	r.closeFeeds(func(f *feed) bool { return f.id == id })
 }
 
@@ -129,9 +132,7 @@ func (r *Replica) admitFeed(f *feed) {
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
 			isUrgent = !l.isPublished || containsIncarnation(l.configuration.AckSet, f.Child)
-			if l.findFollower(f.Child) == nil {
-				r.addFollower(f.Child)
-			}
+			r.resetFollower(f.Child)
 		}
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)

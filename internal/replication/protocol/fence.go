@@ -50,18 +50,27 @@ func (r *Replica) getPenalty() CandidatePenalty {
 }
 
 func (r *Replica) handleLogQuery(coordinator string, query LogQuery) {
-	if query.Epoch != r.state.PromisedEpoch || r.truncation != nil {
-		return
+	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil {
+		conflicts := listConflicts(r.options.ID, r.log, query.Witnesses)
+		r.send(coordinator, Message{LogReport: &LogReport{Epoch: query.Epoch, Conflicts: conflicts}})
 	}
-	report := LogReport{Epoch: query.Epoch}
-	for _, witness := range query.Witnesses {
-		if !r.log.History().Contains(witness.Position.GTID) {
+}
+
+// listConflicts returns the witnesses that hold a GTID of owner's log under
+// another hash, or owner alone if its log cannot be read (F3).
+func listConflicts(owner string, log Log, witnesses []Witness) (conflicts []string) {
+	for _, witness := range witnesses {
+		if !log.History().Contains(witness.Position.GTID) {
 			continue
 		}
-		// A purged position cannot be compared, and proves no conflict.
-		if isContained, err := r.log.Contains(witness.Position); err == nil && !isContained {
-			report.Conflicts = append(report.Conflicts, witness.ID)
+		switch isContained, err := log.Contains(witness.Position); {
+		case err != nil && witness.Position.Sequence < log.Base():
+			// Only frames that have matched a primary's history are purged (T6).
+		case err != nil:
+			return []string{owner}
+		case !isContained:
+			conflicts = append(conflicts, witness.ID)
 		}
 	}
-	r.send(coordinator, Message{LogReport: &report})
+	return conflicts
 }

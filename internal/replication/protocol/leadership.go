@@ -20,6 +20,7 @@ type leadership struct {
 	// configuration is the published one. change, if any, is required too (A2).
 	configuration durability.Configuration
 	change        *configurationChange
+	policy        ackSetPolicy
 	// followers holds only progress acknowledged in this epoch (C3).
 	followers []*follower
 
@@ -91,6 +92,10 @@ func (r *Replica) HandleAck(id FeedID, ack Ack) {
 	if feed == nil || feed.Mode != ModeTail || !feed.isStarted {
 		return
 	}
+	if ack.Synced > r.log.Last().Sequence || ack.Round > r.leadership.round {
+		r.HandleFeedClosed(id) // No correct voter acknowledges what was never sent.
+		return
+	}
 	f := r.leadership.findFollower(feed.Child)
 	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
 	f.penalty, f.heardAt = ack.Penalty, r.now
@@ -110,7 +115,7 @@ func (r *Replica) startLeading() {
 	for _, member := range l.configuration.AckSet {
 		// A follower of another incarnation is the newer one, and has a feed.
 		if member.ID != r.options.ID && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == member.ID }) {
-			r.addFollower(member)
+			r.resetFollower(member)
 		}
 	}
 	r.commit = max(r.commit, l.epochStart)
@@ -190,11 +195,15 @@ func (l *leadership) findFollower(member durability.Member) *follower {
 	return nil
 }
 
-// addFollower forgets any other incarnation of the same voter (D3).
-func (r *Replica) addFollower(member durability.Member) {
-	l := r.leadership
+// resetFollower forgets what any incarnation of member has acknowledged, since
+// its disk may have been replaced or rolled back since then (D2, D3).
+func (r *Replica) resetFollower(member durability.Member) {
+	l, heardAt := r.leadership, r.now
+	if known := l.findFollower(member); known != nil {
+		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
+	}
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return f.member.ID == member.ID })
-	l.followers = append(l.followers, &follower{member: member, heardAt: r.now, target: r.startProbe()})
+	l.followers = append(l.followers, &follower{member: member, heardAt: heardAt, target: r.startProbe()})
 }
 
 func (r *Replica) startProbe() probe {
@@ -227,10 +236,14 @@ func (r *Replica) tickLeadership() {
 	}
 	r.planChange()
 	l.requestsFailover = r.shouldRequestFailover()
+	if l.requestsFailover {
+		r.penalizedUntil = r.now + penaltyDuration // Its longer log would get this node elected again.
+	}
 	if l.announce.isDue(r.now, resendInterval) {
 		// A voter that is to leave the ack set needs the news that it may move.
 		r.announce(func(id string) bool {
-			return !r.isPlannedMember(id) || !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == id && r.now-f.heardAt <= 2*resendInterval })
+			return r.getPlacement(id) != placementDirect ||
+				!slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == id && r.now-f.heardAt <= 2*resendInterval })
 		})
 	}
 	if l.watermarks.isDue(r.now, watermarkInterval) {
@@ -287,12 +300,13 @@ func (r *Replica) announce(isSelected func(id string) bool) {
 	}
 }
 
-// publishWatermarks lets a member that restarts from an old disk notice (D2).
+// publishWatermarks lets a voter that restarts from an old disk notice (D2). It
+// includes the followers outside the ack set, which may be added at any time.
 func (r *Replica) publishWatermarks() {
 	watermarks := shard.Watermarks{}
-	for _, member := range r.leadership.configuration.AckSet {
+	for _, member := range r.selectConfiguration(func(*follower) bool { return true }).AckSet {
 		sequence := min(r.getSynced(member), r.commit)
 		watermarks[member.ID] = shard.Watermark{Incarnation: member.Incarnation, Epoch: r.log.History().EpochAt(sequence), Sequence: sequence}
 	}
-	r.effects.PutWatermarks(watermarks)
+	r.effects.RaiseWatermarks(r.record, watermarks)
 }

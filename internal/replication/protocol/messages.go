@@ -66,7 +66,8 @@ type LogQuery struct {
 }
 
 // LogReport names the witnesses that hold a GTID of the queried log under
-// another hash. One side of each such conflict is errant.
+// another hash. One side of each such conflict is errant. A sender that cannot
+// read its log names only itself, and is then not counted.
 type LogReport struct {
 	Epoch     gtid.Epoch
 	Conflicts []string

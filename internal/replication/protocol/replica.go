@@ -57,7 +57,8 @@ type Effects interface {
 	// argument's, and pass the current one to HandleBootRecord or HandleRecord.
 	SwapBoot(shard.BootRecord)
 	SwapShard(shard.Record)
-	PutWatermarks(shard.Watermarks)
+	// RaiseWatermarks merges watermarks into the stored ones, if record is still the current one.
+	RaiseWatermarks(record shard.Record, watermarks shard.Watermarks)
 
 	// OpenStream connects to parent, whose HandleSubscription receives the
 	// subscription. The stream delivers, in order, to HandleShipment and
@@ -250,11 +251,11 @@ func (r *Replica) advance() {
 
 func (r *Replica) dispatch(from string, message Message) {
 	switch {
-	case message.PreVote != nil:
+	case message.PreVote != nil && message.PreVote.Member.ID == from:
 		r.handlePreVote(from, *message.PreVote)
 	case message.Fence != nil:
 		r.handleFence(from, *message.Fence)
-	case message.FenceReply != nil:
+	case message.FenceReply != nil && message.FenceReply.Member.ID == from:
 		r.handleFenceReply(from, *message.FenceReply)
 	case message.LogQuery != nil:
 		r.handleLogQuery(from, *message.LogQuery)

@@ -17,6 +17,7 @@ func (r *Replica) publish() {
 		Last:          r.log.Last().Sequence,
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
+		Verified:      r.isVerified,
 		Readable:      r.isReadable,
 		ReadableFrom:  r.readableFrom,
 		CanDonate:     r.isReadable || r.isChosen,

@@ -13,6 +13,8 @@ import (
 // ones included, and get their replies when the executor would release them (C5).
 type clients struct {
 	*simulation
+	// isStopped ends the load.
+	isStopped  bool
 	writeCount int
 	// acknowledged is the highest sequence that any reply has shown.
 	acknowledged gtid.Sequence
@@ -34,6 +36,9 @@ type request struct {
 }
 
 func (c *clients) sendRequests() {
+	if c.isStopped {
+		return
+	}
 	for _, n := range c.nodes {
 		p := n.getRunningProcess()
 		if p == nil || !p.progress.Accepting {

@@ -52,6 +52,9 @@ func drawConfig(random *rand.Rand) config {
 	return c
 }
 
+// getReparentFloor restates the size below which re-parents do not take the ack set (A1).
+func (c config) getReparentFloor() int { return c.voterCount - 1 }
+
 // listRules returns the rules that the voters can satisfy.
 func (c config) listRules() []durability.Rule {
 	if c.hasRemoteVoter {

@@ -13,6 +13,9 @@ import (
 // windowSize is the number of shipments in flight at which a feed blocks.
 const windowSize = 8
 
+// maxFrameDuration is the longest that one frame occupies a slow link.
+const maxFrameDuration = 400 * time.Millisecond
+
 // connection is a TCP connection that carries one stream.
 type connection struct {
 	child, parent socket
@@ -46,11 +49,13 @@ type packet struct {
 }
 
 // send queues deliver, which the peer's process runs after all earlier packets.
-func (s *socket) send(deliver func()) {
+func (s *socket) send(deliver func()) { s.sendAfter(0, deliver) }
+
+func (s *socket) sendAfter(delay time.Duration, deliver func()) {
 	if s.isClosed || s.peer.isClosed {
 		return
 	}
-	latency := s.node.network.drawLatency(s.node.index, s.peer.node.index)
+	latency := delay + s.node.network.drawLatency(s.node.index, s.peer.node.index)
 	if s.peer.inbox = append(s.peer.inbox, packet{s.node.now + latency, deliver}); len(s.peer.inbox) == 1 {
 		s.node.schedule(latency, s.peer.receive)
 	}
@@ -188,8 +193,17 @@ func (p *process) ship(c *connection) {
 		}
 		c.shippedAt = p.now
 		p.checker.checkShipment(p, c.shipper.Mode, shipment.Frames)
-		c.parent.send(func() { c.child.process.receiveShipment(c, shipment) })
+		c.parent.sendAfter(p.reserveLink(len(shipment.Frames)), func() { c.child.process.receiveShipment(c, shipment) })
 	}
+}
+
+// reserveLink returns how long the node takes to transmit frameCount more frames.
+func (n *node) reserveLink(frameCount int) time.Duration {
+	if n.now >= n.slowLinkUntil {
+		return 0
+	}
+	n.linkIdleAt = min(max(n.linkIdleAt, n.now)+time.Duration(frameCount)*n.drawSkewedDuration(maxFrameDuration), n.slowLinkUntil)
+	return n.linkIdleAt - n.now
 }
 
 func (p *process) receiveShipment(c *connection, shipment protocol.Shipment) {

@@ -44,6 +44,57 @@ func TestOldDiskTakesNewIncarnation(t *testing.T) {
 	}
 }
 
+func TestRemovedVoterKeepsItsWatermark(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		incarnation := voter.incarnation
+		s.captureImage(voter)
+		s.runFor(2 * time.Second)
+		voter.die()
+		s.waitUntilAckSetHas(4)
+		s.requestSwitchover("")
+		s.runFor(2 * time.Second)
+		voter.replaceDisk(voter.image.root, 0)
+		s.expectRecovery()
+		s.expect(voter.incarnation != incarnation, "the voter takes a new incarnation")
+	})
+}
+
+func TestLateRequestLowersNoWatermark(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		incarnation, oldWatermarks := voter.incarnation, s.store.watermarks
+		s.captureImage(voter)
+		s.runFor(2 * time.Second)
+		voter.replaceDisk(voter.image.root, 10*time.Millisecond)
+		s.primary.process.RaiseWatermarks(s.store.record, oldWatermarks)
+		s.primary.die()
+		s.waitUntilBooted(voter)
+		s.expect(voter.incarnation != incarnation, "the voter takes a new incarnation")
+	})
+}
+
+func TestRolledBackVoterCatchesUpBeforeItIsAdded(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.captureImage(voter)
+		s.runFor(100 * time.Millisecond)
+		s.clients.isStopped = true
+		s.waitUntilIdle(s.primary)
+		s.runFor(100 * time.Millisecond)
+		voter.die()
+		s.waitUntilAckSetHas(4)
+		// Only the primary knows what the voter has acknowledged.
+		s.network.cutBothWays(s.primary.index, s.network.getStoreIndex(), 200*time.Millisecond)
+		s.runFor(10 * time.Millisecond)
+		s.store.watermarks = nil
+		voter.replaceDisk(voter.image.root, 0)
+		s.interruptAtEvent(shard.EventBooted, voter.revive, func(*node) { voter.diskStalledUntil = forever })
+		s.runFor(2 * time.Second)
+		s.expect(len(s.store.record.AckSet) == 4, "the voter stays outside the ack set")
+	})
+}
+
 func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]

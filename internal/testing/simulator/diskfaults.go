@@ -58,11 +58,12 @@ func (n *node) restoreOldDisk(duration time.Duration) bool {
 		return false
 	}
 	watermark := n.store.watermarks[n.id]
-	if watermark.Incarnation == n.image.state.Incarnation && !n.image.history.Contains(gtid.GTID{Epoch: watermark.Epoch, Sequence: watermark.Sequence}) {
-		n.pinnedWatermark = watermark
-	} else if n.image.state.BootCounter >= n.store.boots[n.index].BootCounter {
+	isBehindWatermark := watermark.Incarnation == n.image.state.Incarnation &&
+		!n.image.history.Contains(gtid.GTID{Epoch: watermark.Epoch, Sequence: watermark.Sequence})
+	if !isBehindWatermark && n.image.state.BootCounter >= n.store.boots[n.index].BootCounter {
 		return false
 	}
+	n.hasOldDisk = isBehindWatermark
 	n.replaceDisk(n.image.root, duration)
 	return true
 }
@@ -79,11 +80,10 @@ func (n *node) cloneDisk(duration time.Duration) bool {
 }
 
 // flipBit damages a segment before a durable sync marker, which is what makes a
-// frame "known to be synced" in D2. The process may keep running. It spares a
-// forged log, which F3 must be able to read to find the fork.
+// frame "known to be synced" in D2. The process may keep running.
 func (n *node) flipBit(duration time.Duration) bool {
 	directory := n.disk.find(n.getLayout().LogPath())
-	if directory == nil || len(directory.entries) == 0 || n.hasForgedDisk {
+	if directory == nil || len(directory.entries) == 0 {
 		return false
 	}
 	names := directory.listNames()
@@ -104,7 +104,7 @@ func (n *node) flipBit(duration time.Duration) bool {
 
 // forgeFrames mostly leaves it at one voter, since several often block a failover for good.
 func (n *node) forgeFrames(duration time.Duration) bool {
-	if n.pinnedWatermark.Incarnation != "" {
+	if n.hasOldDisk {
 		return false // Frames forged up to the watermark would hide an old disk from D2.
 	}
 	if slices.ContainsFunc(n.listVoters(), func(voter *node) bool { return voter.hasForgedDisk }) && !n.drawChance(0.1) {

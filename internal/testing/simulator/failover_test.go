@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,6 +189,38 @@ func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {
 		s.expectRecovery()
 		s.expect(s.checker.adoptedFrameCount == 0, "the forged frames are not in the history")
 	})
+}
+
+func TestErrantLogIsNotChosenIfItsForkIsHidden(t *testing.T) {
+	for name, hideFork := range map[string]func(errant *node){
+		"beyond_retention": func(*node) {},
+		"unreadable": func(errant *node) {
+			directory := errant.disk.find(errant.getLayout().LogPath())
+			names := directory.listNames()
+			for _, name := range names[:len(names)-4] { // A start verifies the newest segments.
+				segment := directory.entries[name]
+				segment.data = bytes.ReplaceAll(segment.data, []byte("forged"), []byte("FORGED"))
+				segment.durableData = slices.Clone(segment.data)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				errant := s.others[0]
+				errant.kill()
+				s.expect(errant.appendForgedFrames(500, true), "frames can be forged")
+				s.extendLog(s.primary, 10)
+				s.expectWrites()
+				for _, other := range removeNodes(s.nodes, errant) {
+					other.die()
+				}
+				hideFork(errant)
+				errant.start()
+				s.runFor(3 * maintenanceInterval)
+				s.expectRecovery()
+			}, func(c *config) { c.retentionSize = 4096 })
+		})
+	}
 }
 
 func TestErrantLogIsNotChosenAfterShardRestart(t *testing.T) {

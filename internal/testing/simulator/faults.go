@@ -21,6 +21,7 @@ var faults = []fault{
 	{"power_loss", (*node).losePower},
 	{"power_loss_everywhere", (*node).losePowerEverywhere},
 	{"pause", (*node).pause},
+	{"slow_processor", (*node).throttleProcessor},
 	{"clock_jump", func(n *node, duration time.Duration) {
 		n.clockOffset += drawElement(n.random, -600*duration, -duration, duration, 600*duration)
 	}},
@@ -28,6 +29,7 @@ var faults = []fault{
 	{"isolate", (*node).isolate},
 	{"partition", (*node).partition},
 	{"cut_link", func(n *node, duration time.Duration) { n.network.cut(n.index, n.drawNode().index, duration) }},
+	{"slow_link", (*node).throttleLink},
 	{"break_connection", (*node).breakConnection},
 	{"store_link", func(n *node, duration time.Duration) {
 		ends := []int{n.index, n.network.getStoreIndex()}
@@ -113,6 +115,7 @@ func (s *simulation) stopFaults() {
 	s.network.heal()
 	for _, n := range s.nodes {
 		n.diskStalledUntil, n.applyStalledUntil, n.disk.isFull, n.disk.isSyncFailing = 0, 0, false, false
+		n.slowLinkUntil, n.slowProcessorUntil = 0, 0
 		n.pause(0)
 		n.start()
 	}
@@ -128,6 +131,22 @@ func (n *node) losePowerEverywhere(duration time.Duration) {
 	for _, other := range n.nodes {
 		other.losePower(n.drawDuration(0, duration))
 	}
+}
+
+func (n *node) throttleLink(duration time.Duration) { n.slowLinkUntil = n.now + duration }
+
+// throttleProcessor lets the process run only briefly between pauses.
+func (n *node) throttleProcessor(duration time.Duration) {
+	n.slowProcessorUntil = n.now + duration
+	var preempt func()
+	preempt = func() {
+		if n.now < n.slowProcessorUntil {
+			pauseDuration := n.drawSkewedDuration(failureTimeout)
+			n.pause(pauseDuration)
+			n.schedule(pauseDuration+pauseDuration/10, preempt)
+		}
+	}
+	preempt()
 }
 
 // isolate cuts n off from the other nodes, in one direction or both.

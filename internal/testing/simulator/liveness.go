@@ -92,18 +92,25 @@ func (s *simulation) findPlanDeviation() string {
 	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
 		return "the record has an unpublished epoch or another rule than the plan"
 	}
+	floor := s.config.getReparentFloor()
+	if len(record.AckSet) < floor {
+		return fmt.Sprintf("the ack set has fewer than member_count=%d", floor)
+	}
 	for index, peer := range s.store.plan.Peers {
 		status := s.nodes[index].process.replica.GetStatus()
+		member, isMember := record.FindMember(peer.ID)
 		expectedState, expectedParent := shard.StateStreaming, cmp.Or(peer.Parent, record.Primary)
+		if isMember && len(record.AckSet) == floor {
+			expectedParent = record.Primary // A1 keeps this voter from moving.
+		}
 		if peer.ID == record.Primary {
 			expectedState, expectedParent = shard.StateLeading, ""
 		}
 		if status.State != expectedState || status.Parent != expectedParent {
 			return fmt.Sprintf("node=%s is not %s with parent=%s", peer.ID, expectedState, expectedParent)
 		}
-		member, _ := record.FindMember(peer.ID)
 		isExpected := peer.ID == record.Primary || peer.Role == shard.RoleVoter && !peer.Drained && expectedParent == record.Primary
-		if isExpected != (member.Incarnation == status.Durable.Incarnation) || !isExpected && member.ID != "" {
+		if isExpected != (member.Incarnation == status.Durable.Incarnation) || !isExpected && isMember {
 			return fmt.Sprintf("node=%s has ack set membership other than expected=%t", peer.ID, isExpected)
 		}
 	}

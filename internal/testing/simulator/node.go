@@ -23,7 +23,10 @@ type node struct {
 	diskStalledUntil     time.Duration
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
-	clockOffset       time.Duration
+	// Until slowLinkUntil the node's feeds share a link that is next idle at linkIdleAt.
+	slowLinkUntil, linkIdleAt time.Duration
+	slowProcessorUntil        time.Duration
+	clockOffset               time.Duration
 
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
@@ -32,9 +35,8 @@ type node struct {
 	hasForgedDisk, hasFlippedBit bool
 	// image is an earlier copy of the disk.
 	image *diskImage
-	// pinnedWatermark stands in for the store's until the node has booted from
-	// an old disk. If a late write lowered it, the fault would leave D2's model.
-	pinnedWatermark shard.Watermark
+	// hasOldDisk is true from a rollback behind the watermark until the node has booted.
+	hasOldDisk bool
 
 	openedStreamCount int
 }

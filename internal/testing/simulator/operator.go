@@ -76,6 +76,9 @@ func (s *simulation) checkReparenting() {
 	for range 60 {
 		drawElement(s.random, s.nodes...).reparentAtRandom()
 		s.runFor(s.drawSkewedDuration(400 * time.Millisecond))
+		if floor := s.config.getReparentFloor(); len(s.store.record.AckSet) < floor {
+			s.failf("A1", "re-parenting led to %s, expected at least member_count=%d", formatRecord(s.store.record), floor)
+		}
 	}
 	// A frame may wait for one fsync and need another, each with a segment rotation.
 	maxLatency := 4*s.config.regionLatency + 10*s.config.syncLatency

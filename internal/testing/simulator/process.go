@@ -188,14 +188,8 @@ func (p *process) maintainData() error {
 		}
 		p.storage.durable = applied.History.Last().Sequence
 	}
-	limit := p.storage.durable
-	if p.isErrant() {
-		limit = 0 // F3 can find a fork only in the retained log.
-	}
-	for _, err := range []error{p.log.Maintain(limit), p.log.FinalizeDiscards(p.progress.Commit)} {
-		if err != nil {
-			p.tracef(p.id, "maintenance: %v", err)
-		}
+	if err := lifecycle.MaintainLog(p.log, p.progress, p.storage.durable); err != nil {
+		p.tracef(p.id, "maintenance: %v", err)
 	}
 	if base := p.log.Base(); base > p.storage.durable {
 		p.failf("T6", "node=%s purged its log up to sequence=%d, but storage is durable only up to sequence=%d", p.id, base, p.storage.durable)
@@ -231,7 +225,7 @@ func (p *process) Report(event shard.Event) {
 	p.tracef(p.id, "%s epoch=%d %s", event.Kind, event.Epoch, event.Detail)
 	p.statistics[string(event.Kind)]++
 	if event.Kind == shard.EventBooted {
-		p.incarnation, p.pinnedWatermark = p.directory.State().Incarnation, shard.Watermark{}
+		p.incarnation, p.hasOldDisk = p.directory.State().Incarnation, false
 	}
 	if event.Kind == shard.EventErrant {
 		p.destroyedIncarnation = p.incarnation // It answers no more fences (T4).

@@ -97,9 +97,6 @@ func (p *process) requestStore(execute func() (reply func())) {
 func (p *process) ReadBoot() {
 	p.requestStore(func() func() {
 		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id]}
-		if p.pinnedWatermark.Incarnation != "" {
-			view.Watermark = p.pinnedWatermark
-		}
 		return func() { p.replica.HandleBootView(view) }
 	})
 }
@@ -123,7 +120,7 @@ func (p *process) SwapBoot(record shard.BootRecord) {
 // SwapShard implements protocol.Effects.
 func (p *process) SwapShard(record shard.Record) {
 	p.requestStore(func() func() {
-		if p.store.record.Revision == record.Revision && p.store.record.StoreID == record.StoreID {
+		if p.store.isCurrent(record) {
 			p.store.writeRecord(record)
 		}
 		current := p.store.record
@@ -131,13 +128,19 @@ func (p *process) SwapShard(record shard.Record) {
 	})
 }
 
-// PutWatermarks implements protocol.Effects.
-func (p *process) PutWatermarks(watermarks shard.Watermarks) {
+// RaiseWatermarks implements protocol.Effects.
+func (p *process) RaiseWatermarks(record shard.Record, watermarks shard.Watermarks) {
 	p.requestStore(func() func() {
-		p.store.revision++
-		p.store.watermarks = watermarks
+		if p.store.isCurrent(record) {
+			p.store.revision++
+			p.store.watermarks = p.store.watermarks.Merge(watermarks)
+		}
 		return nil
 	})
+}
+
+func (s *store) isCurrent(record shard.Record) bool {
+	return s.record.Revision == record.Revision && s.record.StoreID == record.StoreID
 }
 
 // disconnect cuts every node off from the store for duration.
