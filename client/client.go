@@ -2,7 +2,7 @@
 //
 // It adds three things to valkey-go, which does the pipelining and parsing:
 // retries that never apply a write twice, tokens for reading one's own writes
-// on a replica, and discovery of a new primary as soon as it is published,
+// on a replica, and discovery of a new primary as soon as it is elected,
 // even if the old primary never closes its connections.
 //
 // A Client is safe for concurrent use. Concurrent calls share a few pipelined
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -64,6 +65,7 @@ type Client struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	shards     []*shard
+	clusterID  atomic.Pointer[string]
 
 	mutex              sync.Mutex
 	replicaConnections map[string]*connection // By address.

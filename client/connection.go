@@ -14,9 +14,10 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
-	// pipelineScale is log2 of the number of calls in flight on the
-	// connections to a primary. Further calls wait for a free entry.
-	pipelineScale = 13
+	// A scale is log2 of the number of calls in flight. Further calls wait for a
+	// free entry. These bound it for the connections to one primary.
+	minPipelineScale = 10
+	maxPipelineScale = 13
 	// replicaScale and controlScale are the same for replica reads and for
 	// discovery.
 	replicaScale = 10
@@ -24,6 +25,12 @@ const (
 	// bufferSizePerCall sizes a connection's read and write buffers.
 	bufferSizePerCall = 16
 )
+
+// getPipelineScale falls with the shard count, as each shard's part of the calls
+// does, because valkey-go allocates every entry in advance.
+func (c *Client) getPipelineScale() int {
+	return max(minPipelineScale, maxPipelineScale+1-bits.Len(uint(len(c.shards))))
+}
 
 // connection is a pipelined connection to one node that redials on demand and
 // never re-sends a command.
@@ -95,6 +102,15 @@ func (n *connection) dial(options *Options) (net.Conn, error) {
 	return session, nil
 }
 
+func (n *connection) isOpened() bool {
+	select {
+	case <-n.opened:
+		return true
+	default:
+		return false
+	}
+}
+
 // send pipelines commands and returns one result for each.
 func (n *connection) send(ctx context.Context, commands ...[]string) []Reply {
 	select {
@@ -114,12 +130,14 @@ type connectionPool struct {
 	address     string
 	connections []*connection
 	idle        chan *connection
+	// standby, unless nil, is used in place of connections that are still being opened.
+	standby *connection
 }
 
-func (c *Client) openConnectionPool(address string) *connectionPool {
+func (c *Client) openConnectionPool(address string, standby *connection) *connectionPool {
 	count := c.options.ConnectionCount
-	pool := &connectionPool{address: address, idle: make(chan *connection, count)}
-	scale := max(controlScale, pipelineScale+1-bits.Len(uint(count)))
+	pool := &connectionPool{address: address, idle: make(chan *connection, count), standby: standby}
+	scale := max(controlScale, c.getPipelineScale()+1-bits.Len(uint(count)))
 	for range count {
 		connection := c.openConnection(address, scale)
 		pool.connections = append(pool.connections, connection)
@@ -131,16 +149,24 @@ func (c *Client) openConnectionPool(address string) *connectionPool {
 // send runs commands on the connection that has been idle for longest, or else
 // pipelines them on a random one.
 func (p *connectionPool) send(ctx context.Context, commands ...[]string) []Reply {
+	var chosen *connection
 	select {
-	case connection := <-p.idle:
-		defer func() { p.idle <- connection }()
-		return connection.send(ctx, commands...)
+	case idle := <-p.idle:
+		defer func() { p.idle <- idle }()
+		chosen = idle
 	default:
-		return p.connections[rand.N(len(p.connections))].send(ctx, commands...)
+		chosen = p.connections[rand.N(len(p.connections))]
 	}
+	if p.standby != nil && !chosen.isOpened() {
+		chosen = p.standby
+	}
+	return chosen.send(ctx, commands...)
 }
 
 func (p *connectionPool) close() {
+	if p.standby != nil {
+		p.standby.close()
+	}
 	for _, connection := range p.connections {
 		connection.close()
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,15 +18,6 @@ import (
 )
 
 const (
-	// watcherCount voters are long-polled per shard. Three outlast the loss of
-	// the primary's zone together with one more voter.
-	watcherCount = 3
-	// watchDuration is the timeout of one CASCADE.WAITPRIMARY, and watchGrace
-	// how much later the reply may come before the watcher moves on.
-	watchDuration = 2 * time.Second
-	watchGrace    = time.Second
-	// watchRetryDelay spaces a watcher's attempts after a failure.
-	watchRetryDelay = 50 * time.Millisecond
 	// The member list is refreshed every maxRefreshInterval, and up to once per
 	// minRefreshInterval while requests fail.
 	minRefreshInterval = 500 * time.Millisecond
@@ -41,83 +32,6 @@ type shardDescription struct {
 	epoch      uint64
 	primary    string
 	members    []member
-}
-
-// watchPrimary keeps one CASCADE.WAITPRIMARY outstanding on a node other than
-// the primary, so that a failover is noticed without any timeout.
-func (s *shard) watchPrimary() {
-	lifetime := s.client.lifetime
-	select {
-	case <-s.described:
-	case <-lifetime.Done():
-	}
-	for lifetime.Err() == nil {
-		target, found := s.claimWatchTarget()
-		if !found {
-			wakeup.Sleep(lifetime, watchDuration)
-			continue
-		}
-		err := s.watchMember(target)
-		s.releaseWatchTarget(target)
-		if err != nil {
-			s.recordFailure(target.address)
-			wakeup.Sleep(lifetime, watchRetryDelay)
-		}
-	}
-}
-
-// watchMember long-polls target until it fails or is no longer a good choice.
-func (s *shard) watchMember(target member) error {
-	connection := s.client.openConnection(target.address, controlScale)
-	defer connection.close()
-	timeout := strconv.FormatInt(watchDuration.Milliseconds(), 10)
-	for {
-		ctx, cancel := context.WithTimeout(s.client.lifetime, watchDuration+watchGrace)
-		knownEpoch := strconv.FormatUint(s.route.Load().epoch, 10)
-		fields, err := parseArray(connection.send(ctx, []string{"CASCADE.WAITPRIMARY", knownEpoch, timeout})[0], 3)
-		cancel()
-		if err != nil {
-			return err
-		}
-		shardIndex, shardErr := fields[0].AsInt64()
-		epoch, epochErr := fields[1].AsUint64()
-		address, addressErr := fields[2].ToString()
-		if err := errors.Join(shardErr, epochErr, addressErr); err != nil {
-			return err
-		}
-		if int(shardIndex) != s.index {
-			return fmt.Errorf("address=%s serves shard=%d, expected %d", target.address, shardIndex, s.index)
-		}
-		s.publishPrimary(epoch, address)
-		if address == target.address || !target.isVoter() {
-			return nil
-		}
-	}
-}
-
-// claimWatchTarget picks a member that no other watcher polls. Voters hear of
-// a failover first; the others matter when no voter is left.
-func (s *shard) claimWatchTarget() (member, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	candidates := slices.DeleteFunc(slices.Clone(s.members), func(m member) bool { return s.watched[m.address] })
-	if len(candidates) == 0 {
-		return member{}, false
-	}
-	target := s.chooseMemberLocked(candidates, func(candidate member) int {
-		if candidate.isVoter() {
-			return 0
-		}
-		return 1
-	})
-	s.watched[target.address] = true
-	return target, true
-}
-
-func (s *shard) releaseWatchTarget(target member) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.watched, target.address)
 }
 
 // requestRefresh asks for an early refresh of the member list.
@@ -163,7 +77,17 @@ func (s *shard) applyDescription(description shardDescription) {
 	if s.members == nil {
 		close(s.described)
 	}
-	s.members = description.members
+	s.members, s.voters = description.members, nil
+	for _, member := range s.members {
+		if !member.isVoter() {
+			continue
+		}
+		s.voters = append(s.voters, member.address)
+		if _, isMaintained := s.standbys[member.address]; !isMaintained {
+			s.standbys[member.address] = nil
+			s.client.startGoroutine(func() { s.maintainStandby(member.address) })
+		}
+	}
 }
 
 // describeShard returns the first answer to CASCADE.ROUTE. It asks addresses
@@ -182,11 +106,29 @@ func (c *Client) queryDescription(ctx context.Context, shardIndex int, address s
 	defer cancel()
 	connection := c.openConnection(address, controlScale)
 	defer connection.close()
-	description, err := parseDescription(connection.send(ctx, []string{"CASCADE.ROUTE", strconv.Itoa(shardIndex)})[0])
+	description, err := parseDescription(c.queryOwnCluster(ctx, connection, "CASCADE.ROUTE", strconv.Itoa(shardIndex)))
 	if err != nil {
 		return shardDescription{}, fmt.Errorf("describe shard=%d at address=%s: %w", shardIndex, address, err)
 	}
 	return description, nil
+}
+
+// queryOwnCluster fails if the node belongs to another cluster than the first that
+// stated one, as a node that has taken over a member's address may. Nodes of
+// the first release state none.
+func (c *Client) queryOwnCluster(ctx context.Context, node *connection, command ...string) Reply {
+	replies := node.send(ctx, []string{"INFO", "cluster"}, command)
+	info, err := replies[0].ToString()
+	if err != nil {
+		return valkey.NewErrorResult(err)
+	}
+	if _, rest, isStated := strings.Cut(info, "cluster_id:"); isStated {
+		clusterID, _, _ := strings.Cut(rest, "\r")
+		if c.clusterID.CompareAndSwap(nil, &clusterID); *c.clusterID.Load() != clusterID {
+			return valkey.NewErrorResult(fmt.Errorf("address=%s serves cluster_id=%s, expected %s", node.address, clusterID, *c.clusterID.Load()))
+		}
+	}
+	return replies[1]
 }
 
 func parseDescription(reply Reply) (shardDescription, error) {

@@ -39,6 +39,9 @@ type fakeShard struct {
 	primary   string
 	published chan struct{}
 	paused    map[string]bool
+	// dialDelay is the time that connecting takes, and foreignAddress belongs to another cluster.
+	dialDelay      time.Duration
+	foreignAddress string
 }
 
 // connectToFake returns a client of a new shard whose primary is voter1.
@@ -67,6 +70,12 @@ func (s *fakeShard) publish(primary string) {
 	s.published = make(chan struct{})
 }
 
+func (s *fakeShard) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
 // pause makes nodes keep their connections open and answer nothing.
 func (s *fakeShard) pause(addresses ...string) {
 	s.mutex.Lock()
@@ -77,6 +86,10 @@ func (s *fakeShard) pause(addresses ...string) {
 }
 
 func (s *fakeShard) dial(_ context.Context, address string) (net.Conn, error) {
+	s.mutex.Lock()
+	delay := s.dialDelay
+	s.mutex.Unlock()
+	time.Sleep(delay)
 	clientEnd, serverEnd := net.Pipe()
 	requests := make(chan []string, 1024) // Stands in for the socket buffer.
 	go func() {
@@ -113,8 +126,14 @@ func (s *fakeShard) dial(_ context.Context, address string) (net.Conn, error) {
 func (s *fakeShard) answer(address string, command []string) string {
 	s.mutex.Lock()
 	epoch, primary, published := s.epoch, s.primary, s.published
+	clusterID := "own"
+	if address == s.foreignAddress {
+		clusterID, epoch, primary = "foreign", 1000, address
+	}
 	s.mutex.Unlock()
 	switch command[0] {
+	case "INFO":
+		return "+cluster_id:" + clusterID + "\r\n"
 	case "HELLO":
 		return "%1\r\n+proto\r\n:3\r\n"
 	case "PING":

@@ -97,7 +97,12 @@ func (c *Client) readOnNode(ctx context.Context, address string, token Token, co
 }
 
 func (s *shard) waitForMembers(ctx context.Context) error {
-	s.startDiscovery()
+	select {
+	case <-s.described:
+		return nil
+	default:
+		s.startDiscovery()
+	}
 	select {
 	case <-s.described:
 		return nil

@@ -21,6 +21,13 @@ type route struct {
 	replaced chan struct{}   // Closed when a higher epoch is published.
 }
 
+func (r *route) getAddress() string {
+	if r.primary == nil {
+		return ""
+	}
+	return r.primary.address
+}
+
 // member is a node of a shard.
 type member struct {
 	address, role, region string
@@ -42,7 +49,9 @@ type shard struct {
 	mutex    sync.Mutex
 	members  []member
 	failedAt map[string]time.Time // By address.
-	watched  map[string]bool      // By address.
+	voters   []string             // The addresses of the voters among members.
+	// standbys has an entry, possibly nil, for each address that maintainStandby runs for.
+	standbys map[string]*connection
 }
 
 func newShard(client *Client, index int) *shard {
@@ -52,15 +61,10 @@ func newShard(client *Client, index int) *shard {
 		described:       make(chan struct{}),
 		refreshRequests: wakeup.New(),
 		failedAt:        map[string]time.Time{},
-		watched:         map[string]bool{},
+		standbys:        map[string]*connection{},
 	}
 	s.route.Store(&route{replaced: make(chan struct{})})
-	s.startDiscovery = sync.OnceFunc(func() {
-		client.startGoroutine(s.refreshMembers)
-		for range watcherCount {
-			client.startGoroutine(s.watchPrimary)
-		}
-	})
+	s.startDiscovery = sync.OnceFunc(func() { client.startGoroutine(s.refreshMembers) })
 	return s
 }
 
@@ -73,14 +77,17 @@ func (s *shard) publishPrimary(epoch uint64, address string) {
 	if address == "" || epoch <= previous.epoch {
 		return
 	}
-	s.route.Store(&route{
-		epoch:    epoch,
-		primary:  s.client.openConnectionPool(address),
-		replaced: make(chan struct{}),
-	})
+	next := &route{epoch: epoch, primary: previous.primary, replaced: make(chan struct{})}
+	if address != previous.getAddress() {
+		next.primary = s.client.openConnectionPool(address, s.takeStandbyLocked(address))
+	}
+	s.route.Store(next)
 	close(previous.replaced)
-	if previous.primary != nil {
+	if previous.primary != nil && previous.primary != next.primary {
 		previous.primary.close()
+	}
+	if s.members != nil && !slices.Contains(s.voters, address) {
+		s.requestRefresh()
 	}
 }
 
@@ -95,10 +102,10 @@ func (s *shard) recordFailure(address string) {
 // others; that of the primary comes next.
 func (s *shard) chooseMemberLocked(candidates []member, getCost func(member) int) member {
 	const primaryCost, failureCost = 1 << 8, 1 << 9
-	now, primary := time.Now(), s.route.Load().primary
+	now, primary := time.Now(), s.route.Load().getAddress()
 	getTotalCost := func(candidate member) int {
 		cost := getCost(candidate)
-		if primary != nil && candidate.address == primary.address {
+		if candidate.address == primary {
 			cost += primaryCost
 		}
 		if now.Sub(s.failedAt[candidate.address]) < failurePenalty {

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Every voter succeeds in turn, the first primary included, while connecting is slow.
+func TestBacklogIsResentWithoutConnecting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const electionDuration, backlogCount = 25 * time.Millisecond, 500
+		client, shard := connectToFake(t, Options{}, func(string, []string) string { return okReply })
+		if _, err := client.Transfer(t.Context(), testPayment); err != nil {
+			t.Fatal(err)
+		}
+		shard.update(func() { shard.dialDelay = 100 * time.Millisecond })
+		primary := "voter1:1"
+		for _, successor := range []string{"voter2:1", "voter3:1", "voter4:1", "voter5:1", "voter1:1"} {
+			time.Sleep(time.Second)
+			shard.pause(primary)
+			time.AfterFunc(electionDuration, func() { shard.publish(successor) })
+			start := time.Now()
+			var calls sync.WaitGroup
+			for range backlogCount {
+				calls.Go(func() {
+					if _, err := client.Transfer(t.Context(), testPayment); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			calls.Wait()
+			if elapsed := time.Since(start); elapsed != electionDuration {
+				t.Fatalf("the backlog reached successor=%s after %s, expected %s", successor, elapsed, electionDuration)
+			}
+			shard.update(func() { clear(shard.paused) })
+			primary = successor
+		}
+	})
+}
+
+func TestReelectedPrimaryKeepsItsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, shard := connectToFake(t, Options{}, func(string, []string) string {
+			time.Sleep(time.Second)
+			return okReply
+		})
+		time.AfterFunc(time.Second/2, func() { shard.publish("voter1:1") })
+		if receipt, err := client.Transfer(t.Context(), testPayment); err != nil || receipt.Resent {
+			t.Errorf("Transfer = %+v, %v; expected the reply to the first attempt", receipt, err)
+		}
+	})
+}
+
+func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handle, listRequests := replyInOrder(okReply)
+		client, shard := connectToFake(t, Options{}, handle)
+		shard.update(func() { shard.foreignAddress = "voter2:1" })
+		const paymentCount = 50
+		for range paymentCount {
+			if _, err := client.Transfer(t.Context(), testPayment); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(maxRefreshInterval)
+		}
+		if expected := slices.Repeat([]string{"voter1:1 TRANSFER p{a} x{a} y{a} 5"}, paymentCount); !slices.Equal(listRequests(), expected) {
+			t.Errorf("requests = %q, expected all on voter1", listRequests())
+		}
+	})
+}
