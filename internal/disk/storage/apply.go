@@ -57,7 +57,7 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 		return err
 	}
 	next := *e.current.Load()
-	next.checkpoint, next.sequence = next.checkpoint.Extend(source.Position()), source.Position().Sequence
+	next.checkpoint, next.sequence = source.Extend(next.checkpoint), source.Position().Sequence
 	if err := e.active.applyPayload(payload, &next); err != nil {
 		e.fail(err) // The tables hold part of the frame, which no view shows.
 		return err

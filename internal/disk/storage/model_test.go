@@ -34,7 +34,7 @@ func replayModel(log []frame.Frame, sequence gtid.Sequence) *model {
 }
 
 func (m *model) applyFrame(next frame.Frame) {
-	m.checkpoint = m.checkpoint.Extend(next.Position())
+	m.checkpoint = next.Extend(m.checkpoint)
 	if next.Kind() != frame.KindTransactions {
 		return
 	}

@@ -42,7 +42,7 @@ func newCrashOptions(fileSystem vfs.FS) Options {
 
 func getEnd(frames []frame.Frame) (end gtid.Checkpoint) {
 	for _, f := range frames {
-		end = end.Extend(f.Position())
+		end = f.Extend(end)
 	}
 	return end
 }

@@ -108,7 +108,7 @@ func (l *Log) finalizeDiscard(path string, committed gtid.Set) error {
 		return err
 	}
 	for len(suffix.frames) > 0 && committed.Contains(suffix.frames[0].Position().GTID) {
-		suffix = discard{suffix.base.Extend(suffix.frames[0].Position()), suffix.frames[1:]}
+		suffix = discard{suffix.frames[0].Extend(suffix.base), suffix.frames[1:]}
 	}
 	if len(suffix.frames) > 0 {
 		// Each frame is chained to the first, so excluding that excludes them all.

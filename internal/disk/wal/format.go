@@ -23,6 +23,7 @@ import (
 //	frame record: tag(8) frame
 //	sync marker:  magic(8) tag(8)
 //
+// history is the GTID set as text, then a newline and the configuration if there is one.
 // A tag binds a record to one offset of one segment number. Numbers are never
 // reused, so the old contents of a recycled file are never valid records.
 const (
@@ -71,6 +72,9 @@ type header struct {
 
 func (h header) encode() []byte {
 	history := h.base.History.String()
+	if h.base.Configuration != "" {
+		history += "\n" + h.base.Configuration
+	}
 	encoded := append(make([]byte, fixedHeaderSize, fixedHeaderSize+len(history)), history...)
 	copy(encoded, headerMagic)
 	order.PutUint32(encoded[versionOffset:], formatVersion)
@@ -112,6 +116,8 @@ func readHeader(file io.ReaderAt, number segmentNumber) (header, int64, error) {
 	if parsed.number != number {
 		return header{}, 0, fmt.Errorf("%w: header has number=%d, expected %d", ErrCorrupt, parsed.number, number)
 	}
+	history, configuration, _ := bytes.Cut(history, []byte("\n"))
+	parsed.base.Configuration = string(configuration)
 	if err := parsed.base.History.UnmarshalText(history); err != nil {
 		return header{}, 0, errors.Join(ErrCorrupt, err)
 	}

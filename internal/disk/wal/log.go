@@ -114,6 +114,8 @@ type Log struct {
 	segments []*segment
 	last     gtid.Checkpoint
 	synced   gtid.Checkpoint
+	// replaced lists the configurations that frames after VerifyAfter have replaced, oldest first.
+	replaced []replacedConfiguration
 	// tail holds the newest frames, including every unsynced one.
 	tail         []frame.Frame
 	tailSize     int64
@@ -155,6 +157,27 @@ func (l *Log) History() gtid.Set {
 	return l.last.History
 }
 
+// Checkpoint describes all appended frames.
+func (l *Log) Checkpoint() gtid.Checkpoint {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.last
+}
+
+// ListFramesAfter returns the rest of the log after position, or nil unless
+// those frames are in memory and take at most maxSize bytes.
+func (l *Log) ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frames := l.tail[l.searchTail(position.Sequence):]
+	for _, f := range frames {
+		if maxSize -= len(f); maxSize < 0 || frames[0].Previous() != position {
+			return nil
+		}
+	}
+	return slices.Clone(frames)
+}
+
 // Synced returns the sequence up to which the log is durable.
 func (l *Log) Synced() gtid.Sequence {
 	l.mutex.Lock()
@@ -194,7 +217,7 @@ func (l *Log) Append(f frame.Frame) error {
 	if f.Previous() != l.last.Position() {
 		return fmt.Errorf("append frame with previous=%s to log with last=%s: %w", f.Previous(), l.last.Position(), ErrNotSuccessor)
 	}
-	l.last = l.last.Extend(f.Position())
+	l.extend(f)
 	l.tail = append(l.tail, f)
 	l.tailSize += int64(len(f))
 	l.unsyncedSize += len(f)

@@ -63,6 +63,7 @@ func (l *Log) Maintain(limit gtid.Sequence) error {
 
 func (l *Log) purge(limit gtid.Sequence) error {
 	l.mutex.Lock()
+	l.releaseConfigurations(limit)
 	// A corrupt segment ends the readable log, so it goes with all older ones.
 	excessSize, count := l.sumFileSizes()-l.options.RetentionSize, 0
 	for index := 0; index+1 < len(l.segments) && l.segments[index+1].getBaseSequence() <= limit; index++ {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -197,8 +198,9 @@ func (l *Log) verifySegments() error {
 		next := s.seekPoints[0]
 		l.last, data = s.base, data[min(next.offset, int64(len(data))):]
 		for err == nil && next.position.Sequence < end.Sequence {
-			if _, data, err = next.parseFrame(data); err == nil {
-				l.last = l.last.Extend(next.position)
+			var f frame.Frame
+			if f, data, err = next.parseFrame(data); err == nil {
+				l.extend(f)
 			}
 		}
 		if isNewest && next.containsMarker(data) || !isNewest && next.position != end {

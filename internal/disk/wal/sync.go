@@ -34,7 +34,8 @@ func (l *Log) Truncate(sequence gtid.Sequence) error {
 	if err := cursor.seek(sequence); err != nil && !errors.Is(err, ErrNotFrameBoundary) {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
-	base := gtid.Checkpoint{History: l.History().Prefix(cursor.Position().Sequence), Hash: cursor.Position().Hash}
+	end := cursor.Position()
+	base := gtid.Checkpoint{History: l.History().Prefix(end.Sequence), Hash: end.Hash, Configuration: l.revertConfiguration(end.Sequence)}
 	if err := l.saveDiscard(base, cursor); err != nil {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
@@ -144,7 +145,7 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
 	}
 	l.writer.segment.seekPoints = append(l.writer.segment.seekPoints, seekPoints...)
 	for _, f := range frames {
-		l.synced = l.synced.Extend(f.Position())
+		l.synced = f.Extend(l.synced)
 		l.unsyncedSize -= len(f)
 		l.activity.writtenSize += int64(len(f))
 	}

@@ -4,12 +4,13 @@
 package durability
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
 // Rule says which members of an ack set must hold a frame before it commits.
-// Every rule needs the primary and a second failure domain.
+// Every rule needs two failure domains.
 type Rule string
 
 const (
@@ -49,6 +50,8 @@ type Configuration struct {
 	// AckSet is sorted by ID and holds each ID once.
 	AckSet []Member `json:"ack_set"`
 	Rule   Rule     `json:"rule"`
+	// IsPrimaryOptional lets Majority commit a frame before the primary has synced it.
+	IsPrimaryOptional bool `json:"primary_optional,omitempty"`
 }
 
 // FindMember returns the member of the ack set with the given ID.
@@ -62,23 +65,25 @@ func (c Configuration) FindMember(id string) (Member, bool) {
 
 // Equal reports whether both configurations are the same.
 func (c Configuration) Equal(other Configuration) bool {
-	return c.Primary == other.Primary && c.Rule == other.Rule && slices.Equal(c.AckSet, other.AckSet)
+	return c.Primary == other.Primary && c.Rule == other.Rule && c.IsPrimaryOptional == other.IsPrimaryOptional && slices.Equal(c.AckSet, other.AckSet)
 }
 
 // IsSatisfied reports whether the members for which isHolder returns true
-// satisfy the rule. It is monotone, and false unless the primary is a holder.
+// satisfy the rule. It is monotone.
 func (c Configuration) IsSatisfied(isHolder func(Member) bool) bool {
-	primary, found := c.FindMember(c.Primary)
-	if !found || !isHolder(primary) {
-		return false
-	}
-	holderCount, crossesZone, crossesRegion := 0, false, false
-	for _, member := range c.AckSet {
-		if isHolder(member) {
+	var first *Member
+	holderCount, hasPrimary, crossesZone, crossesRegion := 0, false, false, false
+	for index := range c.AckSet {
+		if member := &c.AckSet[index]; isHolder(*member) {
+			first = cmp.Or(first, member)
 			holderCount++
-			crossesRegion = crossesRegion || member.Region != primary.Region
-			crossesZone = crossesZone || crossesRegion || member.Zone != primary.Zone
+			hasPrimary = hasPrimary || member.ID == c.Primary
+			crossesRegion = crossesRegion || member.Region != first.Region
+			crossesZone = crossesZone || crossesRegion || member.Zone != first.Zone
 		}
+	}
+	if !hasPrimary && !c.IsPrimaryOptional {
+		return false
 	}
 	switch c.Rule {
 	case Majority:
@@ -108,12 +113,28 @@ func (c Configuration) IsRevoked(isFenced func(Member) bool) bool {
 // FindWatermark returns the highest value that members satisfying the rule
 // have all reached, given each member's progress, or 0 if there is none.
 func FindWatermark[T ~uint64](c Configuration, getProgress func(Member) T) T {
+	return findHighest(c.AckSet, getProgress, func(value T) bool {
+		return c.IsSatisfied(func(holder Member) bool { return getProgress(holder) >= value })
+	})
+}
+
+// findHighest returns the highest progress of a member that isAccepted, or 0.
+func findHighest[T ~uint64](members []Member, getProgress func(Member) T, isAccepted func(T) bool) T {
 	var watermark T
-	for _, member := range c.AckSet {
+	for _, member := range members {
 		value := getProgress(member)
-		if value > watermark && c.IsSatisfied(func(holder Member) bool { return getProgress(holder) >= value }) {
+		if value > watermark && isAccepted(value) {
 			watermark = value
 		}
 	}
 	return watermark
+}
+
+// ListIDs returns the ID of each member.
+func ListIDs(members []Member) []string {
+	ids := make([]string, len(members))
+	for index, member := range members {
+		ids[index] = member.ID
+	}
+	return ids
 }

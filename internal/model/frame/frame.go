@@ -72,12 +72,15 @@ type Kind uint8
 const (
 	// KindTransactions holds one write set for each transaction.
 	KindTransactions Kind = iota + 1
-	// KindEpochStart is the first frame of an epoch (F4). It takes one
+	// KindEpochStart is the first frame of an epoch that the store allocated (F4). It takes one
 	// sequence and writes nothing. Its payload names the primary.
 	KindEpochStart
 	// KindChecksum asks every replica for a checksum of its state at this
 	// frame. It takes one sequence and writes nothing.
 	KindChecksum
+	// KindConfiguration holds a durability.Membership (E1). It starts an epoch
+	// or changes the ack set. It takes one sequence and writes nothing.
+	KindConfiguration
 )
 
 // Header holds the fields of a new frame that its predecessor does not imply.
@@ -125,7 +128,7 @@ func ParseSize(encoded []byte) (int, error) {
 		return 0, fmt.Errorf("%w: version=%d, expected %d", ErrCorrupt, version, Version)
 	}
 	f, payloadSize := Frame(encoded), order.Uint32(encoded[payloadSizeOffset:])
-	if payloadSize > MaxPayloadSize || f.Kind() < KindTransactions || f.Kind() > KindChecksum || f.Count() < 1 ||
+	if payloadSize > MaxPayloadSize || f.Kind() < KindTransactions || f.Kind() > KindConfiguration || f.Count() < 1 ||
 		f.FirstSequence() < 1 || f.FirstSequence() > math.MaxInt64/2 || f.Epoch() < max(f.Previous().Epoch, 1) {
 		return 0, fmt.Errorf("%w: header out of range: kind=%d payload_size=%d count=%d epoch=%d previous=%s",
 			ErrCorrupt, f.Kind(), payloadSize, f.Count(), f.Epoch(), f.Previous())
@@ -210,4 +213,14 @@ func (f Frame) Position() gtid.Position {
 		GTID: gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence() + gtid.Sequence(f.Count()) - 1},
 		Hash: order.Uint64(f),
 	}
+}
+
+// Extend returns the checkpoint of the log that ends with f, given the one before f.
+func (f Frame) Extend(checkpoint gtid.Checkpoint) gtid.Checkpoint {
+	position := f.Position()
+	checkpoint.History, checkpoint.Hash = checkpoint.History.Extend(position.GTID), position.Hash
+	if f.Kind() == KindConfiguration {
+		checkpoint.Configuration = string(f.Payload())
+	}
+	return checkpoint
 }

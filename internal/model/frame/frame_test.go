@@ -83,7 +83,7 @@ func TestParseSizeRejectsFieldsOutOfRange(t *testing.T) {
 	for name, edit := range map[string]func([]byte){
 		"newer version":      func(encoded []byte) { encoded[versionOffset] = Version + 1 },
 		"kind zero":          func(encoded []byte) { encoded[kindOffset] = 0 },
-		"unknown kind":       func(encoded []byte) { encoded[kindOffset] = byte(KindChecksum) + 1 },
+		"unknown kind":       func(encoded []byte) { encoded[kindOffset] = byte(KindConfiguration) + 1 },
 		"oversized payload":  func(encoded []byte) { order.PutUint32(encoded[payloadSizeOffset:], MaxPayloadSize+1) },
 		"no transactions":    func(encoded []byte) { order.PutUint32(encoded[countOffset:], 0) },
 		"sequence zero":      func(encoded []byte) { order.PutUint64(encoded[firstSequenceOffset:], 0) },
@@ -131,4 +131,13 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("accepted a frame that ends at %s after %s", parsed.Position(), parsed.Previous())
 		}
 	})
+}
+
+func TestExtendKeepsTheLastConfiguration(t *testing.T) {
+	first := Build(gtid.Position{}, Header{Kind: KindConfiguration, Epoch: 1, Count: 1}, []byte("members"))
+	second := Build(first.Position(), Header{Kind: KindTransactions, Epoch: 4, Count: 3}, []byte("writes"))
+	checkpoint := second.Extend(first.Extend(gtid.Checkpoint{}))
+	if checkpoint.Position() != second.Position() || checkpoint.History.String() != "1:1-1,4:2-4" || checkpoint.Configuration != "members" {
+		t.Errorf("checkpoint=%+v; expected position=%s, gtid_set=1:1-1,4:2-4 and configuration=members", checkpoint, second.Position())
+	}
 }

@@ -60,12 +60,9 @@ func (p Position) String() string { return fmt.Sprintf("%s#%016x", p.GTID, p.Has
 type Checkpoint struct {
 	History Set    `json:"gtid_set"`
 	Hash    uint64 `json:"hash,string"`
+	// Configuration is the payload of the log's last configuration frame, if any (E1).
+	Configuration string `json:"configuration,omitempty"`
 }
 
 // Position returns the end of the checkpoint's last frame.
 func (c Checkpoint) Position() Position { return Position{c.History.Last(), c.Hash} }
-
-// Extend returns the checkpoint of the log after a frame that ends at position.
-func (c Checkpoint) Extend(position Position) Checkpoint {
-	return Checkpoint{c.History.Extend(position.GTID), position.Hash}
-}

@@ -52,14 +52,6 @@ func TestParseToken(t *testing.T) {
 	}
 }
 
-func TestCheckpointExtend(t *testing.T) {
-	first, second := Position{GTID{1, 3}, 0xaa}, Position{GTID{4, 4}, 0xbb}
-	checkpoint := Checkpoint{}.Extend(first).Extend(second)
-	if checkpoint.Position() != second || checkpoint.History.String() != "1:1-3,4:4-4" {
-		t.Errorf("checkpoint has position=%s gtid_set=%s; expected %s and 1:1-3,4:4-4", checkpoint.Position(), checkpoint.History, second)
-	}
-}
-
 // FuzzParseToken covers Parse too, which reads the token's last two fields.
 func FuzzParseToken(f *testing.F) {
 	for _, text := range []string{"7:2:900", "007:02:0", "1:2", "::", "0:1:18446744073709551616"} {

@@ -38,7 +38,7 @@ func (p *process) applyCommitted() {
 	}
 	for _, f := range frames {
 		p.checker.checkApply(p, f)
-		p.storage.applied = p.storage.applied.Extend(f.Position())
+		p.storage.applied = f.Extend(p.storage.applied)
 	}
 }
 

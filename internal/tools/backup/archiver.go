@@ -195,7 +195,7 @@ func (a *Archiver) archiveLog(ctx context.Context, donor Donor) error {
 	}
 	var storeErr error
 	readErr := a.newClient(donor).ReadLog(ctx, extended.End.Position(), func(next frame.Frame) error {
-		pending, extended.End = append(pending, next...), extended.End.Extend(next.Position())
+		pending, extended.End = append(pending, next...), next.Extend(extended.End)
 		extended.CurrentAt = chooseLater(extended.CurrentAt, next.Time())
 		if len(pending) >= maxChunkSize {
 			storeErr = storePending()

@@ -30,9 +30,10 @@ const (
 var Sources = []Source{SourceLog, SourceDiscarded, SourceErrant}
 
 var kindNames = map[frame.Kind]string{
-	frame.KindTransactions: "transaction",
-	frame.KindEpochStart:   "epoch_start",
-	frame.KindChecksum:     "checksum",
+	frame.KindTransactions:  "transaction",
+	frame.KindEpochStart:    "epoch_start",
+	frame.KindConfiguration: "configuration",
+	frame.KindChecksum:      "checksum",
 }
 
 // Transaction is what one GTID names.
@@ -67,7 +68,7 @@ func visitTransactions(f frame.Frame, source Source, filter Filter, visit func(T
 	transaction := Transaction{
 		Source: source, GTID: gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, Time: f.Time().UTC(), Kind: kindNames[f.Kind()],
 	}
-	if f.Kind() == frame.KindEpochStart {
+	if f.Kind() == frame.KindEpochStart || f.Kind() == frame.KindConfiguration {
 		transaction.Primary = f.Payload()
 	}
 	if f.Kind() != frame.KindTransactions {

@@ -39,7 +39,7 @@ func (e *Engine) getState() *state {
 // Apply applies the payload of a frame that ends at last.
 func (e *Engine) Apply(last gtid.GTID, payload []byte) {
 	previous := e.getState()
-	next := &state{maps.Clone(previous.keys), maps.Clone(previous.elements), previous.checkpoint.Extend(gtid.Position{GTID: last})}
+	next := &state{maps.Clone(previous.keys), maps.Clone(previous.elements), gtid.Checkpoint{History: previous.checkpoint.History.Extend(last)}}
 	for writes := writeset.NewIterator(payload); writes.Next(); {
 		key, value := string(writes.Key), string(writes.Value)
 		switch writes.Kind {

@@ -1,0 +1,120 @@
+package durability
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Electors is an odd number of members, so that any two quorums of them share one.
+type Electors []Member
+
+// HasQuorum reports whether isPresent holds for more than half of the electors.
+func (e Electors) HasQuorum(isPresent func(Member) bool) bool {
+	return 2*countMembers(e, isPresent) > len(e)
+}
+
+// ListElectors returns the ack set, less one member of a largest zone if its size
+// is even. That member is the primary if possible, whose loss causes elections.
+func (c Configuration) ListElectors() Electors {
+	if len(c.AckSet)%2 == 1 || len(c.AckSet) == 0 {
+		return c.AckSet
+	}
+	getScore := func(member Member) int {
+		score := 2 * countMembers(c.AckSet, func(other Member) bool { return other.Zone == member.Zone && other.Region == member.Region })
+		if member.ID == c.Primary {
+			score++
+		}
+		return score
+	}
+	excluded := slices.MaxFunc(c.AckSet, func(a, b Member) int { return getScore(a) - getScore(b) })
+	return slices.DeleteFunc(slices.Clone(c.AckSet), func(member Member) bool { return member == excluded })
+}
+
+// Membership is the payload of a configuration frame. A log's last one is in
+// force, whether or not it is committed (E1). It must not be modified.
+type Membership struct {
+	// Epoch is that of the frame.
+	Epoch   gtid.Epoch    `json:"epoch"`
+	Current Configuration `json:"current"`
+	// Previous holds the electors of each configuration that Current is replacing.
+	Previous []Electors `json:"previous,omitempty"`
+}
+
+// ParseMembership reads the result of Encode.
+func ParseMembership(payload string) (membership Membership, err error) {
+	if err := json.Unmarshal([]byte(payload), &membership); err != nil {
+		return Membership{}, fmt.Errorf("parse configuration=%.64q: %w", payload, err)
+	}
+	return membership, nil
+}
+
+// Encode returns the payload of m's frame. identity names the cluster and the
+// shard, so that the chain hashes of different shards never agree.
+func (m Membership) Encode(identity string) []byte {
+	// Strings and integers always encode.
+	payload, _ := json.Marshal(struct {
+		Identity string `json:"identity"`
+		Membership
+	}{identity, m})
+	return payload
+}
+
+// Change returns the membership with which the leader of epoch moves to next.
+// It lists the replaced electors even if they stay the same, because a rule
+// such as CrossZone can be satisfied without a quorum (E2).
+func (m Membership) Change(epoch gtid.Epoch, next Configuration) Membership {
+	previous, replaced := slices.Clip(m.Previous), m.Current.ListElectors()
+	if !slices.ContainsFunc(previous, func(electors Electors) bool { return slices.Equal(electors, replaced) }) {
+		previous = append(previous, replaced)
+	}
+	return Membership{epoch, next, previous}
+}
+
+// Finalize returns the membership that follows m once its frame is committed (E4).
+func (m Membership) Finalize() Membership { return Membership{Epoch: m.Epoch, Current: m.Current} }
+
+// IsSatisfied reports whether holders suffice to commit or to confirm (E3).
+func (m Membership) IsSatisfied(isHolder func(Member) bool) bool {
+	return m.Current.IsSatisfied(isHolder) && m.hasPreviousQuorums(isHolder)
+}
+
+// IsWonBy reports whether voters suffice to replace the primary (E7).
+func (m Membership) IsWonBy(hasVoted func(Member) bool) bool {
+	return m.Current.IsRevoked(hasVoted) && m.Current.ListElectors().HasQuorum(hasVoted) && m.hasPreviousQuorums(hasVoted)
+}
+
+func (m Membership) hasPreviousQuorums(isPresent func(Member) bool) bool {
+	return !slices.ContainsFunc(m.Previous, func(electors Electors) bool { return !electors.HasQuorum(isPresent) })
+}
+
+// ListMembers returns each incarnation that counts, the current ack set first.
+func (m Membership) ListMembers() []Member {
+	members := slices.Clip(m.Current.AckSet)
+	for _, electors := range m.Previous {
+		for _, member := range electors {
+			if !slices.Contains(members, member) {
+				members = append(members, member)
+			}
+		}
+	}
+	return members
+}
+
+// FindJointWatermark is FindWatermark for a membership (E3).
+func FindJointWatermark[T ~uint64](m Membership, getProgress func(Member) T) T {
+	return findHighest(m.ListMembers(), getProgress, func(value T) bool {
+		return m.IsSatisfied(func(holder Member) bool { return getProgress(holder) >= value })
+	})
+}
+
+func countMembers(members []Member, isCounted func(Member) bool) (count int) {
+	for _, member := range members {
+		if isCounted(member) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Origin hands the authority over a shard from the store to the voters' logs.
+// One compare-and-swap of the shard record fixes it (E13).
+type Origin struct {
+	// Epoch is the last that the store allocated. Configuration frames of
+	// earlier epochs are void, and a later Origin replaces this one.
+	Epoch gtid.Epoch `json:"epoch"`
+	// StoreID names the store that held the record.
+	StoreID string `json:"store_id"`
+	// Configuration is in force for a log without a valid configuration frame.
+	Configuration durability.Configuration `json:"configuration"`
+}
+
+// GetMembership returns the membership in force at the end of log (E1).
+func (o Origin) GetMembership(log gtid.Checkpoint) (durability.Membership, error) {
+	if log.Configuration != "" {
+		if membership, err := durability.ParseMembership(log.Configuration); err != nil || membership.Epoch >= o.Epoch {
+			return membership, err
+		}
+	}
+	return durability.Membership{Epoch: o.Epoch, Current: o.Configuration}, nil
+}
+
+// ElectionState is what a node keeps on disk for elections among the voters.
+// It is replaced, never modified.
+type ElectionState struct {
+	Origin Origin `json:"origin"`
+	// Predecessors lists the earlier processes on this disk, oldest first (E10).
+	Predecessors []Predecessor `json:"predecessors,omitempty"`
+	// Marks is what the node has witnessed of all voters (E11).
+	Marks Marks `json:"marks,omitempty"`
+}
+
+// Predecessor is an earlier incarnation, and the disk as its successor found it.
+type Predecessor struct {
+	Incarnation   string     `json:"incarnation"`
+	PromisedEpoch gtid.Epoch `json:"promised_epoch"`
+	Last          gtid.GTID  `json:"last"`
+}
+
+// Covers reports whether the disk had everything that mark proves was on it (E12).
+func (p Predecessor) Covers(mark Mark) bool {
+	if p.PromisedEpoch < mark.Reached.Epoch || p.Last.Compare(mark.Committed) < 0 {
+		return false
+	}
+	// A later epoch may have discarded frames that were acknowledged but not committed.
+	return p.PromisedEpoch > mark.Reached.Epoch || mark.Reached.Sequence == 0 || p.Last.Compare(mark.Reached) >= 0
+}
