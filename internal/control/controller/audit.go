@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,10 @@ import (
 
 const (
 	eventsPrefix = "events/"
-	// maxEventCount is about half a year at a thousand events a day.
+	// electionEventsPrefix keeps the events of routine changes of primary apart, so
+	// that no number of them displaces what an operator did.
+	electionEventsPrefix = "election_events/"
+	// maxEventCount limits each prefix. It is about half a year at a thousand events a day.
 	maxEventCount       = 200_000
 	maxQueuedEventCount = 10_000
 	maxEventDetailSize  = 2000
@@ -28,6 +32,10 @@ const (
 	maxEventLimit     = 10_000
 	eventPageSize     = 1000
 )
+
+var electionEventKinds = []shard.EventKind{
+	shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventDiscarded,
+}
 
 // auditLog keeps events in the store, the newest first in key order.
 type auditLog struct {
@@ -44,8 +52,11 @@ func encodeEvent(event adminapi.Event) metadata.Document {
 	if len(event.Detail) > maxEventDetailSize {
 		event.Detail = strings.ToValidUTF8(event.Detail[:maxEventDetailSize], "") + "..."
 	}
-	value := mustEncode(event)
-	return metadata.Document{Key: fmt.Sprintf("%s%019d-%016x", eventsPrefix, math.MaxInt64-event.Time.UnixNano(), xxh3.Hash(value)), Value: value}
+	prefix, value := eventsPrefix, mustEncode(event)
+	if event.OperationID == "" && slices.Contains(electionEventKinds, shard.EventKind(event.Kind)) {
+		prefix = electionEventsPrefix
+	}
+	return metadata.Document{Key: fmt.Sprintf("%s%019d-%016x", prefix, math.MaxInt64-event.Time.UnixNano(), xxh3.Hash(value)), Value: value}
 }
 
 // mustEncode formats an event or an operation, whose types always encode.
@@ -86,15 +97,30 @@ func (l *auditLog) flush(ctx context.Context) error {
 	return err
 }
 
-func (l *auditLog) prune(ctx context.Context) error {
-	return l.store.TruncateDocuments(ctx, eventsPrefix, maxEventCount)
+func (l *auditLog) prune(ctx context.Context) error { return l.truncate(ctx, maxEventCount) }
+
+func (l *auditLog) truncate(ctx context.Context, keptCount int) error {
+	return errors.Join(l.store.TruncateDocuments(ctx, eventsPrefix, keptCount), l.store.TruncateDocuments(ctx, electionEventsPrefix, keptCount))
 }
 
 // list returns the newest events that match filter, oldest first.
 func (l *auditLog) list(ctx context.Context, filter adminapi.EventFilter) ([]adminapi.Event, error) {
 	events := []adminapi.Event{}
+	for _, prefix := range []string{eventsPrefix, electionEventsPrefix} {
+		matching, err := l.listBelow(ctx, prefix, filter)
+		if err != nil {
+			return nil, err
+		}
+		events = append(events, matching...)
+	}
+	slices.SortStableFunc(events, func(a, b adminapi.Event) int { return a.Time.Compare(b.Time) })
+	return events[max(0, len(events)-filter.Limit):], nil
+}
+
+func (l *auditLog) listBelow(ctx context.Context, prefix string, filter adminapi.EventFilter) ([]adminapi.Event, error) {
+	var events []adminapi.Event
 	for afterKey := ""; len(events) < filter.Limit; {
-		documents, err := l.store.ListDocuments(ctx, eventsPrefix, afterKey, eventPageSize)
+		documents, err := l.store.ListDocuments(ctx, prefix, afterKey, eventPageSize)
 		if err != nil {
 			return nil, err
 		}

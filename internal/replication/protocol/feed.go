@@ -120,7 +120,7 @@ func (r *Replica) admitFeed(f *feed) {
 		compared = min(compared, limit)
 	}
 	switch {
-	case r.log.History().CommonPrefix(f.Log.History) < compared:
+	case r.log.History().MaxCommonPrefix(f.Log.History) < compared: // StartFeed compares the hashes.
 		r.markConflict(f)
 	case child.Sequence > limit:
 		r.deferFeed(f)

@@ -48,8 +48,12 @@ func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 // history may be out of date about epoch's own frames, and a committed frame
 // is never discarded.
 func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
+	common, isKnown := findForkPoint(r.log.History(), history, r.commit, false)
+	return isKnown && r.discardAfter(epoch, common)
+}
+
+func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 	own := r.log.History()
-	common := own.CommonPrefix(history)
 	if r.truncation != nil || common == own.Last().Sequence {
 		return true
 	}
@@ -89,7 +93,8 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	r.raisePromise(refusal.Epoch)
 	// With equal GTIDs the conflict is in the hashes, which no failover explains.
 	isHashConflict := refusal.History.Contains(s.start.GTID)
-	if !isHashConflict && r.discardSuffix(refusal.Epoch, refusal.History) || !refusal.IsConfirmed {
+	common, isKnown := findForkPoint(r.log.History(), refusal.History, r.commit, refusal.IsConfirmed)
+	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) || !refusal.IsConfirmed {
 		return
 	}
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",

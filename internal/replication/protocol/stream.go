@@ -107,7 +107,7 @@ func (r *Replica) acceptFrame(s *stream, f frame.Frame) error {
 	case f.Previous() == last:
 		r.raisePromise(end.Epoch)
 		r.appendFrame(f)
-	case !r.log.History().Contains(end.GTID) || end.Sequence == last.Sequence && end != last:
+	case !r.log.History().MayContain(end.GTID) || end.Sequence == last.Sequence && end != last:
 		r.upstream.recordConflict()
 		return fmt.Errorf("frame=%s conflicts with the log at %s", end, last)
 	}
