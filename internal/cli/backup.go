@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -51,7 +53,7 @@ the AWS credentials file.`,
 	f, flags := &backupFlags{adminFlags: addAdminFlags(command)}, command.Flags()
 	flags.StringVar(&f.location, "to", "", locationUsage)
 	flags.IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`")
-	flags.StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the admin certificate that nodes require (default: the cluster file's)")
+	flags.StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the backup certificate that nodes require (default: the cluster file's)")
 	flags.BoolVar(&f.isFollowing, "follow", false, "keep running until interrupted")
 	flags.DurationVar(&f.options.ArchiveInterval, "archive-interval", 5*time.Second, "how often to archive the log")
 	flags.DurationVar(&f.options.SnapshotInterval, "snapshot-interval", 24*time.Hour, "how often --follow takes a snapshot")
@@ -147,7 +149,11 @@ func (f *backupFlags) newNetwork() (*network.Network, error) {
 		}
 		tlsDirectory = cluster.Security.TLSDirectory
 	}
-	return network.New(network.Options{TLSDirectory: tlsDirectory, Identity: network.AdminIdentity})
+	identity := network.BackupIdentity
+	if _, err := os.Stat(network.NewFiles(tlsDirectory, identity).Key); errors.Is(err, fs.ErrNotExist) {
+		identity = network.AdminIdentity // The first release issued no backup certificate.
+	}
+	return network.New(network.Options{TLSDirectory: tlsDirectory, Identity: identity})
 }
 
 func newBackupListCommand(admin *adminFlags) *cobra.Command {

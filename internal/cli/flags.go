@@ -61,6 +61,7 @@ func (f *adminFlags) loadCluster() (*config.Cluster, error) {
 // client that trusts the cluster's authority and sends the operator's credentials.
 func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, err error) {
 	addresses, authorityFile := f.controllers, cmp.Or(f.authorityFile, os.Getenv(authorityVariable))
+	var clusterID string
 	switch {
 	case f.directory != "":
 		cluster, err := f.loadCluster()
@@ -70,7 +71,7 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 		for _, controller := range cluster.Controllers {
 			addresses = append(addresses, controller.Admin.Address)
 		}
-		authorityFile = f.authorityFile
+		clusterID, authorityFile = cluster.ID, f.authorityFile
 		if authorityFile == "" && cluster.Security.TLSDirectory != "" {
 			authorityFile = network.NewFiles(cluster.Security.TLSDirectory, "").Authority
 		}
@@ -102,7 +103,7 @@ func (f *adminFlags) resolveControllers() (urls []string, client *http.Client, e
 	if err != nil {
 		return nil, nil, err
 	}
-	return urls, &http.Client{Transport: network.WithBasicAuth(httpTransport, operator, password)}, nil
+	return urls, &http.Client{Transport: network.WithBasicAuth(network.WithClusterID(httpTransport, clusterID), operator, password)}, nil
 }
 
 // readPassword tries --password-file, the environment, then the file that

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/tools/provision"
@@ -127,14 +128,28 @@ func (f *initFlags) createClusterFile(path string) error {
 	if parseError != nil {
 		return parseError
 	}
-	return f.layout.BuildCluster().Create(path)
+	cluster := f.layout.BuildCluster()
+	if err := cluster.CheckPlacement(); err != nil {
+		return err
+	}
+	return cluster.Create(path)
 }
 
 // loadSecuredCluster loads the cluster file, after adding a security section if it has none.
 func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) {
 	cluster, err := config.Load(path)
-	if err != nil || !cluster.Security.IsZero() {
-		return cluster, err
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.CheckPlacement(); err != nil {
+		// A cluster that has an authority may be running, and must be able to renew its certificates.
+		if _, statErr := os.Stat(network.NewFiles(cluster.Security.TLSDirectory, "").Authority); statErr != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		fmt.Fprintln(output, "warning:", err)
+	}
+	if !cluster.Security.IsZero() {
+		return cluster, nil
 	}
 	security, err := provision.GenerateSecurity(filepath.Dir(path))
 	if err != nil {

@@ -13,10 +13,11 @@ func newRecoverStoreCommand() *cobra.Command {
 		Short: "Rebuild a lost or restored store from the nodes",
 		Long: `Rebuild the record of each shard that the store lacks, or that its voters refuse.
 It fences every node and continues from the most advanced log, which pauses the
-shard's writes for about one failover. With every voter reachable nothing is lost.`,
+shard's writes for about one failover. It is refused unless the voters prove that
+nothing is lost: all must answer, and those that have restarted must be in one zone.`,
 		Args: cobra.MaximumNArgs(1),
 	}, request, setShard)
-	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without the unreachable voters, although acknowledged writes may be lost")
+	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without that proof, although acknowledged writes may be lost")
 	return command
 }
 

@@ -79,7 +79,10 @@ func (f *serveFlags) prepare(logOutput io.Writer) (prepared serveContext, err er
 	if err != nil {
 		return prepared, fmt.Errorf("%s: %w", f.configPath, err)
 	}
-	options := network.Options{TLSDirectory: prepared.cluster.Security.TLSDirectory, Identity: f.id, Logger: prepared.logger}
+	if err := prepared.cluster.CheckPlacement(); err != nil {
+		prepared.logger.Warn("the cluster file has an unsafe placement", "error", err)
+	}
+	options := network.Options{TLSDirectory: prepared.cluster.Security.TLSDirectory, Identity: f.id, ClusterID: prepared.cluster.ID, Logger: prepared.logger}
 	if f.emulationDirectory != "" {
 		if prepared.emulation, err = emulation.Open(f.emulationDirectory); err != nil {
 			return prepared, err

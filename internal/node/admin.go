@@ -11,7 +11,6 @@ import (
 	"os"
 	"time"
 
-	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
@@ -46,29 +45,6 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// authorizeAdmin lets anyone probe health and any operator account read metrics.
-// Everything else needs a certificate, which monitoring systems therefore do not hold.
-func (n *node) authorizeAdmin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		name, password, _ := request.BasicAuth()
-		_, hasAccount := n.Cluster.Security.Operators.Authenticate(name, password)
-		path := request.URL.Path
-		var err error
-		switch {
-		case path == "/healthz", path == "/readyz", path == "/metrics" && hasAccount:
-		case !n.Network.IsPeer(request):
-			err = jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
-		case request.TLS == nil:
-			err = jsonhttp.CheckHost(request, n.spec.Admin.Address)
-		}
-		if err != nil {
-			jsonhttp.WriteError(writer, err)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
-}
-
 // serveDonor refuses while the node's own data may be errant (T4).
 func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
 	i := n.instance.Load()
@@ -94,7 +70,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
 		Status: shard.Status{Role: n.spec.Role, State: shard.StateStarting, Detail: errOpening.Error()},
 		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
-		Events: n.events.list(),
+		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(),
 		Counters: nodeapi.Counters{
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
@@ -107,6 +83,9 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			status.AppliedGTID = gtid.GTID{Epoch: status.History.EpochAt(applied), Sequence: applied}
 			status.LagMs = float64(i.getLag(status.Status)) / float64(time.Millisecond)
 		})
+	}
+	if currentAt := n.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
+		status.CurrentAt = *currentAt
 	}
 	return status
 }
@@ -146,6 +125,7 @@ func (n *node) AdoptStore(ctx context.Context, storeID string) (nodeapi.NodeStat
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	if n.directory.State().StoreID != storeID {
+		n.currentAtFence.Store(new(n.GetStatus().CurrentAt))
 		i.stop(lifecycle.RestartWithStore(storeID))
 	}
 	for ticker := time.Tick(pollInterval); ; {

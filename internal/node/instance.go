@@ -195,10 +195,7 @@ func (i *instance) applyView() {
 	if view == nil {
 		return
 	}
-	peers := make(map[string]peer.Peer, len(view.Nodes))
-	for id, spec := range view.Nodes {
-		peers[id] = peer.Peer{Address: spec.PeerAddress, IsWarm: spec.Role == shard.RoleVoter && view.Nodes[i.NodeID].Role == shard.RoleVoter}
-	}
+	peers := i.listPeers(view)
 	i.step(func(replica *protocol.Replica) {
 		i.transport.SetPeers(peers)
 		replica.HandleRecord(view.Record)

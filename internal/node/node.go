@@ -51,6 +51,9 @@ type node struct {
 	routes   atomic.Pointer[metadata.Routes]
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
+	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
+	// It shows a repeated recovery that the disk is not an old copy.
+	currentAtFence atomic.Pointer[time.Time]
 
 	metrics       *metrics
 	events        eventLog
@@ -87,7 +90,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	n.store, err = metadata.Connect(background, metadata.Options{
-		Endpoints: n.Cluster.ListStoreAddresses(), Dial: n.Network.DialWithoutTLS, TLS: n.Network.NewClientTLS(),
+		Endpoints: n.Cluster.ListStoreAddresses(), Dial: n.Network.DialWithoutTLS, TLS: n.Network.NewClientTLS(n.Cluster.ListStoreIdentities()...),
 		ClusterID: n.Cluster.ID, Logger: n.Logger,
 	})
 	if err != nil {
@@ -102,22 +105,9 @@ func (n *node) serve(ctx context.Context) (err error) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
+	n.Network.ExpectServers(n.findServer)
+	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
-	goroutines.Go(func() {
-		n.store.WatchRoutes(background, func(routes *metadata.Routes) {
-			if n.routes.Swap(routes) == nil {
-				close(n.routesKnown)
-			}
-		})
-	})
-	goroutines.Go(func() {
-		n.store.WatchShard(background, n.spec.Shard, func(view metadata.ShardView) {
-			n.view.Store(&view)
-			if i := n.instance.Load(); i != nil {
-				i.viewChanged.Notify()
-			}
-		})
-	})
 	return n.runInstances(ctx)
 }
 

@@ -14,7 +14,7 @@ func TestInitWritesAClusterFromMachines(t *testing.T) {
 	path := filepath.Join(directory, config.FileName)
 	expectRefusal(t, `machine="db1": expected REGION/ZONE/HOST`, "init", "--dir", directory, "--voter", "db1", "--controller", "r/a/db1")
 	expectRefusal(t, "span too few zones", "init", "--dir", directory, "--voter", "r/a/db1,r/a/db2", "--controller", "r/a/db1")
-	expectSuccess(t, "issued 8 certificates", "init", "--dir", directory, "--shards", "2", "--data-dir", "/var/lib/cascade",
+	expectSuccess(t, "issued 9 certificates", "init", "--dir", directory, "--shards", "2", "--data-dir", "/var/lib/cascade",
 		"--voter", "r/a/db1.test,r/b/db2=192.0.2.2", "--reader", "s/c/read1.test", "--controller", "r/a/db1.test")
 	expectSuccess(t, "issued 0 certificates", "init", "--dir", directory)
 	expectRefusal(t, "--shards applies only to a new cluster", "init", "--dir", directory, "--shards", "3")
@@ -39,4 +39,23 @@ func TestInitWritesAClusterFromMachines(t *testing.T) {
 	expectRefusal(t, `nodes[0].client="0.0.0.0:7000" is not a loopback address`, "node", "--config", path, "--id", "s0-voter1")
 	expectRefusal(t, `controllers[0].admin="0.0.0.0:10000" is not a loopback address`, "controller", "--config", path, "--id", "c1")
 	expectRefusal(t, `no node or controller with id="s7-voter1"`, "node", "--config", path, "--id", "s7-voter1")
+}
+
+func TestInitRefusesMisleadingPlacement(t *testing.T) {
+	const spread = "r/a/db1,r/b/db2,r/c/db3"
+	for _, testCase := range []struct{ voters, controllers, expected string }{
+		{"r/a/db1,r/b/db1", "r/a/db1", `host="db1" is in two zones`},
+		{spread, "r/b/db1", `host="db1" is in two zones`},
+		{"r/a/db1=192.0.2.1,r/b/db2=192.0.2.1", "r/a/control1", `address="192.0.2.1" is in two zones`},
+		{"r/a/db1,r/A/db2", "r/a/db1", "differ only in case"},
+		{"r/a/db1,R/a/db2", "r/a/db1", "differ only in case"},
+		{"r/a/db1,r/b/db2", "r/a/control1,r/a/control2,r/a/control3", "its loss would stop the store"},
+		{spread, "r/a/control1,r/a/control2,r/b/control3", "its loss would stop the store"},
+	} {
+		directory := t.TempDir()
+		expectRefusal(t, testCase.expected, "init", "--dir", directory, "--voter", testCase.voters, "--controller", testCase.controllers)
+		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+			t.Errorf("the refused command left files=%v", entries)
+		}
+	}
 }

@@ -175,7 +175,7 @@ func TestSecureDeployment(t *testing.T) {
 		for _, address := range []string{primary.Client.Address, primary.Admin.Address, controller.Admin.Address, controller.StoreClient.Address} {
 			previous[address] = d.readSerialNumber(t, address)
 		}
-		expectSuccess(t, "issued 7 certificates", "init", "--dir", d.directory, "--renew")
+		expectSuccess(t, "issued 8 certificates", "init", "--dir", d.directory, "--renew")
 		for address, serialNumber := range previous {
 			if d.readSerialNumber(t, address) == serialNumber {
 				t.Errorf("address=%s still presents its old certificate", address)

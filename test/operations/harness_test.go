@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
@@ -193,10 +194,10 @@ func (h *harness) startPayments() (finish func() time.Duration) {
 	}
 }
 
-// waitForController returns once controller's etcd member serves with a quorum.
-func (h *harness) waitForController(controller config.Controller) {
+// waitForController returns a client of controller's etcd member, once that serves with a quorum.
+func (h *harness) waitForController(controller config.Controller) *metadata.Store {
 	h.Helper()
 	cluster := *h.Config
 	cluster.Controllers = []config.Controller{controller}
-	storetest.Connect(h, &cluster, nil)
+	return storetest.Connect(h, &cluster, nil)
 }

@@ -54,7 +54,7 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 
 	h.run("status", "cascade recover-store")
 	h.expectRefusal("bootstrap", "the shard is not new")
-	h.expectRefusal("recover-store", "voters=[s1-voter5] cannot be fenced")
+	h.expectRefusal("recover-store", "s1-voter5 cannot be fenced")
 	h.check(h.StartProcesses("s1-voter5")) // It cannot finish starting, but it can be fenced.
 	h.waitForShard(1, func(shardStatus adminapi.ShardStatus) bool {
 		node, _ := shardStatus.FindNode("s1-voter5")
@@ -96,16 +96,23 @@ func TestStoreFromOldBackupIsRefusedAndRecovered(t *testing.T) {
 	h.run("verify", "all 8 replicas match")
 }
 
-func TestRecoveryFromCopiedDirectories(t *testing.T) {
+func TestRecoveryFromOldCopiesNeedsConsent(t *testing.T) {
 	h := startHarness(t, devcluster.Options{})
 	reply, _ := h.connect().Write(h.ctx, "SET", "key", "value")
 	h.check(reply.Error())
+	copies := t.TempDir()
+	h.check(h.Pause(devcluster.TargetNodes))
+	for _, node := range h.Config.Nodes {
+		h.check(os.CopyFS(filepath.Join(copies, node.ID), os.DirFS(node.DataDirectory)))
+	}
+	h.check(h.Resume(devcluster.TargetNodes))
+	h.startPayments()()
+
 	h.check(h.Kill(devcluster.TargetNodes))
 	h.destroy(controllerIDs...)
-	for _, node := range h.Config.Nodes { // A copy has no incarnation until it boots from a store (D2).
-		original := node.DataDirectory + ".original"
-		h.check(os.Rename(node.DataDirectory, original))
-		h.check(os.CopyFS(node.DataDirectory, os.DirFS(original)))
+	for _, node := range h.Config.Nodes {
+		h.check(os.RemoveAll(node.DataDirectory))
+		h.check(os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(copies, node.ID))))
 	}
 	h.check(h.StartProcesses(devcluster.TargetAll))
 	h.waitForShard(0, func(shardStatus adminapi.ShardStatus) bool {
@@ -113,7 +120,9 @@ func TestRecoveryFromCopiedDirectories(t *testing.T) {
 			return node.Role == shard.RoleVoter && node.GTIDSet.Last().Sequence == 0
 		})
 	})
-	h.run("recover-store", "no acknowledged write is lost")
+	h.run("force-failover 0 --dry-run", "possibly from old copies", "may be lost")
+	h.expectRefusal("recover-store", "--accept-data-loss")
+	h.run("recover-store --accept-data-loss", "may be lost")
 	if value, err := h.connect().Read(h.ctx, "GET", "key").ToString(); value != "value" || err != nil {
 		t.Errorf("GET key = %q, %v", value, err)
 	}

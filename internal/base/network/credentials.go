@@ -7,11 +7,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 )
 
 const (
-	// AdminIdentity names the certificate for tools that contact nodes directly.
+	// BackupIdentity names the certificate that reads nodes' snapshots and logs.
+	BackupIdentity = "backup"
+	// AdminIdentity names the certificate that also reads their profiles and excluded transactions.
 	AdminIdentity = "admin"
 	// authorityIdentity names the certificate and key of the cluster's authority.
 	authorityIdentity = "ca"
@@ -112,6 +115,10 @@ func (f Files) parse() (*credentials, error) {
 	certificate, err := tls.LoadX509KeyPair(f.Certificate, f.Key)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate=%s with key=%s: %w", f.Certificate, f.Key, err)
+	}
+	identity := strings.TrimSuffix(filepath.Base(f.Certificate), ".crt")
+	if name := certificate.Leaf.Subject.CommonName; name != identity {
+		return nil, fmt.Errorf("certificate=%s has common_name=%q; expected %q, from which other processes derive its permissions", f.Certificate, name, identity)
 	}
 	return &credentials{certificate, authorities}, nil
 }

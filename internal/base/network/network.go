@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,8 +23,10 @@ type Options struct {
 	// TLSDirectory holds the certificates. Empty disables TLS.
 	TLSDirectory string
 	// Identity is the base name of the certificate and key in TLSDirectory: a
-	// process id, or AdminIdentity.
+	// process id, BackupIdentity or AdminIdentity.
 	Identity string
+	// ClusterID, unless empty, is sent with each HTTP request for CheckClusterID.
+	ClusterID string
 	// Dial replaces the operating system's dialer, to emulate links.
 	Dial DialFunc
 	// Logger reports certificate reloads. Nil discards the reports.
@@ -34,6 +38,7 @@ type Network struct {
 	dial        DialFunc
 	credentials *credentialStore // Nil without TLS.
 	httpClient  *http.Client
+	findServer  atomic.Pointer[func(address string) string]
 }
 
 // New returns a Network. It fails if the certificates cannot be loaded.
@@ -50,13 +55,13 @@ func New(options Options) (*Network, error) {
 		}
 	}
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }
-	network.httpClient = &http.Client{Transport: &http.Transport{
+	network.httpClient = &http.Client{Transport: WithClusterID(&http.Transport{
 		DialContext:         dial,
 		DialTLSContext:      dial,
 		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-	}}
+	}, options.ClusterID)}
 	return network, nil
 }
 
@@ -66,6 +71,12 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
+// ExpectServers makes Dial accept only the certificate of the process that
+// findServer names for the address. One host's processes share its addresses.
+func (n *Network) ExpectServers(findServer func(address string) (identity string)) {
+	n.findServer.Store(&findServer)
+}
+
 // Dial connects to another process's listener and completes the TLS handshake, if any.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := n.dial(ctx, address)
@@ -73,6 +84,9 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return connection, err
 	}
 	configuration := n.NewClientTLS()
+	if findServer := n.findServer.Load(); findServer != nil {
+		configuration = n.NewClientTLS((*findServer)(address))
+	}
 	configuration.ServerName, _, _ = net.SplitHostPort(address)
 	client := tls.Client(connection, configuration)
 	if err := client.HandshakeContext(ctx); err != nil {
@@ -101,14 +115,9 @@ func (n *Network) ListenClients(address string) (net.Listener, error) {
 }
 
 // ListenAdmin opens an HTTP listener that serves both the cluster's processes and
-// monitoring systems. Its handler must tell them apart with IsPeer.
+// monitoring systems. Its handler must tell them apart with GetIdentity.
 func (n *Network) ListenAdmin(address string) (net.Listener, error) {
 	return n.listen(address, tls.VerifyClientCertIfGiven)
-}
-
-// IsPeer reports whether Listen would have accepted the sender of request.
-func (n *Network) IsPeer(request *http.Request) bool {
-	return n.credentials == nil || request.TLS != nil && len(request.TLS.VerifiedChains) > 0
 }
 
 func (n *Network) listen(address string, clientAuth tls.ClientAuthType) (net.Listener, error) {
@@ -144,8 +153,9 @@ func (n *Network) URL(address string) string {
 
 // NewClientTLS returns a configuration for outgoing connections, or nil without
 // TLS. It always presents the newest certificate, but trusts the authorities
-// that were on disk at the time of this call.
-func (n *Network) NewClientTLS() *tls.Config {
+// that were on disk at the time of this call. If serverIdentities are given,
+// the server must have one of them.
+func (n *Network) NewClientTLS(serverIdentities ...string) *tls.Config {
 	if n.credentials == nil {
 		return nil
 	}
@@ -154,6 +164,12 @@ func (n *Network) NewClientTLS() *tls.Config {
 		RootCAs:    n.credentials.load().authorities,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &n.credentials.load().certificate, nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if identity := GetIdentity(state); len(serverIdentities) > 0 && !slices.Contains(serverIdentities, identity) {
+				return fmt.Errorf("the server has the certificate of identity=%q; expected one of %q", identity, serverIdentities)
+			}
+			return nil
 		},
 	}
 }

@@ -142,6 +142,9 @@ type Recovery struct {
 	// MissingVoters lists the voters that could not be fenced. If there are
 	// any, writes after History may be lost.
 	MissingVoters []string `json:"missing_voters,omitempty"`
+	// RestartedVoters lists the voters that have not caught up since they started,
+	// if old copies of their disks could hide an acknowledged write.
+	RestartedVoters []string `json:"restarted_voters,omitempty"`
 	// KnownLostCount is a lower bound on the acknowledged transactions lost.
 	KnownLostCount uint64 `json:"known_lost_count,omitempty"`
 }

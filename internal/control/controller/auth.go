@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 )
@@ -26,6 +27,9 @@ func (c *controller) authenticate(next http.Handler) http.Handler {
 }
 
 func (c *controller) identify(request *http.Request) (adminapi.Identity, error) {
+	if err := network.CheckClusterID(request, c.Cluster.ID); err != nil {
+		return adminapi.Identity{}, err
+	}
 	operators := c.Cluster.Security.Operators
 	if len(operators) == 0 {
 		if err := jsonhttp.CheckHost(request, c.self.Admin.Address); err != nil {
@@ -52,4 +56,14 @@ func requireOperator(request *http.Request) error {
 		return jsonhttp.Errorf(http.StatusForbidden, "account=%s has role=%s, which allows only reads and dry runs", identity.Name, config.RoleViewer)
 	}
 	return nil
+}
+
+// findServer returns the id of the process that should answer at address.
+func (c *controller) findServer(address string) string {
+	for _, other := range c.Cluster.Controllers {
+		if address == other.StorePeer.Address || address == other.Admin.Address {
+			return other.ID
+		}
+	}
+	return c.observer.findNodeID(address)
 }

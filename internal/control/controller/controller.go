@@ -64,26 +64,30 @@ func Run(ctx context.Context, options Options) error {
 	defer listener.Close()
 
 	group, ctx := errgroup.WithContext(ctx)
+	var member *etcdmember.Member
 	if len(options.Cluster.ExternalStore) == 0 {
-		member, err := etcdmember.Start(ctx, etcdmember.Options{
+		member, err = etcdmember.Start(ctx, etcdmember.Options{
 			Cluster: options.Cluster, Self: self, Network: options.Network, Logger: options.Logger,
 		})
 		if err != nil {
 			return err
 		}
 		defer member.Close() // Last, so that the leader can resign through it.
-		group.Go(func() error { return member.Wait(ctx) })
 	}
 	store, err := metadata.Connect(ctx, metadata.Options{
 		Endpoints: options.Cluster.ListStoreAddresses(), ClusterID: options.Cluster.ID,
-		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(), Logger: options.Logger,
+		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(options.Cluster.ListStoreIdentities()...), Logger: options.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 
+	if member != nil {
+		group.Go(func() error { return member.Run(ctx) })
+	}
 	c := newController(options, self, store)
+	options.Network.ExpectServers(c.findServer)
 	group.Go(func() error { return c.serve(ctx, listener) })
 	for _, run := range []func(context.Context){
 		c.operations.watch,

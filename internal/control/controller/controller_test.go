@@ -140,7 +140,7 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 	})
 	var routes atomic.Pointer[metadata.Routes]
 	routes.Store(metadata.NewRoutes(1))
-	go s.store.WatchRoutes(s.ctx, routes.Store)
+	go s.store.WatchRoutes(s.ctx, nil, routes.Store)
 	s.waitUntil("routes without the dead nodes", func() bool {
 		return slices.Equal(routes.Load().Shards[0].Unavailable, []string{"s0-east-relay1", "s0-v1"})
 	})

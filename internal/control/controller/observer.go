@@ -34,6 +34,8 @@ type observer struct {
 
 	mutex sync.Mutex
 	nodes map[nodeKey]*observedNode
+	// nodeIDs maps each admin address to the node that was last polled there.
+	nodeIDs map[string]string
 }
 
 // nodeKey makes a node that is added again at another address a new one.
@@ -61,7 +63,7 @@ type poll struct {
 }
 
 func newObserver(client *nodeapi.Client, minAckSetSize int) *observer {
-	return &observer{client: client, minAckSetSize: minAckSetSize, nodes: make(map[nodeKey]*observedNode)}
+	return &observer{client: client, minAckSetSize: minAckSetSize, nodes: make(map[nodeKey]*observedNode), nodeIDs: make(map[string]string)}
 }
 
 // observe returns shards, sorted by ID, with the health of their nodes. It polls,
@@ -142,6 +144,7 @@ func (o *observer) startPoll(spec metadata.NodeSpec, node *observedNode) *poll {
 	if node.poll != nil {
 		return node.poll
 	}
+	o.nodeIDs[spec.AdminAddress] = spec.ID
 	node.poll = &poll{node: node, startedAt: time.Now(), done: make(chan struct{})}
 	go func(eventsAfter time.Time) {
 		ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
@@ -207,6 +210,12 @@ func (o *observer) takeEvents(spec metadata.NodeSpec) []shard.Event {
 	return events
 }
 
+func (o *observer) findNodeID(adminAddress string) string {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.nodeIDs[adminAddress]
+}
+
 func (o *observer) countNodes() int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -224,4 +233,5 @@ func (o *observer) forgetRemoved(shards fleet) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	maps.DeleteFunc(o.nodes, func(key nodeKey, _ *observedNode) bool { return !isMember[key] })
+	maps.DeleteFunc(o.nodeIDs, func(address, id string) bool { return !isMember[nodeKey{id, address}] })
 }

@@ -26,7 +26,7 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	case isForced && shard.IsWritable():
 		return fmt.Errorf("primary=%s is working; use `cascade switchover`", shard.Record.Primary)
 	case isForced && !request.AcceptDataLoss && !request.DryRun:
-		return fmt.Errorf("preview the loss with --dry-run: %w", planner.ErrConsentRequired)
+		return fmt.Errorf("acknowledged writes may be lost, which --dry-run previews: %w", planner.ErrConsentRequired)
 	}
 	_, err := c.buildRecovery(ctx, request, step, shard)
 	return err

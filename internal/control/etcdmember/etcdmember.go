@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -36,42 +37,71 @@ type Options struct {
 
 // Member is a running etcd member.
 type Member struct {
-	etcd *embed.Etcd
+	options Options
+	etcd    *embed.Etcd
 }
 
 // Start starts the member. With an empty data directory it first waits for a
 // majority of the controllers, and then founds the store or joins theirs.
 func Start(ctx context.Context, options Options) (*Member, error) {
-	settings, err := buildSettings(options)
-	if err == nil {
-		err = chooseMembership(ctx, options, settings)
-	}
-	member := &Member{}
-	if err == nil {
-		member.etcd, err = embed.StartEtcd(settings)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", options.Self.ID, options.Self.DataDirectory, err)
+	member := &Member{options: options}
+	if err := member.start(ctx); err != nil {
+		return nil, err
 	}
 	return member, nil
 }
 
-// Wait returns an error if the member stops before ctx ends.
-func (m *Member) Wait(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-m.etcd.Err():
-		return fmt.Errorf("the etcd member failed: %w", err)
-	case <-m.etcd.Server.StopNotify():
-		return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
+func (m *Member) start(ctx context.Context) error {
+	access := newAuthorizer(m.options.Cluster)
+	settings, err := buildSettings(m.options, access)
+	if err == nil {
+		err = chooseMembership(ctx, m.options, settings)
+	}
+	if err == nil {
+		m.etcd, err = embed.StartEtcd(settings)
+	}
+	if err != nil {
+		return fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", m.options.Self.ID, m.options.Self.DataDirectory, err)
+	}
+	access.server.Store(m.etcd.Server)
+	return nil
+}
+
+// Run keeps the member in the store that most controllers have. It returns an
+// error if the member stops before ctx ends.
+func (m *Member) Run(ctx context.Context) error {
+	for ticker := time.Tick(exclusionCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-m.etcd.Err():
+			return fmt.Errorf("the etcd member failed: %w", err)
+		case <-m.etcd.Server.StopNotify():
+			return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
+		case <-ticker:
+			if err := m.rejoinIfExcluded(ctx); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
 	}
 }
 
-// Close hands over etcd's leadership, if the member has it, and stops the member.
-func (m *Member) Close() { m.etcd.Close() }
+// Close hands over etcd's leadership, if the member has it, and stops the
+// member. It must not be called during Run.
+func (m *Member) Close() {
+	if m.etcd == nil {
+		return
+	}
+	select {
+	case <-m.etcd.Server.ReadyNotify():
+	default:
+		m.etcd.Server.HardStop() // Close alone waits until the member has had a quorum.
+	}
+	m.etcd.Close()
+	m.etcd = nil
+}
 
-func buildSettings(options Options) (settings *embed.Config, err error) {
+func buildSettings(options Options, access *authorizer) (settings *embed.Config, err error) {
 	self, scheme := options.Self, "http"
 	settings = embed.NewConfig()
 	if files, hasTLS := options.Network.TLSFiles(); hasTLS {
@@ -83,6 +113,10 @@ func buildSettings(options Options) (settings *embed.Config, err error) {
 		settings.PeerTLSInfo = settings.ClientTLSInfo
 		// The authority vouches for a peer. Its source address need not match its names.
 		settings.PeerTLSInfo.SkipClientSANVerify = true
+		settings.PeerTLSInfo.AllowedCNs = options.Cluster.ListControllerIDs()
+		settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
+			grpc.ChainUnaryInterceptor(access.interceptCall), grpc.ChainStreamInterceptor(access.interceptStream),
+		}
 	}
 	if settings.ListenClientUrls, err = buildListenURLs(scheme, self.StoreClient.Listen); err != nil {
 		return nil, err
@@ -93,16 +127,14 @@ func buildSettings(options Options) (settings *embed.Config, err error) {
 	settings.AdvertiseClientUrls = []url.URL{{Scheme: scheme, Host: self.StoreClient.Address}}
 	settings.AdvertisePeerUrls = []url.URL{{Scheme: scheme, Host: self.StorePeer.Address}}
 	settings.Name, settings.Dir = self.ID, filepath.Join(self.DataDirectory, "etcd")
-	settings.InitialClusterToken = options.Cluster.ID
 
 	settings.ElectionMs = uint(options.Cluster.Settings.StoreElectionTimeout.Milliseconds())
 	settings.TickMs = settings.ElectionMs / heartbeatsPerElectionTimeout
 	settings.PreVote = true // A member that returns from a partition deposes nobody.
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention
 	settings.EnableGRPCGateway = false // A web page must not be able to reach the store.
-	settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(metadata.WindowSize), grpc.StaticConnWindowSize(metadata.WindowSize),
-	}
+	settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions,
+		grpc.StaticStreamWindowSize(metadata.WindowSize), grpc.StaticConnWindowSize(metadata.WindowSize))
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(options.Logger))
 	return settings, nil
 }

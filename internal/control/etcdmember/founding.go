@@ -1,35 +1,46 @@
 package etcdmember
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 
-	"example.com/cascade/internal/base/jsonhttp"
-	"example.com/cascade/internal/model/config"
+	"go.etcd.io/etcd/server/v3/embed"
 )
 
-// membersPath is where an etcd member lists its cluster for its peers, with or
-// without a quorum.
-const membersPath = "/members"
+// tokenSeparator joins a founder's id and its store's token to its member name.
+// A founder that starts late finds the token there, in its own entry.
+const tokenSeparator = "@"
 
-// listedMember is an entry of the reply at membersPath.
-type listedMember struct {
-	Name string `json:"name"`
-	// ClientURLs is empty until the member has started for the first time.
-	ClientURLs []string `json:"clientURLs"`
+// founder is a controller without data. The founders of a store agree on a
+// random token, from which etcd derives the IDs of the cluster and its members,
+// so that a member of an earlier store at the same addresses can never take part.
+type founder struct {
+	options Options
+	// token is the lowest that this controller has proposed or seen proposed.
+	token atomic.Pointer[string]
 }
 
-// announceEmptyDisk tells the other controllers, until stop is called, that this
-// one has no data: it answers at membersPath with status 410.
-func announceEmptyDisk(options Options) (stop func(), err error) {
-	listener, err := options.Network.Listen(options.Self.StorePeer.Listen)
+func newFounder(options Options) *founder {
+	f := &founder{options: options}
+	f.token.Store(new(rand.Text()))
+	return f
+}
+
+// announce tells the other controllers, until stop is called, that this one has
+// no data, and which token it proposes.
+func (f *founder) announce() (stop func(), err error) {
+	listener, err := f.options.Network.Listen(f.options.Self.StorePeer.Listen)
 	if err != nil {
 		return nil, err
 	}
 	server := &http.Server{ReadHeaderTimeout: probeTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == membersPath {
+			writer.Header().Set(tokenHeader, *f.token.Load())
 			writer.WriteHeader(http.StatusGone)
 		} else {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -39,24 +50,49 @@ func announceEmptyDisk(options Options) (stop func(), err error) {
 	return func() { _, _ = server.Close(), listener.Close() }, nil
 }
 
-// mayFound reports whether this controller may start as a founding member:
-// with itself, a majority knows of no earlier start, and no controller knows of
-// one. Silence proves nothing, since it is also what follows a power failure.
-func mayFound(ctx context.Context, options Options, peers []config.Controller) bool {
-	consentCount := 1
+// agreeOnToken reports whether this controller may start as a founding member:
+// no controller knows of an earlier start of it, and with itself a majority has
+// the same token. Silence proves nothing, since it is also what follows a power failure.
+func (f *founder) agreeOnToken(peers []peerState) (token string, isAgreed bool) {
+	token = *f.token.Load()
+	var foundedToken string
+	tokenCounts := make(map[string]int)
 	for _, peer := range peers {
-		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		members, err := jsonhttp.Call[[]listedMember](probeContext, options.Network.HTTPClient(),
-			http.MethodGet, options.Network.URL(peer.StorePeer.Address)+membersPath, nil)
-		cancel()
-		if err == nil && !slices.ContainsFunc(members, func(member listedMember) bool {
-			return member.Name == options.Self.ID && len(member.ClientURLs) == 0
-		}) {
-			return false
+		// The first release proposes nothing, and uses the cluster's id.
+		peerToken := cmp.Or(peer.proposedToken, f.options.Cluster.ID)
+		if peer.storeID != "" {
+			index := slices.IndexFunc(peer.members, func(member listedMember) bool { return isUnstartedFounder(f.options, member.Name, member.ClientURLs) })
+			if index < 0 {
+				return "", false
+			}
+			_, peerToken, _ = strings.Cut(peer.members[index].Name, tokenSeparator)
+			peerToken = cmp.Or(peerToken, f.options.Cluster.ID)
 		}
-		if response, ok := errors.AsType[*jsonhttp.Error](err); err == nil || ok && response.StatusCode == http.StatusGone {
-			consentCount++
+		if tokenCounts[peerToken]++; peer.proposedToken == "" && tokenCounts[peerToken] > tokenCounts[foundedToken] {
+			foundedToken = peerToken // That peer can no longer change it.
 		}
+		token = min(token, peerToken)
 	}
-	return consentCount > len(options.Cluster.Controllers)/2
+	token = cmp.Or(foundedToken, token)
+	f.token.Store(new(token))
+	return token, f.options.isMajority(tokenCounts[token] + 1)
+}
+
+// isOwnName reports whether an etcd member's name is that of this controller.
+func isOwnName(options Options, name string) bool {
+	id, _, _ := strings.Cut(name, tokenSeparator)
+	return id == options.Self.ID
+}
+
+func isUnstartedFounder(options Options, name string, clientURLs []string) bool {
+	return isOwnName(options, name) && len(clientURLs) == 0
+}
+
+// setFounders makes settings those of a founding member of the store with token.
+func setFounders(options Options, settings *embed.Config, token string) {
+	var founders []string
+	for _, peer := range options.Cluster.Controllers {
+		founders = append(founders, fmt.Sprintf("%s=%s://%s", peer.ID+tokenSeparator+token, settings.AdvertisePeerUrls[0].Scheme, peer.StorePeer.Address))
+	}
+	settings.Name, settings.InitialClusterToken, settings.InitialCluster = options.Self.ID+tokenSeparator+token, token, strings.Join(founders, ",")
 }

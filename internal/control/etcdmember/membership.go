@@ -38,25 +38,29 @@ const (
 // not come back under its old identity. It removes that identity and joins as a
 // new member, which catches up from the others.
 func chooseMembership(ctx context.Context, options Options, settings *embed.Config) error {
-	var founders []string
-	for _, peer := range options.Cluster.Controllers {
-		founders = append(founders, fmt.Sprintf("%s=%s://%s", peer.ID, settings.AdvertisePeerUrls[0].Scheme, peer.StorePeer.Address))
-	}
-	settings.InitialCluster = strings.Join(founders, ",")
 	if wal.Exist(datadir.ToWALDir(settings.Dir)) {
+		settings.InitialCluster = settings.InitialClusterFromName(settings.Name) // Validated, but not used.
 		return nil
 	}
-	stop, err := announceEmptyDisk(options)
+	self := newFounder(options)
+	stop, err := self.announce()
 	if err != nil {
 		return err
 	}
 	defer stop()
-	index := slices.IndexFunc(options.Cluster.Controllers, func(peer config.Controller) bool { return peer.ID == options.Self.ID })
-	peers := slices.Delete(slices.Clone(options.Cluster.Controllers), index, index+1)
 	notice := rate.Sometimes{Interval: 10 * time.Second}
-	for !mayFound(ctx, options, peers) {
-		for _, peer := range peers {
-			if isAnswered, err := joinThrough(ctx, options, peer, settings); isAnswered {
+	for {
+		if token, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
+			wakeup.Sleep(ctx, time.Duration(slices.Index(options.Cluster.ListControllerIDs(), options.Self.ID))*foundingInterval)
+			// A controller that started meanwhile may have brought a lower token.
+			if current, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
+				token = current
+			}
+			setFounders(options, settings, token)
+			return ctx.Err()
+		}
+		for _, peer := range options.listPeers() {
+			if isJoined, err := joinThrough(ctx, options, peer, settings); isJoined || err != nil {
 				return err
 			}
 		}
@@ -65,12 +69,10 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 			return ctx.Err()
 		}
 	}
-	wakeup.Sleep(ctx, time.Duration(index)*foundingInterval)
-	return ctx.Err()
 }
 
-// joinThrough reports false if peer does not answer, and otherwise tries until
-// the member may start or ctx ends.
+// joinThrough reports false if peer does not answer or awaits this controller as
+// a founder, and otherwise tries until the member may start or ctx ends.
 func joinThrough(ctx context.Context, options Options, peer config.Controller, settings *embed.Config) (bool, error) {
 	connection, err := metadata.DialMember(peer.StoreClient.Address, metadata.Options{
 		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(),
@@ -88,13 +90,13 @@ func joinThrough(ctx context.Context, options Options, peer config.Controller, s
 		return false, nil
 	}
 	if slices.ContainsFunc(response.Members, func(member *etcdserverpb.Member) bool {
-		return member.Name == settings.Name && len(member.ClientURLs) == 0
+		return isUnstartedFounder(options, member.Name, member.ClientURLs)
 	}) {
-		return true, nil // This is a founder that has never started.
+		return false, nil
 	}
 	for {
 		// etcd refuses a change until its members have been connected for 5 s.
-		if err = replaceSelf(ctx, cluster, settings); err == nil {
+		if err = replaceSelf(ctx, options, cluster, settings); err == nil {
 			options.Logger.Info("joining the store as a new member", "through", peer.ID)
 			return true, nil
 		}
@@ -106,7 +108,7 @@ func joinThrough(ctx context.Context, options Options, peer config.Controller, s
 }
 
 // replaceSelf removes any member with this one's name or address, and adds a new one.
-func replaceSelf(ctx context.Context, cluster etcdserverpb.ClusterClient, settings *embed.Config) error {
+func replaceSelf(ctx context.Context, options Options, cluster etcdserverpb.ClusterClient, settings *embed.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	peerURLs := types.URLs(settings.AdvertisePeerUrls).StringSlice()
@@ -115,7 +117,7 @@ func replaceSelf(ctx context.Context, cluster etcdserverpb.ClusterClient, settin
 		return fmt.Errorf("list members: %w", err)
 	}
 	for _, member := range current.Members {
-		if member.Name == settings.Name || slices.Equal(member.PeerURLs, peerURLs) {
+		if isOwnName(options, member.Name) || slices.Equal(member.PeerURLs, peerURLs) {
 			if _, err := cluster.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: member.ID}); err != nil {
 				return fmt.Errorf("remove member id=%x: %w", member.ID, err)
 			}

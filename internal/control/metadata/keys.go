@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"net/url"
 	"strconv"
 	"strings"
 )
@@ -22,14 +23,21 @@ const (
 	unavailableName = "unavailable"
 )
 
+// keySpace is the part of the store that belongs to one cluster.
+type keySpace struct{ prefix string }
+
+func newKeySpace(clusterID string) keySpace {
+	return keySpace{"/cascade/v1/" + url.PathEscape(clusterID) + "/"}
+}
+
 // formatKey returns the key of one of a shard's records. With an empty name it
 // is the prefix of them all.
-func (s *Store) formatKey(prefix string, shard int, name string) string {
+func (s keySpace) formatKey(prefix string, shard int, name string) string {
 	return s.prefix + prefix + strconv.Itoa(shard) + "/" + name
 }
 
 // parseKey is the inverse of formatKey.
-func (s *Store) parseKey(prefix string, key []byte) (shard int, name string, ok bool) {
+func (s keySpace) parseKey(prefix string, key []byte) (shard int, name string, ok bool) {
 	shardText, name, _ := strings.Cut(strings.TrimPrefix(string(key), s.prefix+prefix), "/")
 	shard, err := strconv.Atoi(shardText)
 	return shard, name, err == nil && shard >= 0

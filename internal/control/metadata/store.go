@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -72,10 +71,10 @@ type Options struct {
 // It has one connection to each member and sends hedged attempts, because a
 // multi-endpoint etcd client keeps using a paused member.
 type Store struct {
+	keySpace
 	members []*grpc.ClientConn
 	// preferred is the index of the member that answered last.
 	preferred    atomic.Int32
-	prefix       string
 	logger       *slog.Logger
 	bootThrottle throttle
 	// shardCount is the cluster's, once WatchRoutes has read it.
@@ -89,7 +88,7 @@ func Connect(ctx context.Context, options Options) (*Store, error) {
 	if len(options.Endpoints) == 0 || options.ClusterID == "" {
 		return nil, fmt.Errorf("connect to store: endpoints=%v and cluster_id=%q must not be empty", options.Endpoints, options.ClusterID)
 	}
-	store := &Store{prefix: "/cascade/v1/" + url.PathEscape(options.ClusterID) + "/", logger: options.Logger}
+	store := &Store{keySpace: newKeySpace(options.ClusterID), logger: options.Logger}
 	if store.logger == nil {
 		store.logger = slog.New(slog.DiscardHandler)
 	}

@@ -168,7 +168,7 @@ func TestRecordOfAnotherEtcdClusterIsRefused(t *testing.T) {
 
 func TestRoutesChangeOnlyWithPrimaryOrMembers(t *testing.T) {
 	_, store, _ := startStore(t)
-	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, store.WatchRoutes)
+	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, watchRoutes(store))
 	record := createShard(t, store, "first")
 	initial := nextRoutes(func(routes *metadata.Routes) bool { return len(routes.Shards[0].Nodes) == 2 })
 
@@ -196,7 +196,7 @@ func TestRoutesChangeOnlyWithPrimaryOrMembers(t *testing.T) {
 
 func TestWatchesFollowRebuiltStore(t *testing.T) {
 	cluster, store, stop := startStore(t)
-	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, store.WatchRoutes)
+	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, watchRoutes(store))
 	record := createShard(t, store, "first")
 	for epoch := range gtid.Epoch(10) {
 		record = must(store.SwapShard(t.Context(), 0, publish(record, epoch+1, "a")))
@@ -277,4 +277,8 @@ func TestDocumentsArePagedAndTruncated(t *testing.T) {
 	if other := must(store.ReadDocument(t.Context(), "other")); other.Revision == 0 {
 		t.Error("TruncateDocuments deleted a document outside its prefix")
 	}
+}
+
+func watchRoutes(store *metadata.Store) func(context.Context, func(*metadata.Routes)) {
+	return func(ctx context.Context, onChange func(*metadata.Routes)) { store.WatchRoutes(ctx, nil, onChange) }
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,9 +33,9 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 }
 
 // WatchRoutes calls onChange with the routes, once the cluster exists, and
-// after each change of them, until ctx ends.
-func (s *Store) WatchRoutes(ctx context.Context, onChange func(*Routes)) {
-	current := &Routes{}
+// after each change of them, until ctx ends. lastKnown may be nil.
+func (s *Store) WatchRoutes(ctx context.Context, lastKnown *Routes, onChange func(*Routes)) {
+	current := cmp.Or(lastKnown, &Routes{})
 	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
 		next := &Routes{Shards: slices.Clone(current.Shards)}
 		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {

@@ -54,18 +54,10 @@ func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	recovered.Layout = plan.Layout
 	recovered.Layout.Parents = shard.Layout.Parents // The new tree would hide what matters.
 	lines = append(lines, DescribeChanges(shard, recovered)...)
-	if len(report.MissingVoters) == 0 {
-		return append(lines, "no acknowledged write is lost")
+	if risk := describeRisk(report); risk != "" {
+		return append(lines, "warning: "+risk)
 	}
-	loss := fmt.Sprintf("warning: %s cannot be fenced, so acknowledged writes after %s may be lost",
-		strings.Join(report.MissingVoters, ", "), report.History.Last())
-	if !report.CurrentAt.IsZero() {
-		loss += "; every write acknowledged before " + report.CurrentAt.UTC().Format("2006-01-02T15:04:05.000Z") + " is kept"
-	}
-	if report.KnownLostCount > 0 {
-		loss += fmt.Sprintf("; at least %d committed transactions are lost", report.KnownLostCount)
-	}
-	return append(lines, loss)
+	return append(lines, "no acknowledged write is lost")
 }
 
 // DescribeCauses says why Repair turned shard into repaired.

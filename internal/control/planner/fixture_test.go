@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
@@ -63,7 +64,7 @@ func settle(shardView Shard) Shard {
 		health.Status.Status = shard.Status{
 			Role: node.Role, State: shard.StateStreaming, Parent: shardView.GetPlannedParent(id),
 			Primary: shardView.Record.Primary, PrimaryEpoch: shardView.Record.PrimaryEpoch,
-			History: gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 100}), Commit: 100,
+			History: gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 100}), Commit: 100, CurrentAt: time.Unix(1, 0),
 			Durable: shard.DurableState{Incarnation: "first", PromisedEpoch: shardView.Record.Epoch, StoreID: shardView.Record.StoreID},
 		}
 		if id == shardView.Record.Primary {

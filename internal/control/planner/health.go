@@ -79,7 +79,9 @@ func findOutcome(shardView Shard, id string) Condition {
 	case shard.StateStarting, shard.StateErrant, shard.StateRebuilding:
 		return Down
 	}
-	switch {
+	switch storeID := health.Status.Durable.StoreID; {
+	case shardView.Exists() && storeID != "" && storeID != shardView.Record.StoreID:
+		return Down // It missed a recovery, or belongs to another cluster.
 	case !isFarBehind(health):
 		return Stable
 	case shardView.IsWritable() && !isFarBehind(shardView.Health[health.Status.Parent]):

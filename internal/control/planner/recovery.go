@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -15,15 +14,15 @@ import (
 )
 
 const (
-	// unfencedEpochMargin is skipped when some voters cannot be asked for their
-	// promises, so that the epochs that they may have used are not used again.
+	// unfencedEpochMargin is skipped when some voters' promises are unknown, so
+	// that the epochs that they may have used are not used again.
 	unfencedEpochMargin = 1000
 	// recoveredVoterCount is how many voters a forced failover aims for.
 	recoveredVoterCount = 5
 )
 
 // ErrConsentRequired reports a recovery that may lose acknowledged writes.
-var ErrConsentRequired = errors.New("acknowledged writes may be lost; bring the voters back, or pass --accept-data-loss")
+var ErrConsentRequired = errors.New("bring the voters back with their latest disks, or pass --accept-data-loss")
 
 // RecoveryPlan is the result of a store recovery or a forced failover (S3).
 type RecoveryPlan struct {
@@ -86,20 +85,15 @@ func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Wa
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
 	}
 	status := shardView.Health[source.ID].Status
-	plan := RecoveryPlan{Report: adminapi.Recovery{
-		Source: source.ID, History: status.History, CurrentAt: status.CurrentAt, MissingVoters: shardView.listMissingVoters(),
-	}}
-	epoch, committed := shardView.Record.Epoch, gtid.Sequence(0)
-	for id, health := range shardView.Health {
+	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, watermarks)}
+	epoch := shardView.Record.Epoch
+	for _, health := range shardView.Health {
 		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch)
-		committed = max(committed, health.Status.Commit, watermarks[id].Sequence)
 	}
-	if len(plan.Report.MissingVoters) > 0 {
+	if risk := describeRisk(plan.Report); risk != "" {
 		epoch += unfencedEpochMargin
-		plan.Report.KnownLostCount = uint64(committed - min(committed, status.History.Last().Sequence))
 		if !request.AcceptDataLoss && !request.DryRun {
-			return plan, fmt.Errorf("voters=%v cannot be fenced, and the most advanced node=%s ends at gtid=%s: %w",
-				plan.Report.MissingVoters, source.ID, status.History.Last(), ErrConsentRequired)
+			return plan, fmt.Errorf("%s: %w", risk, ErrConsentRequired)
 		}
 	}
 
@@ -111,6 +105,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Wa
 	shardView.Record, shardView.Layout = plan.Record, shardView.Layout.Clone()
 	if err := shardView.replaceVoters(source, request.To); err != nil {
 		return plan, err
+	}
+	for _, health := range shardView.Health {
+		shardView.Layout.FormatVersion = max(shardView.Layout.FormatVersion, health.Status.Durable.FormatVersion)
 	}
 	shardView.Layout.RecoveryEpoch, shardView.Layout.Paused = epoch+1, false
 	plan.Layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })
@@ -132,27 +129,6 @@ func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
 		}
 	}
 	return best, found
-}
-
-// listMissingVoters returns the voters whose logs are unknown. The layout may
-// come from a cluster file that is out of date, so it includes the nodes that
-// others name as their primary, and the nodes outside the layout that a voter feeds.
-func (s Shard) listMissingVoters() []string {
-	isVoter := make(map[string]bool)
-	for id, node := range s.Layout.Nodes {
-		isVoter[id] = isVoter[id] || node.Role == shard.RoleVoter || s.isInAckSet(id)
-		if health := s.Health[id]; health.Reachable && health.Status.Primary != "" {
-			isVoter[health.Status.Primary] = true
-			for _, child := range health.Status.Children {
-				_, isMember := s.Layout.Nodes[child]
-				isVoter[child] = isVoter[child] || !isMember && health.Status.Role == shard.RolePrimary
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(isVoter)), func(id string) bool {
-		hasLog := s.hasUsableLog(id) && s.Health[id].Status.History.Last().Sequence > 0
-		return !isVoter[id] || hasLog
-	})
 }
 
 // replaceVoters makes readers of the unreachable voters and a voter of source.

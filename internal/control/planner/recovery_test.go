@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
@@ -48,6 +49,33 @@ func TestRecoveryWithoutEveryVotersLogNeedsConsent(t *testing.T) {
 	} {
 		if plan, err := PlanRecovery(adminapi.Request{}, damaged, nil); !errors.Is(err, ErrConsentRequired) || len(plan.Report.MissingVoters) != 1 {
 			t.Errorf("with a voter that is %s, PlanRecovery() = %+v, %v; expected ErrConsentRequired", name, plan.Report, err)
+		}
+	}
+}
+
+func TestRecoveryClaimsSafetyOnlyWithProof(t *testing.T) {
+	for _, testCase := range []struct {
+		name          string
+		restartedIDs  []string
+		watermarks    shard.Watermarks
+		expectedError error
+	}{
+		{"the voters of one zone restarted", []string{"v1", "v2"}, nil, nil},
+		{"voters of two zones restarted", []string{"v1", "v3"}, nil, ErrConsentRequired},
+		{"every voter restarted", voterIDs, nil, ErrConsentRequired},
+		{"a removed member acknowledged more", nil, shard.Watermarks{"v6": {Sequence: 101}}, ErrConsentRequired},
+	} {
+		shardView := loseStore(newShard(0))
+		for _, id := range testCase.restartedIDs {
+			shardView = changeHealth(shardView, id, func(health *Health) { health.Status.CurrentAt = time.Time{} })
+		}
+		if _, err := PlanRecovery(adminapi.Request{}, shardView, testCase.watermarks); !errors.Is(err, testCase.expectedError) {
+			t.Errorf("%s: PlanRecovery() = %v; expected %v", testCase.name, err, testCase.expectedError)
+		}
+		plan, err := PlanRecovery(adminapi.Request{DryRun: true}, shardView, testCase.watermarks)
+		lines, isSafe := DescribeRecovery(shardView, plan), testCase.expectedError == nil
+		if err != nil || slices.Contains(lines, "no acknowledged write is lost") != isSafe || (plan.Record.Epoch < unfencedEpochMargin) != isSafe {
+			t.Errorf("%s: the preview has epoch=%d, error=%v and lines=%q", testCase.name, plan.Record.Epoch, err, lines)
 		}
 	}
 }

@@ -195,6 +195,24 @@ func (c *Cluster) ListProcesses() []Process {
 	return processes
 }
 
+// ListControllerIDs returns the id of every controller.
+func (c *Cluster) ListControllerIDs() []string {
+	ids := make([]string, len(c.Controllers))
+	for index, controller := range c.Controllers {
+		ids[index] = controller.ID
+	}
+	return ids
+}
+
+// ListStoreIdentities returns the identities in the certificates of the etcd
+// members, or nil for an external store, whose certificates are its own matter.
+func (c *Cluster) ListStoreIdentities() []string {
+	if len(c.ExternalStore) > 0 {
+		return nil
+	}
+	return c.ListControllerIDs()
+}
+
 // ListStoreAddresses returns the "host:port" of every etcd member's client listener.
 func (c *Cluster) ListStoreAddresses() []string {
 	if len(c.ExternalStore) > 0 {

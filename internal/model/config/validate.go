@@ -117,7 +117,7 @@ func (v *validator) checkAccounts(listKey string, accounts Accounts, roles ...Ac
 
 func (v *validator) checkProcess(key string, process Process) {
 	v.checkName(key+".id", process.ID)
-	v.check(process.ID != "ca" && process.ID != "admin", key+".id", process.ID, "the id is reserved for a certificate")
+	v.check(!slices.Contains([]string{"ca", "admin", "backup"}, process.ID), key+".id", process.ID, "the id is reserved for a certificate")
 	v.checkUnique("id", key+".id", process.ID)
 	v.checkName(key+".host", process.Host)
 	v.checkName(key+".zone", process.Zone)

@@ -105,10 +105,13 @@ func (t *Transport) receiveMessages(c *connection, from string) {
 		if c.readPacket(&message) != nil {
 			return
 		}
-		if message != (protocol.Message{}) {
+		switch {
+		case message == protocol.Message{}:
+			if c.writePacket(message, nil) != nil {
+				return
+			}
+		case t.maySend(from):
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleMessage(from, message) })
-		} else if c.writePacket(message, nil) != nil {
-			return
 		}
 	}
 }

@@ -54,7 +54,10 @@ type Options struct {
 
 // Peer is another node of the shard.
 type Peer struct {
-	Address string
+	Address      string
+	Zone, Region string
+	// MayVote permits control messages and acknowledgements.
+	MayVote bool
 	// IsWarm keeps a control connection open, so that a failover dials nothing.
 	IsWarm bool
 }
@@ -68,6 +71,7 @@ type Transport struct {
 
 	mutex          sync.Mutex
 	peers          map[string]Peer
+	callers        []*caller
 	controlSenders map[string]*controlSender
 	streams        map[protocol.StreamID]*stream
 	feeds          map[protocol.FeedID]*feed
@@ -98,6 +102,7 @@ func (t *Transport) SetPeers(peers map[string]Peer) {
 		}
 	}
 	t.peers = peers
+	t.disconnectUnauthorized()
 	for id, peer := range peers {
 		if peer.IsWarm && id != t.options.NodeID {
 			t.getControlSender(id)
@@ -126,6 +131,10 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 	}
 	if expected := t.newHello(greeting.From, t.options.NodeID); greeting.identity != expected.identity {
 		t.options.Logger.Warn("refused peer connection", "received", fmt.Sprintf("%+v", greeting.identity), "expected", fmt.Sprintf("%+v", expected.identity))
+		return
+	}
+	if err := t.admit(ctx, socket, &caller{greeting.From, greeting.Subscription, cancel}); err != nil {
+		t.options.Logger.Warn("refused peer connection", "error", err)
 		return
 	}
 	if greeting.Subscription != nil {

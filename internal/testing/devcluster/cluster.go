@@ -225,7 +225,7 @@ func (c *Cluster) GetProcess(id string) (Process, error) {
 func (c *Cluster) Bootstrap(ctx context.Context) error {
 	request := adminapi.Request{Kind: adminapi.KindBootstrap}
 	if slices.ContainsFunc(c.Config.Nodes, isRestored) {
-		request.Kind = adminapi.KindRecoverStore
+		request.Kind, request.AcceptDataLoss = adminapi.KindRecoverStore, true
 	}
 	return c.ExecuteUntilDone(ctx, request)
 }

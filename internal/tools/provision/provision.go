@@ -44,7 +44,7 @@ func IssueCertificates(cluster *config.Cluster, renewAll bool) ([]string, error)
 	if err != nil {
 		return nil, err
 	}
-	hostsByIdentity := map[string][]string{network.AdminIdentity: nil}
+	hostsByIdentity := map[string][]string{network.AdminIdentity: nil, network.BackupIdentity: nil}
 	for address, process := range cluster.MapAddresses() {
 		host, _, _ := net.SplitHostPort(address)
 		hostsByIdentity[process.ID] = append(hostsByIdentity[process.ID], host)

@@ -63,9 +63,10 @@ func StartMember(t testing.TB, cluster *config.Cluster, index int) (stop func())
 			Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {
-			<-ctx.Done()
+			err = member.Run(ctx)
 			member.Close()
-		} else if ctx.Err() == nil {
+		}
+		if ctx.Err() == nil {
 			t.Error(err)
 		}
 	})

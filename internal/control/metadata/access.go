@@ -1,0 +1,166 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// MayVote reports whether node takes part in the elections of a shard with
+// record. A demoted voter does until it has left the ack set.
+func MayVote(node NodeSpec, record shard.Record) bool {
+	isNode := func(member durability.Member) bool { return member.ID == node.ID }
+	return node.Role == shard.RoleVoter || slices.ContainsFunc(record.ListRevokers(), isNode)
+}
+
+// Grant is what one node may do in the store: read the routes and its shard's
+// keys, write its boot record and, as a voter, write what an election decides.
+type Grant struct {
+	readablePrefixes, writablePrefixes, writableKeys []string
+}
+
+// CheckRead returns an error unless the range from key to rangeEnd is readable.
+// An empty rangeEnd means key alone.
+func (g Grant) CheckRead(key, rangeEnd []byte) error {
+	start, end := string(key), string(rangeEnd)
+	for _, prefix := range g.readablePrefixes {
+		if strings.HasPrefix(start, prefix) && (end == "" || start < end && end <= clientv3.GetPrefixRangeEnd(prefix)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("may not read key=%.256q with range_end=%.256q", key, rangeEnd)
+}
+
+// CheckTransaction returns an error unless the grant covers both branches of request.
+func (g Grant) CheckTransaction(request *etcdserverpb.TxnRequest) error {
+	for _, condition := range request.Compare {
+		if err := g.CheckRead(condition.Key, condition.RangeEnd); err != nil {
+			return err
+		}
+	}
+	for _, operation := range slices.Concat(request.Success, request.Failure) {
+		if err := g.checkOperation(operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g Grant) checkOperation(operation *etcdserverpb.RequestOp) error {
+	if read := operation.GetRequestRange(); read != nil {
+		return g.CheckRead(read.Key, read.RangeEnd)
+	}
+	if nested := operation.GetRequestTxn(); nested != nil {
+		return g.CheckTransaction(nested)
+	}
+	put := operation.GetRequestPut()
+	if put == nil {
+		return errors.New("may not delete keys")
+	}
+	key := string(put.Key)
+	if !slices.Contains(g.writableKeys, key) && !slices.ContainsFunc(g.writablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+		return fmt.Errorf("may not write key=%.256q", key)
+	}
+	return nil
+}
+
+// AccessPolicy derives each node's Grant from its present role in the store.
+// It is safe for concurrent use.
+type AccessPolicy struct {
+	keySpace
+	shardCount int
+	readKey    func(ctx context.Context, key string) (*mvccpb.KeyValue, error)
+	// configuredShards gives the members of the shards that the store lacks.
+	configuredShards map[string]int
+
+	mutex sync.Mutex
+	// layouts holds each shard's last decoded layout, and likelyShards the shard
+	// in which each node was last seen.
+	layouts      map[int]Layout
+	likelyShards map[string]int
+}
+
+// NewAccessPolicy returns the policy of cluster's store. readKey returns an etcd
+// member's own copy of a key, or nil if it is absent.
+func NewAccessPolicy(cluster *config.Cluster, readKey func(ctx context.Context, key string) (*mvccpb.KeyValue, error)) *AccessPolicy {
+	configuredShards := make(map[string]int)
+	for _, node := range cluster.Nodes {
+		configuredShards[node.ID] = node.Shard
+	}
+	return &AccessPolicy{
+		keySpace: newKeySpace(cluster.ID), shardCount: cluster.ShardCount, readKey: readKey,
+		configuredShards: configuredShards, layouts: make(map[int]Layout), likelyShards: maps.Clone(configuredShards),
+	}
+}
+
+// FindGrant returns an error if nodeID is not a member of any shard.
+func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string) (Grant, error) {
+	p.mutex.Lock()
+	likelyShard := p.likelyShards[nodeID]
+	p.mutex.Unlock()
+	configuredShard, isConfigured := p.configuredShards[nodeID]
+	for offset := range p.shardCount {
+		shardID := (likelyShard + offset) % p.shardCount
+		layout, err := p.readLayout(ctx, shardID)
+		if err != nil {
+			return Grant{}, err
+		}
+		if node, isMember := layout.Nodes[nodeID]; isMember {
+			return p.buildGrant(ctx, node)
+		}
+		if layout.Revision == 0 && isConfigured && configuredShard == shardID {
+			return p.buildGrant(ctx, NodeSpec{ID: nodeID, Shard: shardID})
+		}
+	}
+	return Grant{}, errors.New("is not a controller or a member of any shard")
+}
+
+func (p *AccessPolicy) readLayout(ctx context.Context, shardID int) (Layout, error) {
+	entry, err := p.readKey(ctx, p.formatKey(shardsPrefix, shardID, layoutName))
+	if err != nil {
+		return Layout{}, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if entry.GetModRevision() > p.layouts[shardID].Revision {
+		layout := Layout{Revision: entry.ModRevision}
+		if err := decode(entry, &layout); err != nil {
+			return Layout{}, err
+		}
+		p.layouts[shardID] = layout
+		for id := range layout.Nodes {
+			p.likelyShards[id] = shardID
+		}
+	}
+	return p.layouts[shardID], nil
+}
+
+func (p *AccessPolicy) buildGrant(ctx context.Context, node NodeSpec) (Grant, error) {
+	formatKey := func(prefix, name string) string { return p.formatKey(prefix, node.Shard, name) }
+	grant := Grant{
+		readablePrefixes: []string{p.prefix + routesPrefix, formatKey(shardsPrefix, ""), formatKey(bootPrefix, ""), formatKey(watermarksPrefix, "")},
+		writableKeys:     []string{formatKey(bootPrefix, node.ID)},
+	}
+	var record shard.Record
+	entry, err := p.readKey(ctx, formatKey(shardsPrefix, recordName))
+	if err := errors.Join(err, decode(entry, &record)); err != nil {
+		return Grant{}, err
+	}
+	if MayVote(node, record) {
+		grant.writablePrefixes = []string{formatKey(watermarksPrefix, "")}
+		grant.writableKeys = append(grant.writableKeys, formatKey(shardsPrefix, recordName), formatKey(routesPrefix, primaryName))
+	}
+	return grant, nil
+}

@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// assessLoss says what may be lost if the shard continues from the log of sourceID.
+func (s Shard) assessLoss(sourceID string, watermarks shard.Watermarks) adminapi.Recovery {
+	source := s.Health[sourceID].Status
+	report := adminapi.Recovery{Source: sourceID, History: source.History, CurrentAt: source.CurrentAt}
+	var committed gtid.Sequence
+	for _, health := range s.Health {
+		if !health.Status.Durable.Errant {
+			committed = max(committed, health.Status.Commit)
+		}
+	}
+	for _, watermark := range watermarks {
+		committed = max(committed, watermark.Sequence)
+	}
+	report.KnownLostCount = uint64(committed - min(committed, source.History.Last().Sequence))
+
+	// A voter that has caught up since it started holds all that it has ever
+	// acknowledged. Any other may have started from an old copy of its disk.
+	restartedZones := make(map[[2]string]bool)
+	for _, id := range s.listPossibleVoters() {
+		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
+		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0:
+			report.MissingVoters = append(report.MissingVoters, id)
+		case status.CurrentAt.IsZero():
+			report.RestartedVoters = append(report.RestartedVoters, id)
+			restartedZones[[2]string{node.Region, node.Zone}] = true
+		}
+	}
+	if len(restartedZones) == 1 && len(report.MissingVoters) == 0 {
+		report.RestartedVoters = nil // Every rule also keeps each write in another zone.
+	}
+	return report
+}
+
+// listPossibleVoters returns the nodes that may have acknowledged a write. The
+// layout may come from a cluster file that is out of date, so they include the nodes
+// that others name as their primary, and the nodes outside the layout that a primary feeds.
+func (s Shard) listPossibleVoters() []string {
+	var ids []string
+	for id, node := range s.Layout.Nodes {
+		health := s.Health[id]
+		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter {
+			ids = append(ids, id)
+		}
+		if !health.Reachable || health.Status.Primary == "" {
+			continue
+		}
+		ids = append(ids, health.Status.Primary)
+		for _, child := range health.Status.Children {
+			if _, isMember := s.Layout.Nodes[child]; !isMember && health.Status.Role == shard.RolePrimary {
+				ids = append(ids, child)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// describeRisk says why a recovery may lose acknowledged writes. It returns ""
+// only if report proves that none is lost.
+func describeRisk(report adminapi.Recovery) string {
+	var causes []string
+	if len(report.MissingVoters) > 0 {
+		causes = append(causes, strings.Join(report.MissingVoters, ", ")+" cannot be fenced")
+	}
+	if len(report.RestartedVoters) > 0 {
+		causes = append(causes, strings.Join(report.RestartedVoters, ", ")+" restarted, possibly from old copies of their disks")
+	}
+	if report.KnownLostCount > 0 {
+		causes = append(causes, fmt.Sprintf("no reachable node has the last %d transactions that are known to exist", report.KnownLostCount))
+	}
+	if len(causes) == 0 {
+		return ""
+	}
+	risk := fmt.Sprintf("%s, so acknowledged writes after %s may be lost", strings.Join(causes, ", and "), report.History.Last())
+	if !report.CurrentAt.IsZero() {
+		risk += "; every write acknowledged before " + report.CurrentAt.UTC().Format("2006-01-02T15:04:05.000Z") + " is kept"
+	}
+	return risk
+}

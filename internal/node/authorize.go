@@ -1,0 +1,104 @@
+package node
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/metadata"
+)
+
+// callerRole is what a certificate's identity is to this node.
+type callerRole uint8
+
+const (
+	callerOther callerRole = iota
+	callerController
+	callerMember // of this node's shard
+	callerBackup
+	callerAdmin
+)
+
+// listPermittedCallers returns who may request path on the admin listener.
+func listPermittedCallers(path string) []callerRole {
+	switch {
+	case path == "/v1/route": // Any client may learn as much.
+		return []callerRole{callerOther, callerMember}
+	case path == "/v1/status":
+		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
+	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
+		return []callerRole{callerMember, callerBackup, callerAdmin}
+	case path == "/metrics", strings.HasPrefix(path, "/debug/"):
+		return []callerRole{callerAdmin}
+	}
+	return []callerRole{callerController}
+}
+
+func (n *node) getCallerRole(identity string) callerRole {
+	_, isMember := n.getMembers()[identity]
+	switch {
+	case identity == network.AdminIdentity:
+		return callerAdmin
+	case identity == network.BackupIdentity:
+		return callerBackup
+	case slices.Contains(n.Cluster.ListControllerIDs(), identity):
+		return callerController
+	case isMember:
+		return callerMember
+	}
+	return callerOther
+}
+
+// authorizeAdmin serves next only to the callers that checkCaller accepts.
+func (n *node) authorizeAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := cmp.Or(network.CheckClusterID(request, n.Cluster.ID), n.checkCaller(request)); err != nil {
+			jsonhttp.WriteError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// checkCaller lets anyone probe health and any operator account read metrics.
+// Everything else needs a certificate, which monitoring systems therefore do not hold.
+func (n *node) checkCaller(request *http.Request) error {
+	name, password, _ := request.BasicAuth()
+	_, hasAccount := n.Cluster.Security.Operators.Authenticate(name, password)
+	path := request.URL.Path
+	if path == "/healthz" || path == "/readyz" || path == "/metrics" && hasAccount {
+		return nil
+	}
+	if request.TLS == nil {
+		return jsonhttp.CheckHost(request, n.spec.Admin.Address)
+	}
+	identity := network.GetIdentity(*request.TLS)
+	if identity == "" {
+		return jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
+	}
+	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity)) {
+		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q may not request path=%.128q from a node of shard=%d", identity, path, n.spec.Shard)
+	}
+	return nil
+}
+
+// getMembers returns the shard's nodes by ID, or nil before the first view.
+func (n *node) getMembers() map[string]metadata.NodeSpec {
+	if view := n.view.Load(); view != nil {
+		return view.Nodes
+	}
+	return nil
+}
+
+// findServer returns the ID of the member that should answer at address.
+func (n *node) findServer(address string) string {
+	for id, member := range n.getMembers() {
+		if address == member.PeerAddress || address == member.AdminAddress {
+			return id
+		}
+	}
+	return ""
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/peer"
+)
+
+// The files in the data directory that hold the last view and routes.
+const (
+	viewFileName   = "view.json.gz"
+	routesFileName = "routes.json.gz"
+)
+
+// savedView keeps the revision, which a record's own JSON omits.
+type savedView struct {
+	metadata.ShardView
+	RecordRevision int64
+}
+
+// followStore keeps n.view and n.routes current until ctx ends. Until the store
+// answers they are those of the last run, so that a restart needs no controller.
+func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
+	routesFile, viewFile := newCacheFile[metadata.Routes](n, routesFileName), newCacheFile[savedView](n, viewFileName)
+	if routes := routesFile.load(); routes != nil {
+		n.setRoutes(routes)
+	}
+	if saved := viewFile.load(); saved != nil {
+		saved.Record.Revision = saved.RecordRevision
+		n.view.Store(&saved.ShardView)
+	}
+	goroutines.Go(func() { routesFile.runWriter(ctx) })
+	goroutines.Go(func() { viewFile.runWriter(ctx) })
+	goroutines.Go(func() {
+		n.store.WatchRoutes(ctx, n.routes.Load(), func(routes *metadata.Routes) {
+			n.setRoutes(routes)
+			routesFile.save(routes)
+		})
+	})
+	goroutines.Go(func() {
+		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
+			n.view.Store(&view)
+			if i := n.instance.Load(); i != nil {
+				i.viewChanged.Notify()
+			}
+			viewFile.save(&savedView{view, view.Record.Revision})
+		})
+	})
+}
+
+func (n *node) setRoutes(routes *metadata.Routes) {
+	if n.routes.Swap(routes) == nil {
+		close(n.routesKnown)
+	}
+}
+
+// listPeers returns the members of view as the transport needs them.
+func (n *node) listPeers(view *metadata.ShardView) map[string]peer.Peer {
+	peers := make(map[string]peer.Peer, len(view.Nodes))
+	for id, spec := range view.Nodes {
+		peers[id] = peer.Peer{
+			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, MayVote: metadata.MayVote(spec, view.Record),
+			IsWarm: spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
+		}
+	}
+	return peers
+}

@@ -1,0 +1,83 @@
+//go:build faults
+
+package operations
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+func TestControllerOfReplacedStoreJoinsTheNewOne(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{})
+	finishPayments := h.startPayments()
+	h.check(h.Kill("c3"))
+	h.destroy("c1", "c2")
+	h.check(h.StartProcesses("c1", "c2"))
+	h.waitForController(h.Config.Controllers[0])
+	h.run("recover-store")
+
+	h.check(h.StartProcesses("c3"))
+	var storeIDs []string
+	for _, controller := range h.Config.Controllers {
+		stored, err := h.waitForController(controller).ReadShard(h.ctx, 0)
+		h.check(err)
+		storeIDs = append(storeIDs, stored.Record.StoreID)
+	}
+	if len(slices.Compact(storeIDs)) != 1 {
+		t.Fatalf("linearizable reads of the three members returned store_ids=%q", storeIDs)
+	}
+	h.check(h.Kill("c1"))
+	h.run("switchover 0")
+	finishPayments()
+}
+
+func TestNodeOfAnotherClusterIsNotAdvertised(t *testing.T) {
+	t.Parallel()
+	const readerID = "s0-reader1"
+	h, other := startHarness(t, devcluster.Options{}), startHarness(t, devcluster.Options{})
+	h.check(h.Kill(readerID))
+	other.check(other.Kill(readerID))
+	replaced, err := h.Config.FindNode(readerID)
+	h.check(err)
+	moved := *other.Config
+	moved.Nodes = slices.Clone(moved.Nodes)
+	reader := &moved.Nodes[slices.IndexFunc(moved.Nodes, func(node config.Node) bool { return node.ID == readerID })]
+	reader.Client, reader.Peer, reader.Admin = replaced.Client, replaced.Peer, replaced.Admin
+	path := filepath.Join(t.TempDir(), config.FileName)
+	h.check(moved.Create(path))
+	process := exec.CommandContext(h.ctx, devtest.BuildBinary(t), "node", "--config", path, "--id", readerID)
+	h.check(process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+
+	nodes := nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL)
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		status, _ := nodes.GetStatus(h.ctx, replaced.Admin.Address)
+		return status.State == shard.StateStreaming
+	})
+	ctx, cancel := context.WithTimeout(h.ctx, 20*time.Second)
+	defer cancel()
+	storetest.Connect(t, h.Config, nil).WatchRoutes(ctx, nil, func(routes *metadata.Routes) {
+		if slices.Contains(routes.Shards[0].Unavailable, readerID) {
+			cancel()
+		}
+	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.Error("the routes still send clients to the other cluster's reader")
+	}
+	h.run("status 0 --json", "belongs to cluster_id="+other.Config.ID)
+}
