@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"time"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 )
@@ -18,20 +20,19 @@ const (
 	maxBatchSize           = 256 << 10
 )
 
+const authenticationTimeout = 30 * time.Second
+
 // connection is one client.
 type connection struct {
-	ctx     context.Context
-	socket  net.Conn
-	output  *bufio.Writer
-	cluster Cluster
-	// upstreams is indexed by shard. An entry is nil until it is needed.
-	upstreams []*upstream
+	options   *Options
+	socket    net.Conn
+	output    *bufio.Writer
+	forwarder forwarder
 	// homeShard answers the commands that have no key.
 	homeShard int
 
-	version resp.Version
-	// authentication is the last accepted request that carried credentials.
-	authentication []byte
+	// unfinishedSize counts the bytes read since the last complete request.
+	unfinishedSize int
 	isQuitting     bool
 
 	call    command.Call
@@ -44,16 +45,22 @@ type connection struct {
 	batchSize int
 }
 
-func serveConnection(ctx context.Context, socket net.Conn, cluster Cluster) {
+func serveConnection(ctx context.Context, socket net.Conn, options *Options, pool *linkPool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
+	shardCount := options.Cluster.ShardCount()
 	c := &connection{
-		ctx: ctx, socket: socket, output: bufio.NewWriter(socket), cluster: cluster,
-		upstreams: make([]*upstream, cluster.ShardCount()), homeShard: rand.N(cluster.ShardCount()),
+		options: options, socket: socket, output: bufio.NewWriter(socket), homeShard: rand.N(shardCount),
+		forwarder: forwarder{ctx: ctx, pool: pool, identity: identity{version: resp.Version2}, dedicatedLinks: make([]*link, shardCount)},
 	}
 	reader := resp.NewReader(c)
+	authenticationTimer := time.AfterFunc(authenticationTimeout, cancel)
+	defer authenticationTimer.Stop()
 	for !c.isQuitting {
+		if c.unfinishedSize = 0; c.isAuthenticated() {
+			authenticationTimer.Stop()
+		}
 		c.call.Reset()
 		if err := reader.ReadRequest(&c.call.Request); err != nil {
 			if protocolErr, ok := errors.AsType[*resp.ProtocolError](err); ok {
@@ -72,14 +79,26 @@ func serveConnection(ctx context.Context, socket net.Conn, cluster Cluster) {
 // Read answers the requests parsed so far before it waits for more input.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.finishBatch()
-	return c.socket.Read(buffer)
+	if !c.isAuthenticated() && c.unfinishedSize > resp.MaxUnauthenticatedSize {
+		return 0, resp.ErrUnauthenticatedSize
+	}
+	count, err := c.socket.Read(buffer)
+	c.unfinishedSize += count
+	return count, err
+}
+
+func (c *connection) isAuthenticated() bool {
+	return !c.options.RequiresAuthentication || c.forwarder.identity.user != ""
 }
 
 func (c *connection) handleRequest() {
 	name := strings.ToLower(string(c.call.Arguments[0]))
-	if handle := connectionCommands[name]; handle != nil && (name == "quit" || !c.session.InTransaction()) {
+	switch handle := connectionCommands[name]; {
+	case !c.isAuthenticated() && name != "auth" && name != "hello" && name != "quit":
+		c.addError(errorcode.NoAuth.Sprintf("Authentication required."))
+	case handle != nil && (name == "quit" || !c.session.InTransaction()):
 		handle(c)
-	} else {
+	default:
 		c.handleDataCommand(name)
 	}
 }
@@ -91,7 +110,7 @@ func (c *connection) addOperation(added *operation) {
 
 // addReply adds an operation that the gateway answers itself.
 func (c *connection) addReply(write func(reply *resp.Writer)) {
-	c.addOperation(&operation{reply: encodeReply(c.version, write)})
+	c.addOperation(&operation{reply: encodeReply(c.forwarder.identity.version, write)})
 }
 
 func (c *connection) addError(message string) {
@@ -106,7 +125,7 @@ func encodeReply(version resp.Version, write func(reply *resp.Writer)) []byte {
 
 // finishBatch executes the batch and sends its replies in order.
 func (c *connection) finishBatch() {
-	c.executeOperations(c.batch)
+	c.forwarder.execute(c.batch)
 	for _, finished := range c.batch {
 		_, _ = c.output.Write(finished.reply) // The error is sticky, and Flush returns it.
 	}

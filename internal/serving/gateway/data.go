@@ -5,18 +5,30 @@ import (
 	"strconv"
 	"time"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 )
 
+// maxSharedRequestSize is the size above which a request would delay the others on a shared link.
+const maxSharedRequestSize = 32 << 10
+
 // watch is the state of the WATCH commands that precede one EXEC.
 type watch struct {
 	shard int
-	// upstream received the first WATCH. No other connection knows the watched keys.
-	upstream *upstream
+	// link received the first WATCH. No other connection knows the watched keys.
+	link *link
 	// isLost is set once any of the requests has failed. EXEC then aborts.
 	isLost bool
+}
+
+// bindLink reports whether primary is the link that holds all the watched keys.
+func (w *watch) bindLink(primary *link) bool {
+	if w.link == nil {
+		w.link = primary
+	}
+	return w.link == primary && !w.isLost
 }
 
 // handleDataCommand validates the request as a node would. A transaction is
@@ -24,13 +36,13 @@ type watch struct {
 func (c *connection) handleDataCommand(name string) {
 	added := &operation{}
 	added.appendRequest(c.call.Arguments)
-	localReply := resp.Writer{Version: c.version}
+	localReply := resp.Writer{Version: c.forwarder.identity.version}
 	needsExecution := c.session.Prepare(&c.call, &localReply)
 	switch {
 	case !needsExecution:
 		c.addOperation(&operation{reply: localReply.Buffer})
-	case c.call.IsKeyScan() && c.call.Slot() == command.NoSlot && len(c.upstreams) > 1:
-		c.addError("ERR SCAN covers one shard; send it to each primary directly")
+	case c.call.IsKeyScan() && c.call.Slot() == command.NoSlot && c.options.Cluster.ShardCount() > 1:
+		c.addError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
 	case name == "exec":
 		c.addTransaction(added)
 	case name == "watch":
@@ -54,14 +66,26 @@ func (c *connection) findShard() int {
 	if c.call.Slot() == command.NoSlot {
 		return c.homeShard
 	}
-	return hashslot.FindShard(c.call.Slot(), len(c.upstreams))
+	return hashslot.FindShard(c.call.Slot(), c.options.Cluster.ShardCount())
+}
+
+func (c *connection) findLane(added *operation) lane {
+	switch {
+	// HGETALL is how a payment is read back. Other ranges can be long.
+	case added.watch != nil, len(added.requests) > maxSharedRequestSize, c.call.IsRangeRead() && c.call.Name() != "hgetall":
+		return laneDedicated
+	case c.call.IsWrite():
+		return laneWrite
+	default:
+		return laneRead
+	}
 }
 
 func (c *connection) routeOperation(added *operation) {
-	added.shard, added.isIdempotent = c.findShard(), c.call.IsIdempotent()
+	added.shard, added.lane, added.isIdempotent = c.findShard(), c.findLane(added), c.call.IsIdempotent()
 	if added.watch != nil && added.watch.shard != added.shard {
 		added.watch.isLost = true
-		c.addError("CROSSSLOT Keys in request don't hash to the same slot")
+		c.addError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
 		return
 	}
 	c.addOperation(added)
@@ -73,6 +97,7 @@ func (c *connection) addIdempotentWrite() {
 	prefix := [][]byte{[]byte("IDEMPOTENT"), c.call.Keys()[0], issuedAtMs, []byte(rand.Text()), []byte(c.call.Name())}
 	added := &operation{shard: c.findShard(), isIdempotent: true, stripsToken: !c.call.IsWrapped()}
 	added.appendRequest(append(prefix, c.call.Operands()...))
+	added.lane = c.findLane(added)
 	c.addOperation(added)
 }
 

@@ -1,9 +1,10 @@
 // Package gateway presents a whole cluster as one server that never fails over.
 //
-// Each client connection has its own connection to each primary that it uses,
-// so authentication, the protocol version and WATCH keep their meaning, and
-// replies are relayed without being decoded. The requests that arrive together
-// form a batch, which is sent, retried and answered before the next is read.
+// The requests that arrive together form a batch, which is sent, retried and
+// answered before the next is read. Clients with the same account and protocol
+// version share pipelined links to the voters, and replies are relayed without
+// being decoded. WATCH, and whatever else a node ties to a connection or is slow
+// to answer, goes over a link of the client's own.
 package gateway
 
 import (
@@ -11,21 +12,36 @@ import (
 	"log/slog"
 	"net"
 
-	"golang.org/x/net/netutil"
-
+	"example.com/cascade/client"
 	"example.com/cascade/internal/base/network"
 )
 
-// Cluster finds primaries. *client.Client implements it.
+// Cluster finds primaries. *client.Client implements it, and documents the methods.
 type Cluster interface {
 	ShardCount() int
-	// DialPrimary also returns a channel that is closed when a newer primary is known.
-	DialPrimary(ctx context.Context, shard int) (socket net.Conn, replaced <-chan struct{}, err error)
+	GetRoute(ctx context.Context, shard int) (client.Route, error)
+	RefreshRoute(shard int)
+	DialNode(address string) (net.Conn, error)
 }
 
-// Serve serves up to maxConnectionCount clients at a time until ctx ends. It closes listener.
-func Serve(ctx context.Context, listener net.Listener, cluster Cluster, maxConnectionCount int, logger *slog.Logger) error {
-	return network.Serve(ctx, netutil.LimitListener(listener, maxConnectionCount), logger, func(ctx context.Context, socket net.Conn) {
-		serveConnection(ctx, socket, cluster)
+// Options configures Serve.
+type Options struct {
+	Cluster Cluster
+	// RequiresAuthentication makes the gateway itself refuse a client's commands
+	// until a node has accepted its credentials.
+	RequiresAuthentication bool
+	// AdvertisedAddress is the HOST:PORT in topology replies. It defaults to the
+	// address, or TLS server name, that the client connected to.
+	AdvertisedAddress string
+	Logger            *slog.Logger
+}
+
+// Serve serves clients until ctx ends. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pool := &linkPool{ctx: ctx, cluster: options.Cluster, sets: map[linkKey]*linkSet{}}
+	return network.Serve(ctx, listener, options.Logger, func(ctx context.Context, socket net.Conn) {
+		serveConnection(ctx, socket, &options, pool)
 	})
 }

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/tls"
 	"fmt"
 	"net"
-	"slices"
+	"strconv"
 	"strings"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 )
@@ -25,7 +28,7 @@ var connectionCommands = map[string]func(*connection){
 }
 
 func (c *connection) newKeylessOperation() *operation {
-	keyless := &operation{shard: c.homeShard, isIdempotent: true}
+	keyless := &operation{shard: c.homeShard, lane: laneDedicated, isIdempotent: true}
 	keyless.appendRequest(c.call.Arguments)
 	return keyless
 }
@@ -41,48 +44,32 @@ func (c *connection) quit() {
 	c.answerOK()
 }
 
-// changeHandshake runs AUTH or HELLO alone. If the node accepts it, connections
-// to the other shards are reopened with the new user and version.
+// changeHandshake runs AUTH or HELLO alone. If the node accepts it, later requests
+// go over links with the new user and version.
 func (c *connection) changeHandshake() {
 	c.finishBatch()
 	change := c.newKeylessOperation()
 	c.addOperation(change)
-	c.executeOperations(c.batch)
-	if change.reply[0] == '-' {
-		return
-	}
-	arguments := c.call.Arguments
-	isHello := bytes.EqualFold(arguments[0], []byte("hello"))
-	if isHello && len(arguments) > 1 {
-		version, _ := resp.ParseInteger(arguments[1]) // The node has validated it.
-		c.version = resp.Version(version)
-	}
-	if slices.ContainsFunc(arguments, func(argument []byte) bool { return bytes.EqualFold(argument, []byte("auth")) }) {
-		c.authentication = change.requests
-	}
-	for shard := range c.upstreams {
-		if shard != c.homeShard {
-			c.closeUpstream(shard)
-		}
+	c.forwarder.execute(c.batch)
+	if parseErrorCode(change.reply) == "" {
+		c.forwarder.changeIdentity(c.forwarder.identity.applyRequest(c.call.Arguments), c.homeShard)
 	}
 }
 
-// newHandshake returns the requests that give a new upstream the client's user and version.
-func (c *connection) newHandshake() *operation {
-	handshake := &operation{}
-	if c.authentication != nil {
-		handshake.appendOperation(&operation{requests: c.authentication, requestCount: 1})
+// getAdvertisedAddress returns where this client reaches the gateway.
+func (c *connection) getAdvertisedAddress() (host string, port int64) {
+	host, portText, _ := net.SplitHostPort(cmp.Or(c.options.AdvertisedAddress, c.socket.LocalAddr().String()))
+	port, _ = strconv.ParseInt(portText, 10, 64)
+	if session, isTLS := c.socket.(*tls.Conn); isTLS && c.options.AdvertisedAddress == "" {
+		host = cmp.Or(session.ConnectionState().ServerName, host)
 	}
-	if c.version != 0 {
-		handshake.appendRequest([][]byte{[]byte("HELLO"), fmt.Append(nil, c.version)})
-	}
-	return handshake
+	return host, port
 }
 
 // describeCluster reports one primary, the gateway itself, that owns every slot.
 func (c *connection) describeCluster() {
 	const lastSlot = hashslot.Count - 1
-	address, _ := c.socket.LocalAddr().(*net.TCPAddr)
+	host, port := c.getAdvertisedAddress()
 	switch subcommand := strings.ToLower(string(bytes.Join(c.call.Arguments[1:], []byte(" ")))); subcommand {
 	case "slots":
 		c.addReply(func(reply *resp.Writer) {
@@ -91,16 +78,16 @@ func (c *connection) describeCluster() {
 			reply.WriteInteger(0)
 			reply.WriteInteger(lastSlot)
 			reply.WriteArray(3)
-			reply.WriteBulkString(address.IP.String())
-			reply.WriteInteger(int64(address.Port))
+			reply.WriteBulkString(host)
+			reply.WriteInteger(port)
 			reply.WriteBulkString(nodeID)
 		})
 	case "nodes":
 		c.addReply(func(reply *resp.Writer) {
-			reply.WriteBulkString(fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n", nodeID, address.IP, address.Port, lastSlot))
+			reply.WriteBulkString(fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected 0-%d\n", nodeID, host, port, lastSlot))
 		})
 	case "shards", "myid":
-		c.addError("ERR unknown subcommand '" + subcommand + "' on the gateway; use CLUSTER SLOTS")
+		c.addError(errorcode.Generic.Sprintf("unknown subcommand '%s' on the gateway; use CLUSTER SLOTS", subcommand))
 	default:
 		c.forwardRequest()
 	}
