@@ -18,6 +18,15 @@ import (
 const (
 	provisionalSuffix = ".provisional"
 	finalSuffix       = ".final"
+	// unacknowledgedSuffix marks a final discard that no recovery caused, so that
+	// none of its writes was ever acknowledged.
+	unacknowledgedSuffix = ".unacknowledged" + finalSuffix
+	// undecidedSuffix marks frames that the log can no longer be compared with.
+	// Each is either in the history or was never acknowledged.
+	undecidedSuffix = ".undecided"
+	// maxRoutineDiscardCount limits the files with each of the last two suffixes.
+	// No other file is deleted, because it may be the only record of a lost write.
+	maxRoutineDiscardCount = 1000
 )
 
 // discard is the contents of a discard file: at least one frame after base.
@@ -92,6 +101,7 @@ func (l *Log) FinalizeDiscards(committed gtid.Sequence) error {
 	for _, path := range paths {
 		err = errors.Join(err, l.finalizeDiscard(path, history))
 	}
+	err = errors.Join(err, l.pruneDiscards(unacknowledgedSuffix), l.pruneDiscards(undecidedSuffix))
 	if err != nil {
 		l.setHasProvisionalDiscards(true)
 		return fmt.Errorf("finalize discards at committed=%d: %w", committed, err)
@@ -107,21 +117,50 @@ func (l *Log) finalizeDiscard(path string, committed gtid.Set) error {
 	if err != nil {
 		return err
 	}
-	for len(suffix.frames) > 0 && committed.Contains(suffix.frames[0].Position().GTID) {
-		suffix = discard{suffix.frames[0].Extend(suffix.base), suffix.frames[1:]}
-	}
-	if len(suffix.frames) > 0 {
+	for ; len(suffix.frames) > 0; suffix = (discard{suffix.frames[0].Extend(suffix.base), suffix.frames[1:]}) {
 		// Each frame is chained to the first, so excluding that excludes them all.
-		first, last := suffix.frames[0], committed.Last()
-		if last.Sequence < first.FirstSequence() && last.Epoch <= first.Epoch() {
+		switch nameSuffix := l.classifyDiscard(suffix.frames[0], committed); nameSuffix {
+		case "":
+		case provisionalSuffix:
 			l.setHasProvisionalDiscards(true)
 			return nil
-		}
-		if err := suffix.write(l.options.FS, l.options.DiscardDirectory, finalSuffix); err != nil {
-			return err
+		default:
+			if err := suffix.write(l.options.FS, l.options.DiscardDirectory, nameSuffix); err != nil {
+				return err
+			}
+			return l.options.FS.Remove(path)
 		}
 	}
 	return l.options.FS.Remove(path)
+}
+
+// classifyDiscard returns the suffix of the file that keeps f, or "" if committed includes f.
+func (l *Log) classifyDiscard(f frame.Frame, committed gtid.Set) string {
+	id, last := f.Position().GTID, committed.Last()
+	isIncluded := committed.Contains(id)
+	if !isIncluded && committed.MayContain(id) {
+		var err error
+		if isIncluded, err = l.Contains(f.Position()); err != nil && !l.History().HasRecoveryAfter(id.Epoch) {
+			return undecidedSuffix
+		}
+	}
+	switch {
+	case isIncluded:
+		return ""
+	case last.Sequence < f.FirstSequence() && last.Epoch <= id.Epoch:
+		return provisionalSuffix
+	case last.Epoch > id.Epoch && !l.History().HasRecoveryAfter(id.Epoch):
+		return unacknowledgedSuffix
+	}
+	return finalSuffix
+}
+
+func (l *Log) pruneDiscards(suffix string) error {
+	paths, err := listDiscards(l.options.FS, l.options.DiscardDirectory, suffix)
+	for _, path := range paths[:max(0, len(paths)-maxRoutineDiscardCount)] {
+		err = errors.Join(err, l.options.FS.Remove(path))
+	}
+	return err
 }
 
 func (l *Log) setHasProvisionalDiscards(value bool) (oldValue bool) {

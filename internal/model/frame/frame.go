@@ -220,7 +220,8 @@ func (f Frame) Extend(checkpoint gtid.Checkpoint) gtid.Checkpoint {
 	position := f.Position()
 	checkpoint.History, checkpoint.Hash = checkpoint.History.Extend(position.GTID), position.Hash
 	if f.Kind() == KindConfiguration {
-		checkpoint.Configuration = string(f.Payload())
+		// Only format version 2 has this kind and summaries, and each of its epochs holds one.
+		checkpoint.History, checkpoint.Configuration = checkpoint.History.Compact(), string(f.Payload())
 	}
 	return checkpoint
 }
