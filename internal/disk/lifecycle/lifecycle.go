@@ -18,6 +18,7 @@ import (
 func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
 	options.FS, options.Directory, options.DiscardDirectory = directory.FS, directory.LogPath(), directory.DiscardPath()
 	options.VerifyAfter = applied.History.Last().Sequence
+	options.MustExist = directory.State().Incarnation != ""
 	options.OnDamage = func() error {
 		reportDamage()
 		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })

@@ -17,13 +17,13 @@ import (
 
 // BenchmarkSync appends and syncs one frame at a time in the temporary
 // directory. Without maintenance the log grows its files; with it, the log
-// overwrites zero-filled files or, beyond its retention, recycled ones.
+// overwrites zero-filled files and, beyond its retention, also deletes old ones.
 func BenchmarkSync(b *testing.B) {
 	for _, payloadSize := range []int{512, 4 << 10, 15 << 10, 64 << 10} {
-		for _, mode := range []string{"growing", "filled", "recycled"} {
+		for _, mode := range []string{"growing", "filled", "purging"} {
 			b.Run(fmt.Sprintf("payload_size=%d/%s", payloadSize, mode), func(b *testing.B) {
 				options := Options{FS: vfs.Default, Directory: b.TempDir()}
-				if mode == "recycled" {
+				if mode == "purging" {
 					options.RetentionSize, options.SegmentSize = 1, maxDefaultSegmentSize
 				}
 				log := openLog(b, options)

@@ -25,7 +25,7 @@ import (
 //
 // history is the GTID set as text, then a newline and the configuration if there is one.
 // A tag binds a record to one offset of one segment number. Numbers are never
-// reused, so the old contents of a recycled file are never valid records.
+// reused, so a misdirected write or a stale block is never a valid record.
 const (
 	formatVersion = 1
 	segmentSuffix = ".log"

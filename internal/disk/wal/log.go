@@ -6,11 +6,13 @@
 // back, and never reopened for writing. Rotation, Truncate, Reset and recovery
 // are therefore the same atomic step: sync the header of a new segment.
 //
-// A sync marker follows each fdatasync. An invalid record with a marker after
-// it was once durable, so the log is damaged (D2); without one it is a torn tail.
+// Each fdatasync is followed by a sync marker in the segment and a sync point in
+// a file of its own. An invalid record is a torn tail only if neither shows that
+// it was durable and one of its sectors is unwritten. Otherwise the log is
+// damaged (D2).
 //
-// The package starts no goroutine and uses no clock or randomness, so that the
-// simulator can run it. A Log is safe for concurrent use.
+// The package starts no goroutine and, except in Scrub, uses no clock or
+// randomness, so that the simulator can run it. A Log is safe for concurrent use.
 package wal
 
 import (
@@ -47,6 +49,7 @@ var (
 const (
 	defaultRetentionSize = 8 << 30
 	defaultCacheSize     = 16 << 20
+	defaultSectorSize    = 512
 	// maxDefaultSegmentSize bounds what Open and a seek must read.
 	maxDefaultSegmentSize = 32 << 20
 )
@@ -63,6 +66,11 @@ type Options struct {
 	CacheSize int64
 	// RetentionSize is the size in bytes above which Maintain purges segments.
 	RetentionSize int64
+	// SectorSize is the size in bytes of the disk's atomic writes.
+	SectorSize int64
+	// MustExist makes a log without any segment damaged instead of new. A node
+	// sets it if it has an incarnation.
+	MustExist bool
 	// VerifyAfter lets Open skip the segments that end at or before it, which
 	// cursors verify as they read. A node passes the sequence that its storage
 	// has applied. Zero verifies the whole log.
@@ -75,6 +83,7 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.RetentionSize = cmp.Or(o.RetentionSize, defaultRetentionSize)
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
+	o.SectorSize = cmp.Or(o.SectorSize, defaultSectorSize)
 	o.SegmentSize = cmp.Or(o.SegmentSize, min(max(o.RetentionSize/8, minSpareSize), maxDefaultSegmentSize))
 	return o
 }
@@ -98,6 +107,8 @@ func (s *segment) getBaseSequence() gtid.Sequence { return s.base.History.Last()
 type Log struct {
 	options Options
 	damaged bool
+	// syncPointFile is nil in a read-only or closed log.
+	syncPointFile vfs.File
 
 	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close.
 	maintenanceMutex sync.Mutex
@@ -130,8 +141,8 @@ type Log struct {
 	err error
 }
 
-// Damaged reports whether Open found that a synced frame fails validation. The
-// log then ends before that frame.
+// Damaged reports whether Open found that a frame which may have been synced is
+// invalid or missing. The log then ends before that frame.
 func (l *Log) Damaged() bool { return l.damaged }
 
 // IsCorruptAfter reports whether a cursor has failed to read a segment that

@@ -30,7 +30,7 @@ const (
 	cachedSegmentCount = 2
 )
 
-// spare is a file that is ready to become a segment: its blocks are written
+// spare is a file that is ready to become a segment: it is filled with zeros
 // and its name is durable.
 type spare struct {
 	number segmentNumber
@@ -55,7 +55,7 @@ func (l *Log) Maintain(limit gtid.Sequence) error {
 	if err := l.getError(); err != nil {
 		return err
 	}
-	if err := errors.Join(l.purge(limit), l.releasePageCache(), l.fillSpares()); err != nil {
+	if err := errors.Join(l.persistSyncPoint(), l.purge(limit), l.releasePageCache(), l.fillSpares()); err != nil {
 		return fmt.Errorf("maintain log in directory=%s: %w", l.options.Directory, err)
 	}
 	return nil
@@ -77,17 +77,12 @@ func (l *Log) purge(limit gtid.Sequence) error {
 	for base := l.getBase().Sequence; len(l.tail) > 0 && l.tail[0].FirstSequence() <= base; {
 		l.tail, l.tailSize = l.tail[1:], l.tailSize-int64(len(l.tail[0]))
 	}
-	spareCount := len(l.spares)
 	l.mutex.Unlock()
 
+	// The files are not recycled, because recovery relies on unwritten sectors being zero.
 	var err error
 	for _, s := range purged {
-		if spareCount < maxSpareCount && !s.isCorrupt && s.fileSize >= l.options.SegmentSize/2 {
-			spareCount++
-			err = errors.Join(err, l.addSpare(l.getPath(s.number), s.fileSize))
-		} else {
-			err = errors.Join(err, l.options.FS.Remove(l.getPath(s.number)))
-		}
+		err = errors.Join(err, l.options.FS.Remove(l.getPath(s.number)))
 	}
 	return err
 }

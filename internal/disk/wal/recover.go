@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -20,12 +22,22 @@ const readOnlyAttemptCount = 4
 func Open(options Options) (*Log, error) {
 	l := &Log{options: options.applyDefaults(), hasProvisionalDiscards: true}
 	if err := l.open(); err != nil {
-		if l.writer != nil {
-			err = errors.Join(err, l.writer.file.Close())
-		}
-		return nil, fmt.Errorf("open log in directory=%s: %w", options.Directory, err)
+		return nil, fmt.Errorf("open log in directory=%s: %w", options.Directory, errors.Join(err, l.closeFiles()))
 	}
 	return l, nil
+}
+
+// Create durably replaces the contents of directory with a log that continues
+// after checkpoint and has no frames.
+func Create(fileSystem vfs.FS, directory string, checkpoint gtid.Checkpoint) error {
+	if err := fileSystem.RemoveAll(directory); err != nil {
+		return err
+	}
+	l, err := Open(Options{FS: fileSystem, Directory: directory})
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.Reset(checkpoint), l.Close())
 }
 
 // OpenReadOnly returns the log as it is now, and changes no file. Another
@@ -60,6 +72,9 @@ func (l *Log) open() error {
 			return err
 		}
 	}
+	if err := l.openSyncPoint(); err != nil {
+		return err
+	}
 	// A new segment cuts off the torn tail, in which valid records may follow
 	// the first invalid one, and records that all frames before it are synced.
 	return l.restart(l.last, true)
@@ -67,16 +82,27 @@ func (l *Log) open() error {
 
 // recover finds the segments and the end of the log, without modifying them.
 func (l *Log) recover() error {
+	// A concurrent writer's segments are never behind a sync point read before them.
+	synced, err := l.readSyncPoint()
+	isSyncPointCorrupt := errors.Is(err, ErrCorrupt)
+	if err != nil && !isSyncPointCorrupt {
+		return err
+	}
 	numbers, valid, err := l.readHeaders()
 	if err != nil {
 		return err
 	}
-	l.nextNumber = 1
+	l.nextNumber = synced.number + 1
 	if len(numbers) > 0 {
-		l.nextNumber = numbers[len(numbers)-1] + 1
+		l.nextNumber = max(l.nextNumber, numbers[len(numbers)-1]+1)
+	}
+	newest := findNewest(numbers, valid, l.nextNumber)
+	if newest == nil {
+		l.damaged = synced.number > 0 || l.options.MustExist
+	} else {
+		l.damaged = synced.number > newest.number
 	}
 	// Files above the newest header are spares, unless one was ever synced.
-	newest := findNewest(numbers, valid, l.nextNumber)
 	for _, number := range numbers {
 		if !l.damaged && (newest == nil || number > newest.number) {
 			data, err := fsutil.ReadFile(l.options.FS, l.getPath(number))
@@ -86,10 +112,12 @@ func (l *Log) recover() error {
 			l.damaged = (&location{number: number}).containsMarker(data)
 		}
 	}
-	l.linkSegments(newest, numbers, valid)
-	if err := l.verifySegments(); err != nil {
+	hasLostPrefix := l.linkSegments(newest, numbers, valid)
+	if err := l.verifySegments(synced); err != nil {
 		return err
 	}
+	// These two cost no frame at the end, but leave the log's extent unknown.
+	l.damaged = l.damaged || isSyncPointCorrupt || hasLostPrefix
 
 	l.synced = l.last
 	l.segments = l.segments[:l.countSegmentsBefore(l.last.Position().Sequence)]
@@ -151,8 +179,9 @@ func findNewest(numbers []segmentNumber, valid map[segmentNumber]*segment, limit
 }
 
 // linkSegments follows the headers back from newest until a segment is purged.
-// If a needed header is corrupt, the chain restarts before it.
-func (l *Log) linkSegments(newest *segment, numbers []segmentNumber, valid map[segmentNumber]*segment) {
+// If a needed header is corrupt, the chain restarts before it. It reports
+// whether a corrupt header ends the chain among the applied segments.
+func (l *Log) linkSegments(newest *segment, numbers []segmentNumber, valid map[segmentNumber]*segment) (hasLostPrefix bool) {
 	for s := newest; s != nil; {
 		l.segments = append(l.segments, s)
 		previous := valid[s.previous]
@@ -163,17 +192,18 @@ func (l *Log) linkSegments(newest *segment, numbers []segmentNumber, valid map[s
 		case previous != nil && previous.getBaseSequence() < s.getBaseSequence():
 			s = previous
 		case s.getBaseSequence() <= l.options.VerifyAfter:
-			s = nil
+			s, hasLostPrefix = nil, true
 		default:
 			l.damaged, l.segments = true, nil
 			s = findNewest(numbers, valid, s.previous)
 		}
 	}
 	slices.Reverse(l.segments)
+	return hasLostPrefix
 }
 
 // verifySegments sets last to the end of the last frame before any invalid record.
-func (l *Log) verifySegments() error {
+func (l *Log) verifySegments(synced syncPoint) error {
 	for index, s := range l.segments {
 		end := gtid.Position{GTID: gtid.GTID{Sequence: math.MaxUint64}}
 		isNewest := index+1 == len(l.segments)
@@ -203,7 +233,7 @@ func (l *Log) verifySegments() error {
 				l.extend(f)
 			}
 		}
-		if isNewest && next.containsMarker(data) || !isNewest && next.position != end {
+		if isNewest && !l.isTornTail(next, data, synced) || !isNewest && next.position != end {
 			l.damaged, l.segments = true, l.segments[:index+1]
 			return nil
 		}

@@ -81,16 +81,24 @@ func (l *Log) Close() error {
 	var err error
 	if l.getError() == nil {
 		if err = l.syncTail(); err == nil {
-			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
+			err = errors.Join(l.writer.file.SyncData(), l.syncPointFile.SyncData(), l.removeSpares())
 		}
 	}
-	if l.writer != nil {
-		err = errors.Join(err, l.writer.file.Close())
-		l.writer = nil
-	}
+	err = errors.Join(err, l.closeFiles())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.err = ErrClosed
+	return err
+}
+
+func (l *Log) closeFiles() (err error) {
+	if l.writer != nil {
+		err = l.writer.file.Close()
+	}
+	if l.syncPointFile != nil {
+		err = errors.Join(err, l.syncPointFile.Close())
+	}
+	l.writer, l.syncPointFile = nil, nil
 	return err
 }
 
@@ -134,6 +142,9 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
 	}
 	frames = frames[:max(l.writer.countFitting(frames), 1)]
 	seekPoints, err := l.writer.commit(frames)
+	if err == nil {
+		err = l.writeSyncPoint()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -161,14 +172,6 @@ func (l *Log) restart(base gtid.Checkpoint, keepPrefix bool) error {
 	if err := l.startSegment(base, keepPrefix); err != nil {
 		return err
 	}
-	if _, err := l.writer.commit(nil); err != nil {
-		return err
-	}
-	// Without a durable marker, a damaged header would pass as never written,
-	// and the removed frames would return.
-	if err := l.writer.file.SyncData(); err != nil {
-		return err
-	}
 
 	l.mutex.Lock()
 	segmentCount, frameCount := 0, 0
@@ -189,9 +192,24 @@ func (l *Log) restart(base gtid.Checkpoint, keepPrefix bool) error {
 	return l.removeObsolete()
 }
 
-// startSegment replaces the writer with one for a new segment after base. The
-// segment joins the log when its first commit makes its header durable.
+// startSegment durably adds an empty segment after base. Without a durable sync
+// point, the loss of its header or its file would pass as never written: its
+// frames would vanish, and those that it truncates would return.
 func (l *Log) startSegment(base gtid.Checkpoint, keepPrefix bool) error {
+	if err := l.replaceWriter(base, keepPrefix); err != nil {
+		return err
+	}
+	if _, err := l.writer.commit(nil); err != nil {
+		return err
+	}
+	if err := l.writeSyncPoint(); err != nil {
+		return err
+	}
+	return l.syncPointFile.SyncData()
+}
+
+// replaceWriter replaces the writer with one for a new segment after base.
+func (l *Log) replaceWriter(base gtid.Checkpoint, keepPrefix bool) error {
 	l.mutex.Lock()
 	next := l.takeSpare()
 	newHeader := header{number: next.number, base: base}

@@ -15,7 +15,9 @@ const (
 	seekInterval = 256 << 10
 )
 
-var zeroPage [pageSize]byte
+// padding follows a batch. It starts with the magic of the batch's marker, so
+// that the last sector of a frame that ends in zeros does not look unwritten.
+var padding = append([]byte(markerMagic), make([]byte, tagSize+pageSize)...)
 
 // segmentWriter appends records to the newest segment.
 type segmentWriter struct {
@@ -60,10 +62,10 @@ func (w *segmentWriter) commit(frames []frame.Frame) (seekPoints []location, err
 			seekPoints = append(seekPoints, w.end)
 		}
 	}
-	// Padding to a page boundary spares the kernel a read of a recycled page
-	// that is not cached, and a size change for the next write to that page.
+	// Padding to a page boundary spares the kernel a read of a page that is not
+	// cached, and a size change for the next write to that page.
 	paddedEnd := min((w.end.offset+int64(markerSize)+pageSize-1)/pageSize*pageSize, w.capacity)
-	if err := w.flush(int(max(paddedEnd-w.end.offset, 0))); err != nil {
+	if err := w.flush(max(int(paddedEnd-w.end.offset), markerSize)); err != nil {
 		return nil, err
 	}
 	if err := w.file.SyncData(); err != nil {
@@ -73,12 +75,10 @@ func (w *segmentWriter) commit(frames []frame.Frame) (seekPoints []location, err
 	return seekPoints, w.flush(0)
 }
 
-// flush writes the buffer and paddingSize zeros, which later records overwrite.
+// flush writes the buffer and paddingSize bytes, which later records overwrite.
 func (w *segmentWriter) flush(paddingSize int) error {
 	offset := w.end.offset - int64(len(w.buffer))
-	for ; paddingSize > 0; paddingSize -= pageSize {
-		w.buffer = append(w.buffer, zeroPage[:min(paddingSize, pageSize)]...)
-	}
+	w.buffer = append(w.buffer, padding[:paddingSize]...)
 	_, err := w.file.WriteAt(w.buffer, offset)
 	w.fileSize = max(w.fileSize, offset+int64(len(w.buffer)))
 	if w.buffer = w.buffer[:0]; cap(w.buffer) > 4*maxWriteSize {

@@ -118,7 +118,7 @@ func (p *process) resume() {
 }
 
 func (c config) getLogOptions() wal.Options {
-	return wal.Options{SegmentSize: c.segmentSize, CacheSize: c.cacheSize, RetentionSize: c.retentionSize}
+	return wal.Options{SegmentSize: c.segmentSize, CacheSize: c.cacheSize, RetentionSize: c.retentionSize, SectorSize: sectorSize}
 }
 
 func (p *process) openData(restart *lifecycle.RestartError) (err error) {

@@ -86,7 +86,7 @@ func (p *process) installSnapshot(donor *process) {
 	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
 	p.maintenanceWorker.submit(func() error {
 		staging := datadir.Layout{FS: p.disk, Path: p.directory.StagingPath()}
-		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), fsutil.CreateDirectory(p.disk, staging.LogPath())); err != nil {
+		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), wal.Create(p.disk, staging.LogPath(), snapshot)); err != nil {
 			return err
 		}
 		return lifecycle.RestartWithSnapshot()
