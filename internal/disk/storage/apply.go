@@ -58,7 +58,7 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 	}
 	next := *e.current.Load()
 	next.checkpoint, next.sequence = source.Extend(next.checkpoint), source.Position().Sequence
-	if err := e.active.applyPayload(payload, &next); err != nil {
+	if err := e.active.applyPayload(payload, source.Time(), &next); err != nil {
 		e.fail(err) // The tables hold part of the frame, which no view shows.
 		return err
 	}
@@ -67,9 +67,9 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 }
 
 // applyPayload adds the writes of payload to the tables, and updates next to show them.
-func (a *activeMemtable) applyPayload(payload []byte, next *view) error {
+func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next *view) error {
 	a.table.populateArena(len(payload))
-	hasElements := false
+	hasElements, hasRecords := false, false
 	for len(payload) > 0 {
 		var write writeset.Write
 		size := write.Decode(payload)
@@ -77,7 +77,9 @@ func (a *activeMemtable) applyPayload(payload []byte, next *view) error {
 			return fmt.Errorf("%w: invalid write at remaining_size=%d", writeset.ErrCorrupt, len(payload))
 		}
 		switch write.Kind {
-		case writeset.Put, writeset.PutRecord, writeset.Delete:
+		case writeset.Put, writeset.PutRecord, writeset.Delete, writeset.ExpireRecord:
+			hasRecords = hasRecords || write.Kind == writeset.PutRecord
+			next.active.hasExpiry = next.active.hasExpiry || write.Kind == writeset.ExpireRecord
 			hash := next.hasher.hashKey(write.Key)
 			a.table.prefetchSlot(hash)
 			next.cache.prefetch(hash)
@@ -89,12 +91,21 @@ func (a *activeMemtable) applyPayload(payload []byte, next *view) error {
 				a.elements = newElementOverlay()
 			}
 			a.elements.applyWrite(&write)
+		case writeset.AdvanceHorizon:
+			horizon, err := write.Horizon()
+			if err != nil {
+				return fmt.Errorf("%w: %w", writeset.ErrCorrupt, err)
+			}
+			next.horizon, next.active.hasExpiry = max(next.horizon, horizon), true
 		case writeset.EndTransaction:
 		}
 		payload = payload[size:]
 	}
 	a.insertPending(next.cache, next.sequence)
 
+	if hasRecords {
+		next.active.mark = flushMark{Sequence: next.sequence, Time: max(next.active.mark.Time, frameTime.UnixNano())}
+	}
 	if hasElements {
 		next.active.elements = a.elements.clone()
 	}
@@ -141,7 +152,7 @@ func (e *Engine) makeRoom(payloadSize int) error {
 func (e *Engine) rotateMemtable(payloadSize int) {
 	e.replaceVersion(func(next *view) {
 		if next.sequence > e.Durable() {
-			next.frozen, next.frozenCheckpoint = next.active, next.checkpoint
+			next.frozen, next.frozenCheckpoint, next.frozenHorizon = next.active, next.checkpoint, next.horizon
 		}
 		e.applyRate.Store(int64(float64(next.active.arenaSize) / max(time.Since(e.active.startTime), time.Millisecond).Seconds()))
 		next.active = e.startMemtable(payloadSize)

@@ -15,13 +15,23 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// The keys in Pebble. Those of the catalog hold JSON.
+// The keys in Pebble. Those of the catalog hold JSON, except the lists of garbage.
 const (
 	checkpointKey    = "c/checkpoint"
 	versionKey       = "c/version"
+	horizonKey       = "c/horizon"
+	markPrefix       = "c/flush/"
+	garbagePrefix    = "c/garbage/"
 	recordFilePrefix = "c/records/"
 	runPrefix        = "c/run/"
 	elementPrefix    = "e"
+)
+
+// A directory has baseFormatVersion until it holds a write that the first
+// release cannot read. Only a shard at format version 2 commits such a write.
+const (
+	baseFormatVersion   = 1
+	expiryFormatVersion = 2
 )
 
 var allElements = getPrefixRange(elementPrefix)
@@ -44,6 +54,11 @@ type diskContents struct {
 	checkpoint  gtid.Checkpoint
 	runs        []*run
 	recordFiles recordFiles
+	horizon     gtid.Sequence
+	// hasExpiry is set at expiryFormatVersion.
+	hasExpiry bool
+	// blockedNodes cannot be compacted until damage is repaired. It is not stored.
+	blockedNodes []hashPrefix
 }
 
 func (d *diskContents) listFiles() []*dataFile {
@@ -57,9 +72,12 @@ func (d *diskContents) listFiles() []*dataFile {
 	return files
 }
 
-// listRecords returns the catalog's records of the files, by key.
+// listRecords returns the catalog's records, except the checkpoint, by key.
 func (d *diskContents) listRecords() map[string]any {
 	records := make(map[string]any, len(d.runs)+len(d.recordFiles))
+	if d.hasExpiry {
+		records[versionKey], records[horizonKey] = expiryFormatVersion, d.horizon
+	}
 	for _, live := range d.runs {
 		records[runPrefix+live.file.name] = live.runInfo
 	}
@@ -71,13 +89,17 @@ func (d *diskContents) listRecords() map[string]any {
 
 // load opens the listed files. The caller releases them, even after an error.
 func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
-	if err := c.checkVersion(ctx); err != nil {
+	if contents.hasExpiry, err = c.checkVersion(ctx); err != nil {
 		return contents, err
 	}
 	var lastNumber uint64
 	err = errors.Join(
 		decodeRecords(c.db, checkpointKey, func(checkpoint gtid.Checkpoint) error {
 			contents.checkpoint = checkpoint
+			return nil
+		}),
+		decodeRecords(c.db, horizonKey, func(horizon gtid.Sequence) error {
+			contents.horizon = horizon
 			return nil
 		}),
 		decodeRecords(c.db, runPrefix, func(info runInfo) error {
@@ -88,7 +110,7 @@ func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
 			return err
 		}),
 		decodeRecords(c.db, recordFilePrefix, func(info recordFileInfo) error {
-			file, err := c.files.openFile(info.Number, recordSuffix, fileHeaderSize+info.Size)
+			file, err := c.files.openFile(info.Number, info.getSuffix(), info.getFileSize())
 			if err == nil {
 				contents.recordFiles, lastNumber = append(contents.recordFiles, recordFile{info, file}), max(lastNumber, info.Number)
 			}
@@ -98,60 +120,73 @@ func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
 	return contents, err
 }
 
-// checkVersion refuses other formats, and marks a new directory with this one.
-func (c *catalog) checkVersion(ctx context.Context) error {
+// checkVersion refuses unknown formats, and marks a new directory.
+func (c *catalog) checkVersion(ctx context.Context) (hasExpiry bool, err error) {
 	version, found, err := pebbleReader{c.db}.getElement(versionKey, nil)
-	expected := strconv.Itoa(formatVersion)
-	if err != nil || string(version) == expected {
-		return err
+	base, latest := strconv.Itoa(baseFormatVersion), strconv.Itoa(expiryFormatVersion)
+	if err != nil || string(version) == base || string(version) == latest {
+		return string(version) == latest, err
 	}
 	if found {
-		return fmt.Errorf("format_version=%q is not supported, expected %s", version, expected)
+		return false, fmt.Errorf("format_version=%q is not supported, expected at most %s", version, latest)
 	}
 	names, err := c.files.listDataFiles()
 	if err != nil {
-		return err
+		return false, err
 	}
 	if len(names) > 0 {
-		return fmt.Errorf("%w: the catalog is missing, but file=%s exists", ErrCorrupt, names[0])
+		return false, fmt.Errorf("%w: the catalog is missing, but file=%s exists", ErrCorrupt, names[0])
 	}
-	if err := c.db.Set([]byte(versionKey), []byte(expected), pebble.NoSync); err != nil {
-		return err
+	if err := c.db.Set([]byte(versionKey), []byte(base), pebble.NoSync); errors.Is(err, pebble.ErrReadOnly) {
+		return false, fmt.Errorf("%w: the catalog is missing", ErrCorrupt)
+	} else if err != nil {
+		return false, err
 	}
-	return c.flush(ctx)
+	return false, c.flush(ctx)
+}
+
+// visitRecords visits the records within bounds until visit returns false.
+func visitRecords[Record any](reader pebbleReader, bounds elementRange, reverse bool, visit func(Record) bool) (decodeErr error) {
+	_, err := reader.iterateElements(bounds, reverse, func(key, value []byte) bool {
+		var record Record
+		if err := json.Unmarshal(value, &record); err != nil {
+			decodeErr = fmt.Errorf("%w: catalog key=%s: %w", ErrCorrupt, key, err)
+		}
+		return decodeErr == nil && visit(record)
+	})
+	return errors.Join(err, decodeErr)
 }
 
 // decodeRecords visits the records whose keys start with prefix, in order.
 func decodeRecords[Record any](db *pebble.DB, prefix string, visit func(Record) error) (visitErr error) {
-	_, err := pebbleReader{db}.iterateElements(getPrefixRange(prefix), false, func(key, value []byte) bool {
-		var record Record
-		if err := json.Unmarshal(value, &record); err != nil {
-			visitErr = fmt.Errorf("%w: catalog key=%s: %w", ErrCorrupt, key, err)
-		} else {
-			visitErr = visit(record)
-		}
+	err := visitRecords(pebbleReader{db}, getPrefixRange(prefix), false, func(record Record) bool {
+		visitErr = visit(record)
 		return visitErr == nil
 	})
 	return errors.Join(err, visitErr)
 }
 
+func setRecord(batch *pebble.Batch, key string, record any) error {
+	encoded, err := json.Marshal(record)
+	return errors.Join(err, batch.Set([]byte(key), encoded, nil))
+}
+
 // commit atomically and durably replaces previous with next and applies
-// elements. The contents of new files must have been synced.
-func (c *catalog) commit(ctx context.Context, previous, next *diskContents, elements *elementOverlay) error {
-	batch := c.db.NewBatch()
-	defer batch.Close()
-	err := addOverlay(batch, elements)
-	setRecord := func(key string, record any) {
-		encoded, marshalErr := json.Marshal(record)
-		err = errors.Join(err, marshalErr, batch.Set([]byte(key), encoded, nil))
-	}
+// batch. The contents of new files must have been synced.
+func (c *catalog) commit(ctx context.Context, previous, next *diskContents, batch *pebble.Batch) (err error) {
 	if next.checkpoint.Position() != previous.checkpoint.Position() {
-		setRecord(checkpointKey, next.checkpoint)
+		err = setRecord(batch, checkpointKey, next.checkpoint)
+	}
+	for _, file := range previous.recordFiles {
+		if file.Garbage.Size > 0 && !next.recordFiles.contains(&file) {
+			lists := getPrefixRange(formatGarbagePrefix(file.Number))
+			err = errors.Join(err, batch.DeleteRange([]byte(lists.start), []byte(lists.end), nil))
+		}
 	}
 	removed := previous.listRecords()
 	for key, record := range next.listRecords() {
 		if removed[key] != record {
-			setRecord(key, record)
+			err = errors.Join(err, setRecord(batch, key, record))
 		}
 		delete(removed, key)
 	}

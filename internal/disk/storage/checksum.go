@@ -8,11 +8,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
 )
 
-// Checksum summarises a state. It depends only on the keys, elements and
-// values, so replicas at the same GTID agree whatever their files look like.
+// Checksum summarises a state. It depends only on the keys, elements,
+// values and digests, so replicas at the same GTID agree whatever their files look like.
 type Checksum struct {
 	// Hash is 32 hexadecimal digits.
 	Hash string
@@ -20,38 +21,51 @@ type Checksum struct {
 	KeyCount uint64
 }
 
-// digest is the sum of the 128-bit hashes of keys and elements with their
+// hashSum is the sum of the 128-bit hashes of keys and elements with their
 // values. Being a sum, it ignores order and supports subtraction.
-type digest struct {
+type hashSum struct {
 	High     uint64 `json:"high,string"`
 	Low      uint64 `json:"low,string"`
 	KeyCount uint64 `json:"key_count"`
 }
 
-func (d *digest) add(other digest) {
+func (d *hashSum) add(other hashSum) {
 	var carry uint64
 	d.Low, carry = bits.Add64(d.Low, other.Low, 0)
 	d.High += other.High + carry
 	d.KeyCount += other.KeyCount
 }
 
-func (d *digest) subtract(other digest) {
+func (d *hashSum) subtract(other hashSum) {
 	var borrow uint64
 	d.Low, borrow = bits.Sub64(d.Low, other.Low, 0)
 	d.High -= other.High + borrow
 	d.KeyCount -= other.KeyCount
 }
 
-func (d *digest) addKey(key, value []byte) { d.add(hashPair(key, value, 'k', 1)) }
+func (d *hashSum) addKey(key, value []byte) { d.add(hashPair(key, value, 'k', 1)) }
 
-func (d *digest) addElement(key, value []byte) { d.add(hashPair(key, value, 'e', 0)) }
+func (d *hashSum) addElement(key, value []byte) { d.add(hashPair(key, value, 'e', 0)) }
 
-func hashPair(key, value []byte, keySpace, keyCount uint64) digest {
-	hash := xxh3.Hash128Seed(value, xxh3.HashSeed(key, keySpace))
-	return digest{hash.Hi, hash.Lo, keyCount}
+// addStored adds a write as a file holds it, whether or not it has expired.
+func (d *hashSum) addStored(write *writeset.Write) { d.addWrite(write, 0) }
+
+// addWrite adds a write as a reader at horizon sees it.
+func (d *hashSum) addWrite(write *writeset.Write, horizon gtid.Sequence) {
+	if isExpired(write, horizon) {
+		fingerprint := getFingerprint(write)
+		d.add(hashPair(fingerprint[:], nil, 'f', 0))
+	} else if write.Kind != writeset.Delete {
+		d.addKey(write.Key, write.Value)
+	}
 }
 
-func (d *digest) getChecksum() Checksum {
+func hashPair(key, value []byte, keySpace, keyCount uint64) hashSum {
+	hash := xxh3.Hash128Seed(value, xxh3.HashSeed(key, keySpace))
+	return hashSum{hash.Hi, hash.Lo, keyCount}
+}
+
+func (d *hashSum) getChecksum() Checksum {
 	return Checksum{fmt.Sprintf("%016x%016x", d.High, d.Low), d.KeyCount}
 }
 
@@ -89,7 +103,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 	if s.view.view == nil {
 		return Checksum{}, ErrClosed
 	}
-	scan := checksumScan{ctx: ctx, Snapshot: s}
+	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizon)}}
 	for _, step := range []func() error{scan.addEntries, scan.addRecords, scan.addElements} {
 		if err := step(); err != nil {
 			return Checksum{}, fmt.Errorf("checksum storage at position=%s: %w", s.view.checkpoint.Position(), err)
@@ -101,7 +115,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 type checksumScan struct {
 	*Snapshot
 	ctx context.Context
-	sum digest
+	sum hashSum
 	// pointedSize is the size of the records to which runs point.
 	pointedSize int64
 }
@@ -114,17 +128,23 @@ func (s *checksumScan) checkInterrupt() error {
 }
 
 func (s *checksumScan) addEntries() error {
-	var shadowed digest
+	var shadowed hashSum
 	defer func() { s.sum.subtract(shadowed) }()
-	return s.view.visitEntries(0, func(location recordLocation, write *writeset.Write) {
+	horizon := s.view.horizon
+	return s.view.visitEntries(allHashes, func(location recordLocation, write *writeset.Write) {
 		s.pointedSize += int64(location.size)
-		shadowed.addKey(write.Key, write.Value)
+		shadowed.addWrite(write, horizon)
 	}, func(next entry) error {
-		var write writeset.Write
+		write := writeset.Write{Kind: writeset.PutRecord}
 		if next.isPointer() {
 			s.pointedSize += int64(next.getLocation().size)
-		} else if write.Decode(next.encoded); write.Kind != writeset.Delete {
-			s.sum.addKey(write.Key, write.Value)
+		} else {
+			next.decodeWrite(&write)
+			s.sum.addWrite(&write, horizon)
+		}
+		// The hash is half of a digest. A pointer does not say whether it has expired.
+		if write.Kind == writeset.PutRecord && horizon > 0 || isExpired(&write, 0) {
+			s.sum.add(hashSum{Low: next.hash})
 		}
 		return s.checkInterrupt()
 	})
@@ -133,21 +153,36 @@ func (s *checksumScan) addEntries() error {
 func (s *checksumScan) addRecords() error {
 	var liveSize int64
 	for _, file := range s.view.disk.recordFiles {
-		if err := file.scanRecords(func(write *writeset.Write) error {
-			s.sum.addKey(write.Key, write.Value)
-			return s.checkInterrupt()
-		}); err != nil {
+		if err := s.addRecordFile(&file); err != nil {
 			return err
 		}
-		s.sum.subtract(file.Garbage.Digest)
-		liveSize += file.Size - file.Garbage.Size
+		liveSize += file.Size - file.Garbage.Size - file.Packed.DroppedSize
 	}
 	if liveSize != s.pointedSize {
 		err := fmt.Errorf("%w: runs point to size=%d bytes of records, expected live_size=%d", ErrCorrupt, s.pointedSize, liveSize)
-		s.engine.fail(err)
+		s.engine.reportPebbleDamage(err)
 		return err
 	}
 	return nil
+}
+
+func (s *checksumScan) addRecordFile(file *recordFile) error {
+	// The sum of the garbage has each dead record as it is stored, even if it has since expired.
+	var dead addressSet
+	s.sum.subtract(file.Garbage.Sum)
+	return file.scanRecords(func(address int64, write *writeset.Write) (err error) {
+		if dead == nil && file.Garbage.Size > 0 && isExpired(write, s.view.horizon) {
+			if dead, err = s.view.disk.findDeadRecords(s.ctx, file, nil, s.view.hasher); err != nil {
+				return err
+			}
+		}
+		if dead.contains(address) {
+			s.sum.addStored(write)
+		} else {
+			s.sum.addWrite(write, s.view.horizon)
+		}
+		return s.checkInterrupt()
+	})
 }
 
 func (s *checksumScan) addElements() error {

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/cascade/internal/model/writeset"
 )
@@ -15,26 +18,16 @@ const (
 	stallRunCount = 3 * fanOut
 )
 
-// runCompactions compacts the fullest node and maintains the summaries until
-// the engine stops.
+// runCompactions compacts nodes and maintains the summaries until the engine stops.
 func (e *Engine) runCompactions() error {
-	for {
-		before := e.current.Load()
+	return e.repeatOnChange(func() (bool, error) {
 		hasLoaded, err := e.adjustSummaries()
 		if err != nil {
-			return err
+			return false, err
 		}
-		hasCompacted, err := e.compactFullestNode()
-		if err != nil {
-			return err
-		}
-		e.mutex.Lock()
-		err = e.waitUntil(func(current *view) bool { return hasLoaded || hasCompacted || current.version != before.version })
-		e.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-	}
+		hasCompacted, err := e.compactNextNode()
+		return hasLoaded || hasCompacted, err
+	})
 }
 
 // compaction merges the runs of one node.
@@ -45,20 +38,30 @@ type compaction struct {
 	pacer  *pacer
 
 	outputs []*run
-	// garbage lists the records whose pointers the merge dropped, by file address.
-	garbage map[int64]recordGarbage
+	// garbage lists the records whose pointers the merge dropped.
+	garbage map[*recordFile]*newGarbage
 }
 
-func (e *Engine) compactFullestNode() (hasCompacted bool, err error) {
+func (e *Engine) newCompactionPacer() *pacer {
+	return e.newPacer(func(current *view) bool { return current.disk.tree.getMaxRunCount() >= urgentRunCount })
+}
+
+// compactNextNode prefers a full node, which slows lookups, to one whose deletions would free space.
+func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
+	e.garbageMutex.Lock()
+	defer e.garbageMutex.Unlock()
 	disk := e.acquireDisk()
 	defer disk.release()
-	if disk.tree.getMaxRunCount() < fanOut {
+	input := disk.tree.deletionNode
+	if disk.tree.getMaxRunCount() >= fanOut {
+		input = disk.tree.fullestNode
+	}
+	if input == nil {
 		return false, nil
 	}
-	job := compaction{engine: e, disk: disk, input: disk.tree.fullestNode, garbage: map[int64]recordGarbage{}}
-	job.pacer = e.newPacer(func(current *view) bool { return current.disk.tree.getMaxRunCount() >= urgentRunCount })
+	job := compaction{engine: e, disk: disk, input: input, pacer: e.newCompactionPacer(), garbage: map[*recordFile]*newGarbage{}}
 	if err := job.execute(); err != nil {
-		return false, fmt.Errorf("compact storage node at depth=%d first_hash=%016x: %w", job.input.Depth, job.input.FirstHash, err)
+		return false, fmt.Errorf("compact storage node at depth=%d first_hash=%016x: %w", input.Depth, input.FirstHash, err)
 	}
 	return true, nil
 }
@@ -66,7 +69,9 @@ func (e *Engine) compactFullestNode() (hasCompacted bool, err error) {
 func (c *compaction) execute() error {
 	for _, plan := range c.planOutputs() {
 		output, err := c.writeOutput(plan)
-		if err != nil {
+		if errors.Is(err, ErrCorrupt) {
+			return c.blockInput()
+		} else if err != nil {
 			return err
 		}
 		if output != nil {
@@ -74,22 +79,36 @@ func (c *compaction) execute() error {
 			c.outputs = append(c.outputs, output)
 		}
 	}
-	return c.engine.changeDisk(nil, c.editContents)
+	return c.engine.changeDisk(c.editContents)
+}
+
+// blockInput abandons a compaction that has met damage. The node's runs then
+// accumulate, which slows its lookups but never stops Apply.
+func (c *compaction) blockInput() error {
+	for _, output := range c.outputs {
+		output.file.isObsolete.Store(true)
+	}
+	return c.engine.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
+		next.blockedNodes = append(slices.Clip(next.blockedNodes), c.input.hashPrefix)
+		return nil
+	})
 }
 
 // planOutputs keeps a small result in the node, and splits a large one.
+// Many deletions move down whatever their size, to meet what they delete.
 func (c *compaction) planOutputs() []runPlan {
-	whole := runPlan{prefix: c.input.hashPrefix, sequence: c.input.runs[0].Sequence}
+	whole := runPlan{prefix: c.input.hashPrefix, sequence: c.input.runs[0].Sequence, isOldest: c.input.isLeaf()}
 	for _, input := range c.input.runs {
 		whole.estimatedEntryCount += input.EntryCount
 		whole.estimatedSize += input.SummaryOffset
 	}
-	if whole.estimatedSize < c.engine.options.tuning.splitSize || c.input.Depth == maxDepth {
+	isSplit := whole.estimatedSize >= c.engine.options.tuning.splitSize || c.input.hasManyDeletions && !c.input.isLeaf()
+	if !isSplit || c.input.Depth == maxDepth {
 		return []runPlan{whole}
 	}
 	plans := make([]runPlan, fanOut)
 	for index := range plans {
-		plans[index] = runPlan{whole.prefix.getChild(index), whole.sequence, whole.estimatedEntryCount / fanOut, whole.estimatedSize / fanOut}
+		plans[index] = runPlan{whole.prefix.getChild(index), whole.sequence, whole.estimatedEntryCount / fanOut, whole.estimatedSize / fanOut, whole.isOldest}
 	}
 	return plans
 }
@@ -97,37 +116,35 @@ func (c *compaction) planOutputs() []runPlan {
 func (c *compaction) writeOutput(plan runPlan) (*run, error) {
 	entries := merger{records: c.disk.recordFiles, visitShadowed: c.addGarbage}
 	entries.addRuns(c.input.runs, plan.prefix.getRange(), c.engine.options.tuning.keyHasher)
-	hasOlderRuns := !c.input.isLeaf()
-	return c.engine.files.writeRun(plan, c.pacer, func(add func(entry) error) error {
-		return entries.visitEntries(func(next entry) error {
-			if !hasOlderRuns && next.hasKind(writeset.Delete) {
-				return nil
-			}
-			return add(next)
-		})
-	})
+	return c.engine.files.writeRun(plan, c.pacer, entries.visitEntries)
 }
 
 func (c *compaction) addGarbage(location recordLocation, write *writeset.Write) {
-	address := c.disk.recordFiles.findFile(location.address).Address
-	garbage := c.garbage[address]
+	file := c.disk.recordFiles.findFile(location.address)
+	garbage := c.garbage[file]
+	if garbage == nil {
+		garbage = &newGarbage{}
+		c.garbage[file] = garbage
+	}
 	garbage.Size += int64(location.size)
-	garbage.Digest.addKey(write.Key, write.Value)
-	c.garbage[address] = garbage
+	garbage.Sum.addStored(write)
+	garbage.addresses = append(garbage.addresses, location.address)
 }
 
-func (c *compaction) editContents(next *diskContents) {
+func (c *compaction) editContents(next *diskContents, batch *pebble.Batch) (err error) {
 	next.runs = append(slices.DeleteFunc(next.runs, func(live *run) bool { return slices.Contains(c.input.runs, live) }), c.outputs...)
-	for address, garbage := range c.garbage {
-		file := next.recordFiles.findFile(address)
+	for source, garbage := range c.garbage {
+		file := next.recordFiles.findFile(source.Address)
 		file.Garbage.Size += garbage.Size
-		file.Garbage.Digest.add(garbage.Digest)
+		file.Garbage.Sum.add(garbage.Sum)
+		err = errors.Join(err, garbage.addList(batch, file.Number))
 	}
 	if len(next.recordFiles) > 0 {
 		// The last file stays: a flush may be appending to it.
 		lastNumber := next.recordFiles[len(next.recordFiles)-1].Number
 		next.recordFiles = slices.DeleteFunc(next.recordFiles, func(file recordFile) bool {
-			return file.Garbage.Size == file.Size && file.Number != lastNumber
+			return file.Garbage.Size+file.Packed.DroppedSize == file.Size && file.Number != lastNumber
 		})
 	}
+	return err
 }

@@ -2,7 +2,10 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // summaryLoadSize bounds the summaries that one step loads, and so the time
@@ -28,7 +31,7 @@ func (e *Engine) newDiskState(contents diskContents) *diskState {
 		members = append(members, &live.file.resource)
 	}
 	snapshot, releaseMembers := e.catalog.db.NewSnapshot(), retainAll(members)
-	disk := &diskState{diskContents: contents, tree: newTree(contents.runs), elements: pebbleReader{snapshot}}
+	disk := &diskState{diskContents: contents, tree: newTree(contents.runs, contents.blockedNodes), elements: pebbleReader{snapshot}}
 	disk.initialize(func() {
 		_ = snapshot.Close() // Never fails.
 		releaseMembers()
@@ -46,9 +49,24 @@ func (e *Engine) acquireDisk() *diskState {
 	return disk
 }
 
+// useDisk is acquireDisk for a caller outside the engine. Close waits for use.
+func (e *Engine) useDisk(use func(*diskState) error) error {
+	current, err := e.acquireView()
+	if err != nil {
+		return err
+	}
+	disk := current.disk
+	e.versions.Add(1)
+	defer e.versions.Done()
+	disk.retain()
+	defer disk.release()
+	current.release()
+	return use(disk)
+}
+
 // changeDisk lets edit modify a copy of the current contents, commits the
-// result together with elements, and shows it to readers.
-func (e *Engine) changeDisk(elements *elementOverlay, edit func(*diskContents)) error {
+// result together with what edit has added to the batch, and shows it to readers.
+func (e *Engine) changeDisk(edit func(*diskContents, *pebble.Batch) error) error {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	if err := context.Cause(e.ctx); err != nil {
@@ -56,9 +74,13 @@ func (e *Engine) changeDisk(elements *elementOverlay, edit func(*diskContents)) 
 	}
 	previous := e.acquireDisk()
 	defer previous.release()
-	next := diskContents{previous.checkpoint, slices.Clone(previous.runs), slices.Clone(previous.recordFiles)}
-	edit(&next)
-	if err := e.catalog.commit(e.ctx, &previous.diskContents, &next, elements); err != nil {
+	next, batch := previous.diskContents, e.catalog.db.NewBatch()
+	defer batch.Close()
+	next.runs, next.recordFiles = slices.Clone(next.runs), slices.Clone(next.recordFiles)
+	if err := edit(&next, batch); err != nil {
+		return err
+	}
+	if err := e.catalog.commit(e.ctx, &previous.diskContents, &next, batch); err != nil {
 		e.fail(err)
 		return err
 	}
@@ -102,8 +124,10 @@ func (e *Engine) adjustSummaries() (isChanged bool, err error) {
 		switch availableSize -= live.getSummarySize(); {
 		case availableSize < 0 && live.summary != nil:
 			replacements[live] = &replacement
-		case availableSize >= 0 && live.summary == nil && loadedSize < summaryLoadSize:
-			if replacement.summary, err = live.loadSummary(); err != nil {
+		case availableSize >= 0 && live.summary == nil && loadedSize < summaryLoadSize && live.file.getDamage() == nil:
+			if replacement.summary, err = live.getBuckets().loadSummary(); errors.Is(err, ErrCorrupt) {
+				continue // Lookups work without it.
+			} else if err != nil {
 				return false, err
 			}
 			defer replacement.summary.release()
@@ -114,11 +138,12 @@ func (e *Engine) adjustSummaries() (isChanged bool, err error) {
 	if len(replacements) == 0 {
 		return false, nil
 	}
-	return true, e.changeDisk(nil, func(next *diskContents) {
+	return true, e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
 		for index, live := range next.runs {
 			if replacement := replacements[live]; replacement != nil {
 				next.runs[index] = replacement
 			}
 		}
+		return nil
 	})
 }

@@ -42,8 +42,15 @@ type Engine struct {
 	stallTime       atomic.Int64
 	cacheUndersized wakeup.Signal
 
-	// Locks are taken in the order flushMutex, commitMutex, mutex.
+	// pebbleDamage is the damage that a read has found in Pebble's files.
+	pebbleDamage atomic.Pointer[error]
+	scrubbedSize atomic.Uint64
 
+	// Locks are taken in the order flushMutex or garbageMutex, commitMutex, mutex.
+
+	// garbageMutex is held by a compaction, which adds to the garbage of record
+	// files, and by the packing of a file, which removes it.
+	garbageMutex sync.Mutex
 	// flushMutex is held during a flush, and guards records.
 	flushMutex sync.Mutex
 	records    recordWriter
@@ -61,6 +68,7 @@ type Engine struct {
 func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New()}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
 	e.changed.L = &e.mutex
 	e.memtables.arenaCapacity = e.options.tuning.memtableSize
 	return e
@@ -78,7 +86,7 @@ func Open(options Options) (*Engine, error) {
 		defer e.mutex.Unlock()
 		e.changed.Broadcast()
 	})
-	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runMaintenance} {
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runReclaims, e.runMaintenance} {
 		e.workers.Go(func() { e.fail(work()) })
 	}
 	return e, nil
@@ -98,12 +106,11 @@ func (e *Engine) open() error {
 	if err != nil {
 		return err
 	}
-	db, err := openPebble(options, lock, e.fail)
+	db, err := openPebble(options, lock, e.fail, e.reportPebbleDamage)
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}
 	e.lock = lock
-	e.files = &fileStore{fs: options.FS, directory: options.Directory, logger: options.Logger, fail: e.fail}
 	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
 	contents, err := e.catalog.load(e.ctx)
 	e.publishFirstView(contents)
@@ -126,6 +133,7 @@ func (e *Engine) publishFirstView(contents diskContents) {
 	first := &view{
 		checkpoint: contents.checkpoint,
 		sequence:   contents.checkpoint.Position().Sequence,
+		horizon:    contents.horizon,
 		hasher:     e.options.tuning.keyHasher,
 		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
 		active:     e.startMemtable(0),
@@ -183,6 +191,24 @@ func (e *Engine) waitUntil(isReady func(*view) bool) error {
 		e.changed.Wait()
 	}
 	return context.Cause(e.ctx)
+}
+
+// repeatOnChange calls step until the engine stops. After a step without
+// progress it waits for the tables to change.
+func (e *Engine) repeatOnChange(step func() (hasProgress bool, err error)) error {
+	for {
+		before := e.current.Load().version
+		hasProgress, err := step()
+		if err != nil {
+			return err
+		}
+		e.mutex.Lock()
+		err = e.waitUntil(func(current *view) bool { return hasProgress || current.version != before })
+		e.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // fail stops all writing. Nothing that failed is retried (D5).

@@ -42,6 +42,7 @@ func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			fs, load, expected := vfs.NewCrashableMem(), newWorkload(seed, 600), newModel()
+			load.hasExpiry = seed%5 != 0
 			engine := openEngine(t, newTestOptions(fs, seed))
 			for range 15 {
 				load.applyFrames(t, engine, expected, 1+load.random.IntN(60))
@@ -82,6 +83,7 @@ func (w *workload) compareAndReplay(t *testing.T, engine *Engine) {
 func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
 	for seed := range uint64(4) {
 		load, expected := newWorkload(seed, 400), newModel()
+		load.hasExpiry = true
 		engine := openEngine(t, newTestOptions(vfs.NewMem(), seed))
 		for range 2 {
 			load.applyFrames(t, engine, expected, 100)
@@ -103,6 +105,7 @@ func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
 
 func TestExportBesideApplyIsAnIndependentPrefix(t *testing.T) {
 	fs, load, expected := vfs.NewCrashableMem(), newWorkload(1, 500), newModel()
+	load.hasExpiry = true
 	engine := openEngine(t, newTestOptions(fs, 0))
 	for round := range 5 {
 		load.applyFrames(t, engine, expected, 100)

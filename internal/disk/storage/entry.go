@@ -10,14 +10,19 @@ import (
 // moves 17 bytes for a typical payment:
 //
 //	pointerKind (1 byte), hash (8), address (6), size (uvarint)
+//
+// A digest stands for an expired key:
+//
+//	digestKind (1 byte), hash (8), fingerprint (8)
 const (
+	digestSize           = pointerAddressOffset + fingerprintSize
 	pointerKind          = 0xff
 	pointerAddressOffset = 9
 	pointerSizeOffset    = 15
 )
 
-// entry is the newest state of one key in a memtable or a run: a Put, PutRecord
-// or Delete in the encoding of package writeset, or a pointer.
+// entry is the newest state of one key in a memtable or a run: a write in the
+// encoding of package writeset, a pointer or a digest.
 type entry struct {
 	hash    uint64
 	encoded []byte
@@ -41,14 +46,31 @@ func appendPointer(buffer []byte, hash uint64, location recordLocation) []byte {
 	return binary.AppendUvarint(buffer[:start+pointerSizeOffset], uint64(location.size))
 }
 
+func appendDigest(buffer []byte, hash uint64, fingerprint fingerprint) []byte {
+	return append(binary.LittleEndian.AppendUint64(append(buffer, byte(digestKind)), hash), fingerprint[:]...)
+}
+
+// decodeWrite decodes an entry that is not a pointer.
+func (e entry) decodeWrite(write *writeset.Write) {
+	if e.hasKind(digestKind) {
+		*write = writeset.Write{Kind: digestKind, Key: e.encoded[digestSize-fingerprintSize:]}
+	} else {
+		write.Decode(e.encoded)
+	}
+}
+
 // decodeEntry splits the first entry from bytes whose checksum has been verified.
 func decodeEntry(encoded []byte, hasher keyHasher) (first entry, remaining []byte) {
-	if encoded[0] == pointerKind {
-		_, size := binary.Uvarint(encoded[pointerSizeOffset:])
+	size := digestSize
+	switch encoded[0] {
+	case pointerKind:
+		_, size = binary.Uvarint(encoded[pointerSizeOffset:])
 		size += pointerSizeOffset
-		return entry{binary.LittleEndian.Uint64(encoded[1:pointerAddressOffset]), encoded[:size]}, encoded[size:]
+	case byte(digestKind):
+	default:
+		var write writeset.Write
+		size = write.Decode(encoded)
+		return entry{hasher.hashKey(write.Key), encoded[:size]}, encoded[size:]
 	}
-	var write writeset.Write
-	size := write.Decode(encoded)
-	return entry{hasher.hashKey(write.Key), encoded[:size]}, encoded[size:]
+	return entry{binary.LittleEndian.Uint64(encoded[1:pointerAddressOffset]), encoded[:size]}, encoded[size:]
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -47,6 +48,7 @@ func TestCrashBeforeAnyWriteRecoversAPrefix(t *testing.T) {
 		return nil
 	}))
 	load, expected := newWorkload(1, 150), newModel()
+	load.hasExpiry = true
 	running.Store(openEngine(t, newTestOptions(fs, 0)))
 	load.applyFrames(t, running.Load(), expected, 100)
 	requireNoError(t, running.Load().Close())
@@ -67,6 +69,7 @@ func TestCrashBeforeAnyWriteRecoversAPrefix(t *testing.T) {
 func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 	t.Parallel()
 	pristine, load, expected := vfs.NewCrashableMem(), newWorkload(2, 150), newModel()
+	load.hasExpiry = true
 	options := newTestOptions(pristine, 0)
 	engine := openEngine(t, options)
 	load.applyFrames(t, engine, expected, 100)
@@ -95,7 +98,7 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 			}
 			// Every other trial keeps the summaries on disk.
 			err = load.openAndCompare(t, newTestOptions(fs, 0).withSummaryBudget(index%2 == 0))
-			isAlwaysRead := strings.HasSuffix(name, recordSuffix) || strings.HasSuffix(name, runSuffix) && index%2 == 0
+			isAlwaysRead := strings.HasSuffix(name, recordSuffix) || strings.HasSuffix(name, packedSuffix) || strings.HasSuffix(name, runSuffix) && index%2 == 0
 			if !errors.Is(err, ErrCorrupt) && (err != nil || isAlwaysRead) {
 				t.Errorf("%s of file=%s: err=%v, expected ErrCorrupt", kind, name, err)
 			}
@@ -112,10 +115,10 @@ func (w *workload) openAndCompare(t *testing.T, options Options) error {
 		return err
 	}
 	err = w.compareEngine(t, engine, replayModel(w.log, engine.AppliedSequence()))
-	if closeErr := engine.Close(); errors.Is(err, ErrCorrupt) && !errors.Is(closeErr, ErrCorrupt) {
-		t.Errorf("Close() = %v after %v, expected the damage to stop the engine", closeErr, err)
+	if errors.Is(err, ErrCorrupt) && engine.Damage() == nil {
+		t.Errorf("Damage() = nil after %v, expected that damage", err)
 	}
-	return err
+	return errors.Join(cmp.Or(err, engine.Damage()), engine.Close())
 }
 
 func TestWriteErrorStopsTheEngineAndLosesNothingDurable(t *testing.T) {
@@ -184,8 +187,8 @@ func TestWriteErrorInterruptsABatchLargerThanPebblesMemtable(t *testing.T) {
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	options := newTestOptions(vfs.NewMem(), 0)
 	engine := openEngine(t, options)
-	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("2"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
-	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="2"`) {
+	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("3"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
+	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="3"`) {
 		t.Errorf("Open() = %v, expected an error that names the version and is not ErrCorrupt", err)
 	}
 }

@@ -7,23 +7,25 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/wakeup"
 )
 
 const (
-	// formatVersion covers the catalog, the runs and the record files.
-	formatVersion = 1
-	// fileHeader starts every run and record file.
-	fileHeader     = "cascade" + string(rune(formatVersion))
+	// fileHeader starts every run and record file. The catalog has the format version.
+	fileHeader     = "cascade\x01"
 	fileHeaderSize = 8
 	checksumSize   = 4
 
 	runSuffix    = ".run"
 	recordSuffix = ".records"
+	packedSuffix = ".packed"
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -36,13 +38,14 @@ func computeCRC(position uint64, data []byte) uint32 {
 
 // fileStore creates and opens the runs and record files of one directory.
 type fileStore struct {
-	fs        vfs.FS
-	directory string
-	logger    *slog.Logger
-	// fail stops the engine.
-	fail        func(error)
+	fs          vfs.FS
+	directory   string
+	logger      *slog.Logger
+	damageFound wakeup.Signal
 	lastNumber  atomic.Uint64
 	writtenSize atomic.Uint64
+	// damageCount counts files, and repairCount records.
+	damageCount, repairCount atomic.Uint64
 }
 
 func formatFileName(number uint64, suffix string) string {
@@ -53,7 +56,7 @@ func formatFileName(number uint64, suffix string) string {
 func (s *fileStore) listDataFiles() ([]string, error) {
 	names, err := s.fs.List(s.directory)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, runSuffix) && !strings.HasSuffix(name, recordSuffix)
+		return !slices.Contains([]string{runSuffix, recordSuffix, packedSuffix}, path.Ext(name))
 	}), err
 }
 
@@ -82,6 +85,7 @@ type dataFile struct {
 	handle vfs.File
 	// isObsolete makes the last release remove the file.
 	isObsolete atomic.Bool
+	damage     atomic.Pointer[error]
 }
 
 // openFile opens a file of which the catalog says that it has at least size bytes.
@@ -131,15 +135,25 @@ func (f *dataFile) readAt(buffer []byte, offset int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return f.reportCorruption("the file ends within size=%d bytes at offset=%d", len(buffer), offset)
+	case errors.Is(err, syscall.EIO):
+		return f.reportCorruption("read size=%d bytes at offset=%d: %v", len(buffer), offset, err)
 	default:
 		return fmt.Errorf("read size=%d bytes at offset=%d of file=%s: %w", len(buffer), offset, f.store.getPath(f.name), err)
 	}
 }
 
-// reportCorruption stops the engine and returns an error that wraps ErrCorrupt.
+// ReadAt implements io.ReaderAt.
+func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.readAt(buffer, offset); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
+}
+
+// reportCorruption marks the file as damaged and returns an error that wraps ErrCorrupt.
 func (f *dataFile) reportCorruption(format string, args ...any) error {
 	err := fmt.Errorf("%w: file=%s: %s", ErrCorrupt, f.store.getPath(f.name), fmt.Sprintf(format, args...))
-	f.store.fail(err)
+	f.markDamaged(err)
 	return err
 }
 

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/cascade/internal/model/writeset"
 )
@@ -78,8 +81,9 @@ func (e *Engine) flushMemtable(source *view) error {
 		}
 		defer records.file.release()
 	}
-	err = e.changeDisk(source.frozen.elements, func(next *diskContents) {
-		next.checkpoint = source.frozenCheckpoint
+	err = e.changeDisk(func(next *diskContents, batch *pebble.Batch) error {
+		next.checkpoint, next.horizon = source.frozenCheckpoint, source.frozenHorizon
+		next.hasExpiry = next.hasExpiry || source.frozen.hasExpiry
 		if flushed != nil {
 			next.runs = append(next.runs, flushed)
 		}
@@ -88,6 +92,9 @@ func (e *Engine) flushMemtable(source *view) error {
 		} else if records != nil {
 			next.recordFiles = append(next.recordFiles, *records)
 		}
+		mark := source.frozen.mark
+		mark.EndAddress = e.records.nextAddress
+		return errors.Join(addOverlay(batch, source.frozen.elements), addMark(batch, mark))
 	})
 	if err == nil && records != nil && records.Size >= e.options.tuning.recordFileSize {
 		err = e.records.seal()
@@ -110,7 +117,7 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 	var entries merger
 	entries.addCursor(&memtableCursor{view: &source.frozen, hasher: source.hasher, remaining: allHashes})
 	return e.files.writeRun(plan, pacer, func(add func(entry) error) error {
-		var pointer []byte
+		var buffer []byte
 		return entries.visitEntries(func(next entry) error {
 			lastHash = next.hash
 			if next.hasKind(writeset.PutRecord) {
@@ -118,8 +125,13 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 				if err != nil {
 					return err
 				}
-				pointer = appendPointer(pointer[:0], next.hash, location)
-				next.encoded = pointer
+				buffer = appendPointer(buffer[:0], next.hash, location)
+				next.encoded = buffer
+			} else if next.hasKind(writeset.ExpireRecord) {
+				var write writeset.Write
+				next.decodeWrite(&write)
+				buffer = appendDigest(buffer[:0], next.hash, getFingerprint(&write))
+				next.encoded = buffer
 			}
 			return add(next)
 		})

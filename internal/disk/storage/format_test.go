@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,15 +13,22 @@ var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the 
 
 // Every release must open the directories of earlier ones. A change of format
 // takes a new version and a new fixture, and leaves the old fixtures in place.
-func TestOpenFormatVersion1(t *testing.T) {
-	fixture := filepath.Join("testdata", "version1")
+func TestOpenEveryFormatVersion(t *testing.T) {
+	for _, version := range []int{baseFormatVersion, expiryFormatVersion} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { testFixture(t, version) })
+	}
+}
+
+func testFixture(t *testing.T, version int) {
+	fixture := filepath.Join("testdata", fmt.Sprint("version", version))
 	options := newTestOptions(nil, 0)
 	options.Directory = t.TempDir()
 	load, expected := newWorkload(7, 300), newModel()
+	load.hasExpiry = version == expiryFormatVersion
 	for range 150 {
 		expected.applyFrame(load.generateFrame())
 	}
-	if *writeFixture {
+	if *writeFixture && version == expiryFormatVersion {
 		engine := openEngine(t, options)
 		requireNoError(t, engine.Apply(load.log))
 		waitUntilCompacted(t, engine)

@@ -175,6 +175,9 @@ type memtableView struct {
 	arenaSize  int
 	elements   *elementOverlay
 	memorySize int
+	mark       flushMark
+	// hasExpiry is set if any write needs expiryFormatVersion.
+	hasExpiry bool
 }
 
 func (v *memtableView) prefetchSlot(hash uint64) {
@@ -199,4 +202,18 @@ func (v *memtableView) get(hash uint64, key []byte, write *writeset.Write) (foun
 	_, offset := v.table.findSlot(hash, key)
 	offset = v.findVisible(offset)
 	return offset > 0 && write.Decode(v.table.arena[offset:]) > 0
+}
+
+// countCollisions returns the number of keys whose slots have the tag of hash.
+func (v *memtableView) countCollisions(hash uint64) (count int) {
+	if v.table == nil {
+		return 0
+	}
+	slots := *v.table.index.Load()
+	for index := slots.getHomeIndex(hash); slots[index].Load() != 0; index = slots.getNextIndex(index) {
+		if slots[index].Load()&tagMask == hash&tagMask {
+			count++
+		}
+	}
+	return count
 }

@@ -16,6 +16,19 @@ type cursor interface {
 	appendBatch(entries []entry) ([]entry, error)
 }
 
+// visitCursor visits every entry of source until visit fails.
+func visitCursor(source cursor, visit func(entry) error) error {
+	batch, err := source.appendBatch(nil)
+	for ; len(batch) > 0; batch, err = source.appendBatch(batch[:0]) {
+		for _, next := range batch {
+			if err := visit(next); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
 // merger combines cursors, and keeps the newest entry of each key.
 type merger struct {
 	// sources is newest first.
@@ -24,8 +37,10 @@ type merger struct {
 	// visitShadowed, if set, receives each pointer that a newer entry replaces.
 	visitShadowed func(recordLocation, *writeset.Write)
 
-	group  []entry
-	buffer []byte
+	group []entry
+	// keys holds the distinct keys of group.
+	keys   []writeset.Write
+	reader bucketReader
 }
 
 type mergeSource struct {
@@ -110,22 +125,21 @@ func (m *merger) visitGroup(hash uint64, visit func(entry) error) error {
 // dropShadowed leaves the first entry of each key in m.group. Only here does
 // compaction read records: equal hashes do not prove equal keys.
 func (m *merger) dropShadowed() error {
-	var write, newer writeset.Write
-	var newerBuffer []byte
-	kept := m.group[:1]
-	for _, candidate := range m.group[1:] {
-		if err := m.records.resolveEntry(candidate, &write, &m.buffer); err != nil {
+	if len(m.group) == 1 {
+		return nil
+	}
+	kept := m.group[:0]
+	m.keys = m.keys[:0]
+	for _, candidate := range m.group {
+		var write writeset.Write
+		if err := m.records.resolveEntry(candidate, &write, &m.reader); err != nil {
 			return err
 		}
-		isShadowed := false
-		for index := 0; index < len(kept) && !isShadowed; index++ {
-			if err := m.records.resolveEntry(kept[index], &newer, &newerBuffer); err != nil {
-				return err
+		if !slices.ContainsFunc(m.keys, func(newer writeset.Write) bool { return haveSameKey(&newer, &write) }) {
+			if candidate.isPointer() {
+				write.Key = slices.Clone(write.Key) // The next record overwrites the reader's memory.
 			}
-			isShadowed = string(newer.Key) == string(write.Key)
-		}
-		if !isShadowed {
-			kept = append(kept, candidate)
+			kept, m.keys = append(kept, candidate), append(m.keys, write)
 		} else if candidate.isPointer() && m.visitShadowed != nil {
 			shadowed := write // Only this rare path lets a write escape to the heap.
 			m.visitShadowed(candidate.getLocation(), &shadowed)

@@ -21,6 +21,12 @@ type Metrics struct {
 	CompactionDebtBytes uint64
 	// StallSeconds is the time for which Apply has waited for background work.
 	StallSeconds float64
+	// ScrubbedBytes counts the bytes that Scrub has verified.
+	ScrubbedBytes uint64
+	// DamageCount counts the times that a file was found damaged.
+	DamageCount uint64
+	// RepairCount counts the records that Repair has restored.
+	RepairCount uint64
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.
@@ -38,6 +44,9 @@ func (e *Engine) Metrics() Metrics {
 		RunCount:            uint64(len(current.disk.runs)),
 		WrittenBytes:        e.files.writtenSize.Load() + written.TableBytesFlushed + written.TableBytesCompacted,
 		CompactionDebtBytes: uint64(current.disk.tree.debtSize) + catalog.Compact.EstimatedDebt,
+		ScrubbedBytes:       e.scrubbedSize.Load(),
+		DamageCount:         e.files.damageCount.Load(),
+		RepairCount:         e.files.repairCount.Load(),
 		StallSeconds:        time.Duration(e.stallTime.Load()).Seconds(),
 	}
 	for _, run := range current.disk.runs {
@@ -51,7 +60,7 @@ func (e *Engine) Metrics() Metrics {
 		}
 	}
 	for _, file := range current.disk.recordFiles {
-		metrics.DiskBytes += uint64(fileHeaderSize + file.Size)
+		metrics.DiskBytes += uint64(file.getFileSize())
 	}
 	return metrics
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,12 +17,18 @@ import (
 
 // model is the reference implementation of the state after a prefix of the log.
 type model struct {
-	keys       map[string]string
-	elements   map[string]string
+	keys     map[string]string
+	elements map[string]string
+	// expired holds the keys that read as ExpiredValue.
+	expired    map[string]bool
+	isRecord   map[string]bool
+	horizon    gtid.Sequence
 	checkpoint gtid.Checkpoint
 }
 
-func newModel() *model { return &model{keys: map[string]string{}, elements: map[string]string{}} }
+func newModel() *model {
+	return &model{keys: map[string]string{}, elements: map[string]string{}, expired: map[string]bool{}, isRecord: map[string]bool{}}
+}
 
 // replayModel returns the model after the frames of log that end at or before sequence.
 func replayModel(log []frame.Frame, sequence gtid.Sequence) *model {
@@ -42,9 +50,21 @@ func (m *model) applyFrame(next frame.Frame) {
 		key, value := string(writes.Key), string(writes.Value)
 		switch writes.Kind {
 		case writeset.Put, writeset.PutRecord:
-			m.keys[key] = value
+			m.keys[key], m.isRecord[key] = value, writes.Kind == writeset.PutRecord
+			delete(m.expired, key)
 		case writeset.Delete:
 			delete(m.keys, key)
+			delete(m.expired, key)
+		case writeset.ExpireRecord:
+			m.expireKey(key)
+		case writeset.AdvanceHorizon:
+			horizon, _ := writes.Horizon()
+			m.horizon = max(m.horizon, horizon)
+			for key, value := range m.keys {
+				if m.isRecord[key] && writeset.DecodeRecordSequence([]byte(value)) <= m.horizon {
+					m.expireKey(key)
+				}
+			}
 		case writeset.PutElement:
 			m.elements[key] = value
 		case writeset.DeleteElement:
@@ -56,10 +76,22 @@ func (m *model) applyFrame(next frame.Frame) {
 	}
 }
 
-func (m *model) computeChecksum() Checksum {
-	var sum digest
+func (m *model) expireKey(key string) {
+	delete(m.keys, key)
+	m.expired[key] = true
+}
+
+func (m *model) computeChecksum(hasher keyHasher) Checksum {
+	sum := hashSum{High: uint64(m.horizon)}
 	for key, value := range m.keys {
-		sum.addKey([]byte(key), []byte(value))
+		if sum.addKey([]byte(key), []byte(value)); m.isRecord[key] && m.horizon > 0 {
+			sum.add(hashSum{Low: hasher.hashKey([]byte(key))})
+		}
+	}
+	for key := range m.expired {
+		fingerprint := sha256.Sum256([]byte(key))
+		sum.add(hashPair(fingerprint[:8], nil, 'f', 0))
+		sum.add(hashSum{Low: hasher.hashKey([]byte(key))})
 	}
 	for key, value := range m.elements {
 		sum.addElement([]byte(key), []byte(value))
@@ -71,8 +103,10 @@ func (m *model) computeChecksum() Checksum {
 type workload struct {
 	random   *rand.Rand
 	keyCount int
-	log      []frame.Frame
-	position gtid.Position
+	// hasExpiry adds the writes of format version 2.
+	hasExpiry bool
+	log       []frame.Frame
+	position  gtid.Position
 }
 
 func newWorkload(seed uint64, keyCount int) *workload {
@@ -93,6 +127,25 @@ func (w *workload) generateValue() []byte {
 		size = w.random.IntN(1 << w.random.IntN(14))
 	}
 	return []byte(strings.Repeat(fmt.Sprintf("%08x", w.random.Uint32()), size/8+1)[:size])
+}
+
+// formatRecord returns a record value that the horizon expires at sequence.
+func formatRecord(sequence gtid.Sequence, terms []byte) []byte {
+	return append(binary.AppendUvarint([]byte{2, 0, 1}, uint64(sequence)), terms...)
+}
+
+func (w *workload) addWrite(builder *writeset.Builder) {
+	write, sequence := w.generateWrite(), w.position.Sequence+gtid.Sequence(builder.Count())+1
+	switch {
+	case w.hasExpiry && write.Kind == writeset.PutRecord:
+		builder.PutRecord(write.Key, formatRecord(sequence, write.Value))
+	case w.hasExpiry && write.Kind == writeset.Delete && w.random.IntN(2) == 0:
+		builder.ExpireRecord(write.Key)
+	case w.hasExpiry && w.random.IntN(300) == 0:
+		builder.AdvanceHorizon(sequence - 1 - min(sequence-1, gtid.Sequence(w.random.IntN(600))))
+	default:
+		builder.Add(write)
+	}
 }
 
 func (w *workload) generateWrite() writeset.Write {
@@ -116,7 +169,7 @@ func (w *workload) generateFrame() frame.Frame {
 	var builder writeset.Builder
 	for range 1 + w.random.IntN(20) {
 		for range w.random.IntN(5) {
-			builder.Add(w.generateWrite())
+			w.addWrite(&builder)
 		}
 		builder.EndTransaction()
 	}
@@ -145,8 +198,12 @@ func newMismatchError(format string, args ...any) error {
 
 // compareReader checks every method of reader against expected.
 func (w *workload) compareReader(reader Reader, expected *model) error {
+	values := maps.Clone(expected.keys)
+	for key := range expected.expired {
+		values[key] = writeset.ExpiredValue
+	}
 	for index := range w.keyCount + 10 {
-		if err := comparePoint("Get", reader.Get, formatKey(index), expected.keys); err != nil {
+		if err := comparePoint("Get", reader.Get, formatKey(index), values); err != nil {
 			return err
 		}
 		if err := comparePoint("GetElement", reader.GetElement, formatKey(index), expected.elements); err != nil {
@@ -238,10 +295,11 @@ func (w *workload) compareEngine(t *testing.T, engine *Engine, expected *model) 
 
 func compareAndCloseSnapshot(t *testing.T, snapshot *Snapshot, expected *model) error {
 	t.Helper()
+	checksum := expected.computeChecksum(snapshot.view.hasher)
 	actual, err := snapshot.Checksum(t.Context())
 	requireNoError(t, snapshot.Close())
-	if err == nil && actual != expected.computeChecksum() {
-		return newMismatchError("Checksum() = %v, expected %v", actual, expected.computeChecksum())
+	if err == nil && actual != checksum {
+		return newMismatchError("Checksum() = %v, expected %v", actual, checksum)
 	}
 	return err
 }

@@ -1,20 +1,25 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 )
+
+const elementFilter = bloom.FilterPolicy(10)
 
 // openPebble opens the store of elements and of the catalog. It shares the
 // engine's directory, where it ignores the files that it does not know.
-func openPebble(options Options, lock *pebble.Lock, fail func(error)) (*pebble.DB, error) {
+func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(error)) (*pebble.DB, error) {
 	// Peek fails on a format that is too new, which must not count as damage.
 	if _, err := pebble.Peek(options.Directory, options.FS); err != nil {
 		return nil, err
@@ -35,10 +40,10 @@ func openPebble(options Options, lock *pebble.Lock, fail func(error)) (*pebble.D
 		L0StopWritesThreshold:       math.MaxInt32,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { fail(markCorruption(err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { fail(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { reportDamage(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
 		},
 	}
-	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	pebbleOptions.Levels[0].FilterPolicy = elementFilter
 	db, err := pebble.Open(options.Directory, pebbleOptions)
 	if errno := syscall.Errno(0); err != nil && !errors.As(err, &errno) {
 		// The operating system did not fail, so Pebble rejected the contents of its files.
@@ -52,6 +57,32 @@ func markCorruption(err error) error {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
+}
+
+const tableSuffix = ".sst"
+
+// listTables returns the file names of Pebble's live tables.
+func listTables(db *pebble.DB) (names []string, err error) {
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, table.BackingSSTNum.String()+tableSuffix)
+	}
+	return names, err
+}
+
+// validateTable checks the checksum of every block of a table.
+func validateTable(ctx context.Context, file sstable.ReadableFile) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return err
+	}
+	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{
+		Filters: map[string]sstable.FilterPolicy{elementFilter.Name(): elementFilter},
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
 // pebbleReader is the bottom of a stack of element layers.

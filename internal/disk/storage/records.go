@@ -23,20 +23,36 @@ type recordFileInfo struct {
 	Number uint64 `json:"number"`
 	// Address is that of the first record.
 	Address int64 `json:"address"`
-	// Size counts the committed bytes after the header. A crash may leave more.
+	// Size is the length of the file's range of addresses. Until the file is
+	// packed, these are its committed bytes after the header. A crash may leave more.
 	Size    int64         `json:"size"`
 	Garbage recordGarbage `json:"garbage"`
+	Packed  packedInfo    `json:"packed,omitzero"`
 }
 
-// recordGarbage describes the records of a file to which no run points any
-// more. The digest lets a checksum read the file sequentially and subtract them.
-type recordGarbage struct {
-	Size   int64  `json:"size"`
-	Digest digest `json:"digest"`
+func (i *recordFileInfo) isPacked() bool { return i.Packed.BucketCount > 0 }
+
+func (i *recordFileInfo) getSuffix() string {
+	if i.isPacked() {
+		return packedSuffix
+	}
+	return recordSuffix
+}
+
+func (i *recordFileInfo) getFileSize() int64 {
+	if i.isPacked() {
+		return i.Packed.getFileSize()
+	}
+	return fileHeaderSize + i.Size
+}
+
+// getSizeBefore returns the length of the file's addresses below address.
+func (i *recordFileInfo) getSizeBefore(address int64) int64 {
+	return min(max(address-i.Address, 0), i.Size)
 }
 
 // recordFile is an append-only file of PutRecord writes, each followed by a
-// CRC-32C. It is never rewritten, and is removed when all of it is garbage.
+// CRC-32C. Once many of them are dead or expired, a packed file replaces it.
 type recordFile struct {
 	recordFileInfo
 	file *dataFile
@@ -49,20 +65,27 @@ func (r recordFiles) findFile(address int64) *recordFile {
 	return &r[sort.Search(len(r), func(index int) bool { return r[index].Address > address })-1]
 }
 
+func (r recordFiles) contains(file *recordFile) bool {
+	return len(r) > 0 && r[0].Address <= file.Address && r.findFile(file.Address).Number == file.Number
+}
+
 // resolveEntry sets write to the write that source stands for. It reads the
-// record of a pointer into buffer.
-func (r recordFiles) resolveEntry(source entry, write *writeset.Write, buffer *[]byte) error {
+// record of a pointer into the memory of reader.
+func (r recordFiles) resolveEntry(source entry, write *writeset.Write, reader *bucketReader) error {
 	if !source.isPointer() {
-		write.Decode(source.encoded)
+		source.decodeWrite(write)
 		return nil
 	}
 	location := source.getLocation()
 	file := r.findFile(location.address)
-	*buffer = resizeBuffer(*buffer, location.size)
-	if err := file.file.readAt(*buffer, fileHeaderSize+location.address-file.Address); err != nil {
+	if file.isPacked() {
+		return file.readPacked(location.address, write, reader)
+	}
+	reader.data = resizeBuffer(reader.data, location.size)
+	if err := file.file.readAt(reader.data, fileHeaderSize+location.address-file.Address); err != nil {
 		return err
 	}
-	return file.decodeRecord(location.address, *buffer, write)
+	return file.decodeRecord(location.address, reader.data, write)
 }
 
 func (f *recordFile) decodeRecord(address int64, record []byte, write *writeset.Write) error {
@@ -74,10 +97,22 @@ func (f *recordFile) decodeRecord(address int64, record []byte, write *writeset.
 	return nil
 }
 
+type recordVisitor func(address int64, write *writeset.Write) error
+
 // scanRecords visits every record of the file, garbage included.
-func (f *recordFile) scanRecords(visit func(*writeset.Write) error) error {
+func (f *recordFile) scanRecords(visit recordVisitor) error {
+	if f.isPacked() {
+		return f.scanPacked(visit)
+	}
+	_, err := f.scanAppended(f.Address, visit)
+	return err
+}
+
+// scanAppended visits the records from address on of a file that is not packed.
+// It returns the address at which it stopped.
+func (f *recordFile) scanAppended(address int64, visit recordVisitor) (int64, error) {
 	var write writeset.Write
-	scanner := bufio.NewScanner(io.NewSectionReader(f.file.handle, fileHeaderSize, f.Size))
+	scanner := bufio.NewScanner(io.NewSectionReader(f.file, fileHeaderSize+address-f.Address, f.Address+f.Size-address))
 	scanner.Buffer(make([]byte, min(f.Size, 1<<20)), frame.MaxPayloadSize+checksumSize+1)
 	scanner.Split(func(data []byte, _ bool) (int, []byte, error) {
 		if size := write.Decode(data) + checksumSize; size > checksumSize && size <= len(data) {
@@ -85,22 +120,21 @@ func (f *recordFile) scanRecords(visit func(*writeset.Write) error) error {
 		}
 		return 0, nil, nil
 	})
-	address := f.Address
 	for ; scanner.Scan(); address += int64(len(scanner.Bytes())) {
 		if err := f.decodeRecord(address, scanner.Bytes(), &write); err != nil {
-			return err
+			return address, err
 		}
-		if err := visit(&write); err != nil {
-			return err
+		if err := visit(address, &write); err != nil {
+			return address, err
 		}
 	}
 	if err := scanner.Err(); err != nil && !errors.Is(err, bufio.ErrTooLong) {
-		return err
+		return address, err
 	}
 	if address != f.Address+f.Size {
-		return f.file.reportCorruption("invalid record at offset=%d", fileHeaderSize+address-f.Address)
+		return address, f.file.reportCorruption("invalid record at offset=%d", fileHeaderSize+address-f.Address)
 	}
-	return nil
+	return address, nil
 }
 
 // recordWriter appends to the newest record file, across flushes.

@@ -33,13 +33,17 @@ func (w *workload) applyToKeys(t *testing.T, engine *Engine, kind writeset.Kind,
 	}
 }
 
-// waitUntilCompacted flushes, and waits until no compaction is due.
+// waitUntilCompacted flushes, and waits until no compaction or packing is due.
 func waitUntilCompacted(t *testing.T, engine *Engine) {
 	t.Helper()
 	requireNoError(t, engine.Flush())
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	requireNoError(t, engine.waitUntil(func(current *view) bool { return current.disk.tree.getMaxRunCount() < fanOut }))
+	requireNoError(t, engine.waitUntil(func(current *view) bool {
+		file, err := current.disk.chooseFileToPack(engine.options.tuning.recordFileSize / minReclaimShare)
+		requireNoError(t, err)
+		return current.disk.tree.getMaxRunCount() < fanOut && current.disk.tree.deletionNode == nil && file == nil
+	}))
 }
 
 func TestDeletedRecordsAndOverwrittenValuesAreReclaimed(t *testing.T) {

@@ -12,6 +12,10 @@
 //	tree.go      a trie of hash ranges, each with a few immutable runs (run.go)
 //	records.go   append-only files of payment records, which runs point into
 //
+// Deleted and expired records leave a digest of their key (expiry.go), and their
+// files are rewritten to free the rest (reclaim.go). Damage is found by any read
+// or by a scrub (verify.go), and is repaired from other replicas (repair.go).
+//
 // Elements need order, and live in Pebble under an in-memory overlay
 // (elements.go). Pebble also holds the catalog of files (catalog.go), so one
 // Pebble flush atomically commits both key spaces at one frame boundary.
@@ -22,6 +26,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"time"
@@ -37,9 +42,11 @@ const (
 )
 
 var (
-	// ErrCorrupt marks damaged data. Once any operation has found damage, Apply
-	// fails too, and the replica must be rebuilt from a snapshot.
+	// ErrCorrupt marks damaged data. See Engine.Damage.
 	ErrCorrupt = errors.New("corrupt storage")
+	// ErrHashCollisions refuses a key that is absent, and whose hash too many
+	// stored keys share. Only keys that were crafted to collide meet it.
+	ErrHashCollisions = fmt.Errorf("the key has the same hash as %d stored keys; use another key", maxCollisionCount)
 	// ErrClosed is returned by operations that follow Close.
 	ErrClosed = errors.New("storage is closed")
 )

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -12,6 +13,8 @@ const (
 	prefixBitsPerLevel = 2
 	fanOut             = 1 << prefixBitsPerLevel
 	maxDepth           = 48 / prefixBitsPerLevel
+	// deletionShare bounds the entries that a deletion causes to be rewritten, per level.
+	deletionShare = 32
 )
 
 // hashPrefix identifies a node of the tree and its range of hashes.
@@ -42,6 +45,8 @@ type tree struct {
 	root node
 	// fullestNode has the most runs; among equals it is the shallowest.
 	fullestNode *node
+	// deletionNode is a node with hasManyDeletions, or nil.
+	deletionNode *node
 	// debtSize is the size of the runs that are due for compaction.
 	debtSize int64
 }
@@ -52,27 +57,49 @@ type node struct {
 	runs []*run
 	// children is nil where no descendant has a run.
 	children [fanOut]*node
+	// hasManyDeletions is set if the deletions in runs could remove
+	// 1/deletionShare of the entries of the node and its descendants.
+	hasManyDeletions bool
 }
 
-// newTree sorts runs from the root down, newest first, and arranges them.
-func newTree(runs []*run) *tree {
+// newTree sorts runs from the root down, newest first, and arranges them. It
+// offers none of blockedNodes for compaction.
+func newTree(runs []*run, blockedNodes []hashPrefix) *tree {
 	slices.SortFunc(runs, func(a, b *run) int {
 		return cmp.Or(cmp.Compare(a.Depth, b.Depth), cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(a.FirstHash, b.FirstHash))
 	})
-	t := &tree{}
-	t.fullestNode = &t.root
+	t := &tree{fullestNode: &node{}}
 	for _, next := range runs {
 		owner := t.ensureNode(next.hashPrefix)
-		if owner.runs = append(owner.runs, next); len(owner.runs) > len(t.fullestNode.runs) {
+		owner.runs = append(owner.runs, next)
+		if len(owner.runs) > len(t.fullestNode.runs) && !slices.Contains(blockedNodes, owner.hashPrefix) {
 			t.fullestNode = owner
 		}
 	}
-	for _, next := range runs {
-		if len(t.ensureNode(next.hashPrefix).runs) >= fanOut {
-			t.debtSize += next.getFileSize()
+	t.measureNode(&t.root, blockedNodes)
+	return t
+}
+
+// measureNode finds the work that is due in current and its descendants, and
+// returns their number of entries.
+func (t *tree) measureNode(current *node, blockedNodes []hashPrefix) (entryCount int) {
+	for _, child := range current.children {
+		if child != nil {
+			entryCount += t.measureNode(child, blockedNodes)
 		}
 	}
-	return t
+	deletionCount := 0
+	for _, member := range current.runs {
+		entryCount, deletionCount = entryCount+member.EntryCount, deletionCount+member.DeletionCount
+		if len(current.runs) >= fanOut {
+			t.debtSize += member.getFileSize()
+		}
+	}
+	current.hasManyDeletions = deletionCount*deletionShare > entryCount
+	if current.hasManyDeletions && !slices.Contains(blockedNodes, current.hashPrefix) {
+		t.deletionNode = current
+	}
+	return entryCount
 }
 
 func (t *tree) ensureNode(prefix hashPrefix) *node {
@@ -107,6 +134,20 @@ func (t *tree) findPath(hash uint64) (runs []*run, hashes hashRange) {
 	}
 }
 
+// iteratePaths divides hashes into the results of findPath.
+func (t *tree) iteratePaths(hashes hashRange) iter.Seq2[[]*run, hashRange] {
+	return func(yield func([]*run, hashRange) bool) {
+		for first := hashes.first; ; {
+			runs, covered := t.findPath(first)
+			covered.last = min(covered.last, hashes.last)
+			if !yield(runs, covered) || covered.last == hashes.last {
+				return
+			}
+			first = covered.last + 1
+		}
+	}
+}
+
 // prefetchFilters starts loading the filter blocks for hash into the CPU cache.
 func (t *tree) prefetchFilters(hash uint64) {
 	for current := &t.root; current != nil; current = current.children[current.getChildIndex(hash)] {
@@ -129,4 +170,23 @@ func (t *tree) appendCandidates(candidates []*run, hash uint64) []*run {
 		}
 	}
 	return candidates
+}
+
+// findEntry passes the entries with hash to isMatch, newest first, until it accepts one.
+func findEntry(candidates []*run, hash uint64, hasher keyHasher, reader *bucketReader, isMatch func(entry) (bool, error)) (bool, error) {
+	for _, candidate := range candidates {
+		encoded, err := reader.readBuckets(candidate.getBuckets(), candidate.getBucketIndex(hash), 1)
+		if err != nil {
+			return false, err
+		}
+		for next := (entry{}); len(encoded) > 0 && next.hash <= hash; {
+			if next, encoded = decodeEntry(encoded, hasher); next.hash != hash {
+				continue
+			}
+			if found, err := isMatch(next); found || err != nil {
+				return found, err
+			}
+		}
+	}
+	return false, nil
 }

@@ -1,15 +1,19 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"io/fs"
+	"math/rand/v2"
+	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -19,17 +23,37 @@ import (
 // error that wraps ErrCorrupt. It changes no file. A limiter, in bytes, paces it
 // unless it is nil.
 func VerifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
-	e := newEngine(Options{FS: unlockedFS{fs}, Directory: directory, MemoryBudget: MinMemoryBudget, isReadOnly: true})
-	defer e.cancel(ErrClosed)
-	if err := e.open(); err != nil {
+	return verifyExport(ctx, fs, directory, limiter, func(string) {})
+}
+
+// VerifyExport is the function of that name for a directory of e.Export. It also
+// checks the engine's own link to a file that is damaged, which Damage then reports.
+func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
+	return verifyExport(ctx, e.options.FS, directory, limiter, func(name string) {
+		scan := verification{engine: e, ctx: ctx, limiter: limiter}
+		_ = scan.verifyFile(name) // Damage reports the result.
+	})
+}
+
+func verifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter, onDamage func(name string)) (gtid.Checkpoint, error) {
+	export := newEngine(Options{FS: unlockedFS{fs}, Directory: directory, MemoryBudget: MinMemoryBudget, isReadOnly: true})
+	defer export.cancel(ErrClosed)
+	err := export.open()
+	if err == nil {
+		scan := verification{engine: export, ctx: ctx, limiter: limiter}
+		err = errors.Join(scan.verifyFiles(onDamage), export.releaseResources())
+	}
+	if err != nil {
 		return gtid.Checkpoint{}, fmt.Errorf("verify storage directory=%s: %w", directory, err)
 	}
-	disk := e.current.Load().disk
-	scan := verification{ctx: ctx, limiter: limiter}
-	if err := errors.Join(scan.verifyDisk(disk), e.releaseResources()); err != nil {
-		return gtid.Checkpoint{}, fmt.Errorf("verify storage directory=%s: %w", directory, err)
-	}
-	return disk.checkpoint, nil
+	return export.Applied(), nil
+}
+
+// Scrub reads each live file from the disk, at the rate in bytes that limiter
+// allows. It continues past damage, which it returns and Damage reports.
+func (e *Engine) Scrub(ctx context.Context, limiter *rate.Limiter) error {
+	scan := verification{engine: e, ctx: ctx, limiter: limiter, bypassesCache: true}
+	return scan.verifyFiles(func(string) {})
 }
 
 // unlockedFS keeps Pebble from creating a lock file.
@@ -39,13 +63,17 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 
 // verification reads files at a limited rate and checks their checksums.
 type verification struct {
+	engine  *Engine
 	ctx     context.Context
 	limiter *rate.Limiter
+	// bypassesCache evicts each file from the page cache, which would hide damage on the disk.
+	bypassesCache bool
 	// pendingSize counts the bytes read since the last wait.
 	pendingSize int
 }
 
 func (v *verification) waitAfterRead(size int) error {
+	v.engine.scrubbedSize.Add(uint64(size))
 	if v.pendingSize += size; v.pendingSize < maxReadSize {
 		return nil
 	}
@@ -60,59 +88,113 @@ func (v *verification) waitAfterRead(size int) error {
 	return v.ctx.Err()
 }
 
-func (v *verification) verifyDisk(disk *diskState) error {
+// verifyFiles holds one file at a time, so a pass of days keeps no obsolete file on the disk.
+func (v *verification) verifyFiles(onDamage func(name string)) (damage error) {
+	var names []string
+	if err := v.engine.useDisk(func(disk *diskState) (err error) {
+		names, err = listTables(v.engine.catalog.db)
+		for _, file := range disk.listFiles() {
+			names = append(names, file.name)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	// A node that restarts during every pass still covers all files over time.
+	rand.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+	for _, name := range names {
+		if err := v.verifyFile(name); errors.Is(err, ErrCorrupt) {
+			damage = cmp.Or(damage, err)
+			onDamage(name)
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
+}
+
+// verifyFile succeeds if the file is no longer live.
+func (v *verification) verifyFile(name string) error {
+	if path.Ext(name) == tableSuffix {
+		return v.verifyTable(name)
+	}
+	var (
+		file *dataFile
+		scan func() error
+	)
+	err := v.engine.useDisk(func(disk *diskState) error {
+		if file, scan = v.findFile(disk, name); file != nil {
+			file.retain()
+		}
+		return nil
+	})
+	if file == nil {
+		return err
+	}
+	defer file.release()
+	if v.bypassesCache {
+		fsutil.DropPageCache(file.handle)
+		if path.Ext(name) != runSuffix {
+			defer fsutil.DropPageCache(file.handle) // Records are rarely read.
+		}
+	}
+	return cmp.Or(file.verifyHeader(fileHeaderSize), scan())
+}
+
+// findFile returns the live file with name, and a function that reads all of it.
+func (v *verification) findFile(disk *diskState, name string) (file *dataFile, scan func() error) {
 	for _, live := range disk.runs {
-		if err := v.verifyRun(live); err != nil {
-			return err
+		if live.file.name == name {
+			return live.file, func() error {
+				return live.getBuckets().scanBuckets(func(_ int, entries []byte) error { return v.waitAfterRead(len(entries)) })
+			}
 		}
 	}
-	for _, live := range disk.recordFiles {
-		if err := v.verifyRecords(&live); err != nil {
-			return err
+	for index := range disk.recordFiles {
+		if live := &disk.recordFiles[index]; live.file.name == name {
+			return live.file, func() error {
+				return live.scanRecords(func(_ int64, write *writeset.Write) error { return v.waitAfterRead(len(write.Key) + len(write.Value)) })
+			}
 		}
 	}
-	_, err := v.verifyPebble(disk, "", math.MaxInt)
+	return nil, nil
+}
+
+// verifyTable checks every block of one of Pebble's tables.
+func (v *verification) verifyTable(name string) error {
+	files := v.engine.files
+	handle, err := files.fs.Open(files.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Pebble has compacted it. Open checks that the live tables exist.
+	} else if err != nil {
+		return err
+	}
+	if v.bypassesCache {
+		fsutil.DropPageCache(handle)
+	}
+	paced := &pacedFile{File: handle, verification: v}
+	err = validateTable(v.ctx, paced)
+	if closeErr := handle.Close(); err == nil || paced.err != nil {
+		return cmp.Or(paced.err, closeErr)
+	}
+	err = fmt.Errorf("%w: file=%s: %w", ErrCorrupt, files.getPath(name), err)
+	v.engine.reportPebbleDamage(err)
 	return err
 }
 
-func (v *verification) verifyRun(live *run) (err error) {
-	stored := run{runInfo: live.runInfo, file: live.file}
-	if err := stored.file.verifyHeader(stored.getFileSize()); err != nil {
-		return err
-	}
-	if stored.summary, err = stored.loadSummary(); err != nil {
-		return err
-	}
-	defer stored.summary.release()
-	var reader bucketReader
-	batchCount := 1 + int(maxReadSize*int64(stored.BucketCount)/stored.SummaryOffset)
-	for index := 0; index < stored.BucketCount; index += batchCount {
-		entries, err := reader.readBuckets(&stored, index, min(batchCount, stored.BucketCount-index))
-		if err != nil {
-			return err
-		}
-		if err := v.waitAfterRead(len(entries)); err != nil {
-			return err
-		}
-	}
-	return v.waitAfterRead(stored.getSummarySize())
+// pacedFile lends a file to a reader, and limits the rate of its reads.
+type pacedFile struct {
+	vfs.File
+	verification *verification
+	// err is a failure that says nothing about the file's contents.
+	err error
 }
 
-func (v *verification) verifyRecords(file *recordFile) error {
-	return file.scanRecords(func(write *writeset.Write) error { return v.waitAfterRead(len(write.Key) + len(write.Value)) })
+func (f *pacedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.err = f.verification.waitAfterRead(len(buffer)); f.err != nil {
+		return 0, f.err
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
-// verifyPebble reads about maxSize bytes of Pebble's keys and values from
-// firstKey on. It returns the next key, which is empty at the end.
-func (v *verification) verifyPebble(disk *diskState, firstKey string, maxSize int) (nextKey string, waitErr error) {
-	_, err := disk.elements.iterateElements(elementRange{firstKey, allElements.end}, false, func(key, value []byte) bool {
-		if maxSize <= 0 {
-			nextKey = string(key)
-			return false
-		}
-		maxSize -= len(key) + len(value)
-		waitErr = v.waitAfterRead(len(key) + len(value))
-		return waitErr == nil
-	})
-	return nextKey, errors.Join(err, waitErr)
-}
+func (f *pacedFile) Close() error { return nil }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -17,12 +18,15 @@ type view struct {
 	version    *stripedResource
 	checkpoint gtid.Checkpoint
 	sequence   gtid.Sequence
-	hasher     keyHasher
-	cache      *cache
-	active     memtableView
+	// horizon is the sequence up to which records have expired.
+	horizon gtid.Sequence
+	hasher  keyHasher
+	cache   *cache
+	active  memtableView
 	// frozen is being flushed, or is empty. It ends at frozenCheckpoint.
 	frozen           memtableView
 	frozenCheckpoint gtid.Checkpoint
+	frozenHorizon    gtid.Sequence
 	disk             *diskState
 }
 
@@ -75,69 +79,71 @@ func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
 	if v.active.get(hash, key, &write) || v.frozen.get(hash, key, &write) {
 		return v.appendValue(hash, &write, buffer)
 	}
+	collisionCount := v.active.countCollisions(hash) + v.frozen.countCollisions(hash)
 	if candidates := v.disk.tree.appendCandidates(make([]*run, 0, 8), hash); len(candidates) > 0 {
-		return v.getFromRuns(candidates, hash, key, buffer)
+		return v.getFromRuns(candidates, hash, key, buffer, collisionCount)
 	}
-	return buffer, false, nil
+	return buffer, false, checkCollisions(collisionCount)
+}
+
+// maxCollisionCount bounds the records that a lookup reads. A command creates a
+// key only after finding it absent, which fails once this many share its hash.
+const maxCollisionCount = 64
+
+func checkCollisions(collisionCount int) error {
+	if collisionCount >= maxCollisionCount {
+		return ErrHashCollisions
+	}
+	return nil
 }
 
 // appendValue completes a Get that has found the newest write of its key.
 func (v *view) appendValue(hash uint64, write *writeset.Write, buffer []byte) ([]byte, bool, error) {
 	if write.Kind == writeset.Put {
 		v.cache.fill(hash, write.Key, write.Value, v.sequence)
+	} else if isExpired(write, v.horizon) {
+		return append(buffer, writeset.ExpiredValue...), true, nil
 	}
 	return append(buffer, write.Value...), write.Kind != writeset.Delete, nil
 }
 
-type lookupBuffers struct {
-	buckets bucketReader
-	record  []byte
-}
+type lookupBuffers struct{ entries, record bucketReader }
 
 var lookupBufferPool = sync.Pool{New: func() any { return new(lookupBuffers) }}
 
-func (v *view) getFromRuns(candidates []*run, hash uint64, key, buffer []byte) ([]byte, bool, error) {
+func (v *view) getFromRuns(candidates []*run, hash uint64, key, buffer []byte, collisionCount int) ([]byte, bool, error) {
 	buffers := lookupBufferPool.Get().(*lookupBuffers)
 	defer lookupBufferPool.Put(buffers)
-	for _, candidate := range candidates {
-		encoded, err := buffers.buckets.readBuckets(candidate, candidate.getBucketIndex(hash), 1)
-		if err != nil {
-			return buffer, false, err
-		}
-		for next := (entry{}); len(encoded) > 0 && next.hash <= hash; {
-			if next, encoded = decodeEntry(encoded, v.hasher); next.hash != hash {
-				continue
-			}
-			var write writeset.Write
-			if err := v.disk.recordFiles.resolveEntry(next, &write, &buffers.record); err != nil {
-				return buffer, false, err
-			}
-			if string(write.Key) == string(key) {
-				return v.appendValue(hash, &write, buffer)
-			}
-		}
+	var write writeset.Write
+	found, err := findEntry(candidates, hash, v.hasher, &buffers.entries, func(candidate entry) (bool, error) {
+		collisionCount++
+		err := v.disk.recordFiles.resolveEntry(candidate, &write, &buffers.record)
+		return err == nil && haveSameKey(&write, &writeset.Write{Key: key}), err
+	})
+	if !found {
+		return buffer, false, cmp.Or(err, checkCollisions(collisionCount))
 	}
-	return buffer, false, nil
+	return v.appendValue(hash, &write, buffer)
 }
 
 // errScanComplete ends the visits of a ScanKeys.
 var errScanComplete = errors.New("scan is complete")
 
 // ScanKeys implements Reader. A cursor is the first hash to visit. Deletions
-// count towards count, which bounds the work of a call.
+// and expired keys count towards count, which bounds the work of a call.
 func (v *view) ScanKeys(cursor uint64, count int, visit func(key, value []byte)) (next uint64, err error) {
 	var write writeset.Write
-	var buffer []byte
+	var reader bucketReader
 	count = max(count, 1)
-	err = v.visitEntries(cursor, nil, func(current entry) error {
+	err = v.visitEntries(hashRange{cursor, allHashes.last}, nil, func(current entry) error {
 		if count <= 0 && current.hash != cursor {
 			next = current.hash
 			return errScanComplete
 		}
 		cursor = current.hash
 		count--
-		err := v.disk.recordFiles.resolveEntry(current, &write, &buffer)
-		if err == nil && write.Kind != writeset.Delete {
+		err := v.disk.recordFiles.resolveEntry(current, &write, &reader)
+		if err == nil && write.Kind != writeset.Delete && !isExpired(&write, v.horizon) {
 			visit(write.Key, write.Value)
 		}
 		return err
@@ -148,20 +154,18 @@ func (v *view) ScanKeys(cursor uint64, count int, visit func(key, value []byte))
 	return 0, err
 }
 
-// visitEntries merges the whole key space from firstHash onwards, one path of
-// the tree at a time.
-func (v *view) visitEntries(firstHash uint64, visitShadowed func(recordLocation, *writeset.Write), visit func(entry) error) error {
-	for {
-		runs, hashes := v.disk.tree.findPath(firstHash)
+// visitEntries merges the keys with hashes, one path of the tree at a time.
+func (v *view) visitEntries(hashes hashRange, visitShadowed func(recordLocation, *writeset.Write), visit func(entry) error) error {
+	for runs, hashes := range v.disk.tree.iteratePaths(hashes) {
 		sources := merger{records: v.disk.recordFiles, visitShadowed: visitShadowed}
 		sources.addCursor(&memtableCursor{view: &v.active, hasher: v.hasher, remaining: hashes})
 		sources.addCursor(&memtableCursor{view: &v.frozen, hasher: v.hasher, remaining: hashes})
 		sources.addRuns(runs, hashes, v.hasher)
-		if err := sources.visitEntries(visit); err != nil || hashes.last == allHashes.last {
+		if err := sources.visitEntries(visit); err != nil {
 			return err
 		}
-		firstHash = hashes.last + 1
 	}
+	return nil
 }
 
 func (v *view) getElementReader() elementReader {

@@ -1,0 +1,209 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/disk/storage/offheap"
+)
+
+const (
+	offsetSize = 8
+	// maxReadSize is the average size of sequential reads.
+	maxReadSize = 128 << 10
+)
+
+// bucketLayout describes an immutable file that is read one bucket at a time:
+//
+//	header
+//	buckets    each: entries, CRC-32C
+//	summary    the filter, if any; then the offset of each bucket and of the summary
+//
+// A lookup computes its bucket and searches no index. It takes one read, or two
+// if the summary is not in memory.
+type bucketLayout struct {
+	Number           uint64 `json:"number"`
+	BucketCount      int    `json:"bucket_count"`
+	FilterBlockCount int    `json:"filter_block_count"`
+	SummaryOffset    int64  `json:"summary_offset"`
+	SummaryHash      uint64 `json:"summary_hash,string"`
+}
+
+func (l *bucketLayout) getFilterSize() int { return l.FilterBlockCount * filterBlockSize }
+
+func (l *bucketLayout) getSummarySize() int { return l.getFilterSize() + (l.BucketCount+1)*offsetSize }
+
+func (l *bucketLayout) getFileSize() int64 { return l.SummaryOffset + int64(l.getSummarySize()) }
+
+// getMaxReadCount returns the number of buckets in a sequential read.
+func (l *bucketLayout) getMaxReadCount() int {
+	return 1 + int(maxReadSize*int64(l.BucketCount)/l.SummaryOffset)
+}
+
+func (l *bucketLayout) computeBucketCRC(index int, entries []byte) uint32 {
+	return computeCRC(l.Number<<20+uint64(index), entries)
+}
+
+type summary struct {
+	resource
+	encoded []byte
+	filter  filter
+	offsets []byte
+}
+
+func newSummary(layout *bucketLayout) *summary {
+	encoded := offheap.Allocate(layout.getSummarySize())
+	s := &summary{encoded: encoded, filter: encoded[:layout.getFilterSize()], offsets: encoded[layout.getFilterSize():]}
+	s.initialize(func() { offheap.Free(encoded) })
+	return s
+}
+
+// bucketFile is a run or a packed record file that is open for reading.
+type bucketFile struct {
+	*bucketLayout
+	file *dataFile
+	// summary is nil if it is not in memory.
+	summary *summary
+}
+
+func (f bucketFile) loadSummary() (*summary, error) {
+	loaded := newSummary(f.bucketLayout)
+	err := f.file.readAt(loaded.encoded, f.SummaryOffset)
+	if err == nil && xxh3.Hash(loaded.encoded) != f.SummaryHash {
+		err = f.file.reportCorruption("checksum mismatch in the summary at offset=%d", f.SummaryOffset)
+	}
+	if err != nil {
+		loaded.release()
+		return nil, err
+	}
+	return loaded, nil
+}
+
+// scanBuckets reads and verifies the whole file, and visits its entries in batches.
+func (f bucketFile) scanBuckets(visit func(index int, entries []byte) error) (err error) {
+	if f.summary, err = f.loadSummary(); err != nil {
+		return err
+	}
+	defer f.summary.release()
+	var reader bucketReader
+	for index := 0; index < f.BucketCount && err == nil; index += f.getMaxReadCount() {
+		err = reader.visitBuckets(f, index, min(f.getMaxReadCount(), f.BucketCount-index), visit)
+	}
+	return err
+}
+
+// bucketReader reads buckets into buffers that it reuses.
+type bucketReader struct{ offsets, data []byte }
+
+// readBuckets returns the verified entries of count buckets from firstIndex.
+// The result is valid until the next call.
+func (b *bucketReader) readBuckets(source bucketFile, firstIndex, count int) ([]byte, error) {
+	size := 0
+	err := b.visitBuckets(source, firstIndex, count, func(_ int, entries []byte) error {
+		size += copy(b.data[size:], entries)
+		return nil
+	})
+	return b.data[:size], err
+}
+
+func (b *bucketReader) visitBuckets(source bucketFile, firstIndex, count int, visit func(index int, entries []byte) error) error {
+	offsets, err := b.readOffsets(source, firstIndex, count+1)
+	if err != nil {
+		return err
+	}
+	getOffset := func(index int) uint64 { return binary.LittleEndian.Uint64(offsets[index*offsetSize:]) }
+	for index := range count {
+		if start, end := getOffset(index), getOffset(index+1); start >= end || end-start < checksumSize || end > uint64(source.SummaryOffset) {
+			return source.file.reportCorruption("bucket=%d has invalid bounds start=%d end=%d", firstIndex+index, start, end)
+		}
+	}
+	base := getOffset(0)
+	b.data = resizeBuffer(b.data, int(getOffset(count)-base))
+	if err := source.file.readAt(b.data, int64(base)); err != nil {
+		return err
+	}
+	for index := range count {
+		start, end := getOffset(index)-base, getOffset(index+1)-base-checksumSize
+		if source.computeBucketCRC(firstIndex+index, b.data[start:end]) != binary.LittleEndian.Uint32(b.data[end:]) {
+			return source.file.reportCorruption("checksum mismatch in bucket=%d at offset=%d", firstIndex+index, base+start)
+		}
+		if err := visit(firstIndex+index, b.data[start:end]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readOffsets needs no checksum of its own: a wrong offset fails the bucket's.
+func (b *bucketReader) readOffsets(source bucketFile, firstIndex, count int) ([]byte, error) {
+	if source.summary != nil {
+		return source.summary.offsets[firstIndex*offsetSize:], nil
+	}
+	b.offsets = resizeBuffer(b.offsets, count*offsetSize)
+	return b.offsets, source.file.readAt(b.offsets, source.SummaryOffset+int64(source.getFilterSize()+firstIndex*offsetSize))
+}
+
+// bucketWriter writes the buckets of one file in order.
+type bucketWriter struct {
+	*bucketLayout
+	summary *summary
+	output  *fileWriter
+	// bucket holds the entries of the bucket at bucketIndex.
+	bucket      []byte
+	bucketIndex int
+}
+
+// writeBuckets creates a file that fill writes, and completes layout, of which
+// the counts must be set. The caller releases the result's file and summary.
+func (s *fileStore) writeBuckets(suffix string, layout *bucketLayout, pacer *pacer, fill func(*bucketWriter) error) (bucketFile, error) {
+	output, err := s.createFile(suffix, pacer)
+	if err != nil {
+		return bucketFile{}, err
+	}
+	layout.Number = output.number
+	writer := bucketWriter{bucketLayout: layout, summary: newSummary(layout), output: output}
+	writer.recordOffset()
+	if err = fill(&writer); err == nil {
+		err = writer.finish()
+	}
+	written := bucketFile{bucketLayout: layout, summary: writer.summary}
+	if err = errors.Join(err, output.handle.Close()); err == nil {
+		written.file, err = s.openFile(layout.Number, suffix, layout.getFileSize())
+	}
+	if err != nil {
+		writer.summary.release()
+		return bucketFile{}, errors.Join(err, s.fs.Remove(s.getPath(formatFileName(layout.Number, suffix))))
+	}
+	return written, nil
+}
+
+func (w *bucketWriter) recordOffset() {
+	binary.LittleEndian.PutUint64(w.summary.offsets[w.bucketIndex*offsetSize:], uint64(w.output.size))
+}
+
+// endBuckets writes the buckets before endIndex.
+func (w *bucketWriter) endBuckets(endIndex int) error {
+	for w.bucketIndex < endIndex {
+		w.bucket = binary.LittleEndian.AppendUint32(w.bucket, w.computeBucketCRC(w.bucketIndex, w.bucket))
+		if err := w.output.write(w.bucket); err != nil {
+			return err
+		}
+		w.bucket = w.bucket[:0]
+		w.bucketIndex++
+		w.recordOffset()
+	}
+	return nil
+}
+
+func (w *bucketWriter) finish() error {
+	if err := w.endBuckets(w.BucketCount); err != nil {
+		return err
+	}
+	w.SummaryOffset, w.SummaryHash = w.output.size, xxh3.Hash(w.summary.encoded)
+	if err := w.output.write(w.summary.encoded); err != nil {
+		return err
+	}
+	return w.output.sync()
+}

@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/cascade/internal/model/writeset"
+)
+
+const (
+	// A record file is packed once 1/garbageShare of it is dead.
+	garbageShare = 4
+	// A file that has partly expired is packed if that frees 1/expiredShare of
+	// all records' space. Otherwise it waits for the rest, and is read only once.
+	expiredShare = 8
+	// Sealing the last file early must free 1/minReclaimShare of a full file's size.
+	minReclaimShare = 256
+)
+
+// runReclaims packs record files until the engine stops.
+func (e *Engine) runReclaims() error {
+	return e.repeatOnChange(func() (hasPacked bool, err error) {
+		disk := e.acquireDisk()
+		defer disk.release()
+		file, err := disk.chooseFileToPack(e.options.tuning.recordFileSize / minReclaimShare)
+		if err == nil && file != nil {
+			if err = e.packFile(disk, file); err != nil {
+				err = fmt.Errorf("pack storage file=%s: %w", file.file.name, err)
+			}
+		}
+		if errors.Is(err, ErrCorrupt) {
+			return false, nil // Damage reports it.
+		}
+		return file != nil, err
+	})
+}
+
+// chooseFileToPack returns the oldest file that is worth packing, or nil.
+func (d *diskState) chooseFileToPack(minSize int64) (*recordFile, error) {
+	if !d.hasExpiry {
+		return nil, nil // The first release cannot read a packed file.
+	}
+	expiredAddress, err := d.findExpiredAddress()
+	var totalSize int64
+	for _, file := range d.recordFiles {
+		totalSize += file.getFileSize()
+	}
+	for index, file := range d.recordFiles {
+		expiredSize := file.getSizeBefore(expiredAddress) - file.Packed.ExpiredSize
+		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize ||
+			expiredSize*expiredShare >= totalSize || expiredSize > 0 && expiredAddress >= file.Address+file.Size
+		freedSize, isLast := file.Garbage.Size+expiredSize, index == len(d.recordFiles)-1
+		if isDue && freedSize > 0 && (!isLast || freedSize > minSize) && file.file.getDamage() == nil {
+			return &d.recordFiles[index], err
+		}
+	}
+	return nil, err
+}
+
+// packFile replaces a record file of chosen with a packed copy.
+func (e *Engine) packFile(chosen *diskState, file *recordFile) error {
+	if file.Number == chosen.recordFiles[len(chosen.recordFiles)-1].Number && !file.isPacked() {
+		e.flushMutex.Lock()
+		err := e.records.seal()
+		e.flushMutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	// This call may be slow, and then makes the one under the mutex fast.
+	dead, err := chosen.findDeadRecords(e.ctx, file, nil, e.options.tuning.keyHasher)
+	if err != nil {
+		return err
+	}
+
+	e.garbageMutex.Lock()
+	defer e.garbageMutex.Unlock()
+	disk := e.acquireDisk()
+	defer disk.release()
+	if !disk.recordFiles.contains(file) {
+		return nil
+	}
+	file = disk.recordFiles.findFile(file.Address)
+	if dead, err = disk.findDeadRecords(e.ctx, file, dead, e.options.tuning.keyHasher); err != nil {
+		return err
+	}
+	packed, err := e.writePacked(disk, file, dead)
+	if err != nil {
+		return err
+	}
+	defer packed.file.release()
+	return e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
+		*next.recordFiles.findFile(packed.Address) = packed
+		return nil
+	})
+}
+
+// writePacked returns a copy of source, whose file the caller releases.
+func (e *Engine) writePacked(disk *diskState, source *recordFile, dead addressSet) (recordFile, error) {
+	expiredAddress, err := disk.findExpiredAddress()
+	if err != nil {
+		return recordFile{}, err
+	}
+	info := packedInfo{
+		bucketLayout: bucketLayout{BucketCount: int(source.Size/packedBucketSpan) + 1},
+		DroppedSize:  source.Packed.DroppedSize + source.Garbage.Size,
+		ExpiredSize:  source.getSizeBefore(expiredAddress),
+	}
+	written, err := e.files.writeBuckets(packedSuffix, &info.bucketLayout, e.newCompactionPacer(), func(writer *bucketWriter) error {
+		var dropped hashSum
+		err := source.scanRecords(func(address int64, write *writeset.Write) error {
+			if dead.contains(address) {
+				dropped.addStored(write)
+				return nil
+			}
+			return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizon))
+		})
+		if err == nil && dropped != source.Garbage.Sum {
+			return source.file.reportCorruption("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)
+		}
+		return err
+	})
+	if err != nil {
+		return recordFile{}, err
+	}
+	written.summary.release()
+	return recordFile{recordFileInfo{Number: info.Number, Address: source.Address, Size: source.Size, Packed: info}, written.file}, nil
+}

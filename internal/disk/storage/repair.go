@@ -1,0 +1,146 @@
+package storage
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// FindRecord serves another replica's Repair. It returns the encoded PutRecord
+// that the only key with hash had at sequence, or nil if it cannot be sure of that.
+func (e *Engine) FindRecord(hash uint64, sequence gtid.Sequence) (record []byte, err error) {
+	current, err := e.acquireView()
+	if err != nil {
+		return nil, err
+	}
+	defer current.release()
+	var write writeset.Write
+	var reader bucketReader
+	keyCount := 0
+	err = current.visitEntries(hashRange{hash, hash}, nil, func(next entry) error {
+		keyCount++
+		return current.disk.recordFiles.resolveEntry(next, &write, &reader)
+	})
+	if err != nil || keyCount != 1 || write.Kind != writeset.PutRecord ||
+		current.sequence < sequence || writeset.DecodeRecordSequence(write.Value) > sequence {
+		return nil, err
+	}
+	return write.Append(nil), nil
+}
+
+// RecordSource returns the result of FindRecord on any other replica, or nil.
+type RecordSource func(ctx context.Context, hash uint64, sequence gtid.Sequence) []byte
+
+// Repair overwrites damaged records with the copies that source yields. A record
+// has the same bytes on every replica, unlike any other part of the files. After
+// an error, damage remains, and a snapshot must replace the directory.
+func (e *Engine) Repair(ctx context.Context, source RecordSource) error {
+	return e.useDisk(func(disk *diskState) error {
+		for index, file := range disk.recordFiles {
+			if file.file.getDamage() == nil || file.isPacked() {
+				continue
+			}
+			job := repair{disk: disk, file: &disk.recordFiles[index], hasher: e.options.tuning.keyHasher, source: source}
+			if err := job.repairFile(ctx); err != nil {
+				return fmt.Errorf("repair storage file=%s: %w", file.file.name, err)
+			}
+			file.file.damage.Store(nil)
+		}
+		if err := e.Damage(); err != nil {
+			return err
+		}
+		return e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
+			next.blockedNodes = nil
+			return nil
+		})
+	})
+}
+
+// repair restores the records of one file.
+type repair struct {
+	disk   *diskState
+	file   *recordFile
+	hasher keyHasher
+	source RecordSource
+}
+
+func (r *repair) repairFile(ctx context.Context) error {
+	if err := r.file.file.verifyHeader(r.file.getFileSize()); err != nil {
+		return err
+	}
+	// address follows the last intact record, whose key has previousHash.
+	address, previousHash := r.file.Address, uint64(0)
+	for repairedAddress := int64(-1); ; repairedAddress = address {
+		var err error
+		address, err = r.file.scanAppended(address, func(_ int64, write *writeset.Write) error {
+			previousHash = r.hasher.hashKey(write.Key)
+			return ctx.Err()
+		})
+		if !errors.Is(err, ErrCorrupt) || address == repairedAddress {
+			return err
+		}
+		if err := r.restoreRecord(ctx, address, previousHash); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *repair) restoreRecord(ctx context.Context, address int64, previousHash uint64) error {
+	pointer, owner, err := r.findPointer(ctx, address, previousHash)
+	if err != nil {
+		return err
+	}
+	// A run holds the newest state of each of its keys at its sequence.
+	record := r.source(ctx, pointer.hash, owner.Sequence)
+	var write writeset.Write
+	if len(record) != pointer.getLocation().size-checksumSize || write.Decode(record) != len(record) || r.hasher.hashKey(write.Key) != pointer.hash {
+		return fmt.Errorf("no other replica has the record with hash=%016x at address=%d", pointer.hash, address)
+	}
+	record = binary.LittleEndian.AppendUint32(record, computeCRC(uint64(address), record))
+	r.file.file.store.repairCount.Add(1)
+	return r.file.file.overwrite(record, fileHeaderSize+address-r.file.Address)
+}
+
+var errFound = errors.New("the search has ended")
+
+// findPointer searches the runs for the pointer to address. A flush appends
+// records in hash order, so the search ends soon after previousHash.
+func (r *repair) findPointer(ctx context.Context, address int64, previousHash uint64) (pointer entry, owner *run, err error) {
+	visit := func(next entry) error {
+		if pointer = next; next.isPointer() && next.getLocation().address == address {
+			return errFound
+		}
+		return ctx.Err()
+	}
+	for _, hashes := range []hashRange{{previousHash, allHashes.last}, {0, previousHash}} {
+		for runs, hashes := range r.disk.tree.iteratePaths(hashes) {
+			for _, owner := range runs {
+				if err := visitCursor(newRunCursor(owner, hashes, r.hasher), visit); errors.Is(err, errFound) {
+					return pointer, owner, nil
+				} else if err != nil {
+					return entry{}, nil, err
+				}
+			}
+		}
+	}
+	return entry{}, nil, fmt.Errorf("no run points to address=%d", address)
+}
+
+// overwrite durably replaces bytes of the file, and so of its links in exports.
+func (f *dataFile) overwrite(data []byte, offset int64) error {
+	handle, err := f.store.fs.OpenReadWrite(f.store.getPath(f.name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = handle.WriteAt(data, offset); err == nil {
+		err = handle.SyncData()
+	}
+	return errors.Join(err, handle.Close())
+}
