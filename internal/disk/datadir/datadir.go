@@ -3,7 +3,7 @@
 //
 //	lock            held by the running node
 //	identity        cluster, shard, node, machine and this file's fingerprint
-//	state.0 state.1 two copies of the protocol's durable state
+//	state.*         copies of the protocol's durable state
 //	log/ storage/   the replication log and the storage engine
 //	discard/        truncated frames (F6)
 //	staging/        a snapshot being received, with its own log/ and storage/
@@ -83,6 +83,10 @@ type Directory struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	record     stateRecord
+	// slots is nil before format version 2.
+	slots *slotFile
+	// saveError fails every later save, which could overwrite the last synced copy.
+	saveError error
 }
 
 // Open locks the directory at options.Path, creating it if needed. It moves
@@ -105,13 +109,13 @@ func Open(options Options) (*Directory, error) {
 		err = d.finishReplacement()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open data_directory=%s: %w", d.Path, err), d.lock.Close())
+		return nil, errors.Join(fmt.Errorf("open data_directory=%s: %w", d.Path, err), d.Close())
 	}
 	return d, nil
 }
 
 // Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
+func (d *Directory) Close() error { return errors.Join(d.closeSlots(), d.lock.Close()) }
 
 // State returns the last saved state, which is zero for an empty disk.
 func (d *Directory) State() shard.DurableState {
@@ -124,7 +128,9 @@ func (d *Directory) State() shard.DurableState {
 func (d *Directory) SaveState(state shard.DurableState) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	return d.saveRecord(stateRecord{State: state, Replacement: d.record.Replacement})
+	record := d.record
+	record.State = state
+	return d.saveRecord(record)
 }
 
 func (d *Directory) load(options Options) error {
@@ -140,7 +146,7 @@ func (d *Directory) load(options Options) error {
 		if err := d.quarantineForeignData(recorded); err != nil {
 			return err
 		}
-		if err := d.saveRecord(stateRecord{}); err != nil {
+		if err := d.resetRecord(stateRecord{}); err != nil {
 			return err
 		}
 		return d.writeIdentity(expected)

@@ -188,3 +188,21 @@ func TestCrashNeverAdoptsForeignData(t *testing.T) {
 		})))
 	}
 }
+
+func TestCrashWhileReplacingStorageKeepsLogAndState(t *testing.T) {
+	for seed := range uint64(10) {
+		disk := vfs.NewCrashableMem()
+		createUsedDirectory(t, newOptions(disk))
+		directory := openDirectory(t, newOptions(crashtest.Wrap(disk, rand.New(rand.NewPCG(seed, 0)), func(crashed *vfs.MemFS) {
+			d := openDirectory(t, newOptions(crashed))
+			data := readData(d.Layout)
+			if d.State() != savedState || data != "old,old" && data != "old,new" && (data != "old," || !d.IsStorageRemoved()) {
+				t.Fatalf("a crash left state=%+v data=%s is_storage_removed=%t", d.State(), data, d.IsStorageRemoved())
+			}
+		})))
+		requireNoError(t, directory.InstallStagedStorage())
+		if data := readData(directory.Layout); data != "old,new" || directory.IsStorageRemoved() {
+			t.Fatalf("data=%s is_storage_removed=%t, expected the old log and the new storage", data, directory.IsStorageRemoved())
+		}
+	}
+}

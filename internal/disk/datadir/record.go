@@ -38,10 +38,19 @@ func (l Layout) readRecord(name string, value any) error {
 	if err != nil {
 		return err
 	}
+	return decodeRecord(l.join(name), contents, value)
+}
+
+// padRecord appends newlines up to a multiple of size.
+func padRecord(encoded []byte, size int) []byte {
+	return append(encoded, bytes.Repeat([]byte("\n"), (size-len(encoded)%size)%size)...)
+}
+
+func decodeRecord(path string, contents []byte, value any) error {
 	line, _, _ := bytes.Cut(contents, []byte("\n"))
 	checksum, body, _ := bytes.Cut(line, []byte(" "))
 	if string(checksum) != formatChecksum(body) {
-		return fmt.Errorf("read path=%s: %w", l.join(name), errCorrupt)
+		return fmt.Errorf("read path=%s: %w", path, errCorrupt)
 	}
 	versionText, encoded, _ := bytes.Cut(body, []byte(" "))
 	version, err := strconv.Atoi(string(versionText))
@@ -49,7 +58,7 @@ func (l Layout) readRecord(name string, value any) error {
 		err = shard.CurrentBuild.CheckFormat("this process", shard.FormatVersion(version))
 	}
 	if err != nil {
-		return fmt.Errorf("read path=%s: unsupported format version: %w", l.join(name), err)
+		return fmt.Errorf("read path=%s: unsupported format version: %w", path, err)
 	}
 	return json.Unmarshal(encoded, value)
 }

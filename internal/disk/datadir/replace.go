@@ -75,7 +75,7 @@ func (d *Directory) replaceData(intent replacement, kind string) (err error) {
 	if !intent.Install || state.Errant || state.SnapshotFrom == 0 {
 		state.Incarnation, state.Errant = "", false
 	}
-	if err = d.saveRecord(stateRecord{state, &intent}); err == nil {
+	if err = d.saveRecord(stateRecord{State: state, Replacement: &intent}); err == nil {
 		err = d.finishReplacement()
 	}
 	if err != nil {
@@ -99,7 +99,7 @@ func (d *Directory) finishReplacement() error {
 			}
 		}
 		intent.IsRetired = true
-		if err := d.saveRecord(stateRecord{d.record.State, &intent}); err != nil {
+		if err := d.saveRecord(stateRecord{State: d.record.State, Replacement: &intent}); err != nil {
 			return err
 		}
 	}
@@ -136,7 +136,7 @@ func (d *Directory) quarantineForeignData(owner Identity) error {
 	target := d.join(quarantineName, entry)
 	d.logger.Error("data directory belongs to another cluster or shard, or has no valid identity; moving its contents to quarantine",
 		"data_directory", d.Path, "recorded_cluster", owner.ClusterID, "recorded_shard", owner.Shard, "quarantine", target)
-	return d.move(append(names, stateNames[0], stateNames[1], identityName), d.Path, target)
+	return d.move(append(names, stateNames[0], stateNames[1], slotsName, identityName), d.Path, target)
 }
 
 // move durably moves those of names that exist in the source directory. A name

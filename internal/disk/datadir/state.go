@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -11,24 +10,37 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// stateNames are two copies of the state, overwritten in this order. A crash
-// tears at most one, and once a save returns either alone has the new state.
-// Unlike a rename, an overwrite commits no file system metadata, which keeps
-// the fence of a failover short.
+// stateNames are two copies of a record, overwritten in this order. A crash
+// tears at most one, and once a save returns either alone has the new record.
+// At format version 1 it is the state. Later it holds only the version, and the
+// state is in a slotFile.
 var stateNames = [2]string{"state.0", "state.1"}
 
 // stateFileSize is the size to which a state file is padded with newlines.
 const stateFileSize = 1024
 
 type stateRecord struct {
-	State       shard.DurableState `json:"state"`
-	Replacement *replacement       `json:"replacement,omitempty"`
+	State            shard.DurableState `json:"state"`
+	Replacement      *replacement       `json:"replacement,omitempty"`
+	IsStorageRemoved bool               `json:"is_storage_removed,omitempty"`
 }
 
 // ReadState returns the last saved state. It needs no lock.
 func (l Layout) ReadState() (shard.DurableState, error) {
-	record, _, err := l.readValidCopy()
+	record, err := l.readCurrentRecord()
 	return record.State, err
+}
+
+func (l Layout) readCurrentRecord() (stateRecord, error) {
+	record, _, err := l.readValidCopy()
+	if !isMissingOrCorrupt(err) && record.State.FormatVersion < shard.FormatVersion2 {
+		return record, err
+	}
+	slot, err := l.readSlots()
+	if err != nil {
+		return record, err
+	}
+	return slot.stateRecord, nil
 }
 
 // readValidCopy returns the first valid copy of the state and its index.
@@ -39,30 +51,44 @@ func (l Layout) readValidCopy() (record stateRecord, index int, err error) {
 	return record, index, err
 }
 
-// loadRecord reads the first valid copy and rewrites the other from it.
+// loadRecord reads the state and restores its redundancy.
 func (d *Directory) loadRecord() error {
-	record, index, err := d.readValidCopy()
+	record, err := d.readCurrentRecord()
 	if isMissingOrCorrupt(err) {
-		d.logger.Warn("both state files are unreadable; taking a new incarnation", "data_directory", d.Path)
-		return d.saveRecord(stateRecord{})
-	}
-	if err != nil {
+		d.logger.Warn("every copy of the state is unreadable; taking a new incarnation", "data_directory", d.Path)
+	} else if err != nil {
 		return err
 	}
-	d.record = record
-	// The last process may have died before it synced the valid copy.
-	if err := d.syncStateFile(stateNames[index]); err != nil {
-		return err
+	if valid, index, err := d.readValidCopy(); err == nil {
+		// The last process may have died before it synced the valid copy.
+		if err := d.syncStateFile(stateNames[index]); err != nil {
+			return err
+		}
+		if err := d.writeStateFile(stateNames[1-index], valid); err != nil {
+			return err
+		}
 	}
-	return d.writeStateFile(stateNames[1-index], record)
+	return d.resetRecord(record)
+}
+
+// resetRecord is the first save of a process.
+func (d *Directory) resetRecord(record stateRecord) error {
+	if record.State.FormatVersion < shard.FormatVersion2 {
+		// Another owner, or an interrupted change of version, may have left slots.
+		if err := fsutil.RemoveAll(d.FS, d.join(slotsName)); err != nil {
+			return err
+		}
+	}
+	return d.saveRecord(record)
 }
 
 func (d *Directory) saveRecord(record stateRecord) error {
 	record.State.FormatVersion = max(record.State.FormatVersion, d.record.State.FormatVersion)
-	for _, name := range stateNames {
-		if err := d.writeStateFile(name, record); err != nil {
-			return fmt.Errorf("save state to path=%s: %w", d.join(name), err)
-		}
+	if d.saveError == nil {
+		d.saveError = d.writeRecord(record)
+	}
+	if d.saveError != nil {
+		return fmt.Errorf("save state in data_directory=%s: %w", d.Path, d.saveError)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -70,12 +96,40 @@ func (d *Directory) saveRecord(record stateRecord) error {
 	return nil
 }
 
+func (d *Directory) writeRecord(record stateRecord) (err error) {
+	if version := record.State.FormatVersion; version >= shard.FormatVersion2 {
+		if d.slots != nil && version == d.record.State.FormatVersion {
+			return d.slots.save(record)
+		}
+		if err := d.closeSlots(); err != nil {
+			return err
+		}
+		if d.slots, err = d.createSlots(record); err != nil {
+			return err
+		}
+		record = stateRecord{State: shard.DurableState{FormatVersion: version}}
+	}
+	for _, name := range stateNames {
+		if err := d.writeStateFile(name, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) closeSlots() error {
+	if d.slots == nil {
+		return nil
+	}
+	return d.slots.handle.Close()
+}
+
 func (d *Directory) writeStateFile(name string, record stateRecord) error {
 	encoded, err := encodeRecord(record.State.FormatVersion, record)
 	if err != nil {
 		return err
 	}
-	encoded = append(encoded, bytes.Repeat([]byte("\n"), max(stateFileSize-len(encoded), 0))...)
+	encoded = padRecord(encoded, stateFileSize)
 	exists, err := fsutil.Exists(d.FS, d.join(name))
 	if err != nil {
 		return err
