@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/asynclog"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/emulation"
@@ -47,7 +50,13 @@ func addServeFlags(command *cobra.Command, serve func(context.Context, serveCont
 	_ = command.MarkFlagRequired("id")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepared, err := f.prepare(command.ErrOrStderr())
+		if f.logFormat != "text" && f.logFormat != "json" {
+			return fmt.Errorf("--log-format=%q: expected text or json", f.logFormat)
+		}
+		signal.Ignore(syscall.SIGPIPE) // The process outlives the reader of its log.
+		logger, stopLogging := asynclog.New(command.ErrOrStderr(), f.newLogHandler)
+		defer stopLogging()
+		prepared, err := f.prepare(logger)
 		if err != nil {
 			return err
 		}
@@ -57,18 +66,16 @@ func addServeFlags(command *cobra.Command, serve func(context.Context, serveCont
 	return command
 }
 
-func (f *serveFlags) prepare(logOutput io.Writer) (prepared serveContext, err error) {
-	prepared.id = f.id
-	handlerOptions := &slog.HandlerOptions{Level: f.logLevel}
-	switch f.logFormat {
-	case "text":
-		prepared.logger = slog.New(slog.NewTextHandler(logOutput, handlerOptions))
-	case "json":
-		prepared.logger = slog.New(slog.NewJSONHandler(logOutput, handlerOptions))
-	default:
-		return prepared, fmt.Errorf("--log-format=%q: expected text or json", f.logFormat)
+func (f *serveFlags) newLogHandler(output io.Writer) slog.Handler {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	if f.logFormat == "json" {
+		return slog.NewJSONHandler(output, options)
 	}
-	prepared.logger = prepared.logger.With("id", f.id)
+	return slog.NewTextHandler(output, options)
+}
+
+func (f *serveFlags) prepare(logger *slog.Logger) (prepared serveContext, err error) {
+	prepared.id, prepared.logger = f.id, logger.With("id", f.id)
 	if prepared.cluster, err = config.Load(f.configPath); err != nil {
 		return prepared, err
 	}

@@ -53,6 +53,8 @@ type instance struct {
 	donor     *snapshot.Donor
 	applier   applier
 	registry  *prometheus.Registry
+
+	clientHealth clientHealth
 }
 
 // runInstance returns nil once ctx has ended, or the reason to stop earlier.
@@ -117,6 +119,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Routes: n.routes.Load,
+		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
@@ -133,6 +136,7 @@ func (i *instance) start(peerListener, clientListener net.Listener) {
 	i.spawn(i.runSyncer)
 	i.spawn(i.runApplier)
 	i.spawn(i.runMaintenance)
+	i.spawn(i.watchClientHealth)
 	i.spawn(i.executor.Run)
 	i.spawn(func(context.Context) error { return i.transport.Serve(peerListener) })
 	i.spawn(func(ctx context.Context) error { return i.server.Serve(ctx, clientListener) })

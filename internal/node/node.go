@@ -24,6 +24,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/replication/peer"
+	"example.com/cascade/internal/serving/discovery"
 )
 
 // catchUpBurstSize is the most that the catch-up budget lets through at once.
@@ -48,9 +49,11 @@ type node struct {
 
 	instance atomic.Pointer[instance] // the latest, possibly stopped
 	view     atomic.Pointer[metadata.ShardView]
-	routes   atomic.Pointer[metadata.Routes]
+	routes   *discovery.Table
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
+	// hasLostShard is set while the node neither commits as the primary nor hears from one.
+	hasLostShard atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
 	// It shows a repeated recovery that the disk is not an old copy.
 	currentAtFence atomic.Pointer[time.Time]
@@ -76,6 +79,7 @@ func Run(ctx context.Context, options Options) error {
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
 	n.metrics = newMetrics(n)
+	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
 	n.directory, err = datadir.Open(datadir.Options{
 		FS: n.FS, Path: spec.DataDirectory, ClusterID: n.Cluster.ID, Shard: spec.Shard, NodeID: spec.ID, Logger: n.Logger,
 	})
@@ -108,6 +112,8 @@ func (n *node) serve(ctx context.Context) (err error) {
 	n.Network.ExpectServers(n.findServer)
 	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
+	goroutines.Go(func() { n.routes.Run(background) })
+	goroutines.Go(func() { n.watchContact(background) })
 	return n.runInstances(ctx)
 }
 

@@ -42,6 +42,8 @@ type NodeStatus struct {
 	// LagMs is the age of the node's knowledge of the committed history.
 	LagMs     float64   `json:"lag_ms"`
 	StartedAt time.Time `json:"started_at"`
+	// ClientError says why clients cannot connect to the node, if they cannot.
+	ClientError string `json:"client_error,omitempty"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_directory"`

@@ -25,6 +25,9 @@ func ListWarnings(shard Shard) []string {
 		if pending := shard.describePendingNode(node); pending != "" && !node.Drained {
 			warnings = append(warnings, pending)
 		}
+		if health := shard.Health[node.ID]; health.Reachable && health.Status.ClientError != "" {
+			warnings = append(warnings, fmt.Sprintf("clients cannot connect to %s: %s", node.ID, health.Status.ClientError))
+		}
 	}
 	return warnings
 }

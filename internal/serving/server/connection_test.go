@@ -120,14 +120,14 @@ func TestConnectionCommands(t *testing.T) {
 		{"CLIENT MAINT_NOTIFICATIONS ON", "-ERR unknown subcommand"},
 		{"CONFIG GET append* databases", "[appendfsync always appendonly yes databases 1]"},
 		{"CONFIG SET save 1", "-ERR unknown subcommand"},
-		{"INFO cluster", "# Cluster\r\ncluster_enabled:1\r\n"},
+		{"INFO cluster", "# Cluster\r\ncluster_enabled:1\r\ncluster_id:ledger\r\n"},
 		{"COMMAND INFO ping", "[[ping -1 [] 0 0 0 [] [] [] []]]"},
 		{"CLUSTER KEYSLOT {a}x", "15495"},
 		{"CLUSTER MYID", formatNodeID(executortest.NodeID)},
 		{"CLUSTER FAILOVER", "-ERR unknown subcommand"},
 		{"AUTH secret", "-ERR AUTH called without any password"},
 	}
-	runServer(t, Options{}, func(f *fixture) {
+	runServer(t, Options{ClusterID: "ledger"}, func(f *fixture) {
 		c := f.connect()
 		for _, exchange := range exchanges {
 			c.send(exchange[0]).expectReplies(exchange[1])

@@ -44,7 +44,7 @@ func runInfo(c *connection, operands [][]byte) {
 		{"Replication", formatLines("role", formatRole(progress.LeaderEpoch != 0, "slave"), "shard", s.options.Shard,
 			"primary", progress.Primary, "primary_epoch", progress.PrimaryEpoch, "applied_gtid", applied,
 			"master_repl_offset", applied.Sequence)},
-		{"Cluster", formatLines("cluster_enabled", 1)},
+		{"Cluster", formatLines("cluster_enabled", 1, "cluster_id", s.options.ClusterID)},
 	}
 	var selected []string
 	for _, section := range sections {

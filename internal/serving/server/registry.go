@@ -16,7 +16,8 @@ const maxRefusalCount = 32
 type registry struct {
 	limit atomic.Int64
 	// socketCount also counts the sockets that are not registered yet, or are being refused.
-	socketCount atomic.Int64
+	socketCount   atomic.Int64
+	acceptedCount atomic.Uint64
 
 	mutex   sync.Mutex
 	members map[*connection]struct{}
@@ -68,6 +69,7 @@ func (l boundedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		l.registry.acceptedCount.Add(1)
 		if l.registry.socketCount.Load() < l.registry.limit.Load()+maxRefusalCount {
 			l.registry.socketCount.Add(1)
 			return socket, nil

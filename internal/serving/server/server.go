@@ -36,10 +36,11 @@ const closeTimeout = time.Second
 
 // Options configures a Server.
 type Options struct {
-	NodeID   string
-	Shard    int
-	Executor *executor.Executor
-	Engine   executor.Engine
+	ClusterID string
+	NodeID    string
+	Shard     int
+	Executor  *executor.Executor
+	Engine    executor.Engine
 	// Routes returns the current routes, or nil until they are known.
 	Routes func() *metadata.Routes
 	// VerifyRoutes is called when a client is told of another shard's primary. It
@@ -129,6 +130,9 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	defer s.connections.remove(c)
 	c.run()
 }
+
+// CountAccepted returns the number of sockets accepted so far.
+func (s *Server) CountAccepted() uint64 { return s.connections.acceptedCount.Load() }
 
 // CountSockets returns the number of file descriptors that clients hold.
 func (s *Server) CountSockets() int { return int(s.connections.socketCount.Load()) }

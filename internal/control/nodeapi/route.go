@@ -1,0 +1,29 @@
+package nodeapi
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// RoutePath serves a Route to any process of the cluster.
+const RoutePath = "/v1/route"
+
+// Route is a node's knowledge of where its shard's clients should go.
+type Route struct {
+	ClusterID string     `json:"cluster_id"`
+	Shard     int        `json:"shard"`
+	Epoch     gtid.Epoch `json:"epoch"`
+	Primary   string     `json:"primary"`
+	// IsCurrent is true if the node is a working primary or hears from one.
+	IsCurrent bool `json:"is_current"`
+	// ClientError says why clients cannot use this node, if they cannot.
+	ClientError string `json:"client_error,omitempty"`
+}
+
+// GetRoute returns the Route of the node at address.
+func (c *Client) GetRoute(ctx context.Context, address string) (Route, error) {
+	return jsonhttp.Call[Route](ctx, c.httpClient, http.MethodGet, c.formatURL(address)+RoutePath, nil)
+}

@@ -1,0 +1,203 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	primaryProbeInterval = 200 * time.Millisecond
+	replicaProbeInterval = time.Second
+	probeTimeout         = time.Second
+	// A node counts as unusable after failedProbeCount failures in a row, and
+	// until it has had none for clientRecoveryDuration.
+	failedProbeCount       = 3
+	clientRecoveryDuration = 3 * time.Second
+	// The least time between a node's handovers doubles within these bounds, in case
+	// the cause follows the primary role. It starts over after the longest.
+	minHandoverInterval = 5 * time.Second
+	maxHandoverInterval = 10 * time.Minute
+	// successorQueryTimeout bounds the wait for the other voters' own health.
+	successorQueryTimeout = 200 * time.Millisecond
+	// Clients leave 1/descriptorReserveDivisor of the file descriptors unused.
+	descriptorReserveDivisor = 8
+)
+
+// clientHealth decides from probes whether clients can use the node.
+type clientHealth struct {
+	// cause is nil while they can. It is the only field that other goroutines read.
+	cause        atomic.Pointer[error]
+	failureCount int
+	failedAt     time.Time
+
+	handedOverAt     time.Time
+	handoverInterval time.Duration
+}
+
+func (h *clientHealth) getError() string {
+	if cause := h.cause.Load(); cause != nil {
+		return (*cause).Error()
+	}
+	return ""
+}
+
+// recordProbe reports whether the probe's result changes the verdict.
+func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
+	if err == nil {
+		h.failureCount = 0
+		return now.Sub(h.failedAt) >= clientRecoveryDuration && h.cause.Swap(nil) != nil
+	}
+	h.failureCount, h.failedAt = h.failureCount+1, now
+	return h.failureCount >= failedProbeCount && h.cause.Swap(&err) == nil
+}
+
+func (h *clientHealth) shouldHandOver(now time.Time) bool {
+	return h.failureCount >= failedProbeCount && now.Sub(h.handedOverAt) >= h.handoverInterval
+}
+
+func (h *clientHealth) recordHandover(now time.Time) {
+	if now.Sub(h.handedOverAt) >= h.handoverInterval+maxHandoverInterval {
+		h.handoverInterval = 0
+	}
+	h.handedOverAt, h.handoverInterval = now, min(max(2*h.handoverInterval, minHandoverInterval), maxHandoverInterval)
+}
+
+// watchClientHealth probes the node as a client would use it, and hands over the
+// primary role while that fails.
+func (i *instance) watchClientHealth(ctx context.Context) error {
+	health, previousCommit, committedAt := &i.clientHealth, i.getCommit(), time.Now()
+	for ctx.Err() == nil {
+		limitErr, portErr := i.limitConnections(), i.probeClientPort(ctx)
+		now := time.Now()
+		if health.recordProbe(now, errors.Join(portErr, limitErr)) {
+			if cause := health.getError(); cause != "" {
+				i.Logger.Error("clients cannot connect", "error", cause)
+			} else {
+				i.Logger.Info("clients can connect again")
+			}
+		}
+		if commit := i.getCommit(); commit != previousCommit {
+			previousCommit, committedAt = commit, now
+		}
+		if i.executor.Progress().LeaderEpoch == 0 {
+			i.waitForElection(ctx, replicaProbeInterval)
+			continue
+		}
+		// Clients that fill the primary while they use it would fill its successor too.
+		if health.shouldHandOver(now) && (portErr != nil || now.Sub(committedAt) >= clientRecoveryDuration) && i.handOverToUsableVoter(ctx) {
+			health.recordHandover(now)
+		}
+		wakeup.Sleep(ctx, primaryProbeInterval)
+	}
+	return nil
+}
+
+func (i *instance) waitForElection(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	i.executor.WaitForPrimary(ctx, i.executor.Progress().PrimaryEpoch)
+}
+
+// limitConnections keeps clients from the file descriptors that the log and storage
+// need. It returns an error if there is no room for another client.
+func (i *instance) limitConnections() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	fileLimit, socketCount := int(min(limit.Cur, math.MaxInt32)), i.server.CountSockets()
+	otherCount := max(0, countOpenFiles()-socketCount)
+	if connectionLimit := i.server.LimitSockets(fileLimit - fileLimit/descriptorReserveDivisor - otherCount); socketCount >= connectionLimit {
+		return fmt.Errorf("connection_count=%d has reached the limit that max_connections=%d and open_file_limit=%d set",
+			socketCount, i.Cluster.Settings.MaxConnections, fileLimit)
+	}
+	return nil
+}
+
+// countOpenFiles returns 0 on a system without /proc.
+func countOpenFiles() int {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	count, _ := process.FileDescriptorsLen()
+	return count
+}
+
+// probeClientPort connects to the node's advertised address and sends nothing. The
+// server closes such a connection as soon as it has accepted it.
+func (i *instance) probeClientPort(ctx context.Context) error {
+	acceptedCount, dialer := i.server.CountAccepted(), net.Dialer{Deadline: time.Now().Add(probeTimeout)}
+	socket, err := dialer.DialContext(ctx, "tcp", i.spec.Client.Address)
+	if err == nil {
+		defer socket.Close()
+		if err = errors.Join(socket.SetDeadline(dialer.Deadline), socket.(*net.TCPConn).CloseWrite()); err == nil {
+			_, err = io.Copy(io.Discard, socket)
+		}
+	}
+	// A listener that accepts others meanwhile is only busy.
+	if err == nil || (socket != nil || os.IsTimeout(err)) && i.server.CountAccepted() != acceptedCount {
+		return nil
+	}
+	return fmt.Errorf("client address=%s accepts no connection: %w", i.spec.Client.Address, err)
+}
+
+// handOverToUsableVoter reports whether another voter has taken the primary role.
+func (i *instance) handOverToUsableVoter(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	for _, target := range i.listUsableVoters(ctx) {
+		if result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{Target: target}); err == nil {
+			i.Logger.Warn("handed over the primary role because clients cannot connect", "primary", result.Primary, "epoch", result.Epoch)
+			return true
+		}
+	}
+	return false
+}
+
+// listUsableVoters returns the other voters that clients can use, and then those that
+// did not answer: without a free file descriptor this node can ask none. It returns
+// none while an operator has paused automatic failover.
+func (i *instance) listUsableVoters(ctx context.Context) []string {
+	view := i.view.Load()
+	if view == nil || view.Plan.FailoverPaused {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorQueryTimeout)
+	defer cancel()
+	var usable, unknown []string
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for id, spec := range view.Nodes {
+		if spec.Role != shard.RoleVoter || id == i.NodeID {
+			continue
+		}
+		queries.Go(func() {
+			route, err := i.queryRoute(ctx, spec.AdminAddress)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				unknown = append(unknown, id)
+			} else if route.ClientError == "" {
+				usable = append(usable, id)
+			}
+		})
+	}
+	queries.Wait()
+	return append(usable, unknown...)
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/server"
+)
+
+const (
+	contactCheckInterval = 250 * time.Millisecond
+	// contactTimeout outlasts an election, during which a node holds requests.
+	contactTimeout = 700 * time.Millisecond
+)
+
+// watchContact keeps hasLostShard current until ctx ends.
+func (n *node) watchContact(ctx context.Context) {
+	for contactAt := time.Now(); wakeup.Sleep(ctx, contactCheckInterval); {
+		if i := n.instance.Load(); i != nil {
+			progress := i.executor.Progress()
+			if !progress.PrimaryLost && (progress.LeaderEpoch == 0 || n.GetStatus().State != shard.StateBlocked) {
+				contactAt = time.Now()
+			}
+		}
+		n.hasLostShard.Store(time.Since(contactAt) > contactTimeout)
+	}
+}
+
+func (n *node) getConnectivity() server.Connectivity {
+	switch {
+	case !n.hasLostShard.Load():
+		return server.Connected
+	case n.routes.ReachesOtherShard():
+		return server.ShardUnreachable
+	default:
+		return server.Isolated
+	}
+}
+
+func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
+	i := n.instance.Load()
+	if i == nil || i.ctx.Err() != nil {
+		return nodeapi.Route{}, errOpening
+	}
+	progress := i.executor.Progress()
+	return nodeapi.Route{
+		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Epoch: progress.PrimaryEpoch, Primary: progress.Primary,
+		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard.Load(), ClientError: i.clientHealth.getError(),
+	}, nil
+}
+
+func (n *node) queryRoute(ctx context.Context, address string) (nodeapi.Route, error) {
+	return nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL).GetRoute(ctx, address)
+}
