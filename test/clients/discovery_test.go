@@ -1,0 +1,42 @@
+//go:build faults
+
+package clients
+
+import (
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/test/faulttest"
+)
+
+// findListedPrimary returns the address that a node's CLUSTER SLOTS gives for shard 0, or "".
+func findListedPrimary(t *testing.T, r *faulttest.Run, id string) string {
+	node := redis.NewClient(&redis.Options{Addr: r.GetNode(id).Client.Address, MaxRetries: -1})
+	defer node.Close()
+	slots, err := node.ClusterSlots(t.Context()).Result()
+	if redis.HasErrorPrefix(err, "CLUSTERDOWN") {
+		return ""
+	}
+	if r.Require(err); slots[0].Start != 0 {
+		return ""
+	}
+	return slots[0].Nodes[0].Addr
+}
+
+func TestTopologyFollowsFailoverWithoutStore(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{ShardCount: 2}})
+	observers := []string{"s1-voter2", "s1-reader1"}
+	r.Require(r.Partition(observers, []string{devcluster.TargetControllers}))
+	primary := r.WaitForPrimary()
+	r.Isolate(primary.ID)
+	r.WaitForSuccessor(primary)
+	r.WaitUntil("the isolated primary stops naming itself", func() bool { return findListedPrimary(t, r, primary.ID) == "" })
+	for _, id := range append(observers, faulttest.Reader) {
+		r.WaitUntil(id+" names the successor", func() bool {
+			return findListedPrimary(t, r, id) == r.GetNode(r.WaitForPrimary().ID).Client.Address
+		})
+	}
+	r.Finish()
+}
