@@ -150,3 +150,14 @@ func TestClusterClientsConnect(t *testing.T) {
 		t.Fatalf("valkey-go mode=%s: MGET = %q, %v", client.Mode(), values, err)
 	}
 }
+
+func TestPrimaryThatLostItsShardDoesNotListItself(t *testing.T) {
+	for connectivity, expected := range map[Connectivity]string{
+		ShardUnreachable: expandNodeIDs("[[0 8191 [foreign 6379 #foreign]]]"),
+		Isolated:         "-CLUSTERDOWN",
+	} {
+		runServer(t, Options{GetConnectivity: func() Connectivity { return connectivity }}, func(f *fixture) {
+			f.connect().send("CLUSTER SLOTS").expectReplies(expected)
+		})
+	}
+}

@@ -201,3 +201,18 @@ func TestMaxConnections(t *testing.T) {
 		f.connect().send("PING").expectReplies("PONG")
 	})
 }
+
+func TestRefusedConnectionsStayWithinSocketLimit(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		const socketLimit = 50
+		f.server.LimitSockets(socketLimit)
+		first := f.connect().send("PING")
+		for range 2 * socketLimit {
+			f.connectWithoutReading()
+		}
+		first.send("PING").expectReplies("PONG", "PONG")
+		if count := f.server.CountSockets(); count != socketLimit {
+			f.t.Errorf("socket_count=%d, expected %d", count, socketLimit)
+		}
+	})
+}

@@ -115,3 +115,22 @@ func TestOversizedReplyIsRefused(t *testing.T) {
 		c.send("READONLY", oversizedRead, "STRLEN {a}").expectReplies("OK", "-OOM", "262144")
 	})
 }
+
+func TestOneQuotaAtATimeOverdraws(t *testing.T) {
+	pool := newMemoryPool(testBufferSize, DefaultStallTimeout, clock{time.Now()}, nil)
+	var first, second, idle quota
+	for _, q := range []*quota{&first, &second, &idle} {
+		q.initialize(pool)
+	}
+	first.reserveInput(testBufferSize/2, 0)
+	second.reserveInput(testBufferSize/2, 0)
+	if !first.hasCapacity() || second.hasCapacity() || idle.hasCapacity() {
+		t.Fatal("expected only the first unfinished request to proceed")
+	}
+	if !first.releaseInput(0) {
+		t.Fatal("releaseInput reported no overdraft")
+	}
+	if first.releaseOverdraft(); !second.hasCapacity() {
+		t.Error("the overdraft did not pass to the second request")
+	}
+}
