@@ -20,8 +20,11 @@ const (
 	counterSpace  = "counter"
 )
 
+// registerField makes a register a hash, because the payments role cannot overwrite a string.
+const registerField = "value"
+
 // refusalCodes are the errors that docs/commands.md defines as "not executed".
-var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "EXECABORT"}
+var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "EXECABORT"}
 
 // request is one RESP command.
 type request struct {
@@ -49,9 +52,9 @@ func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 		return "HGETALL", []any{w.formatKey(paymentSpace, operation.Payment)}
 	case KindSetRegister:
 		key := w.formatKey(registerSpace, operation.Register)
-		return "WITHGTID", []any{key, "SET", key, operation.Value}
+		return "WITHGTID", []any{key, "HMSET", key, registerField, operation.Value}
 	case KindGetRegister:
-		return "GET", []any{w.formatKey(registerSpace, operation.Register)}
+		return "HGET", []any{w.formatKey(registerSpace, operation.Register), registerField}
 	}
 	var accounts []any
 	for account := range accountCount {
@@ -81,7 +84,7 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 		operation.Outcome, operation.Error = OutcomeUnknown, code
 	case code == "INSUFFICIENT" && operation.Kind == KindTransfer:
 		operation.Outcome = OutcomeInsufficient
-	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code), strings.HasPrefix(string(errorReply), "ERR The request was not executed"):
+	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code):
 		operation.Outcome, operation.Error = OutcomeRefused, code
 	default:
 		operation.Outcome, operation.Error = OutcomeInvalid, string(errorReply)

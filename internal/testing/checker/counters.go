@@ -10,7 +10,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 )
 
-// A run has three counters: a string, a hash field and a sorted set's score. An
+// A run has three counters: a field in each of two hashes, and a sorted set's score. An
 // increment adds 1 to all of them in one transaction, so they are always equal.
 const (
 	counterCount  = 3
@@ -49,19 +49,19 @@ func (w *workload) getIncrementTime(increment int) int64 {
 
 // encodeTransaction returns the requests of an operation on the counters. The last one is EXEC.
 func (w *workload) encodeTransaction(operation *Operation) (requests []request) {
-	text, hash, sortedSet := w.formatKey(counterSpace, 0), w.formatKey(counterSpace, 1), w.formatKey(counterSpace, 2)
+	watched, hash, sortedSet := w.formatKey(counterSpace, 0), w.formatKey(counterSpace, 1), w.formatKey(counterSpace, 2)
 	if operation.Kind == KindWatchedIncrement {
-		requests = []request{{"WATCH", []any{text}}, {"GET", []any{text}}}
+		requests = []request{{"WATCH", []any{watched}}, {"HGET", []any{watched, counterMember}}}
 	}
 	requests = append(requests, request{name: "MULTI"})
 	if operation.isIncrement() {
 		issuedAt := w.getIncrementTime(operation.Increment)
-		for index, write := range [][]any{{"INCR", text}, {"HINCRBY", hash, counterMember, 1}, {"ZINCRBY", sortedSet, 1, counterMember}} {
+		for index, write := range [][]any{{"HINCRBY", watched, counterMember, 1}, {"HINCRBY", hash, counterMember, 1}, {"ZINCRBY", sortedSet, 1, counterMember}} {
 			requestID := w.formatKey(counterSpace, operation.Increment*counterCount+index)
-			requests = append(requests, request{"IDEMPOTENT", append([]any{text, issuedAt, requestID}, write...)})
+			requests = append(requests, request{"IDEMPOTENT", append([]any{watched, issuedAt, requestID}, write...)})
 		}
 	} else {
-		requests = append(requests, request{"GET", []any{text}}, request{"HGET", []any{hash, counterMember}}, request{"ZSCORE", []any{sortedSet, counterMember}})
+		requests = append(requests, request{"HGET", []any{watched, counterMember}}, request{"HGET", []any{hash, counterMember}}, request{"ZSCORE", []any{sortedSet, counterMember}})
 	}
 	return append(requests, request{name: "EXEC"})
 }

@@ -40,8 +40,8 @@ const (
 	KindTransfer     Kind = "transfer"      // TRANSFER of Payment
 	KindReadPayment  Kind = "read_payment"  // HGETALL of Payment
 	KindReadBalances Kind = "read_balances" // MGET of all accounts
-	KindSetRegister  Kind = "set_register"  // WITHGTID SET of Register to Value
-	KindGetRegister  Kind = "get_register"  // GET of Register
+	KindSetRegister  Kind = "set_register"  // WITHGTID HMSET of Register to Value
+	KindGetRegister  Kind = "get_register"  // HGET of Register
 	KindReplicaRead  Kind = "replica_read"  // MGET of all accounts after READONLY
 	KindTokenRead    Kind = "token_read"    // the same in READAFTER with GTID
 	// KindForeignRead is a token read whose GTID is not in the history. Any error refuses it.
