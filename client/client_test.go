@@ -102,7 +102,7 @@ func TestBatchResendsOnlyUnsettledPayments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handle, listRequests := replyInOrder(okReply, "-TRYAGAIN\r\n", "-INSUFFICIENT\r\n", duplicateReply)
 		client, _ := connectToFake(t, Options{}, handle)
-		results := client.TransferBatch(t.Context(), []Payment{{"p1", "x", "y", 1, ""}, {"p2", "x", "y", 2, "rent"}, {"p3", "x", "y", 3, ""}})
+		results := client.TransferBatch(t.Context(), []Payment{{"p1", "x", "y", 1, "", 0}, {"p2", "x", "y", 2, "rent", 0}, {"p3", "x", "y", 3, "", 0}})
 		if results[0].Err != nil || results[0].Duplicate || !results[1].Duplicate || !errors.Is(results[2].Err, ErrInsufficientFunds) {
 			t.Errorf("results = %+v, expected ok, duplicate and a decline", results)
 		}

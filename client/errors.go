@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/model/errorcode"
 )
 
 // Errors for use with errors.Is. Any other error reply of a node is returned
@@ -18,6 +19,10 @@ var (
 	// ErrConflict means that a payment key or request id was already used
 	// with other parameters.
 	ErrConflict = errors.New("key reused with other parameters")
+	// ErrExpired means that the record of a payment key or request id is gone, so
+	// that it can never execute again. The error is also ErrUncertain, because
+	// the shard no longer knows the outcome. Repeating the call does not help.
+	ErrExpired = errors.New("record was deleted or has expired")
 	// ErrStale means that the replicas were behind the token or out of touch
 	// with the primary.
 	ErrStale = errors.New("replica is stale")
@@ -33,6 +38,24 @@ var (
 	ErrClosed = errors.New("client is closed")
 )
 
+// LegError reports the payment whose failure made TransferAtomic move no money.
+type LegError struct {
+	Index int
+	Err   error
+}
+
+func (e *LegError) Error() string { return fmt.Sprintf("payment at index=%d: %v", e.Index, e.Err) }
+
+func (e *LegError) Unwrap() error { return e.Err }
+
+var errorsByCode = map[errorcode.Code]error{
+	errorcode.Insufficient: ErrInsufficientFunds,
+	errorcode.Conflict:     ErrConflict,
+	errorcode.Executed:     ErrReplyNotKept,
+	errorcode.Expired:      fmt.Errorf("%w: %w", ErrUncertain, ErrExpired),
+	errorcode.Stale:        ErrStale,
+}
+
 var errNoKey = errors.New("a command needs a name and a key as its first argument")
 
 func lacksKey(command []string) bool {
@@ -43,45 +66,29 @@ func repeatError(err error, count int) []Reply {
 	return slices.Repeat([]Reply{valkey.NewErrorResult(err)}, count)
 }
 
-// outcome is what an attempt's error says about the command.
-type outcome int
-
-const (
-	outcomeFinal    outcome = iota // The command's own result, which a retry would repeat.
-	outcomeRejected                // Not executed, and a retry would not help.
-	outcomeRefused                 // Not executed; retry.
-	outcomeUnknown                 // Possibly executed; retry.
-)
-
 // classifyError returns the outcome of an attempt that ended with err, and
 // err wrapped in the exported error that corresponds to it, if any.
-func classifyError(err error) (outcome, error) {
+func classifyError(err error) (errorcode.Outcome, error) {
 	if err == nil || errors.Is(err, ErrNotFound) {
-		return outcomeFinal, err
+		return errorcode.OutcomeFinal, err
 	}
 	if errors.As(err, new(*dialError)) {
-		return outcomeRefused, err
+		return errorcode.OutcomeRetryable, err
 	}
 	reply, isReply := errors.AsType[*valkey.ValkeyError](err)
 	if !isReply {
-		return outcomeUnknown, err
+		return errorcode.OutcomeUnknown, err
 	}
-	switch prefix, _, _ := strings.Cut(reply.Error(), " "); prefix {
-	case "INSUFFICIENT":
-		return outcomeFinal, fmt.Errorf("%w: %w", ErrInsufficientFunds, err)
-	case "CONFLICT":
-		return outcomeFinal, fmt.Errorf("%w: %w", ErrConflict, err)
-	case "EXECUTED":
-		return outcomeFinal, fmt.Errorf("%w: %w", ErrReplyNotKept, err)
-	case "EXPIRED":
-		return outcomeFinal, fmt.Errorf("%w: %w", ErrUncertain, err)
-	case "STALE":
-		return outcomeRefused, fmt.Errorf("%w: %w", ErrStale, err)
-	case "MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING":
-		return outcomeRefused, err
-	case "UNCERTAIN":
-		return outcomeUnknown, err
-	default:
-		return outcomeRejected, err
+	code := errorcode.Parse(reply.Error())
+	abort, isAbort := errorcode.ParseAbort(reply.Error())
+	if isAbort {
+		code = abort.Code
 	}
+	if exported := errorsByCode[code]; exported != nil {
+		err = fmt.Errorf("%w: %w", exported, err)
+	}
+	if isAbort {
+		err = &LegError{Index: abort.Index, Err: err}
+	}
+	return code.Outcome(), err
 }

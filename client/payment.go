@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+
+	"github.com/valkey-io/valkey-go"
 )
 
 // Payment moves Amount between two accounts. Its three keys must share a hash
@@ -14,6 +16,19 @@ type Payment struct {
 	From, To string
 	Amount   int64
 	Memo     string
+	// MinBalance is the lowest balance that From may reach. A negative one allows an overdraft.
+	MinBalance int64
+}
+
+func (p Payment) buildCommand(includesMinBalance bool) []string {
+	command := append(make([]string, 0, 9), "TRANSFER", p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10))
+	if p.Memo != "" {
+		command = append(command, "MEMO", p.Memo)
+	}
+	if includesMinBalance {
+		command = append(command, "MINBALANCE", strconv.FormatInt(p.MinBalance, 10))
+	}
+	return command
 }
 
 // Receipt confirms that a payment is committed.
@@ -46,24 +61,44 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
 	requests := make([]request, len(payments))
 	for index, payment := range payments {
-		command := []string{
-			"TRANSFER", payment.Key, payment.From, payment.To, strconv.FormatInt(payment.Amount, 10), "MEMO", payment.Memo,
-		}
-		if payment.Memo == "" {
-			command = command[:len(command)-2]
-		}
-		requests[index] = request{command: command, isWrite: true}
+		requests[index] = request{command: payment.buildCommand(payment.MinBalance != 0), isWrite: true}
 	}
 	c.execute(ctx, requests)
 	results := make([]TransferResult, len(payments))
 	for index := range requests {
-		results[index].Receipt, results[index].Err = parseReceipt(&requests[index])
+		results[index].Receipt, results[index].Err = parseReceipt(requests[index].reply, requests[index].mayHaveExecuted)
 	}
 	return results
 }
 
-func parseReceipt(request *request) (Receipt, error) {
-	status, token, err := splitTokenReply(request.reply)
+// TransferAtomic executes all of legs in one transaction, or none, exactly once.
+// All their keys must share a hash tag. If a leg fails, the error is a *LegError.
+func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt, error) {
+	if len(legs) == 0 {
+		return nil, nil
+	}
+	commands := [][]string{{"MULTI"}}
+	for _, leg := range legs {
+		// A shard whose transactions could apply some legs without the others refuses MINBALANCE.
+		commands = append(commands, leg.buildCommand(true))
+	}
+	requests := []request{{command: commands[1], transaction: append(commands, []string{"EXEC"}), isWrite: true}}
+	c.execute(ctx, requests)
+	replies, err := parseArray(requests[0].reply, len(legs))
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]Receipt, len(legs))
+	for index := range receipts {
+		if receipts[index], err = parseReceipt(valkey.NewResult(replies[index], nil), requests[0].mayHaveExecuted); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
+}
+
+func parseReceipt(reply Reply, isResent bool) (Receipt, error) {
+	status, token, err := splitTokenReply(reply)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -71,5 +106,5 @@ func parseReceipt(request *request) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, fmt.Errorf("%w: invalid status: %w", ErrUncertain, err)
 	}
-	return Receipt{Token: token, Duplicate: statusText == "duplicate", Resent: request.mayHaveExecuted}, nil
+	return Receipt{Token: token, Duplicate: statusText == "duplicate", Resent: isResent}, nil
 }

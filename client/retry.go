@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/model/errorcode"
 )
 
 // The delay between attempts on the same primary doubles within these bounds.
@@ -23,7 +25,9 @@ var errNoPrimary = errors.New("no primary is known")
 // request is a command for a primary. It must be safe to execute twice.
 type request struct {
 	command []string // The key is command[1].
-	isWrite bool
+	// transaction, if set, is sent in place of command. It starts with MULTI and ends with EXEC.
+	transaction [][]string
+	isWrite     bool
 
 	reply Reply
 	// mayHaveExecuted is set once an attempt has ended with an unknown outcome.
@@ -46,12 +50,12 @@ func (r *request) recordAttempt(reply Reply) (shouldRetry bool) {
 		r.reply = valkey.NewErrorResult(err)
 	}
 	switch outcome {
-	case outcomeRejected:
+	case errorcode.OutcomeRejected, errorcode.OutcomeFailed:
 		r.fail(err)
-	case outcomeUnknown:
+	case errorcode.OutcomeUnknown:
 		r.mayHaveExecuted = true
 	}
-	return outcome == outcomeRefused || outcome == outcomeUnknown
+	return outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown
 }
 
 // execute runs requests on the primaries of their shards, in parallel across
@@ -112,15 +116,24 @@ func (r *route) attempt(ctx context.Context, pending []*request) []*request {
 		}
 		return pending
 	}
-	commands := make([][]string, len(pending))
-	for index, request := range pending {
-		commands[index] = request.command
-	}
-	retries := pending[:0]
-	for index, reply := range r.primary.send(ctx, commands...) {
-		if pending[index].recordAttempt(reply) {
-			retries = append(retries, pending[index])
+	commands := make([][]string, 0, len(pending))
+	for _, request := range pending {
+		if request.transaction == nil {
+			commands = append(commands, request.command)
 		}
+		commands = append(commands, request.transaction...)
+	}
+	replies, retries := r.primary.send(ctx, commands...), pending[:0]
+	for _, request := range pending {
+		// The error of a command that could not be queued says more than that of EXEC.
+		count, index := max(1, len(request.transaction)), 0
+		for index < count-1 && replies[index].Error() == nil {
+			index++
+		}
+		if request.recordAttempt(replies[index]) {
+			retries = append(retries, request)
+		}
+		replies = replies[count:]
 	}
 	return retries
 }

@@ -81,6 +81,8 @@ func getStatusCode(err error) int {
 		return http.StatusPaymentRequired
 	case errors.Is(err, client.ErrConflict):
 		return http.StatusConflict
+	case errors.Is(err, client.ErrExpired):
+		return http.StatusGone
 	default:
 		return http.StatusServiceUnavailable // The same request can be repeated.
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,13 +14,8 @@ import (
 	"example.com/cascade/client"
 )
 
-const (
-	// clearingReserve funds each clearing account, because TRANSFER allows no
-	// overdraft. A book's net position is its clearing balance minus the reserve.
-	clearingReserve = 1 << 60
-	// pageSize bounds a statement, and the payments that one recovery pass completes per book.
-	pageSize = 100
-)
+// pageSize bounds a statement, and the payments that one recovery pass completes per book.
+const pageSize = 100
 
 var (
 	errInvalid        = errors.New("invalid request")
@@ -84,7 +80,7 @@ func (l *ledger) openAccount(ctx context.Context, target account, balance int64)
 	if err := l.checkAccountName(target); err != nil {
 		return err
 	}
-	if _, err := l.write(ctx, "SETNX", formatKey(target.Book, "clearing"), strconv.Itoa(clearingReserve)); err != nil {
+	if _, err := l.write(ctx, "SETNX", formatKey(target.Book, "clearing"), "0"); err != nil {
 		return err
 	}
 	_, err := l.write(ctx, "SETNX", target.formatBalanceKey(), strconv.FormatInt(balance, 10))
@@ -141,7 +137,9 @@ func (l *ledger) moveMoney(ctx context.Context, p payment) error {
 		_, err := l.database.Transfer(ctx, debit)
 		return err
 	}
+	// A clearing balance is the book's net position, which may be negative.
 	credit := debit
+	credit.MinBalance = math.MinInt64
 	debit.To = formatKey(p.From.Book, "clearing")
 	credit.Key, credit.From = formatKey(p.To.Book, "credit", p.From.Book, p.ID), formatKey(p.To.Book, "clearing")
 	if _, err := l.database.Transfer(ctx, debit); err != nil {
@@ -188,7 +186,7 @@ func (l *ledger) addEntry(ctx context.Context, key string, p payment) (token str
 }
 
 func isDeclined(err error) bool {
-	return errors.Is(err, client.ErrInsufficientFunds) || errors.Is(err, client.ErrConflict)
+	return errors.Is(err, client.ErrInsufficientFunds) || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExpired)
 }
 
 func wrapNotFound(err error, target account) error {

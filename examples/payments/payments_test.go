@@ -14,6 +14,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
@@ -85,9 +86,12 @@ func (s service) openAccount(t *testing.T, book, name string) account {
 }
 
 func TestPaymentsService(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, IsSecure: true})
 	// The service writes to the primaries and reads from the distant region's readers.
-	cascade, err := client.Connect(t.Context(), client.Options{Addresses: cluster.ListClientAddresses(), Region: "east"})
+	cascade, err := client.Connect(t.Context(), client.Options{
+		Addresses: cluster.ListClientAddresses(), Region: "east",
+		TLS: cluster.NewClientTLS(), Username: config.DefaultUser, Password: cluster.ReadPassword(config.DefaultUser),
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -135,12 +139,12 @@ func TestPaymentsService(t *testing.T) {
 		}
 		tokens, clearingSum := map[string]string{}, int64(0)
 		for _, book := range books {
-			reply, token := cascade.Write(t.Context(), "INCRBY", formatKey(book, "clearing"), "0")
-			balance, err := reply.AsInt64()
+			_, token := cascade.Write(t.Context(), "SETNX", formatKey(book, "clearing"), "0")
+			balance, err := cascade.Read(t.Context(), "GET", formatKey(book, "clearing")).AsInt64()
 			if err != nil {
 				t.Fatal(err)
 			}
-			tokens[book], clearingSum = token.String(), clearingSum+balance-clearingReserve
+			tokens[book], clearingSum = token.String(), clearingSum+balance
 		}
 		for _, p := range interrupted {
 			api.expectAccount(t, p.From, tokens["eu"], 90, p)

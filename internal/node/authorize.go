@@ -9,7 +9,6 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/control/nodeapi"
 )
 
 // callerRole is what a certificate's identity is to this node.
@@ -32,7 +31,7 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
 		return []callerRole{callerMember, callerBackup, callerAdmin}
-	case path == nodeapi.ExcludedPath, path == "/metrics", strings.HasPrefix(path, "/debug/"):
+	case path == "/metrics", strings.HasPrefix(path, "/debug/"):
 		return []callerRole{callerAdmin}
 	}
 	return []callerRole{callerController}

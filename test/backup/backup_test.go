@@ -53,7 +53,7 @@ func requireCommand(t *testing.T, arguments ...string) []byte {
 func connect(t *testing.T, cluster *devcluster.Cluster) *client.Client {
 	options := client.Options{Addresses: cluster.ListClientAddresses(), TLS: cluster.NewClientTLS()}
 	if options.TLS != nil {
-		options.Username, options.Password = config.DefaultUser, cluster.ReadPassword(config.DefaultUser)
+		options.Username, options.Password = config.DefaultReadWriteUser, cluster.ReadPassword(config.DefaultReadWriteUser)
 	}
 	connected, err := client.Connect(t.Context(), options)
 	requireNoError(t, err)
@@ -126,7 +126,7 @@ func TestRestoreBeforeMistakenDelete(t *testing.T) {
 	listing := string(requireCommand(t, "inspect", "--dir", source.Directory, primary.ID, "--key", "payment:150"))
 	for _, expected := range []string{
 		`put_record "{bank}:payment:150" from="{bank}:from" to="{bank}:to" amount="1"`, `put "{bank}:to" string="`,
-		fmt.Sprintf("log %s ", deleteToken.GTID), `delete "{bank}:payment:150"`,
+		fmt.Sprintf("log %s ", deleteToken.GTID), `expire_record "{bank}:payment:150"`,
 	} {
 		if !strings.Contains(listing, expected) {
 			t.Fatalf("inspect does not show %s:\n%s", expected, listing)

@@ -71,16 +71,14 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 	}
 }
 
-func dialStore(options Options, peer config.Controller) (*grpc.ClientConn, error) {
-	return metadata.DialMember(peer.StoreClient.Address, metadata.Options{Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(peer.ID)})
-}
-
-// joinThrough reports whether peer has added this controller to its store. It
-// returns an error only if no further attempt can succeed.
+// joinThrough reports false if peer does not answer or awaits this controller as
+// a founder, and otherwise tries until the member may start or ctx ends.
 func joinThrough(ctx context.Context, options Options, peer config.Controller, settings *embed.Config) (bool, error) {
-	connection, err := dialStore(options, peer)
+	connection, err := metadata.DialMember(peer.StoreClient.Address, metadata.Options{
+		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(),
+	})
 	if err != nil {
-		return false, err
+		return true, err
 	}
 	defer connection.Close()
 	cluster := etcdserverpb.NewClusterClient(connection)
@@ -96,14 +94,17 @@ func joinThrough(ctx context.Context, options Options, peer config.Controller, s
 	}) {
 		return false, nil
 	}
-	// etcd refuses a change until its members have been connected for 5 s.
-	if err := replaceSelf(ctx, options, cluster, settings); err != nil {
+	for {
+		// etcd refuses a change until its members have been connected for 5 s.
+		if err = replaceSelf(ctx, options, cluster, settings); err == nil {
+			options.Logger.Info("joining the store as a new member", "through", peer.ID)
+			return true, nil
+		}
 		options.Logger.Warn("cannot join the store yet; retrying", "through", peer.ID, "error", err)
-		wakeup.Sleep(ctx, joinRetryInterval)
-		return false, nil
+		if !wakeup.Sleep(ctx, joinRetryInterval) {
+			return true, err
+		}
 	}
-	options.Logger.Info("joining the store as a new member", "through", peer.ID)
-	return true, nil
 }
 
 // replaceSelf removes any member with this one's name or address, and adds a new one.

@@ -33,9 +33,7 @@ type Cluster struct {
 	// When it is empty, every controller embeds an etcd member.
 	ExternalStore []string     `yaml:"external_store,omitempty"`
 	Controllers   []Controller `yaml:"controllers"`
-	// Hosts is empty after Load.
-	Hosts []Host `yaml:"hosts,omitempty"`
-	Nodes []Node `yaml:"nodes,omitempty"`
+	Nodes         []Node       `yaml:"nodes"`
 }
 
 // Settings are the tunable limits and timeouts of every node.
@@ -113,8 +111,6 @@ type Node struct {
 	Peer Endpoint `yaml:"peer"`
 	// Admin serves status, snapshots, metrics and health over HTTP.
 	Admin Endpoint `yaml:"admin"`
-	// hostKey is the key of the Host that the node came from, if any.
-	hostKey string
 }
 
 // Controller describes one controller and its embedded etcd member.

@@ -10,10 +10,11 @@ import (
 
 // The accounts that `cascade init` creates, one for each role.
 const (
-	DefaultOperator     = "admin"
-	DefaultViewer       = "viewer"
-	DefaultUser         = "application"
-	DefaultReadOnlyUser = "reporting"
+	DefaultOperator      = "admin"
+	DefaultViewer        = "viewer"
+	DefaultUser          = "application"
+	DefaultReadWriteUser = "maintenance"
+	DefaultReadOnlyUser  = "reporting"
 )
 
 // GetPasswordPath returns the file in which GenerateAccount stores a password.

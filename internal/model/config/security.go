@@ -30,9 +30,10 @@ func (s Security) IsZero() bool {
 // AccountRole is the set of permissions of an account.
 type AccountRole string
 
-// Users have one of the first two roles, and operators one of the last two.
+// Users have one of the first three roles, and operators one of the last two.
 const (
 	RoleReadOnly  AccountRole = "read_only"
+	RolePayments  AccountRole = "payments"
 	RoleReadWrite AccountRole = "read_write"
 	RoleViewer    AccountRole = "viewer"
 	RoleOperator  AccountRole = "operator"
@@ -119,7 +120,7 @@ func (c *Cluster) listListeners() []listener {
 		}
 	}
 	for index := range c.Nodes {
-		node, key := &c.Nodes[index], c.getNodeKey(index)
+		node, key := &c.Nodes[index], fmt.Sprintf("nodes[%d]", index)
 		listeners = append(listeners,
 			listener{key + ".client", &node.Process, &node.Client, missingUsers},
 			listener{key + ".peer", &node.Process, &node.Peer, ""},

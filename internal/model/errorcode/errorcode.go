@@ -16,12 +16,14 @@ const (
 	ClusterDown   Code = "CLUSTERDOWN"
 	Conflict      Code = "CONFLICT"
 	CrossSlot     Code = "CROSSSLOT"
+	DiskFull      Code = "DISKFULL"
 	ExecAbort     Code = "EXECABORT"
 	Executed      Code = "EXECUTED"
 	Expired       Code = "EXPIRED"
 	Generic       Code = "ERR"
 	Immutable     Code = "IMMUTABLE"
 	Insufficient  Code = "INSUFFICIENT"
+	IOError       Code = "IOERR"
 	Loading       Code = "LOADING"
 	Moved         Code = "MOVED"
 	NoAccount     Code = "NOACCOUNT"
@@ -56,7 +58,7 @@ const (
 
 var outcomes = map[Code]Outcome{
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
-	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected,
+	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected,
 
 	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
 	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable,

@@ -26,6 +26,8 @@ type Call struct {
 	slot  int
 	size  int
 	flags Flags // For EXEC, the union over the queued calls.
+	// isRestricted is set by RestrictToPayments.
+	isRestricted bool
 
 	transfer    transferOperands
 	token       gtid.Token     // READAFTER
@@ -45,6 +47,9 @@ func (c *Call) Slot() int { return c.slot }
 
 // IsWrite reports whether the call may write.
 func (c *Call) IsWrite() bool { return c.flags&FlagWrite != 0 }
+
+// HasPayment reports whether the call is a TRANSFER, or a transaction with one.
+func (c *Call) HasPayment() bool { return c.flags&flagPayment != 0 }
 
 // IsIdempotent reports whether the call can be re-sent after an unknown outcome.
 // An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
@@ -79,7 +84,9 @@ func (c *Call) Reset() {
 }
 
 // RequiresPrimary reports whether only Interpreter.Execute can run the call.
-func (c *Call) RequiresPrimary() bool { return c.IsWrite() || len(c.watches) > 0 }
+func (c *Call) RequiresPrimary() bool {
+	return c.IsWrite() || len(c.watches) > 0 || c.spec == watchSpec
+}
 
 // ReadAfter returns the token of a READAFTER call. The caller must not execute
 // the call before it has applied that token.
@@ -87,7 +94,7 @@ func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapp
 
 // parse derives the unexported fields from Arguments.
 func (c *Call) parse() error {
-	c.wrapper, c.queued, c.watches = nil, nil, nil
+	c.wrapper, c.queued, c.watches, c.isRestricted = nil, nil, nil, false
 	c.keys, c.slot, c.size = c.keys[:0], NoSlot, c.Request.Size()
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err

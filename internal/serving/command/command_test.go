@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
@@ -21,6 +22,41 @@ func TestWatchAbortsAfterEpochChange(t *testing.T) {
 	connection.Store.Next.Epoch++
 	expectReply(t, connection, "MULTI", "+OK")
 	expectReply(t, connection, "EXEC", "*-1")
+}
+
+func TestRepeatedWatchCountsOnce(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "WATCH a", "+OK")
+	expectReply(t, connection, "SET a 1", "+OK")
+	for range 3 {
+		expectReply(t, connection, "WATCH"+strings.Repeat(" a", command.MaxWatchedKeyCount/2), "+OK")
+	}
+	expectReply(t, connection, "MULTI", "+OK")
+	expectReply(t, connection, "EXEC", "*-1")
+}
+
+func TestFormatVersion1KeepsPreviousResults(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Version = shard.FormatVersion1
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
+	for _, testCase := range []struct{ options, expected string }{
+		{" MINBALANCE -99", "-EXECABORT index=1 code=ERR ..."},
+		{"", "*2 *2 ok 0:1:3 -INSUFFICIENT ..."},
+	} {
+		expectReply(t, connection, "MULTI", "+OK")
+		expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "+QUEUED")
+		expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 10"+testCase.options, "+QUEUED")
+		expectReply(t, connection, "EXEC", testCase.expected)
+	}
+	expectReply(t, connection, "DEL {s}p2", ":1")
+	expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 1", "*2 ok ...")
+
+	// A record without a time stays valid, and gets a digest.
+	connection.Store.Version = shard.FormatVersion2
+	expectReply(t, connection, "HKEYS {s}p1", "*6 from to amount memo status gtid")
+	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "*2 duplicate 0:1:3")
+	expectReply(t, connection, "DEL {s}p1", ":1")
+	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "-EXPIRED ...")
 }
 
 func TestIdempotencyRecordsAreReclaimed(t *testing.T) {
@@ -221,7 +257,7 @@ func FuzzCommands(f *testing.F) {
 			if err != nil || string(parsed) != reply {
 				t.Fatalf("request=%q: reply=%q is not one value: %v", request, reply, err)
 			}
-			storesFailure := strings.HasPrefix(reply, "-INSUFFICIENT") || strings.Contains(strings.ToLower(request), "idempotent")
+			storesFailure := strings.Contains(reply, "INSUFFICIENT") || strings.Contains(strings.ToLower(request), "idempotent")
 			if reply[0] == '-' && !storesFailure && connection.Store.Writes.Size() > 0 {
 				t.Fatalf("request=%q wrote although reply=%q", request, reply)
 			}

@@ -14,7 +14,7 @@ func DescribeValue(key, encoded []byte) []Field {
 		return []Field{{"string", value.payload}}
 	}
 	if err == nil && value.kind == kindPayment {
-		if fields, err := decodePaymentFields(key, value.payload); err == nil {
+		if fields, err := decodePaymentFields(key, value); err == nil {
 			return fields
 		}
 	}

@@ -22,7 +22,10 @@ const (
 	errCrossSlot  replyError = "CROSSSLOT Keys in request don't hash to the same slot"
 )
 
-const errImmutable replyError = "IMMUTABLE the key holds a payment record, which can only be read or deleted"
+const (
+	errImmutable  replyError = "IMMUTABLE the key holds a payment record, which can only be read or deleted"
+	errExpiredKey replyError = "IMMUTABLE the key is that of a deleted or expired payment, and cannot be used again"
+)
 
 func newArityError(commandName string) error {
 	return newReplyError("ERR wrong number of arguments for '%s' command", commandName)

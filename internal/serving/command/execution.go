@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 )
 
 // execution is the state of one transaction. It is reused, with its buffers.
@@ -18,6 +19,8 @@ type execution struct {
 	primary     *primaryState
 
 	hasWritten        bool
+	isRestricted      bool   // See Call.RestrictToPayments.
+	mayCreateKeys     bool   // Of the running command.
 	collectionCount   uint32 // Collections that this transaction has created.
 	replyOffset       int    // Where this transaction's reply starts in reply.Buffer.
 	reservedSize      int    // Upper bound on the size of the write set.
@@ -71,6 +74,7 @@ func (e *execution) runCommand(call *Call) error {
 			return err
 		}
 	}
+	e.mayCreateKeys = call.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite
 	return call.spec.run(e, call)
 }
 
@@ -95,7 +99,21 @@ var errReplyTooLarge = newReplyError("ERR the reply exceeds the limit of %d byte
 // markModified must accompany every change to key or its elements.
 func (e *execution) markModified(key []byte) {
 	e.hasWritten = true
-	e.primary.watches.invalidate(key)
+	e.primary.watches.markModified(key)
+}
+
+// rollBack discards the writes of the transaction so far.
+func (e *execution) rollBack() {
+	e.transaction.Rollback()
+	e.hasWritten = false
+	e.primary.idempotencyHorizon = 0 // The discarded writes may have advanced it.
+	e.primary.watches.discardModified()
+}
+
+// usesFormatVersion2 reports whether every node of the shard supports atomic
+// transactions of payments, MINBALANCE, and the times and digests of payments.
+func (e *execution) usesFormatVersion2() bool {
+	return e.transaction.FormatVersion() >= shard.FormatVersion2
 }
 
 // getLatestGTID returns a GTID that covers everything that the transaction has read or written so far.

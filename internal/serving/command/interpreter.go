@@ -7,14 +7,17 @@
 // extraction and MULTI queueing. Interpreter.Execute then runs on the primary's
 // single executor goroutine, or ExecuteRead on any goroutine of any node.
 //
-// Commands validate before their first write, so a Transaction needs no rollback.
+// Commands validate before their first write, so one that fails has nothing to
+// undo. Only a whole transaction is ever rolled back.
 package command
 
 import (
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 )
 
 // Reader reads the two key spaces of a shard. A returned or visited slice needs
@@ -36,9 +39,17 @@ type Transaction interface {
 	// GTID returns the GTID that the transaction gets if it writes. The GTID
 	// before it is always of the same epoch, because an epoch starts with a frame.
 	GTID() gtid.GTID
+	// Time returns the primary's clock.
+	Time() time.Time
+	// FormatVersion returns the shard's active version.
+	FormatVersion() shard.FormatVersion
+	// Rollback discards all writes so far.
+	Rollback()
 	Put(key, value []byte)
 	// PutRecord is a Put of an absent key whose value is never overwritten.
 	PutRecord(key, value []byte)
+	// ExpireRecord replaces a record by its digest, which reads as writeset.ExpiredValue.
+	ExpireRecord(key []byte)
 	Delete(key []byte)
 	PutElement(key, value []byte)
 	DeleteElement(key []byte)
@@ -64,28 +75,30 @@ type primaryState struct {
 	idempotencyHorizon int64
 }
 
-// NewInterpreter returns an Interpreter whose tokens name shard.
-func NewInterpreter(shard int) *Interpreter {
-	return &Interpreter{state: primaryState{shard: shard}}
+// NewInterpreter returns an Interpreter whose tokens name shardIndex.
+func NewInterpreter(shardIndex int) *Interpreter {
+	return &Interpreter{state: primaryState{shard: shardIndex}}
 }
 
 // Execute runs a prepared call as one transaction and appends its reply. A call
 // may be executed again if its first execution was discarded.
 //
-// An error is one that transaction returned. The caller must then discard the reply
-// and the transaction's writes.
+// An error is one that transaction returned. Its writes are then rolled back, and
+// the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, transaction Transaction, reply *resp.Writer) error {
 	e := &i.execution
 	e.begin(transaction, reply)
 	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
+	e.isRestricted = call.isRestricted
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
 		i.state = primaryState{shard: i.state.shard, epoch: e.gtid.Epoch}
 	}
 	err := e.runCall(call)
 	if err != nil {
-		i.state.idempotencyHorizon = 0 // The discarded writes may have advanced it.
+		e.rollBack()
 	}
+	i.state.watches.commitModified()
 	return err
 }
 

@@ -1,6 +1,9 @@
 package command
 
 func runDelete(e *execution, call *Call) error {
+	if err := e.checkDeletePermission(call.keys); err != nil {
+		return err
+	}
 	deletedCount := 0
 	for _, key := range call.keys {
 		value, err := e.getValue(key)
@@ -13,7 +16,12 @@ func runDelete(e *execution, call *Call) error {
 		if err := e.deleteElements(value); err != nil {
 			return err
 		}
-		e.deleteKey(key)
+		if value.kind == kindPayment && e.usesFormatVersion2() {
+			e.markModified(key)
+			e.transaction.ExpireRecord(key)
+		} else {
+			e.deleteKey(key)
+		}
 		deletedCount++
 	}
 	e.writeCount(deletedCount)

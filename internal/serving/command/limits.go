@@ -13,6 +13,8 @@ const (
 	MaxStringSize = resp.MaxRequestSize
 	// MaxMemoSize is the maximum size in bytes of a payment's memo.
 	MaxMemoSize = 64 << 10
+	// MaxWatchedKeyCount is the number of distinct keys that a connection may watch.
+	MaxWatchedKeyCount = resp.MaxArgumentCount
 	// MaxWriteSetSize is the maximum encoded size in bytes of one transaction's writes.
 	MaxWriteSetSize = 28 << 20
 	// MaxReplySize is the reply size in bytes at which a request stops reading.

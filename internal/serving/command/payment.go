@@ -25,16 +25,18 @@ func (s paymentStatus) String() string {
 
 // paymentRecord is the stored outcome of a TRANSFER. With uvarint integers:
 //
-//	record:  status, epoch, sequence, terms
+//	record:  status, epoch, sequence, Unix time in ms (kindTimedPayment only), terms
 //	terms:   amount, account (from), account (to), memo bytes
 //	account: length of the prefix shared with payment_key, suffix length, suffix bytes
 //
 // The shared prefix is normally the hash tag. The encoding of the terms is
 // canonical, so a retry is recognized by comparing bytes.
 type paymentRecord struct {
-	status paymentStatus
-	gtid   gtid.GTID
-	terms  []byte
+	status  paymentStatus
+	gtid    gtid.GTID
+	hasTime bool
+	timeMs  int64
+	terms   []byte
 }
 
 // paymentTerms holds the parameters of a TRANSFER.
@@ -43,8 +45,17 @@ type paymentTerms struct {
 	from, to, memo []byte
 }
 
-func (r paymentRecord) append(buffer []byte) []byte {
-	return append(appendGTID(binary.AppendUvarint(buffer, uint64(r.status)), r.gtid), r.terms...)
+// appendValue appends the stored value, with its kind.
+func (r paymentRecord) appendValue(buffer []byte) []byte {
+	kind := kindPayment
+	if r.hasTime {
+		kind = kindTimedPayment
+	}
+	buffer = appendGTID(binary.AppendUvarint(append(buffer, byte(kind)), uint64(r.status)), r.gtid)
+	if r.hasTime {
+		buffer = binary.AppendUvarint(buffer, uint64(r.timeMs))
+	}
+	return append(buffer, r.terms...)
 }
 
 func (t paymentTerms) append(buffer, paymentKey []byte) []byte {
@@ -68,16 +79,19 @@ func appendGTID(buffer []byte, id gtid.GTID) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(id.Epoch)), uint64(id.Sequence))
 }
 
-func decodePaymentRecord(payload []byte) (paymentRecord, error) {
-	input := decoder{remaining: payload}
-	record := paymentRecord{status: paymentStatus(input.readUvarint()), gtid: input.readGTID()}
+func decodePaymentRecord(value storedValue) (paymentRecord, error) {
+	input := decoder{remaining: value.payload}
+	record := paymentRecord{status: paymentStatus(input.readUvarint()), gtid: input.readGTID(), hasTime: value.hasTime}
+	if record.hasTime {
+		record.timeMs = int64(input.readUvarint())
+	}
 	record.terms = input.remaining
 	return record, input.err
 }
 
-// decodePaymentFields copies the fields out of payload.
-func decodePaymentFields(paymentKey, payload []byte) ([]Field, error) {
-	record, err := decodePaymentRecord(payload)
+// decodePaymentFields copies the fields out of value.
+func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) {
+	record, err := decodePaymentRecord(value)
 	if err != nil {
 		return nil, err
 	}
@@ -85,14 +99,18 @@ func decodePaymentFields(paymentKey, payload []byte) ([]Field, error) {
 	amount := input.readUvarint()
 	from := input.readAccount(paymentKey)
 	to := input.readAccount(paymentKey)
-	return []Field{
+	fields := []Field{
 		{"from", from},
 		{"to", to},
 		{"amount", strconv.AppendUint(nil, amount, 10)},
 		{"memo", slices.Clone(input.remaining)},
 		{"status", []byte(record.status.String())},
 		{"gtid", []byte(record.gtid.String())},
-	}, input.err
+	}
+	if record.hasTime {
+		fields = append(fields, Field{"time", strconv.AppendInt(nil, record.timeMs, 10)})
+	}
+	return fields, input.err
 }
 
 var errMalformedRecord = errors.New("decode stored record: a field is truncated or out of range")

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/writeset"
 )
 
 const (
@@ -118,6 +119,9 @@ func runScan(e *execution, call *Call) error {
 	var page scanPage
 	var decodeErr error
 	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
+		if string(encoded) == writeset.ExpiredValue {
+			return
+		}
 		value, err := decodeValue(encoded)
 		decodeErr = cmp.Or(decodeErr, err)
 		if options.matchesName(key) && (options.typeName == "" || options.typeName == value.kind.String()) {

@@ -45,7 +45,8 @@ func newConnection() *commandtest.Connection {
 }
 
 // TestScripts runs testdata/*.txt, whose lines are "request -> reply". A request
-// that starts with "other:" is sent on a second connection.
+// that starts with "other:" is sent on a second connection, and one that starts
+// with "payments:" on a connection with that role.
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {
@@ -59,6 +60,7 @@ func TestScripts(t *testing.T) {
 			}
 			first := newConnection()
 			other := &commandtest.Connection{Store: first.Store}
+			restricted := &commandtest.Connection{Store: first.Store, HasPaymentsRole: true}
 			for line := range strings.SplitSeq(string(script), "\n") {
 				if line == "" || line[0] == '#' {
 					continue
@@ -66,6 +68,8 @@ func TestScripts(t *testing.T) {
 				request, expected, _ := strings.Cut(line, " -> ")
 				if request, isOther := strings.CutPrefix(request, "other:"); isOther {
 					expectReply(t, other, request, expected)
+				} else if request, isRestricted := strings.CutPrefix(request, "payments:"); isRestricted {
+					expectReply(t, restricted, request, expected)
 				} else {
 					expectReply(t, first, request, expected)
 				}

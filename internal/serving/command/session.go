@@ -1,6 +1,7 @@
 package command
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/cascade/internal/model/resp"
@@ -15,7 +16,10 @@ type Session struct {
 	queued              []*Call
 	queuedSize          int
 	queuedArgumentCount int
-	watches             []*watchedKey
+	// watches is indexed by the hash of the key.
+	watches map[uint64]*watchedKey
+	// watchedSlot is that of the first watched key.
+	watchedSlot int
 }
 
 // InTransaction reports whether the connection is between MULTI and EXEC.
@@ -27,9 +31,12 @@ func (s *Session) IsQueueing() bool { return s.isInTransaction && !s.isAborted }
 // IsWatching reports whether the next EXEC depends on watched keys.
 func (s *Session) IsWatching() bool { return len(s.watches) > 0 }
 
+// WatchCount returns the number of distinct watched keys.
+func (s *Session) WatchCount() int { return len(s.watches) }
+
 // Size estimates the memory in bytes that the queued calls and watched keys occupy.
 func (s *Session) Size() int {
-	const sizePerCall, sizePerArgument, sizePerWatch = 512, 48, 48
+	const sizePerCall, sizePerArgument, sizePerWatch = 512, 48, 80
 	return s.queuedSize + sizePerCall*len(s.queued) + sizePerArgument*s.queuedArgumentCount + sizePerWatch*len(s.watches)
 }
 
@@ -128,7 +135,8 @@ func (s *Session) queueCall(call *Call) error {
 // finishTransaction moves the session's state into the EXEC call.
 func (s *Session) finishTransaction(exec *Call) error {
 	isAborted := s.isAborted
-	exec.queued, exec.watches, exec.size = s.queued, s.watches, s.queuedSize
+	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
+	watchedSlot := s.watchedSlot
 	*s = Session{}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
@@ -141,41 +149,28 @@ func (s *Session) finishTransaction(exec *Call) error {
 		exec.flags |= call.flags
 	}
 	if exec.slot == NoSlot && len(exec.watches) > 0 {
-		exec.slot = exec.watches[0].slot
+		exec.slot = watchedSlot
 	}
 	return nil
 }
 
+// addWatches ignores a key that is already watched, whose first WATCH stays in force.
 func (s *Session) addWatches(call *Call) error {
-	if count := len(s.watches) + len(call.keys); count > resp.MaxArgumentCount {
-		return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, resp.MaxArgumentCount)
+	if len(s.watches) == 0 {
+		s.watches, s.watchedSlot = make(map[uint64]*watchedKey), call.slot
 	}
-	start := len(s.watches)
 	for _, key := range call.keys {
-		s.watches = append(s.watches, &watchedKey{hash: hashWatchedKey(key), slot: call.slot})
-	}
-	call.watches = slices.Clip(s.watches[start:])
-	return nil
-}
-
-func runExec(e *execution, exec *Call) error {
-	for _, watch := range exec.watches {
-		if !e.primary.watches.isUnmodified(watch) {
-			e.reply.WriteNullArray()
-			return nil
+		if hash := hashWatchedKey(key); s.watches[hash] == nil {
+			s.watches[hash] = &watchedKey{hash: hash}
+			call.watches = append(call.watches, s.watches[hash])
 		}
 	}
-	e.reply.WriteArray(len(exec.queued))
-	for _, call := range exec.queued {
-		if err := e.runCall(call); err != nil {
-			return err
-		}
+	count := len(s.watches)
+	if count <= MaxWatchedKeyCount {
+		return nil
 	}
-	return nil
-}
-
-// runQueuedUnwatch has nothing to do: EXEC has already checked and dropped the watches.
-func runQueuedUnwatch(e *execution, _ *Call) error {
-	e.writeOK()
-	return nil
+	for _, watch := range call.watches {
+		delete(s.watches, watch.hash)
+	}
+	return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, MaxWatchedKeyCount)
 }

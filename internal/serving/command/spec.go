@@ -1,7 +1,7 @@
 package command
 
 // Flags describes a command to the server and, through COMMAND, to clients.
-type Flags uint8
+type Flags uint16
 
 const (
 	// FlagWrite marks a command that may write.
@@ -16,6 +16,14 @@ const (
 	flagKeyScan
 	// flagStateless marks a command that reads nothing. Outside a transaction, Session.Prepare runs it.
 	flagStateless
+	// flagPayment marks TRANSFER.
+	flagPayment
+	// flagRemoves marks a write command that only removes data.
+	flagRemoves
+	// flagEditsString marks a command whose purpose is to change or delete an existing string.
+	flagEditsString
+	// flagCumulative marks a command on a collection that has a further effect each time it is repeated.
+	flagCumulative
 )
 
 // Spec describes a command. Positions count from the command name, which is 0.

@@ -97,14 +97,29 @@ func (e *execution) setString(key, text []byte, options setOptions) (isSet bool,
 	if !options.isSatisfied(previous) {
 		return false, nil
 	}
-	if previous.kind == kindPayment {
-		return false, errImmutable
-	}
-	if err := e.deleteElements(previous); err != nil {
+	if err := e.checkReplaceable(previous); err != nil {
 		return false, err
 	}
+	return true, e.replaceValue(key, previous, text)
+}
+
+func (e *execution) checkReplaceable(previous storedValue) error {
+	switch {
+	case previous.kind == kindPayment:
+		return errImmutable
+	case previous.kind != kindAbsent && e.isRestricted:
+		return errReplaceForbidden
+	default:
+		return nil
+	}
+}
+
+func (e *execution) replaceValue(key []byte, previous storedValue, text []byte) error {
+	if err := e.deleteElements(previous); err != nil {
+		return err
+	}
 	e.putString(key, text)
-	return true, nil
+	return nil
 }
 
 func runSet(e *execution, call *Call) error {
@@ -186,12 +201,16 @@ func (e *execution) setStrings(call *Call, condition setCondition) (isSet bool, 
 		if err != nil || !(setOptions{condition: condition}).isSatisfied(previous) {
 			return false, err
 		}
-		if previous.kind == kindPayment {
-			return false, errImmutable
+		if err := e.checkReplaceable(previous); err != nil {
+			return false, err
 		}
 	}
 	for index, key := range call.keys {
-		if _, err := e.setString(key, call.operands[2*index+1], setOptions{}); err != nil {
+		previous, err := e.getValue(key)
+		if err != nil {
+			return false, err
+		}
+		if err := e.replaceValue(key, previous, call.operands[2*index+1]); err != nil {
 			return false, err
 		}
 	}

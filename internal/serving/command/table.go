@@ -11,7 +11,7 @@ var (
 	unwatchSpec = &Spec{Name: "unwatch", Arity: 1, run: runQueuedUnwatch}
 
 	transferSpec = &Spec{
-		Name: "transfer", Arity: -5, Flags: FlagWrite, FirstKey: 1, LastKey: 3, KeyStep: 1,
+		Name: "transfer", Arity: -5, Flags: FlagWrite | flagPayment, FirstKey: 1, LastKey: 3, KeyStep: 1,
 		parse: parseTransfer, run: runTransfer,
 	}
 	withGTIDSpec   = newSingleKeySpec("withgtid", -3, FlagWrite, runWithGTID)
@@ -31,8 +31,8 @@ var specs = []*Spec{
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
 	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
 
-	newMultiKeySpec("del", -2, FlagWrite, 1, runDelete),
-	newMultiKeySpec("unlink", -2, FlagWrite, 1, runDelete),
+	newMultiKeySpec("del", -2, FlagWrite|flagRemoves, 1, runDelete),
+	newMultiKeySpec("unlink", -2, FlagWrite|flagRemoves, 1, runDelete),
 	newMultiKeySpec("exists", -2, FlagReadOnly, 1, runExists),
 	newSingleKeySpec("type", 2, FlagReadOnly, runType),
 	{Name: "scan", Arity: -2, Flags: FlagReadOnly | flagKeyScan, run: runScan},
@@ -43,15 +43,15 @@ var specs = []*Spec{
 	newSingleKeySpec("set", -3, FlagWrite, runSet),
 	newSingleKeySpec("setnx", 3, FlagWrite, runSetIfAbsent),
 	newSingleKeySpec("getset", 3, FlagWrite, runGetSet),
-	newSingleKeySpec("getdel", 2, FlagWrite, runGetDelete),
-	newSingleKeySpec("append", 3, FlagWrite, runAppend),
+	newSingleKeySpec("getdel", 2, FlagWrite|flagRemoves|flagEditsString, runGetDelete),
+	newSingleKeySpec("append", 3, FlagWrite|flagEditsString, runAppend),
 	newMultiKeySpec("mset", -3, FlagWrite, 2, runMultiSet),
 	newMultiKeySpec("msetnx", -3, FlagWrite, 2, runMultiSetIfAbsent),
-	newSingleKeySpec("incr", 2, FlagWrite, runIncrement),
-	newSingleKeySpec("decr", 2, FlagWrite, runDecrement),
-	newSingleKeySpec("incrby", 3, FlagWrite, runIncrementBy),
-	newSingleKeySpec("decrby", 3, FlagWrite, runDecrementBy),
-	newSingleKeySpec("incrbyfloat", 3, FlagWrite, runIncrementByFloat),
+	newSingleKeySpec("incr", 2, FlagWrite|flagEditsString, runIncrement),
+	newSingleKeySpec("decr", 2, FlagWrite|flagEditsString, runDecrement),
+	newSingleKeySpec("incrby", 3, FlagWrite|flagEditsString, runIncrementBy),
+	newSingleKeySpec("decrby", 3, FlagWrite|flagEditsString, runDecrementBy),
+	newSingleKeySpec("incrbyfloat", 3, FlagWrite|flagEditsString, runIncrementByFloat),
 
 	newMemberSpec("hget", 3, FlagReadOnly, locateFirstMember, runHashGet),
 	newMemberSpec("hmget", -3, FlagReadOnly, locateAllMembers, runHashMultiGet),
@@ -65,9 +65,9 @@ var specs = []*Spec{
 	newMemberSpec("hset", -4, FlagWrite, locatePairedFields, runHashSet),
 	newMemberSpec("hmset", -4, FlagWrite, locatePairedFields, runHashMultiSet),
 	newMemberSpec("hsetnx", 4, FlagWrite, locateFirstMember, runHashSetIfAbsent),
-	newMemberSpec("hdel", -3, FlagWrite, locateAllMembers, runHashDelete),
-	newMemberSpec("hincrby", 4, FlagWrite, locateFirstMember, runHashIncrementBy),
-	newMemberSpec("hincrbyfloat", 4, FlagWrite, locateFirstMember, runHashIncrementByFloat),
+	newMemberSpec("hdel", -3, FlagWrite|flagRemoves, locateAllMembers, runHashDelete),
+	newMemberSpec("hincrby", 4, FlagWrite|flagCumulative, locateFirstMember, runHashIncrementBy),
+	newMemberSpec("hincrbyfloat", 4, FlagWrite|flagCumulative, locateFirstMember, runHashIncrementByFloat),
 
 	newMemberSpec("zscore", 3, FlagReadOnly, locateFirstMember, runSortedSetScore),
 	newMemberSpec("zmscore", -3, FlagReadOnly, locateAllMembers, runSortedSetMultiScore),
@@ -81,12 +81,12 @@ var specs = []*Spec{
 	newSingleKeySpec("zrevrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true, order: descending})),
 	newSingleKeySpec("zscan", -3, FlagReadOnly|flagElementRange, runSortedSetScan),
 	newMemberSpec("zadd", -4, FlagWrite, locateScoredMembers, runSortedSetAdd),
-	newMemberSpec("zincrby", 4, FlagWrite, locateScoredMembers, runSortedSetIncrementBy),
-	newMemberSpec("zrem", -3, FlagWrite, locateAllMembers, runSortedSetRemove),
-	newSingleKeySpec("zremrangebyrank", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{})),
-	newSingleKeySpec("zremrangebyscore", 4, FlagWrite|flagElementRange, newRemoveRangeHandler(rangeQuery{isByScore: true})),
-	newSingleKeySpec("zpopmin", -2, FlagWrite|flagElementRange, newPopHandler(ascending)),
-	newSingleKeySpec("zpopmax", -2, FlagWrite|flagElementRange, newPopHandler(descending)),
+	newMemberSpec("zincrby", 4, FlagWrite|flagCumulative, locateScoredMembers, runSortedSetIncrementBy),
+	newMemberSpec("zrem", -3, FlagWrite|flagRemoves, locateAllMembers, runSortedSetRemove),
+	newSingleKeySpec("zremrangebyrank", 4, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newRemoveRangeHandler(rangeQuery{})),
+	newSingleKeySpec("zremrangebyscore", 4, FlagWrite|flagElementRange|flagRemoves, newRemoveRangeHandler(rangeQuery{isByScore: true})),
+	newSingleKeySpec("zpopmin", -2, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newPopHandler(ascending)),
+	newSingleKeySpec("zpopmax", -2, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newPopHandler(descending)),
 }
 
 var specsByName = indexSpecs()

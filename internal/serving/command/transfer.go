@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"math"
 
 	"example.com/cascade/internal/model/resp"
@@ -18,16 +19,19 @@ const (
 
 // The texts are constants, so that a declined payment does not allocate either.
 const (
-	errInsufficient    replyError = "INSUFFICIENT the balance of from_key is below amount; the decline is final for this payment_key"
-	errPaymentConflict replyError = "CONFLICT payment_key was already used with other parameters"
-	errUnknownFrom     replyError = "NOACCOUNT from_key does not exist"
-	errUnknownTo       replyError = "NOACCOUNT to_key does not exist"
-	errBalanceOverflow replyError = "OVERFLOW the balance of to_key would exceed 9223372036854775807"
+	errInsufficient       replyError = "INSUFFICIENT the balance of from_key is too low for amount; the decline is final for this payment_key"
+	errPaymentConflict    replyError = "CONFLICT payment_key was already used with other parameters"
+	errPaymentExpired     replyError = "EXPIRED payment_key was used before, and its record was deleted or has expired; this attempt did nothing"
+	errMinBalanceInactive replyError = "ERR MINBALANCE needs format_version=2; finish the upgrade of this shard"
+	errUnknownFrom        replyError = "NOACCOUNT from_key does not exist"
+	errUnknownTo          replyError = "NOACCOUNT to_key does not exist"
+	errBalanceOverflow    replyError = "OVERFLOW the balance of to_key would exceed 9223372036854775807"
 )
 
 // transferOperands is the part of TRANSFER that is computed ahead of execution.
 type transferOperands struct {
-	amount int64
+	amount, minBalance int64
+	hasMinBalance      bool
 	// terms is the encoding of the parameters in a paymentRecord.
 	terms []byte
 }
@@ -41,25 +45,48 @@ func parseTransfer(call *Call) error {
 	if bytes.Equal(operands[fromKeyIndex], operands[toKeyIndex]) {
 		return replyError("ERR from_key and to_key must differ")
 	}
-	var memo []byte
-	if options := operands[firstOptionIndex:]; len(options) > 0 {
-		if len(options) != 2 || !isKeyword(options[0], "memo") {
-			return errSyntax
-		}
-		memo = options[1]
+	call.transfer = transferOperands{amount: amount, terms: call.transfer.terms[:0]}
+	memo, err := call.transfer.parseOptions(operands[firstOptionIndex:])
+	if err != nil {
+		return err
 	}
 	if len(memo) > MaxMemoSize {
 		return newReplyError("ERR memo_size=%d exceeds the limit of %d bytes", len(memo), MaxMemoSize)
 	}
 	terms := paymentTerms{amount: amount, from: operands[fromKeyIndex], to: operands[toKeyIndex], memo: memo}
-	call.transfer = transferOperands{amount: amount, terms: terms.append(call.transfer.terms[:0], operands[paymentKeyIndex])}
+	call.transfer.terms = terms.append(call.transfer.terms, operands[paymentKeyIndex])
 	return nil
+}
+
+// parseOptions accepts MEMO and MINBALANCE, each at most once, in any order.
+func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err error) {
+	for hasMemo := false; len(options) > 0; options = options[2:] {
+		switch {
+		case len(options) < 2:
+			return nil, errSyntax
+		case isKeyword(options[0], "memo") && !hasMemo:
+			memo, hasMemo = options[1], true
+		case isKeyword(options[0], "minbalance") && !o.hasMinBalance:
+			if o.minBalance, o.hasMinBalance = resp.ParseInteger(options[1]); !o.hasMinBalance {
+				return nil, newReplyError("ERR MINBALANCE '%s' is not a 64-bit integer", truncateForError(options[1]))
+			}
+		default:
+			return nil, errSyntax
+		}
+	}
+	return memo, nil
 }
 
 // runTransfer is the hot path of the executor goroutine. It does not allocate.
 func runTransfer(e *execution, call *Call) error {
 	paymentKey, fromKey, toKey := call.operands[paymentKeyIndex], call.operands[fromKeyIndex], call.operands[toKeyIndex]
+	if call.transfer.hasMinBalance && !e.usesFormatVersion2() {
+		return errMinBalanceInactive
+	}
 	existing, err := e.getValue(paymentKey)
+	if errors.Is(err, errExpiredKey) {
+		return errPaymentExpired
+	}
 	if err != nil {
 		return err
 	}
@@ -75,7 +102,7 @@ func runTransfer(e *execution, call *Call) error {
 		return err
 	}
 	amount := call.transfer.amount
-	if fromBalance < amount {
+	if fromBalance < math.MinInt64+amount || fromBalance-amount < call.transfer.minBalance {
 		e.putPayment(paymentKey, paymentInsufficient, call.transfer.terms)
 		return errInsufficient
 	}
@@ -96,7 +123,7 @@ func (e *execution) replayPayment(existing storedValue, terms []byte) error {
 	if existing.kind != kindPayment {
 		return errWrongType
 	}
-	record, err := decodePaymentRecord(existing.payload)
+	record, err := decodePaymentRecord(existing)
 	switch {
 	case err != nil:
 		return err
@@ -120,7 +147,7 @@ func (e *execution) getBalance(key []byte, errUnknownAccount error) (int64, erro
 }
 
 func (e *execution) putPayment(key []byte, status paymentStatus, terms []byte) {
-	record := paymentRecord{status: status, gtid: e.gtid, terms: terms}
+	record := paymentRecord{status: status, gtid: e.gtid, hasTime: e.usesFormatVersion2(), timeMs: e.transaction.Time().UnixMilli(), terms: terms}
 	e.markModified(key)
-	e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))
+	e.transaction.PutRecord(key, record.appendValue(e.writeBuffer[:0]))
 }

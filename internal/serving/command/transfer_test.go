@@ -3,9 +3,11 @@ package command_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -39,6 +41,12 @@ func newPaymentFixture(t testing.TB) *paymentFixture {
 }
 
 func (*paymentFixture) GTID() gtid.GTID { return gtid.GTID{Epoch: 12, Sequence: 5_000_000_000} }
+
+func (*paymentFixture) Time() time.Time { return time.UnixMilli(1_800_000_000_000) }
+
+func (*paymentFixture) FormatVersion() shard.FormatVersion { return shard.MaxFormatVersion }
+
+func (f *paymentFixture) Rollback() { f.AbortTransaction() }
 
 func (f *paymentFixture) Get(key, _ []byte) ([]byte, bool, error) {
 	return f.balance, len(key) != len(fixturePaymentKey), nil

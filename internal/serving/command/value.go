@@ -3,6 +3,8 @@ package command
 import (
 	"fmt"
 	"strconv"
+
+	"example.com/cascade/internal/model/writeset"
 )
 
 // valueKind is the first byte of a stored value. It names both the type and the
@@ -10,11 +12,12 @@ import (
 type valueKind byte
 
 const (
-	kindAbsent    valueKind = iota // Never stored.
-	kindString                     // The string's bytes.
-	kindPayment                    // See paymentRecord.
-	kindHash                       // See collection.
-	kindSortedSet                  // See collection.
+	kindAbsent       valueKind = iota // Never stored.
+	kindString                        // The string's bytes.
+	kindPayment                       // See paymentRecord.
+	kindHash                          // See collection.
+	kindSortedSet                     // See collection.
+	kindTimedPayment                  // A kindPayment with a time, which decodeValue reports as kindPayment.
 )
 
 // String returns the reply of TYPE.
@@ -37,21 +40,34 @@ func (k valueKind) isCollection() bool { return k == kindHash || k == kindSorted
 type storedValue struct {
 	kind    valueKind
 	payload []byte
+	hasTime bool
 }
 
 func decodeValue(encoded []byte) (storedValue, error) {
-	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindSortedSet {
+	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindTimedPayment {
 		return storedValue{}, fmt.Errorf("decode value: unknown kind=%x", encoded[:min(len(encoded), 1)])
 	}
-	return storedValue{kind: valueKind(encoded[0]), payload: encoded[1:]}, nil
+	value := storedValue{kind: valueKind(encoded[0]), payload: encoded[1:]}
+	if value.kind == kindTimedPayment {
+		value.kind, value.hasTime = kindPayment, true
+	}
+	return value, nil
 }
 
+// getValue treats the key of a deleted or expired payment as absent. A command that
+// may create the key gets errExpiredKey, because a new value would replace the digest.
 func (e *execution) getValue(key []byte) (storedValue, error) {
 	encoded, found, err := e.reader.Get(key, e.readBuffer[:0])
-	if err != nil || !found {
+	switch {
+	case err != nil || !found:
 		return storedValue{}, err
+	case string(encoded) != writeset.ExpiredValue:
+		return decodeValue(encoded)
+	case e.mayCreateKeys:
+		return storedValue{}, errExpiredKey
+	default:
+		return storedValue{}, nil
 	}
-	return decodeValue(encoded)
 }
 
 // getString returns errWrongType if key holds another type.

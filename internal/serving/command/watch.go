@@ -12,7 +12,6 @@ const maxWatchTableSize = 200_000
 // watchedKey is one key of one WATCH call.
 type watchedKey struct {
 	hash uint64
-	slot int
 	// version is the key's entry in the watchTable when WATCH executed, and zero
 	// before that. Only the executor goroutine accesses it.
 	version gtid.GTID
@@ -24,6 +23,8 @@ type watchedKey struct {
 // never unregister: the table is cleared when it is full or the epoch changes.
 type watchTable struct {
 	versions map[uint64]gtid.GTID
+	// modified holds the hashes of the keys that the open transaction has written.
+	modified []uint64
 }
 
 func hashWatchedKey(key []byte) uint64 { return xxh3.Hash(key) }
@@ -42,11 +43,20 @@ func (t *watchTable) register(watches []*watchedKey, next gtid.GTID) {
 	}
 }
 
-func (t *watchTable) invalidate(key []byte) {
+func (t *watchTable) markModified(key []byte) {
 	if len(t.versions) > 0 {
-		delete(t.versions, hashWatchedKey(key))
+		t.modified = append(t.modified, hashWatchedKey(key))
 	}
 }
+
+func (t *watchTable) commitModified() {
+	for _, hash := range t.modified {
+		delete(t.versions, hash)
+	}
+	t.discardModified()
+}
+
+func (t *watchTable) discardModified() { t.modified = t.modified[:0] }
 
 func (t *watchTable) isUnmodified(watch *watchedKey) bool {
 	version, found := t.versions[watch.hash]

@@ -51,6 +51,8 @@ func (l *layer) add(encoded []byte) {
 		switch writes.Kind {
 		case writeset.Put, writeset.PutRecord, writeset.Delete:
 			l.keys.put(writes.Key, entry{writes.Value, writes.Kind != writeset.Delete})
+		case writeset.ExpireRecord:
+			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
 		case writeset.PutElement, writeset.DeleteElement:
 			copied, keySize := slices.Concat(writes.Key, writes.Value), len(writes.Key)
 			l.elements.ReplaceOrInsert(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})

@@ -241,6 +241,7 @@ func (p *pipeline) executeGroup(group *Group) {
 		return
 	}
 	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
+	p.transaction.now, p.transaction.formatVersion = p.now, p.progress.FormatVersion
 	p.overlay.warmCache(group)
 	for index := range group.requests {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
@@ -276,7 +277,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) {
 		err = p.transaction.reserveReplies()
 	}
 	if err != nil {
-		p.transaction.abort()
+		p.transaction.Rollback()
 		group.Replies.Buffer = group.Replies.Buffer[:replyStart]
 		p.WriteFailure(&group.Replies, err)
 	} else if p.transaction.commit() {

@@ -2,11 +2,11 @@ package executor
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 )
@@ -19,10 +19,10 @@ type refusal struct {
 }
 
 var (
-	refusalNoPrimary = refusal{"no_primary", "CLUSTERDOWN The shard has no primary that can commit; the request was not executed"}
-	refusalOverload  = refusal{"overload", "TRYAGAIN The primary is overloaded; the request was not executed"}
-	refusalOrder     = refusal{"order", "TRYAGAIN An earlier request of the pipeline was refused; the request was not executed"}
-	refusalUncertain = refusal{"uncertain", "UNCERTAIN The write was sent to replicas and its outcome is unknown; it may have been committed"}
+	refusalNoPrimary = refusal{"no_primary", errorcode.ClusterDown.Sprintf("The shard has no primary that can commit; the request was not executed")}
+	refusalOverload  = refusal{"overload", errorcode.TryAgain.Sprintf("The primary is overloaded; the request was not executed")}
+	refusalOrder     = refusal{"order", errorcode.TryAgain.Sprintf("An earlier request of the pipeline was refused; the request was not executed")}
+	refusalUncertain = refusal{"uncertain", errorcode.Uncertain.Sprintf("The write was sent to replicas and its outcome is unknown; it may have been committed")}
 )
 
 // refuseQueued redirects the queue if another node is the primary, and otherwise
@@ -150,20 +150,19 @@ var bracketRemover = strings.NewReplacer("[", "", "]", "")
 // WriteRedirect writes the reply that sends a request for slot to address. The
 // protocol has no brackets around an IPv6 host: clients split at the last colon.
 func (e *Executor) WriteRedirect(replies *resp.Writer, slot int, address string) {
-	e.WriteRefusal(replies, "moved", fmt.Sprintf("MOVED %d %s", slot, bracketRemover.Replace(address)))
+	e.WriteRefusal(replies, "moved", errorcode.Moved.Sprintf("%d %s", slot, bracketRemover.Replace(address)))
 }
 
 // WriteFailure writes the reply of a request that had no effect because of err,
 // which is from package memory, from the engine, or errReadTooLarge.
 func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
-	if errors.Is(err, errReadTooLarge) {
-		e.WriteRefusal(replies, "read_size", "ERR The request was not executed: "+err.Error())
-		return
+	switch {
+	case errors.Is(err, errReadTooLarge):
+		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
+	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
+		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
+	default:
+		e.logLimiter.Do(func() { e.logger.Error("storage read failed", "error", err) })
+		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("The request was not executed: a storage read failed; see the node's log"))
 	}
-	if errors.Is(err, memorybudget.ErrExhausted) || errors.Is(err, memorybudget.ErrTooLarge) {
-		e.WriteRefusal(replies, "memory", "OOM The request was not executed: "+err.Error())
-		return
-	}
-	e.logLimiter.Do(func() { e.logger.Error("storage read failed", "error", err) })
-	e.WriteRefusal(replies, "storage", "ERR The request was not executed: a storage read failed; see the node's log")
 }

@@ -1,8 +1,11 @@
 package executor
 
 import (
+	"time"
+
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -12,9 +15,11 @@ type transaction struct {
 	writeset.Builder
 	guardedReader
 
-	id      gtid.GTID
-	overlay *overlay
-	group   *Group
+	id            gtid.GTID
+	now           time.Time
+	formatVersion shard.FormatVersion
+	overlay       *overlay
+	group         *Group
 
 	// ownWrites indexes the first indexedSize bytes of the open transaction. It
 	// is filled only if a command reads after it has written.
@@ -34,6 +39,12 @@ func newTransaction(engine storage.Reader) *transaction {
 
 // GTID implements command.Transaction.
 func (t *transaction) GTID() gtid.GTID { return t.id }
+
+// Time implements command.Transaction.
+func (t *transaction) Time() time.Time { return t.now }
+
+// FormatVersion implements command.Transaction.
+func (t *transaction) FormatVersion() shard.FormatVersion { return t.formatVersion }
 
 // begin starts the transaction of one request of group. It gets id if it writes.
 func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, request *request) {
@@ -70,7 +81,8 @@ func (t *transaction) commit() bool {
 	return true
 }
 
-func (t *transaction) abort() {
+// Rollback implements command.Transaction.
+func (t *transaction) Rollback() {
 	t.AbortTransaction()
 	t.clearOwnWrites()
 }

@@ -68,12 +68,8 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquireTurn(classData)
-	if call.IsWrite() && r.session.role != config.RoleReadWrite {
-		r.refuse("permission", errorcode.NoPermission, "this user has no permissions to run the '%s' command", call.Name())
-		return
-	}
 	token, hasToken := call.ReadAfter()
-	if !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
+	if !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
 		return
 	}
 	var err error
@@ -85,6 +81,22 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	if err != nil {
 		r.server.executor.WriteFailure(r.replies, err)
 	}
+}
+
+// checkPermission reports whether the connection's role may run call, and otherwise replies.
+func (r *router) checkPermission(call *command.Call) bool {
+	if !call.IsWrite() || r.session.role == config.RoleReadWrite {
+		return true
+	}
+	if r.session.role != config.RolePayments {
+		r.refuse("permission", errorcode.NoPermission, "this user has no permissions to run the '%s' command", call.Name())
+		return false
+	}
+	err := call.RestrictToPayments()
+	if err != nil {
+		r.server.executor.WriteRefusal(r.replies, "permission", err.Error())
+	}
+	return err == nil
 }
 
 // checkSlot reports whether this node's shard owns slot, and otherwise replies.

@@ -163,8 +163,8 @@ func (s *session) runClient(operands [][]byte) {
 	case matches("getname", 0):
 		s.replies.WriteBulkString(s.name)
 	case matches("info", 0):
-		s.replies.WriteBulkString(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 tot-mem=%d resp=%d\n",
-			s.id, s.socket.RemoteAddr(), s.socket.LocalAddr(), s.name, s.account.Used(), s.replies.Version))
+		s.replies.WriteBulkString(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 watch=%d tot-mem=%d resp=%d\n",
+			s.id, s.socket.RemoteAddr(), s.socket.LocalAddr(), s.name, s.WatchCount(), s.account.Used(), s.replies.Version))
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused.
 	case matches("setinfo", 2),

@@ -159,7 +159,7 @@ func (b *Bench) prepareStreams(ctx context.Context) error {
 		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
 			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
 		}
-		source, err := b.newSource(shard)
+		source, err := b.newSource(ctx, shard)
 		if err != nil {
 			return err
 		}
@@ -179,11 +179,26 @@ func (b *Bench) prepareStreams(ctx context.Context) error {
 	return nil
 }
 
-func (b *Bench) newSource(shard int) (source, error) {
+// findUnusedHashTag returns a hash tag of shard in which no earlier run has left
+// keys, which the payments role could not reset.
+func (b *Bench) findUnusedHashTag(ctx context.Context, shard int) (string, error) {
+	for number := 0; ; number++ {
+		hashTag := "{" + strconv.Itoa(number) + "}"
+		if b.client.ShardIndex(hashTag) != shard {
+			continue
+		}
+		reply, _ := b.client.Write(ctx, "SETNX", "bench:"+hashTag, "used")
+		if isUnused, err := reply.AsBool(); isUnused || err != nil {
+			return hashTag, err
+		}
+	}
+}
+
+func (b *Bench) newSource(ctx context.Context, shard int) (source, error) {
 	// One slot per shard, because any two accounts may meet in a payment.
-	hashTag := "{0}"
-	for number := 1; b.client.ShardIndex(hashTag) != shard; number++ {
-		hashTag = "{" + strconv.Itoa(number) + "}"
+	hashTag, err := b.findUnusedHashTag(ctx, shard)
+	if err != nil {
+		return nil, fmt.Errorf("choose a hash tag on shard=%d: %w", shard, err)
 	}
 	seed := load.Hash(b.options.Seed, uint64(shard))
 	switch b.options.Operation {

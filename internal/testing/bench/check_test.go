@@ -5,14 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func TestCheckOnRealCluster(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{IsSecure: true, HasNoDelay: true})
-	runBench := func(t *testing.T, operation Operation) *Bench {
+	runBench := func(t *testing.T, operation Operation, user string) *Bench {
 		options := NewDevOptions(cluster)
+		options.Client.Username, options.Client.Password = user, cluster.ReadPassword(user)
 		options.Operation, options.AccountCount = operation, 1000
 		bench, err := Open(t.Context(), options)
 		if err != nil {
@@ -26,9 +28,11 @@ func TestCheckOnRealCluster(t *testing.T) {
 		return bench
 	}
 
-	for _, operation := range []Operation{OperationPayment, OperationSet, OperationTokenRead} {
+	for operation, user := range map[Operation]string{
+		OperationPayment: config.DefaultUser, OperationTokenRead: config.DefaultUser, OperationSet: config.DefaultReadWriteUser,
+	} {
 		t.Run("accepts "+string(operation), func(t *testing.T) {
-			check, err := runBench(t, operation).Check(t.Context())
+			check, err := runBench(t, operation, user).Check(t.Context())
 			if err != nil || check.KeyCount != 1000 || check.ReplicaCount != len(cluster.Config.Nodes) {
 				t.Errorf("Check = %v, %v; expected every key and replica", check, err)
 			}
@@ -43,21 +47,20 @@ func TestCheckOnRealCluster(t *testing.T) {
 	corruptions := map[string]func(*testing.T, *ledger){
 		"a lost payment":  func(t *testing.T, l *ledger) { write(t, l, "DEL", l.buildPayment(7).Key) },
 		"a wrong balance": func(t *testing.T, l *ledger) { write(t, l, "INCRBY", l.formatAccountKey(999), "1") },
+		// A payment cannot execute again, so the acknowledged token is changed instead.
 		"a payment that moved in the history": func(t *testing.T, l *ledger) {
-			payment := l.buildPayment(7)
-			write(t, l, "DEL", payment.Key)
-			if _, err := l.client.Transfer(t.Context(), payment); err != nil {
+			receipt, err := l.client.Transfer(t.Context(), l.buildPayment(7))
+			if err != nil {
 				t.Fatal(err)
 			}
-			payment.Key, payment.From, payment.To = payment.Key+":refund", payment.To, payment.From
-			if _, err := l.client.Transfer(t.Context(), payment); err != nil {
-				t.Fatal(err)
-			}
+			moved := receipt.Token.GTID
+			moved.Sequence++
+			l.tokenDigest.Add(hashToken(7, moved) - hashToken(7, receipt.Token.GTID))
 		},
 	}
 	for name, corrupt := range corruptions {
 		t.Run("rejects "+name, func(t *testing.T) {
-			bench := runBench(t, OperationPayment)
+			bench := runBench(t, OperationPayment, config.DefaultReadWriteUser)
 			corrupt(t, bench.streams[0].source.(*ledger))
 			if _, err := bench.Check(t.Context()); !errors.Is(err, ErrMismatch) {
 				t.Errorf("Check returned %v, expected ErrMismatch", err)

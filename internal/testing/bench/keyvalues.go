@@ -49,7 +49,7 @@ func (k *keyValues) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, token := k.client.Write(ctx, "SET", k.formatKey(0), k.getValue(0))
+	reply, token := k.client.Write(ctx, "SETNX", k.formatKey(0), k.getValue(0))
 	k.loadToken = token
 	return reply.Error()
 }

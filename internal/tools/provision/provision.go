@@ -23,6 +23,7 @@ const renewalMargin = 90 * 24 * time.Hour
 func GenerateSecurity(clusterDirectory string) (config.Security, error) {
 	accounts := config.Accounts{
 		{Name: config.DefaultUser, Role: config.RoleReadWrite},
+		{Name: config.DefaultReadWriteUser, Role: config.RoleReadWrite},
 		{Name: config.DefaultReadOnlyUser, Role: config.RoleReadOnly},
 		{Name: config.DefaultOperator, Role: config.RoleOperator},
 		{Name: config.DefaultViewer, Role: config.RoleViewer},
@@ -33,7 +34,7 @@ func GenerateSecurity(clusterDirectory string) (config.Security, error) {
 			return config.Security{}, fmt.Errorf("create account=%s: %w", account.Name, err)
 		}
 	}
-	return config.Security{TLSDirectory: DefaultTLSDirectory, Users: accounts[:2:2], Operators: accounts[2:]}, nil
+	return config.Security{TLSDirectory: DefaultTLSDirectory, Users: accounts[:3:3], Operators: accounts[3:]}, nil
 }
 
 // IssueCertificates creates the cluster's authority if necessary. It then issues

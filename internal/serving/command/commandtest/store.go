@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -19,6 +21,8 @@ type Store struct {
 	Keys, Elements map[string][]byte
 	// Next is the GTID of the next transaction.
 	Next gtid.GTID
+	// Version is the active format version.
+	Version shard.FormatVersion
 	// Writes holds the write set of the latest call.
 	Writes writeset.Builder
 
@@ -27,6 +31,8 @@ type Store struct {
 	// SkippedTombstoneCount counts the deleted elements that iterations have passed.
 	SkippedTombstoneCount int
 
+	// undo restores what the latest call has changed, when run in reverse.
+	undo        []func()
 	tombstones  map[string]bool
 	predicted   [][]byte
 	records     map[string]bool
@@ -38,16 +44,17 @@ type Store struct {
 func NewStore() *Store {
 	return &Store{
 		Keys: map[string][]byte{}, Elements: map[string][]byte{}, records: map[string]bool{}, tombstones: map[string]bool{},
-		Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(0),
+		Version: shard.MaxFormatVersion, Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(0),
 	}
 }
 
 // Connection is one client of a Store.
 type Connection struct {
-	Store   *Store
-	Version resp.Version
-	session command.Session
-	call    command.Call
+	Store           *Store
+	Version         resp.Version
+	HasPaymentsRole bool
+	session         command.Session
+	call            command.Call
 }
 
 // Execute runs one request and returns the encoded reply.
@@ -59,8 +66,15 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	}
 	store, reply := c.Store, resp.Writer{Version: c.Version}
 	store.Writes.Reset()
+	store.undo = nil
 	if !c.session.Prepare(&c.call, &reply) {
 		return string(reply.Buffer), nil
+	}
+	if c.HasPaymentsRole {
+		if err := c.call.RestrictToPayments(); err != nil {
+			reply.WriteError(err.Error())
+			return string(reply.Buffer), nil
+		}
 	}
 	store.predicted = c.call.ListElementKeys(func(keyIndex int) []byte { return store.Keys[string(c.call.Keys()[keyIndex])] })
 	var err error
@@ -97,12 +111,37 @@ func (s *Store) get(space map[string][]byte, key []byte) ([]byte, bool, error) {
 }
 
 func (s *Store) put(space map[string][]byte, key, value []byte) {
+	saveEntry(s, space, string(key))
 	space[string(key)] = bytes.Clone(value)
 	s.invalidateBorrowed()
 }
 
 // GTID implements command.Transaction.
 func (s *Store) GTID() gtid.GTID { return s.Next }
+
+// Time implements command.Transaction.
+func (*Store) Time() time.Time { return time.UnixMilli(1_800_000_000_000) }
+
+// FormatVersion implements command.Transaction.
+func (s *Store) FormatVersion() shard.FormatVersion { return s.Version }
+
+func saveEntry[V any](s *Store, space map[string]V, key string) {
+	previous, found := space[key]
+	s.undo = append(s.undo, func() {
+		if space[key] = previous; !found {
+			delete(space, key)
+		}
+	})
+}
+
+// Rollback implements command.Transaction.
+func (s *Store) Rollback() {
+	for _, restore := range slices.Backward(s.undo) {
+		restore()
+	}
+	s.undo = nil
+	s.Writes.Reset()
+}
 
 // Get implements command.Reader.
 func (s *Store) Get(key, _ []byte) ([]byte, bool, error) { return s.get(s.Keys, key) }
@@ -163,14 +202,26 @@ func (s *Store) PutRecord(key, value []byte) {
 	if _, exists := s.Keys[string(key)]; exists {
 		panic("PutRecord overwrites key=" + string(key))
 	}
+	saveEntry(s, s.records, string(key))
 	s.records[string(key)] = true
 	s.Writes.PutRecord(key, value)
 	s.put(s.Keys, key, value)
 }
 
+// ExpireRecord implements command.Transaction.
+func (s *Store) ExpireRecord(key []byte) {
+	s.Writes.ExpireRecord(key)
+	s.put(s.Keys, key, []byte(writeset.ExpiredValue))
+}
+
 // Delete implements command.Transaction.
 func (s *Store) Delete(key []byte) {
+	if string(s.Keys[string(key)]) == writeset.ExpiredValue {
+		panic("Delete removes the digest of key=" + string(key))
+	}
 	s.Writes.Delete(key)
+	saveEntry(s, s.Keys, string(key))
+	saveEntry(s, s.records, string(key))
 	delete(s.Keys, string(key))
 	delete(s.records, string(key))
 	s.invalidateBorrowed()
@@ -187,6 +238,7 @@ func (s *Store) PutElement(key, value []byte) {
 func (s *Store) DeleteElement(key []byte) {
 	s.Writes.DeleteElement(key)
 	s.tombstones[string(key)] = true
+	saveEntry(s, s.Elements, string(key))
 	delete(s.Elements, string(key))
 	s.invalidateBorrowed()
 }
@@ -194,6 +246,11 @@ func (s *Store) DeleteElement(key []byte) {
 // DeleteElementRange implements command.Transaction.
 func (s *Store) DeleteElementRange(start, end []byte) {
 	s.Writes.DeleteElementRange(start, end)
-	maps.DeleteFunc(s.Elements, func(key string, _ []byte) bool { return string(start) <= key && key < string(end) })
+	for key := range s.Elements {
+		if string(start) <= key && key < string(end) {
+			saveEntry(s, s.Elements, key)
+			delete(s.Elements, key)
+		}
+	}
 	s.invalidateBorrowed()
 }

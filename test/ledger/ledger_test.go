@@ -1,0 +1,122 @@
+// Package ledger_test checks the rules that protect balances, on real processes.
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gomodule/redigo/redis"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func dialPrimary(t testing.TB, cluster *devcluster.Cluster) redis.Conn {
+	t.Helper()
+	primary, err := cluster.WaitForPrimary(t.Context(), 0)
+	requireNoError(t, err)
+	tlsConfig := cluster.NewClientTLS()
+	connection, err := redis.Dial("tcp", primary.Client.Address, redis.DialUseTLS(tlsConfig != nil), redis.DialTLSConfig(tlsConfig),
+		redis.DialUsername(config.DefaultUser), redis.DialPassword(cluster.ReadPassword(config.DefaultUser)))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func connectClient(t testing.TB, cluster *devcluster.Cluster) *client.Client {
+	t.Helper()
+	connected, err := client.Connect(t.Context(), client.Options{Addresses: cluster.ListClientAddresses()})
+	requireNoError(t, err)
+	t.Cleanup(connected.Close)
+	return connected
+}
+
+// runScript sends each line "request -> text", and expects a reply that contains text.
+func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
+	t.Helper()
+	connection := dialPrimary(t, cluster)
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		request, expected, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+		words := strings.Fields(request)
+		reply, err := connection.Do(words[0], redis.Args{}.AddFlat(words[1:])...)
+		if err != nil {
+			reply = err
+		}
+		if actual := fmt.Sprintf("%s", reply); !strings.Contains(actual, expected) {
+			t.Errorf("%s: reply=%q, expected %q", request, actual, expected)
+		}
+	}
+}
+
+func killPrimary(t *testing.T, cluster *devcluster.Cluster) {
+	t.Helper()
+	primary, err := cluster.WaitForPrimary(t.Context(), 0)
+	requireNoError(t, err)
+	requireNoError(t, cluster.Kill(primary.ID))
+}
+
+func TestPaymentRules(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+
+	t.Run("a declined leg discards its transaction, also on the next primary", func(t *testing.T) {
+		const transaction = `
+			MULTI -> OK
+			TRANSFER {a}fee {a}from {a}fees 1 -> QUEUED
+			HSET {a}orders 1 paid -> QUEUED
+			TRANSFER {a}payment {a}from {a}to 100 -> QUEUED
+			EXEC -> EXECABORT index=2 code=INSUFFICIENT
+			MGET {a}to {a}fees -> [0 0]
+			TYPE {a}orders -> none`
+		runScript(t, cluster, "MSET {a}from 100 {a}to 0 {a}fees 0 -> OK"+transaction)
+		killPrimary(t, cluster)
+		runScript(t, cluster, "SET {a}from 500 -> OK"+transaction)
+	})
+
+	t.Run("a deleted payment never executes again", func(t *testing.T) {
+		const retry = `
+			DEL {b}payment
+			TRANSFER {b}payment {b}from {b}to 30 -> EXPIRED
+			SET {b}payment reused -> IMMUTABLE
+			MGET {b}from {b}to -> [70 30]`
+		runScript(t, cluster, "MSET {b}from 100 {b}to 0 -> OK\nTRANSFER {b}payment {b}from {b}to 30 -> ok"+retry)
+		killPrimary(t, cluster)
+		runScript(t, cluster, retry)
+	})
+
+	t.Run("the Go client reports legs, overdrafts and expiry", func(t *testing.T) {
+		runScript(t, cluster, "MSET {c}from 100 {c}to 0 -> OK")
+		connected, start := connectClient(t, cluster), time.Now().UnixMilli()
+		fee := client.Payment{Key: "{c}fee", From: "{c}from", To: "{c}to", Amount: 1}
+		payment := client.Payment{Key: "{c}declined", From: "{c}from", To: "{c}to", Amount: 100}
+		_, err := connected.TransferAtomic(t.Context(), fee, payment)
+		if leg, ok := errors.AsType[*client.LegError](err); !ok || leg.Index != 1 || !errors.Is(err, client.ErrInsufficientFunds) {
+			t.Fatalf("TransferAtomic: error=%v, expected a decline at index 1", err)
+		}
+		payment.Key, payment.MinBalance = "{c}overdraft", -1
+		for _, isDuplicate := range []bool{false, true} {
+			receipts, err := connected.TransferAtomic(t.Context(), fee, payment)
+			if err != nil || receipts[0] != receipts[1] || receipts[0].Duplicate != isDuplicate && !receipts[0].Resent {
+				t.Fatalf("TransferAtomic() = %+v, %v; expected one token and duplicate=%t", receipts, err, isDuplicate)
+			}
+		}
+		if timeMs, err := connected.Read(t.Context(), "HGET", fee.Key, "time").AsInt64(); timeMs < start || timeMs > time.Now().UnixMilli() {
+			t.Errorf("time=%d error=%v, expected a time since start=%d", timeMs, err, start)
+		}
+		runScript(t, cluster, "DEL {c}fee\nMGET {c}from {c}to -> [-1 101]")
+		if _, err := connected.Transfer(t.Context(), fee); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("Transfer of a deleted payment: error=%v, expected %v", err, client.ErrExpired)
+		}
+	})
+}
