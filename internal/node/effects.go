@@ -62,6 +62,8 @@ func (e effects) Rebuild(donors []string) {
 	})
 }
 
+func (e effects) CancelRebuild() { e.i.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }
+
 func (e effects) ReadBoot() {
 	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (shard.BootView, error) {
 		// Without routes the node could lead, and yet answer no client.

@@ -31,11 +31,18 @@ type candidacy struct {
 func (r *Replica) handleNomination(nomination Nomination) {
 	r.observeRecord(nomination.Record)
 	epoch := nomination.Record.Epoch
-	if epoch != r.state.PromisedEpoch || epoch != r.record.Epoch || epoch <= r.nominatedEpoch || r.needsSnapshot() ||
+	if epoch != r.state.PromisedEpoch || epoch != r.record.Epoch || epoch <= r.nominatedEpoch ||
 		nomination.Incarnation != r.state.Incarnation || nomination.BootCounter != r.state.BootCounter {
 		return
 	}
 	r.nominatedEpoch = epoch
+	if r.needsSnapshot() {
+		// No other voter can lead, so there may never be a donor (T6).
+		if r.isRebuilding && r.log.Last() == nomination.Log.Position() {
+			r.effects.CancelRebuild()
+		}
+		return
+	}
 	r.attempt = nil
 	r.candidacy = &candidacy{nomination: nomination, deadline: r.now + r.scaleByFailedAttempts(r.record, attemptTimeout)}
 	r.upstream.closeAllStreams()

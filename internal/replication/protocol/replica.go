@@ -50,6 +50,8 @@ type Effects interface {
 	// Rebuild replaces the node's data with a snapshot from one of donors,
 	// and starts a new Replica. An errant node loses its mark and its incarnation.
 	Rebuild(donors []string)
+	// CancelRebuild starts a new Replica on the present data.
+	CancelRebuild()
 
 	// ReadBoot leads to HandleBootView.
 	ReadBoot()

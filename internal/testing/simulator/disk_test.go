@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -142,7 +143,7 @@ func TestOlderSnapshotCostsIncarnation(t *testing.T) {
 		state := voter.process.directory.State()
 		state.SnapshotFrom = voter.process.log.Last().Sequence + 1
 		s.expect(voter.process.directory.SaveState(state) == nil, "the state can be saved")
-		voter.process.installSnapshot(donor.process)
+		s.interruptAtEvent(shard.EventBooted, func() { voter.process.installSnapshot(donor.process) }, func(*node) {})
 		s.expectRecovery()
 	}, useThreeVoters)
 }
@@ -156,4 +157,21 @@ func TestFailedSyncEndsProcess(t *testing.T) {
 		s.expect(s.statistics["exit"] == 1, "the process exits")
 		s.expectRecovery()
 	}, useThreeVoters)
+}
+
+func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.clients.isStopped = true
+		s.waitUntilIdle(s.primary)
+		s.separate(s.others[0], s.others[1])
+		// A parent that cannot read its log answers as if it had purged it.
+		for _, c := range s.primary.process.feeds {
+			s.primary.process.failFeed(c, wal.ErrPurged)
+		}
+		s.runFor(0)
+		s.primary.die()
+		s.waitUntil("both voters await a snapshot", func() bool { return s.statistics[string(shard.EventRebuild)] == 2 })
+		s.network.heal()
+		s.waitUntil("one of them leads", func() bool { return s.getPrimary() != s.primary })
+	}, useThreeVoters, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
 }
