@@ -79,3 +79,31 @@ the loss of every copy; `docs/guarantees.md` now names each. The others correct 
 
 A log is compared only with the replies that have arrived. A voter outside the ack set is not awaited, so the same conflict can
 block one attempt and go unseen in the next. That risks adopting forged frames, never a committed write.
+
+## Removing the narrowings
+
+The review above was wrong: several exclusions hid faults of the product, and so did the simulator's own copies of start-up and recovery.
+
+| narrowing | what it hid | fix |
+|---|---|---|
+| A rolled-back node read a pinned watermark. | A late put lowered the watermarks, and a removed member lost its own. | They are merged, under the current shard record only. |
+| Forged logs were never purged. | A restarted node purged its fork, and a purged position counted as agreement. | The node itself purges nothing until it is verified. |
+| Forged logs had no flipped bits. | A read error counted as agreement. | The voter reports it, and is not counted. |
+| Flips preceded a durable sync marker. | Synced batches were dropped as a torn tail. | The log has a sync point. |
+| The store was restored only over intact disks. | Recovery chose a forged log for its length and reported no loss. | It ignores restarted nodes when the others hold every write. |
+
+Treating a purged position as unknown was rejected: with three voters, a restarted one and one far behind could never elect.
+
+Two wrong guesses:
+
+- "Only verified frames are purged" was at first false. A corrupt header among the applied segments raised the log's base like a
+  purge (1 of 16,000 seeds). It now costs the incarnation.
+- A primary first forgot a voter's progress only if the voter subscribed with a shorter log. A rolled-back voter that had caught
+  up from another node without syncing passed that test. Every subscription now resets the progress.
+
+Slow links, slow processors and the renumbered seeds also found a deadlock (1 of 32,000): both surviving voters waited for a
+snapshot whose only donor had died. Letting one donate to the other could replace a needed log by an older snapshot, so a nominated voter
+cancels its rebuild instead.
+
+Zeroing a log's end after a power loss fails the durability check, and stays excluded: the bytes are those of a torn write. The same
+check is suspended between a store recovery and the next publication, when no failover counts the old ack set.

@@ -24,23 +24,30 @@ func (s Shard) assessLoss(sourceID string, watermarks shard.Watermarks) adminapi
 		committed = max(committed, watermark.Sequence)
 	}
 	report.KnownLostCount = uint64(committed - min(committed, source.History.Last().Sequence))
+	report.MissingVoters, report.RestartedVoters = s.listUnprovenVoters()
+	return report
+}
 
+// listUnprovenVoters returns the voters that may have acknowledged a write that no other one holds.
+func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 	// A voter that has caught up since it started holds all that it has ever
 	// acknowledged. Any other may have started from an old copy of its disk.
-	restartedZones := make(map[[2]string]bool)
+	restartedZones, hasVerifiedVoter := make(map[[2]string]bool), false
 	for _, id := range s.listPossibleVoters() {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
 		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0:
-			report.MissingVoters = append(report.MissingVoters, id)
+			missing = append(missing, id)
 		case status.CurrentAt.IsZero():
-			report.RestartedVoters = append(report.RestartedVoters, id)
+			restarted = append(restarted, id)
 			restartedZones[[2]string{node.Region, node.Zone}] = true
+		default:
+			hasVerifiedVoter = true
 		}
 	}
-	if len(restartedZones) == 1 && len(report.MissingVoters) == 0 {
-		report.RestartedVoters = nil // Every rule also keeps each write in another zone.
+	if len(restartedZones) == 1 && len(missing) == 0 && hasVerifiedVoter {
+		return nil, nil // Every rule also keeps each write in another zone.
 	}
-	return report
+	return missing, restarted
 }
 
 // listPossibleVoters returns the nodes that may have acknowledged a write. The

@@ -120,9 +120,15 @@ func (s Shard) hasUsableLog(id string) bool {
 	return health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding
 }
 
-// findMostAdvanced prefers a voter among equal logs.
+// findMostAdvanced prefers a voter among equal logs. A node that has not caught up
+// since it started may be errant, and is ignored if the others hold every write.
 func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
-	for _, node := range s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) }) {
+	isUnverified := func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.CurrentAt.IsZero() }
+	candidates := s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) })
+	if missing, restarted := s.listUnprovenVoters(); len(missing)+len(restarted) == 0 {
+		candidates = slices.DeleteFunc(candidates, isUnverified)
+	}
+	for _, node := range candidates {
 		order := s.Health[node.ID].Status.History.Last().Compare(s.Health[best.ID].Status.History.Last())
 		if !found || order > 0 || order == 0 && node.Promotable && !best.Promotable {
 			best, found = node, true

@@ -70,9 +70,14 @@ func FindRestart(cause error) *RestartError {
 // applied. No snapshot of this node would help a child past it.
 func CheckUnappliedLog(log *wal.Log, applied gtid.Sequence) error {
 	if log.IsCorruptAfter(applied) {
-		return &RestartError{"verify the log after a read error", func(*datadir.Directory) error { return nil }}
+		return RestartUnchanged("verify the log after a read error")
 	}
 	return nil
+}
+
+// RestartUnchanged returns a restart that only reopens the data.
+func RestartUnchanged(reason string) error {
+	return &RestartError{reason, func(*datadir.Directory) error { return nil }}
 }
 
 // RestartWithSnapshot returns the restart that installs the staged snapshot (T4, T6).

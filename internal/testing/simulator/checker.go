@@ -132,6 +132,9 @@ func (c *checker) checkRecord(record shard.Record) {
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
 func (c *checker) checkDurability() {
+	if c.store.record.RecoverySource != nil {
+		return // No failover counts the old ack set. checkCandidate covers the source.
+	}
 	last := c.getLastCommitted()
 	holders := slices.DeleteFunc(slices.Clone(c.record.AckSet), func(member durability.Member) bool {
 		log := c.logs[incarnationKey{member.ID, member.Incarnation}]

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -10,9 +11,6 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
-
-// syncMarker is the magic number that follows each fsync in a segment file.
-var syncMarker = []byte("CSCDSYNC")
 
 // diskImage is a block-level copy of a running node's disk.
 type diskImage struct {
@@ -79,22 +77,51 @@ func (n *node) cloneDisk(duration time.Duration) bool {
 	return true
 }
 
-// flipBit damages a segment before a durable sync marker, which is what makes a
-// frame "known to be synced" in D2. The process may keep running.
-func (n *node) flipBit(duration time.Duration) bool {
+// drawLogFile returns one of the newest files of the log that have synced
+// contents, and the size of those, or nil.
+func (n *node) drawLogFile() (file *inode, syncedSize int) {
 	directory := n.disk.find(n.getLayout().LogPath())
-	if directory == nil || len(directory.entries) == 0 {
+	if directory == nil {
+		return nil, 0
+	}
+	getSyncedSize := func(name string) int { return len(bytes.TrimRight(directory.entries[name].durableData, "\x00")) }
+	names := slices.DeleteFunc(directory.listNames(), func(name string) bool { return getSyncedSize(name) == 0 })
+	if len(names) == 0 {
+		return nil, 0
+	}
+	name := drawElement(n.random, names[max(len(names)-4, 0):]...)
+	return directory.entries[name], getSyncedSize(name)
+}
+
+// zeroLogTail erases the end of a log file after a shutdown that has flushed the page cache.
+func (n *node) zeroLogTail(duration time.Duration) bool {
+	if n.getRunningProcess() == nil {
+		return false // After a power loss, the result would equal a torn write byte for byte.
+	}
+	n.kill()
+	n.schedule(duration, n.start)
+	n.disk.replaceContents(n.disk.root)
+	file, syncedSize := n.drawLogFile()
+	if file == nil {
 		return false
 	}
-	names := directory.listNames()
-	segment := directory.entries[drawElement(n.random, names[max(len(names)-3, 0):]...)]
-	if segment.durableMarkerOffset == 0 {
+	offset := n.random.IntN(syncedSize)
+	n.hasDamagedLog = true
+	clear(file.data[offset:])
+	clear(file.durableData[offset:])
+	return true
+}
+
+// flipBit damages a synced byte of the log. The process may keep running.
+func (n *node) flipBit(duration time.Duration) bool {
+	file, syncedSize := n.drawLogFile()
+	if file == nil {
 		return false
 	}
-	offset, mask := n.random.IntN(segment.durableMarkerOffset), byte(1)<<n.random.IntN(8)
-	n.hasFlippedBit = true
-	segment.data[offset] ^= mask
-	segment.durableData[offset] ^= mask
+	offset, mask := n.random.IntN(syncedSize), byte(1)<<n.random.IntN(8)
+	n.hasDamagedLog = true
+	file.data[offset] ^= mask
+	file.durableData[offset] ^= mask
 	if n.drawChance(0.7) {
 		n.kill()
 		n.schedule(duration, n.start)

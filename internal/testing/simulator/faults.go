@@ -50,6 +50,7 @@ var faults = []fault{
 	{"old_disk", guardDataLoss((*node).restoreOldDisk)},
 	{"cloned_disk", guardDataLoss((*node).cloneDisk)},
 	{"bit_flip", guardDataLoss((*node).flipBit)},
+	{"zeroed_log_tail", guardDataLoss((*node).zeroLogTail)},
 	{"errant_frames", guardDataLoss((*node).forgeFrames)},
 
 	{"reparent", func(n *node, _ time.Duration) { n.reparentAtRandom() }},

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"bytes"
 	"io"
 	"io/fs"
 	"maps"
@@ -39,8 +38,6 @@ type inode struct {
 	// data differs from durableData only from dirtyStart to dirtyEnd.
 	data, durableData    []byte
 	dirtyStart, dirtyEnd int
-	// The offsets of the last sync marker written, and of the last one synced.
-	markerOffset, durableMarkerOffset int
 }
 
 func newDirectory() *inode { return &inode{entries: map[string]*inode{}} }
@@ -59,7 +56,7 @@ func (i *inode) clone() *inode {
 func (i *inode) sync() {
 	i.durableData = growTo(i.durableData, len(i.data))
 	copy(i.durableData[i.dirtyStart:i.dirtyEnd], i.data[i.dirtyStart:])
-	i.dirtyStart, i.dirtyEnd, i.durableMarkerOffset = 0, 0, i.markerOffset
+	i.dirtyStart, i.dirtyEnd = 0, 0
 }
 
 // tear keeps a random part of the unsynced sectors at and below i.
@@ -78,7 +75,7 @@ func (i *inode) tear(random *rand.Rand) {
 			copy(i.durableData[offset:min(offset+sectorSize, end)], i.data[offset:])
 		}
 	}
-	i.data, i.dirtyStart, i.dirtyEnd, i.markerOffset = slices.Clone(i.durableData), 0, 0, i.durableMarkerOffset
+	i.data, i.dirtyStart, i.dirtyEnd = slices.Clone(i.durableData), 0, 0
 }
 
 func growTo(data []byte, size int) []byte {
@@ -180,7 +177,6 @@ func (f *fileSystem) Rename(oldName, newName string) error {
 	if moved == nil {
 		return newNotExistError(oldName)
 	}
-	moved.markerOffset, moved.durableMarkerOffset = 0, 0 // A recycled segment's markers are void.
 	undoLink, err := f.link(newName, moved)
 	if err != nil {
 		return err
@@ -245,9 +241,6 @@ func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
 	i, start, end := f.inode, int(offset), int(offset)+len(buffer)
 	if f.fileSystem.isFull && end > len(i.data) {
 		return 0, syscall.ENOSPC
-	}
-	if bytes.HasPrefix(buffer, syncMarker) {
-		i.markerOffset = start
 	}
 	if i.dirtyEnd == 0 {
 		i.dirtyStart = start

@@ -73,8 +73,8 @@ func (s *simulation) checkConvergence() bool {
 		return s.findPlanDeviation()
 	}
 	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
-		primary := s.findNode(s.store.record.Primary).getRunningProcess()
-		isFailingOver := primary == nil || primary.progress.LeaderEpoch != s.store.record.Epoch
+		primary := s.findNode(s.store.record.Primary)
+		isFailingOver := primary == nil || primary.getRunningProcess() == nil || primary.process.progress.LeaderEpoch != s.store.record.Epoch
 		if isFailingOver && s.findBlocker() != "" {
 			return false
 		}
@@ -121,7 +121,7 @@ func (s *simulation) findPlanDeviation() string {
 // shard must then refuse writes until a dead node returns or an operator acts.
 func (s *simulation) findBlocker() string {
 	switch {
-	case !s.isRevocableWithout():
+	case !s.isRevocableWithout(), s.store.isRestored && !s.store.hasConsent:
 		return "by_lost_disks"
 	case !s.hasViableAckSet():
 		return "by_errant_voters"

@@ -32,7 +32,7 @@ type node struct {
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string
 	// These faults can stay hidden through a change of incarnation.
-	hasForgedDisk, hasFlippedBit bool
+	hasForgedDisk, hasDamagedLog bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// hasOldDisk is true from a rollback behind the watermark until the node has booted.

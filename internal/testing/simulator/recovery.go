@@ -17,15 +17,12 @@ import (
 func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
 
 // restoreStore replaces the store with a backup of its present contents after
-// duration, and then recovers it. It spares a shard whose disks may have lost
-// every copy of a write: recovery would then be a forced failover.
+// duration, and then recovers it. It mostly spares a shard with disk faults, whose
+// recovery is often refused, so that few runs end without a check of P4.
 func (n *node) restoreStore(duration time.Duration) {
 	backup := n.store.takeBackup()
 	n.schedule(duration/2, func() {
-		isIntact := !slices.ContainsFunc(n.nodes, func(other *node) bool {
-			return other.incarnation == other.destroyedIncarnation || other.hasForgedDisk || other.hasFlippedBit
-		}) && n.isRevocableWithout()
-		if n.observeEvent != nil && isIntact && !n.store.isRecovering() {
+		if n.observeEvent != nil && !n.store.isRecovering() && (n.areDisksIntact() || n.drawChance(0.3)) {
 			n.store.restore(backup)
 			n.schedule(duration/2, n.store.recover)
 		}
@@ -40,6 +37,7 @@ func (s *store) takeBackup() storeContents {
 
 // restore rolls the store back. A restored store has a new identity (S3).
 func (s *store) restore(backup storeContents) {
+	s.hasConsent = s.areDisksIntact()
 	backup.record.StoreID = s.record.StoreID + "+"
 	s.storeContents, s.isRestored = backup, true
 	s.tracef("store", "restored to %s", formatRecord(s.record))
@@ -50,6 +48,12 @@ func (s *store) restore(backup storeContents) {
 // decisions to package planner. It fences every node by making it adopt the store (S3).
 func (s *store) recover() {
 	s.isRecordAbsent = true
+	s.record.StoreID += "r"
+	s.fenceNodes(map[string]shard.Status{})
+}
+
+// fenceNodes repeats until the shard is replaced. beforeFence holds each node's status before it adopted the store.
+func (s *store) fenceNodes(beforeFence map[string]shard.Status) {
 	isFenced := true
 	for _, n := range s.nodes {
 		p := n.getRunningProcess()
@@ -58,19 +62,32 @@ func (s *store) recover() {
 		}
 		isFenced = false
 		if p != nil {
+			beforeFence[n.id] = p.replica.GetStatus()
 			p.step(func() { p.stop(lifecycle.RestartWithStore(s.record.StoreID)) })
 		}
 	}
-	if !isFenced || !s.replaceShard() {
-		s.schedule(retransmitInterval, s.recover)
+	if !isFenced || !s.replaceShard(beforeFence) {
+		s.schedule(retransmitInterval, func() { s.fenceNodes(beforeFence) })
 	}
 }
 
+// areDisksIntact reports whether no fault can have destroyed a needed copy of a write.
+func (s *simulation) areDisksIntact() bool {
+	return s.isRevocableWithout() && !slices.ContainsFunc(s.nodes, func(n *node) bool {
+		return n.incarnation == n.destroyedIncarnation || n.hasForgedDisk || n.hasDamagedLog
+	})
+}
+
 // replaceShard stores the planner's recovery, and reports whether there is one.
-// The request accepts data loss, but the checker does not.
-func (s *store) replaceShard() bool {
-	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}
-	recovery, err := planner.PlanRecovery(request, s.pollShard(), s.watermarks)
+// The checker accepts no loss, so a recovery without consent must really be safe.
+func (s *store) replaceShard(beforeFence map[string]shard.Status) bool {
+	view := s.pollShard()
+	for id, health := range view.Health {
+		health.Status.CurrentAt, health.Status.Commit = beforeFence[id].CurrentAt, max(health.Status.Commit, beforeFence[id].Commit)
+		view.Health[id] = health
+	}
+	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}
+	recovery, err := planner.PlanRecovery(request, view, s.watermarks)
 	if err != nil {
 		s.tracef("operator", "recover the store: %v", err)
 		return false

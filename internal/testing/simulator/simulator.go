@@ -1,5 +1,5 @@
-// Package simulator runs one shard of the production protocol, wal and datadir
-// code on a simulated network, disks, store and clock, and checks the promises
+// Package simulator runs one shard of the production protocol, disk, start-up and
+// recovery planning code on a simulated network, disks, store and clock, and checks the promises
 // P1 to P5 of docs/guarantees.md. A seed decides the topology, the workload,
 // every delay and every fault, so a run replays exactly. See docs/simulator.md.
 package simulator

@@ -81,6 +81,11 @@ func (p *process) Rebuild(donors []string) {
 	})
 }
 
+// CancelRebuild implements protocol.Effects.
+func (p *process) CancelRebuild() {
+	p.schedule(0, func() { p.stop(lifecycle.RestartUnchanged("cancel the rebuild")) })
+}
+
 func (p *process) installSnapshot(donor *process) {
 	snapshot := donor.storage.applied
 	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)

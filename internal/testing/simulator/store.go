@@ -18,6 +18,8 @@ type store struct {
 	// isRestored is true from a restore until its recovery has written a
 	// record, and isRecordAbsent during that recovery (S3).
 	isRestored, isRecordAbsent bool
+	// hasConsent is true if that recovery may pass --accept-data-loss, because none can occur.
+	hasConsent bool
 }
 
 // storeContents is what a backup of the store holds.
