@@ -86,7 +86,7 @@ func TestGatewayOnSecureCluster(t *testing.T) {
 		{"INCR a", "-NOAUTH"}, {"INCR b", "-NOAUTH"},
 		{"AUTH " + config.DefaultUser + " wrong", "-WRONGPASS"}, {"GET a", "-NOAUTH"},
 		{"AUTH " + config.DefaultUser + " " + cluster.ReadPassword(config.DefaultUser), "+OK"},
-		{"INCR a", ":1"}, {"INCR b", ":1"}, {"HELLO 3", "%"}, {"GET {a}none", "_"}, {"GET {b}none", "_"},
+		{"INCR a", "-NOPERM"}, {"HINCRBY a f 1", ":1"}, {"HINCRBY b f 1", ":1"}, {"HELLO 3", "%"}, {"GET {a}none", "_"}, {"GET {b}none", "_"},
 	} {
 		if reply := mustExecute(t, execute, strings.Fields(step.request)...); !strings.HasPrefix(reply, step.expected) {
 			t.Errorf("%.8s: reply=%q, expected %s", step.request, reply, step.expected)

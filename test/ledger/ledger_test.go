@@ -120,3 +120,20 @@ func TestPaymentRules(t *testing.T) {
 		}
 	})
 }
+
+func TestApplicationAccountCannotDamageBalances(t *testing.T) {
+	runScript(t, devtest.Start(t, devcluster.Options{IsSecure: true, HasNoDelay: true}), fmt.Sprintf(`
+		MSET {a}from 590 {a}to 0 -> OK
+		TRANSFER {a}payment {a}from {a}to 30 -> ok
+		APPEND {a}from 000 -> NOPERM
+		DECRBY {a}from 1000 -> NOPERM
+		SET {a}from 1 -> NOPERM
+		DEL {a}to -> NOPERM
+		DEL {a}payment -> NOPERM
+		HINCRBY {a}totals count 1 -> NOPERM
+		IDEMPOTENT {a} %d id HINCRBY {a}totals count 1
+		HGETALL {a}totals -> [count 1]
+		MGET {a}from {a}to -> [560 30]
+		WATCH {a}from {a}to {a}from -> OK
+		CLIENT INFO -> watch=2`, time.Now().UnixMilli()))
+}

@@ -45,7 +45,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	_, err := durability.ParseRule(string(c.Rule))
 	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region or all")
 	v.checkSettings(c.Settings)
-	v.checkAccounts("security.users", c.Security.Users, RoleReadOnly, RoleReadWrite)
+	v.checkAccounts("security.users", c.Security.Users, RoleReadOnly, RolePayments, RoleReadWrite)
 	v.checkAccounts("security.operators", c.Security.Operators, RoleViewer, RoleOperator)
 	for index, address := range c.ExternalStore {
 		v.checkAddress(fmt.Sprintf("external_store[%d]", index), address)

@@ -22,7 +22,7 @@ const renewalMargin = 90 * 24 * time.Hour
 // role. It stores the accounts' passwords under clusterDirectory.
 func GenerateSecurity(clusterDirectory string) (config.Security, error) {
 	accounts := config.Accounts{
-		{Name: config.DefaultUser, Role: config.RoleReadWrite},
+		{Name: config.DefaultUser, Role: config.RolePayments},
 		{Name: config.DefaultReadWriteUser, Role: config.RoleReadWrite},
 		{Name: config.DefaultReadOnlyUser, Role: config.RoleReadOnly},
 		{Name: config.DefaultOperator, Role: config.RoleOperator},
