@@ -26,6 +26,8 @@ Scenarios:
   steady    an open loop at --rate; latency counts from the scheduled send (default)
   capacity  a closed loop
   search    the highest rate with p99 <= 10 ms, in runs of --duration each
+  cold      100,000/s for an hour on 50 million accounts, with 1% declines and
+            duplicates of payments of any age
   churn     40,000/s for 600 s with a re-parent every second, a switchover per
             minute and, on a dev cluster, two primary failures per minute. Inject
             faults into other clusters yourself; they are listed as unplanned.`
@@ -50,12 +52,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|churn]",
+		Use:       "bench [steady|capacity|search|cold|churn]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "churn"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -69,7 +71,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&c.options.Client.Region, "region", "", "`region` for --operation token-read (default: the voters')")
 	flags.IntSliceVar(&c.options.Shards, "shards", nil, "`indexes` of the shards to load (default: all)")
 	flags.StringVar((*string)(&c.options.Operation), "operation", "payment", "payment, get, set or token-read")
-	flags.IntVar(&c.options.AccountCount, "accounts", 1_000_000, "accounts or keys per shard")
+	flags.IntVar(&c.options.AccountCount, "accounts", 1_000_000, "accounts or keys per shard; cold has its own default")
 	flags.IntVar(&c.options.ValueSize, "value-size", 100, "`bytes` per value for get, set and token-read")
 	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the payments and faults; use each once per cluster (default: random)")
 	flags.IntVar(&c.options.Client.ConnectionCount, "connections", 8, "connections per primary")
@@ -84,6 +86,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn: number of primary failures (default: one per 30 s on a dev cluster)")
 	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("churn: `kinds` of failures (default: all of %v)", bench.FaultKinds))
 	flags.IntVar(&c.options.CheckInterval, "check-interval", 1, "read back every `N`th payment; balances always cover all")
+	flags.BoolVar(&c.options.AllowsExpiry, "allow-expiry", false, "accept payments that have expired, and do not check stored tokens")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report, with its time series, to `file`")
 	return command
 }
@@ -157,6 +160,12 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 	switch scenario {
 	case "steady":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 5000)
+	case "cold":
+		c.schedule.Rate = cmp.Or(c.schedule.Rate, 100_000)
+		c.schedule.Duration = cmp.Or(c.schedule.Duration, time.Hour)
+		if c.options.IsCold = true; !command.Flags().Changed("accounts") {
+			c.options.AccountCount = 50_000_000
+		}
 	case "churn":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 40_000)
 		c.schedule.Duration = cmp.Or(c.schedule.Duration, 600*time.Second)

@@ -55,6 +55,11 @@ type Options struct {
 	Seed uint64
 	// AccountCount is per shard. The default is 1,000,000.
 	AccountCount int
+	// IsCold selects the workload with declines and old duplicates.
+	IsCold bool
+	// AllowsExpiry accepts a payment whose record has expired if a retry is
+	// refused. The tokens of the stored records are then not checked.
+	AllowsExpiry bool
 	// ValueSize defaults to 100 bytes.
 	ValueSize int
 	// MaxBatchSize limits the requests that are pipelined together. The

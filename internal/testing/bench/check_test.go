@@ -16,6 +16,7 @@ func TestCheckOnRealCluster(t *testing.T) {
 		options := NewDevOptions(cluster)
 		options.Client.Username, options.Client.Password = user, cluster.ReadPassword(user)
 		options.Operation, options.AccountCount = operation, 1000
+		options.IsCold = user == config.DefaultUser // The corruptions below need payments that succeed.
 		bench, err := Open(t.Context(), options)
 		if err != nil {
 			t.Fatal(err)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -30,6 +31,7 @@ type ledger struct {
 	hashTag       string
 	workload      *load.Workload
 	checkInterval uint64
+	allowsExpiry  bool
 
 	// tokenDigest is the sum of hashToken over the acknowledged payments whose
 	// records check reads.
@@ -41,10 +43,13 @@ type ledger struct {
 }
 
 func newLedger(clusterClient *client.Client, hashTag string, seed uint64, options *Options) *ledger {
+	workload := load.NewWorkload(seed, options.AccountCount)
+	workload.IsCold = options.IsCold
 	return &ledger{
 		client:        clusterClient,
 		hashTag:       hashTag,
-		workload:      load.NewWorkload(seed, options.AccountCount),
+		workload:      workload,
+		allowsExpiry:  options.AllowsExpiry,
 		checkInterval: uint64(options.CheckInterval),
 	}
 }
@@ -97,6 +102,10 @@ func (l *ledger) sendIndexes(ctx context.Context, indexes []uint64) (outcome loa
 	var latest acknowledgement
 	for offset, result := range l.client.TransferBatch(ctx, payments) {
 		index := indexes[offset]
+		if payments[offset].Amount == load.DeclinedAmount && errors.Is(result.Err, client.ErrInsufficientFunds) ||
+			l.allowsExpiry && errors.Is(result.Err, client.ErrExpired) {
+			continue
+		}
 		if result.Err != nil {
 			outcome.AddFailure(result.Err)
 			l.mutex.Lock()
@@ -159,20 +168,36 @@ func (l *ledger) checkRecords(ctx context.Context, recordCount int) error {
 			commands[offset] = buildRecordCommand(payments[offset])
 		}
 		var digest uint64
+		var absent []client.Payment
 		for offset, reply := range l.client.ReadBatch(ctx, commands) {
+			if fields, _ := reply.ToArray(); l.allowsExpiry && len(fields) > 0 && fields[0].IsNil() {
+				absent = append(absent, payments[offset])
+				continue
+			}
 			id, err := compareRecord(payments[offset], reply)
 			if err != nil {
 				return err
 			}
-			digest += hashToken(uint64(first+offset)*l.checkInterval, id)
+			if payments[offset].Amount != load.DeclinedAmount { // A decline has no token.
+				digest += hashToken(uint64(first+offset)*l.checkInterval, id)
+			}
 		}
 		storedDigest.Add(digest)
-		return nil
+		return l.checkExpired(ctx, absent)
 	})
-	if err == nil && storedDigest.Load() != l.tokenDigest.Load() {
+	if err == nil && !l.allowsExpiry && storedDigest.Load() != l.tokenDigest.Load() {
 		return fmt.Errorf("%w: a payment is stored with another GTID than it was acknowledged with", ErrMismatch)
 	}
 	return err
+}
+
+func (l *ledger) checkExpired(ctx context.Context, payments []client.Payment) error {
+	for offset, result := range l.client.TransferBatch(ctx, payments) {
+		if !errors.Is(result.Err, client.ErrExpired) {
+			return errors.Join(fmt.Errorf("%w: payment key=%s has no record and has not expired", ErrMismatch, payments[offset].Key), result.Err)
+		}
+	}
+	return nil
 }
 
 // buildRecordCommand returns the command whose reply compareRecord takes.
@@ -188,6 +213,9 @@ func compareRecord(payment client.Payment, reply client.Reply) (gtid.GTID, error
 		return gtid.GTID{}, fmt.Errorf("read payment key=%s: %w", payment.Key, err)
 	}
 	expected := []string{payment.From, payment.To, strconv.FormatInt(payment.Amount, 10), payment.Memo, "ok"}
+	if payment.Amount == load.DeclinedAmount {
+		expected[len(expected)-1] = "insufficient"
+	}
 	if len(fields) != len(expected)+1 || !slices.Equal(fields[:len(expected)], expected) {
 		return gtid.GTID{}, fmt.Errorf("%w: acknowledged payment key=%s has fields %.40q, expected %.40q",
 			ErrMismatch, payment.Key, fields, expected)

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// OpeningBalance is high enough that no payment is declined.
+	// OpeningBalance is high enough that only the payments meant to be are declined.
 	OpeningBalance = 1_000_000_000_000
+	// DeclinedAmount is the amount of those.
+	DeclinedAmount = 1000 * OpeningBalance
 	// MemoSize is the length of a payment's incompressible memo.
 	MemoSize = 100
 
@@ -22,6 +24,8 @@ const (
 	// One payment in duplicatePeriod repeats one of the duplicateWindow before it.
 	duplicatePeriod = 200
 	duplicateWindow = 10_000
+	// In a cold workload, one payment in declinePeriod is declined.
+	declinePeriod = 100
 	// rankMultiplier is a prime that scatters popular accounts over all numbers.
 	rankMultiplier = 2654435761
 )
@@ -43,6 +47,9 @@ func (p *Payment) HexID() string {
 // uniform sources, Zipf 0.99 destinations and 0.5% duplicates. Each payment is
 // a function of the seed and its index, so checking a run stores none of them.
 type Workload struct {
+	// IsCold adds 1% declines, and makes a duplicate repeat a payment of any age.
+	IsCold bool
+
 	seed         uint64
 	accountCount int
 	destinations zipf
@@ -97,8 +104,10 @@ func (w *Workload) ComputeBalances(paymentCount uint64) []int64 {
 			change := make([]int64, w.accountCount)
 			var source rand.PCG
 			for index := uint64(worker); index < paymentCount; index += uint64(len(changes)) {
-				if w.seedSource(&source, index) == 0 {
-					payment := w.drawTransfer(&source)
+				if w.seedSource(&source, index) != 0 {
+					continue
+				}
+				if payment := w.drawTransfer(&source); payment.Amount != DeclinedAmount {
 					change[payment.From] -= payment.Amount
 					change[payment.To] += payment.Amount
 				}
@@ -124,6 +133,9 @@ func (w *Workload) seedSource(source *rand.PCG, index uint64) (distance uint64) 
 	if source.Uint64()%duplicatePeriod != 0 || index == 0 {
 		return 0
 	}
+	if w.IsCold {
+		return 1 + source.Uint64()%index
+	}
 	return 1 + source.Uint64()%min(index, duplicateWindow)
 }
 
@@ -131,7 +143,11 @@ func (w *Workload) drawTransfer(source *rand.PCG) Payment {
 	accountCount := uint64(w.accountCount)
 	to := w.destinations.drawRank(source) * rankMultiplier % accountCount
 	from := (to + 1 + source.Uint64()%(accountCount-1)) % accountCount
-	return Payment{From: int(from), To: int(to), Amount: int64(1 + source.Uint64()%maxAmount)}
+	payment := Payment{From: int(from), To: int(to), Amount: int64(1 + source.Uint64()%maxAmount)}
+	if w.IsCold && source.Uint64()%declinePeriod == 0 {
+		payment.Amount = DeclinedAmount
+	}
+	return payment
 }
 
 // FillRandom overwrites buffer with bytes from source.
