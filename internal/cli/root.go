@@ -64,6 +64,11 @@ func NewRootCommand() *cobra.Command {
 		newRebalanceCommand(),
 		newOperationsCommand(),
 	)
+	addGroup(root, "Restart and upgrade:",
+		newRollingRestartCommand(),
+		newHoldFormatCommand(),
+		newReleaseFormatCommand(),
+	)
 	addGroup(root, "Change a shard:",
 		newAddNodeCommand(),
 		newRemoveNodeCommand(),
@@ -97,5 +102,3 @@ func writeJSON(output io.Writer, value any) error {
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }
-
-func getVersion() string { return release.GetVersion() }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/asynclog"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/release"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/emulation"
 )
@@ -60,7 +61,7 @@ func addServeFlags(command *cobra.Command, serve func(context.Context, serveCont
 		if err != nil {
 			return err
 		}
-		prepared.logger.Info("starting", "kind", command.Name(), "version", getVersion(), "cluster_id", prepared.cluster.ID)
+		prepared.logger.Info("starting", "kind", command.Name(), "version", release.GetVersion(), "cluster_id", prepared.cluster.ID)
 		return serve(command.Context(), prepared)
 	}
 	return command

@@ -67,6 +67,7 @@ func locateDevProcesses(status adminapi.Status, directory string) {
 func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) error {
 	table := newTable(output)
 	fmt.Fprintf(table, "cluster %s, leading controller %s\n", status.ClusterID, cmp.Or(status.Leader, "unknown"))
+	printVersions(table, status)
 	printWarnings(table, status.Warnings)
 	if showsTrees {
 		for _, shard := range status.Shards {
@@ -173,6 +174,9 @@ func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
 	}
 	if node.Drained {
 		notes = append(notes, "drained")
+	}
+	if primary, _ := p.shard.FindNode(p.shard.Primary); node.Version != primary.Version && node.Version != "" {
+		notes = append(notes, replaceControlCharacters(node.Version))
 	}
 	if node.Pinned {
 		notes = append(notes, "pinned")

@@ -99,7 +99,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	i.ctx, i.stop = context.WithCancelCause(ctx)
 	i.transport = peer.New(i.ctx, peer.Options{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial,
-		Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
+		Format: n, Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
 	i.replica = protocol.New(protocol.Options{
 		ID:             n.NodeID,
@@ -203,7 +203,9 @@ func (i *instance) applyView() {
 	i.step(func(replica *protocol.Replica) {
 		i.transport.SetPeers(peers)
 		replica.HandleRecord(view.Record)
-		replica.HandlePlan(view.Plan)
+		plan := view.Plan
+		plan.FormatVersion = max(plan.FormatVersion, i.FormatVersion()) // A peer may be ahead of the store.
+		replica.HandlePlan(plan)
 	})
 }
 

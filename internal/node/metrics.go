@@ -80,6 +80,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	status := m.node.GetStatus()
 	emit(prometheus.GaugeValue, "state", "1, labelled with the node's role and state.", 1,
 		prometheus.Labels{"role": string(status.Role), "state": string(status.State)})
+	emit(prometheus.GaugeValue, "build_info", "1, labelled with the node's version.", 1, prometheus.Labels{"version": shard.CurrentBuild.Version})
+	gauge("format_version", "Format version of the node's data directory.", float64(m.node.FormatVersion()))
 	gauge("primary_epoch", "Epoch of the newest published primary known.", float64(status.PrimaryEpoch))
 	gauge("last_sequence", "End of the log.", float64(status.History.Last().Sequence))
 	gauge("commit_sequence", "End of the log's committed prefix.", float64(status.Commit))

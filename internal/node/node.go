@@ -62,6 +62,8 @@ type node struct {
 	events        eventLog
 	counters      peer.Counters
 	snapshotCount atomic.Uint64
+
+	outdatedReader outdatedReader
 }
 
 // Run runs a node until ctx ends, then hands over the primary role if it has

@@ -7,6 +7,7 @@
 //	GET  /v1/operations                   OperationList, the unfinished ones
 //	GET  /v1/operations/ID[?after=R]      Operation, waiting briefly for a revision after R
 //	POST /v1/operations/ID/cancel         Operation
+//	POST /v1/format-hold                  FormatHold -> FormatHold
 //	GET  /v1/identity                     Identity
 //	GET  /healthz, /readyz, /metrics
 //
@@ -34,6 +35,10 @@ type Status struct {
 	// repairs trees and runs operations.
 	Controller string `json:"controller"`
 	Leader     string `json:"leader"`
+	// Controllers is as Controller last saw them.
+	Controllers []ControllerStatus `json:"controllers,omitempty"`
+	// FormatHeld is true while an operator keeps the shards at their format versions.
+	FormatHeld bool `json:"format_held,omitempty"`
 	// Warnings holds problems that concern no single shard.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -55,6 +60,9 @@ type ShardStatus struct {
 	Paused bool `json:"paused,omitempty"`
 	// Warnings says why the shard is not healthy, and names missing nodes.
 	Warnings []string `json:"warnings,omitempty"`
+	// FormatVersion is the active version, and FormatDetail says why it is not the latest.
+	FormatVersion shard.FormatVersion `json:"format_version"`
+	FormatDetail  string              `json:"format_detail,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }
@@ -100,6 +108,9 @@ type NodeStatus struct {
 	// Detail says why the node cannot proceed or cannot be reached.
 	Detail   string           `json:"detail,omitempty"`
 	Counters nodeapi.Counters `json:"counters"`
+	// Build and StartedAt are zero until the node has answered.
+	shard.Build
+	StartedAt time.Time `json:"started_at,omitzero"`
 }
 
 // Event is an entry of the audit log.

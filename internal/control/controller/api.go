@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
@@ -19,6 +20,7 @@ func (c *controller) buildHandler() http.Handler {
 	protected.Handle("POST /v1/operations", jsonhttp.Handle(c.handleSubmit))
 	protected.Handle("GET /v1/operations/{id}", jsonhttp.Handle(c.handleOperation))
 	protected.Handle("POST /v1/operations/{id}/cancel", jsonhttp.Handle(c.handleCancel))
+	protected.Handle("POST /v1/format-hold", jsonhttp.Handle(c.handleFormatHold))
 	protected.Handle("GET /v1/identity", jsonhttp.Handle(func(request *http.Request) (adminapi.Identity, error) {
 		return getIdentity(request), nil
 	}))
@@ -27,9 +29,9 @@ func (c *controller) buildHandler() http.Handler {
 		protected.Handle("GET /", c.Page)
 	}
 
-	public := http.NewServeMux()
-	public.Handle("GET /healthz", jsonhttp.Handle(func(*http.Request) (string, error) { return "ok", nil }))
-	public.Handle("GET /readyz", jsonhttp.Handle(c.handleReadiness))
+	public, startedAt := http.NewServeMux(), time.Now()
+	public.Handle("GET /healthz", describeProcess(jsonhttp.Handle(func(*http.Request) (string, error) { return "ok", nil }), startedAt))
+	public.Handle("GET /readyz", describeProcess(jsonhttp.Handle(c.handleReadiness), startedAt))
 	public.Handle("/", http.NewCrossOriginProtection().Handler(c.authenticate(protected)))
 	return public
 }

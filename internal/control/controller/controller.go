@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type controller struct {
 	operations *operationStore
 	audit      *auditLog
 	metrics    *metrics
+
+	controlPlane atomic.Pointer[controlPlane]
 }
 
 // Run serves until ctx ends or the etcd member or the listener fails.
@@ -92,6 +95,7 @@ func Run(ctx context.Context, options Options) error {
 	for _, run := range []func(context.Context){
 		c.operations.watch,
 		c.monitor,
+		c.pollControlPlane,
 		func(ctx context.Context) { c.election.run(ctx, c.runOperations) },
 	} {
 		group.Go(func() error { run(ctx); return nil })

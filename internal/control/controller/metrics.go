@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/cascade/internal/base/release"
 	"example.com/cascade/internal/control/planner"
 )
 
@@ -30,6 +31,9 @@ var shardMetrics = []shardMetric{
 	}},
 	{"epoch", "Epoch of the published primary.", func(shard planner.Shard) float64 {
 		return float64(shard.Record.PrimaryEpoch)
+	}},
+	{"format_version", "Active format version.", func(shard planner.Shard) float64 {
+		return float64(shard.GetFormatVersion())
 	}},
 	{"ack_set_size", "Members of the published ack set.", func(shard planner.Shard) float64 {
 		return float64(len(shard.Record.AckSet))
@@ -76,6 +80,9 @@ func newMetrics(c *controller) *metrics {
 		running, _ := c.operations.listRunning()
 		return float64(len(running))
 	})
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "build_info", Help: "1, labelled with the controller's version.", ConstLabels: prometheus.Labels{"version": release.GetVersion()},
+	}).Set(1)
 	for _, metric := range shardMetrics {
 		options := prometheus.GaugeOpts{Name: "shard_" + metric.name, Help: metric.help}
 		m.shardGauges = append(m.shardGauges, factory.NewGaugeVec(options, []string{"shard"}))

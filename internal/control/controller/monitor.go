@@ -88,7 +88,7 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 		memory := memories[shard.ID]
 		group.Go(func() error {
 			c.auditNodes(shard, memory.isReportedDown)
-			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard))
+			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.activateFormat(ctx, shard))
 		})
 	}
 	return errors.Join(group.Wait(), c.publishUnavailable(ctx, shards, memories))

@@ -36,9 +36,11 @@ func (c *controller) getStatus(ctx context.Context, shardID *int) (adminapi.Stat
 			return status, jsonhttp.Errorf(http.StatusNotFound, "the cluster has no shard=%d", *shardID)
 		}
 	}
-	for _, shard := range c.observer.observe(ctx, stored, 0) {
+	shards := c.observer.observe(ctx, stored, 0)
+	for _, shard := range shards {
 		status.Shards = append(status.Shards, buildShardStatus(shard))
 	}
+	c.addVersions(&status, shards)
 	return status, ctx.Err()
 }
 

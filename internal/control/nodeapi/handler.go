@@ -15,6 +15,7 @@ import (
 func Register(mux *http.ServeMux, node Node) {
 	mux.Handle("GET /v1/status", jsonhttp.Handle(func(request *http.Request) (NodeStatus, error) {
 		status := node.GetStatus()
+		status.Build = shard.CurrentBuild
 		if after, err := strconv.ParseInt(request.URL.Query().Get("events_after"), 10, 64); err == nil {
 			status.Events = slices.DeleteFunc(slices.Clone(status.Events), func(event shard.Event) bool {
 				return !event.Time.After(time.Unix(0, after))

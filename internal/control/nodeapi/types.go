@@ -36,6 +36,10 @@ type Node interface {
 // NodeStatus is a node's report on itself.
 type NodeStatus struct {
 	shard.Status
+	shard.Build
+	// OutdatedReader is an older build that has recently read the log or a snapshot.
+	OutdatedReader *shard.Build `json:"outdated_reader,omitempty"`
+
 	ID          string    `json:"id"`
 	Shard       int       `json:"shard"`
 	AppliedGTID gtid.GTID `json:"applied_gtid"`

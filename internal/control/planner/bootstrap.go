@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/model/shard"
 )
 
 // PlanBootstrap returns the first layout of a shard whose Layout lists only its
@@ -21,7 +20,7 @@ func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
 		}
 	}
 	shardView.Layout.PreferredPrimary = chooseFirstPrimary(shardView)
-	shardView.Layout.FormatVersion = shard.MaxFormatVersion
+	shardView.Layout.FormatVersion = shardView.chooseFirstFormat()
 	return buildTree(shardView, func(string) bool { return true }), nil
 }
 

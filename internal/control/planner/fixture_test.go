@@ -13,6 +13,8 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
+var currentBuild = shard.CurrentBuild
+
 // newShard returns a healthy shard: voters v1 to v5 in zones a, a,
 // b, b and c, and in each of the regions east and west, relays 1 and 2 and
 // readers 0 to 9, such as east-relay1 and west-reader9. In shard 0, v1 is the primary.
@@ -50,6 +52,7 @@ func setCondition(shard Shard, condition Condition, ids ...string) Shard {
 	shard.Health = maps.Clone(shard.Health)
 	for _, id := range ids {
 		health := shard.Health[id]
+		health.Status.Build = currentBuild
 		health.Condition, health.Reachable = condition, condition != Down && condition != Suspect
 		shard.Health[id] = health
 	}

@@ -21,6 +21,7 @@ func ListWarnings(shard Shard) []string {
 	} else if pending := shard.describePendingRule(); pending != "" {
 		warnings = append(warnings, pending)
 	}
+	warnings = append(warnings, shard.listNodeConflicts(shard.GetFormatVersion())...)
 	for _, node := range shard.Layout.ListNodes() {
 		if pending := shard.describePendingNode(node); pending != "" && !node.Drained {
 			warnings = append(warnings, pending)

@@ -21,6 +21,7 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -43,6 +44,7 @@ type Options struct {
 	Shard     int
 	NodeID    string
 	Log       *wal.Log
+	Format    Format
 	Dial      func(ctx context.Context, address string) (net.Conn, error)
 	// Step calls its argument with exclusive access to the replica.
 	Step func(func(*protocol.Replica))
@@ -68,6 +70,8 @@ type Transport struct {
 	ctx          context.Context
 	goroutines   sync.WaitGroup
 	catchUpReads *semaphore.Weighted
+	// versionErrors spaces the log lines about an incompatible peer, which keeps dialing.
+	versionErrors rate.Sometimes
 
 	mutex          sync.Mutex
 	peers          map[string]Peer
@@ -85,6 +89,7 @@ func New(ctx context.Context, options Options) *Transport {
 		options:        options,
 		ctx:            ctx,
 		catchUpReads:   semaphore.NewWeighted(maxCatchUpReads),
+		versionErrors:  rate.Sometimes{Interval: 10 * time.Second},
 		controlSenders: map[string]*controlSender{},
 		streams:        map[protocol.StreamID]*stream{},
 		feeds:          map[protocol.FeedID]*feed{},
@@ -137,6 +142,11 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 		t.options.Logger.Warn("refused peer connection", "error", err)
 		return
 	}
+	if err := t.checkVersions(c, greeting); err != nil {
+		t.versionErrors.Do(func() { t.options.Logger.Error("refused peer connection", "error", err) })
+		return
+	}
+	c.format = t.options.Format
 	if greeting.Subscription != nil {
 		t.serveFeed(ctx, cancel, c, *greeting.Subscription)
 	} else {
@@ -161,9 +171,14 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
 	greeting := t.newHello(t.options.NodeID, id)
 	greeting.Subscription = subscription
-	return c, c.writePacket(greeting, nil)
+	err = c.writePacket(greeting, nil)
+	c.format = t.options.Format
+	return c, err
 }
 
 func (t *Transport) newHello(from, to string) hello {
-	return hello{identity: identity{Version: wireVersion, ClusterID: t.options.ClusterID, Shard: t.options.Shard, From: from, To: to}}
+	return hello{
+		Version: t.options.Format.FormatVersion(), Build: shard.CurrentBuild,
+		identity: identity{ClusterID: t.options.ClusterID, Shard: t.options.Shard, From: from, To: to},
+	}
 }

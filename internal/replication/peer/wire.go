@@ -14,18 +14,19 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// A connection carries packets: a little-endian uint32 size, then that many
-// bytes of CBOR. The first packet is a hello. After it,
+// A connection carries packets: a little-endian 24-bit size, the sender's format
+// version (version.go), then that many bytes of CBOR.
+// The first packet is a hello. After it,
 //
 //   - a control connection carries protocol.Message packets. An empty message
 //     is a ping, which the receiver echoes;
 //   - a stream carries protocol.Ack packets up and delivery packets down. A
 //     delivery is followed by its frames, exactly as they are in the log.
 const (
-	wireVersion = 1
 	// maxPacketSize leaves room for a GTID set of about 100,000 epochs.
 	maxPacketSize = 4 << 20
 	sizeFieldSize = 4
@@ -37,7 +38,6 @@ const (
 
 // identity must be as the receiver expects it, or it drops the connection (T3).
 type identity struct {
-	Version   int
 	ClusterID string
 	Shard     int
 	From, To  string
@@ -45,6 +45,9 @@ type identity struct {
 
 type hello struct {
 	identity
+	// Version is the sender's format version. The first release accepts only 1.
+	Version shard.FormatVersion
+	Build   shard.Build
 	// Subscription is nil on a control connection.
 	Subscription *protocol.Subscription
 }
@@ -70,6 +73,9 @@ type connection struct {
 	reader    *bufio.Reader
 	input     []byte
 	output    bytes.Buffer
+	// format is nil until the hello is sent or accepted. receivedVersion is the highest adopted.
+	format          Format
+	receivedVersion shard.FormatVersion
 	// onRead, if set, is called after each read of the socket.
 	onRead func()
 }
@@ -96,7 +102,10 @@ func (c *connection) readPacket(packet any) error {
 	if _, err := io.ReadFull(c.reader, c.input); err != nil {
 		return err
 	}
-	size := binary.LittleEndian.Uint32(c.input)
+	size, err := c.decodeSize(binary.LittleEndian.Uint32(c.input))
+	if err != nil {
+		return err
+	}
 	if size > maxPacketSize {
 		return fmt.Errorf("packet size=%d exceeds max_packet_size=%d", size, maxPacketSize)
 	}
@@ -129,7 +138,7 @@ func (c *connection) writePacket(packet any, frames []frame.Frame) error {
 	if err := encoding.MarshalToBuffer(packet, &c.output); err != nil {
 		return err
 	}
-	binary.LittleEndian.PutUint32(c.output.Bytes(), uint32(c.output.Len()-sizeFieldSize))
+	binary.LittleEndian.PutUint32(c.output.Bytes(), c.encodeSize(c.output.Len()-sizeFieldSize))
 	for _, f := range frames {
 		if c.output.Len()+len(f) > maxCoalescedSize {
 			if err := c.flush(); err != nil {

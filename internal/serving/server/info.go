@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 )
 
 // compatibleVersion is the Redis version that clients are told, and choose features by.
@@ -36,7 +37,9 @@ func runInfo(c *connection, operands [][]byte) {
 	progress, applied := s.executor.Progress(), s.options.Engine.Applied().History.Last()
 	sections := []struct{ name, lines string }{
 		{"Server", formatLines("redis_version", compatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
-			"process_id", os.Getpid(), "uptime_in_seconds", int(s.clock.getUptime().Seconds()), "node_id", s.options.NodeID)},
+			"process_id", os.Getpid(), "uptime_in_seconds", int(s.clock.getUptime().Seconds()), "node_id", s.options.NodeID,
+			"cascade_version", shard.CurrentBuild.Version, "max_format_version", shard.MaxFormatVersion,
+			"format_version", max(progress.FormatVersion, shard.FormatVersion1))},
 		{"Clients", formatLines("connected_clients", s.connections.count(), "maxclients", s.connections.limit.Load())},
 		{"Memory", formatLines("mem_clients_normal", s.memory.Used(), "maxmemory_clients", s.options.BufferSize)},
 		// A replica that is catching up still redirects, so clients need not wait for it.

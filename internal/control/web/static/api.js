@@ -13,6 +13,7 @@
  * @property {string} gtid_set
  * @property {string} applied_gtid
  * @property {number} lag_ms
+ * @property {string} version
  * @property {boolean} [pinned]
  * @property {boolean} [drained]
  * @property {string} [detail]
@@ -23,6 +24,8 @@
  * @property {string} primary
  * @property {string[] | null} ack_set
  * @property {string} rule
+ * @property {number} format_version
+ * @property {string} [format_detail]
  * @property {boolean} writable
  * @property {boolean} healthy
  * @property {boolean} [paused]

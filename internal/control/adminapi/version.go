@@ -1,0 +1,82 @@
+package adminapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/model/shard"
+)
+
+// processHeader holds, as URL parameters, a controller's build and start time in
+// the responses to /healthz and /readyz. The first release sends none.
+const processHeader = "Cascade-Process"
+
+// The kinds of events that concern format versions.
+const (
+	EventFormatActivated = "format_activated"
+	EventFormatHeld      = "format_held"
+	EventFormatReleased  = "format_released"
+)
+
+// ControllerStatus describes one controller's process.
+type ControllerStatus struct {
+	ID string `json:"id"`
+	// Error says why the controller did not answer. The other fields are then zero.
+	Error string `json:"error,omitempty"`
+	shard.Build
+	StartedAt time.Time `json:"started_at,omitzero"`
+}
+
+// FormatHold is the body of POST /v1/format-hold and of its response.
+type FormatHold struct {
+	// Held keeps every shard at its format version, so that processes can be rolled back.
+	Held bool `json:"held"`
+}
+
+// DescribeProcess adds this build and startedAt to the header of a probe's response.
+func DescribeProcess(header http.Header, startedAt time.Time) {
+	parameters := url.Values{"started_at": {startedAt.Format(time.RFC3339Nano)}}
+	shard.CurrentBuild.Encode(parameters)
+	header.Set(processHeader, parameters.Encode())
+}
+
+// ProbeController requests probeURL, the /healthz or /readyz of controller id.
+func ProbeController(ctx context.Context, client *http.Client, id, probeURL string) ControllerStatus {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, probeURL, nil)
+	if err != nil {
+		return ControllerStatus{ID: id, Error: err.Error()}
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return ControllerStatus{ID: id, Error: err.Error()}
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonLength)) // The status alone will do.
+	if response.StatusCode != http.StatusOK {
+		return ControllerStatus{ID: id, Error: fmt.Sprintf("%s: %s", response.Status, body)}
+	}
+	parameters, _ := url.ParseQuery(response.Header.Get(processHeader))
+	startedAt, _ := time.Parse(time.RFC3339Nano, parameters.Get("started_at"))
+	return ControllerStatus{ID: id, Build: shard.DecodeBuild(parameters), StartedAt: startedAt}
+}
+
+// SetFormatHold sets or removes the hold through the first controller that can.
+// Those of the first release cannot.
+func (c *Client) SetFormatHold(ctx context.Context, hold FormatHold) error {
+	var errs error
+	for _, base := range c.urls {
+		attemptContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := jsonhttp.Call[FormatHold](attemptContext, c.httpClient, http.MethodPost, base+"/v1/format-hold", hold)
+		if cancel(); err == nil {
+			return nil
+		}
+		errs = errors.Join(errs, err)
+	}
+	return fmt.Errorf("no controller set held=%t, which needs one that is newer than the first release: %w", hold.Held, errs)
+}

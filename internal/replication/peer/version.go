@@ -1,0 +1,62 @@
+package peer
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// packetVersionShift is the offset, in a packet's size field, of the byte that
+// holds the sender's format version. That byte is 0 in a hello and at version 1.
+// The first release takes any other value for an excessive size and disconnects.
+const packetVersionShift = 24
+
+// Format is a node's durable record of its shard's format version.
+type Format interface {
+	FormatVersion() shard.FormatVersion
+	// RaiseFormatVersion returns once the node may store data of version, or
+	// with an error if its build lacks that version.
+	RaiseFormatVersion(version shard.FormatVersion) error
+}
+
+// checkVersions returns an error unless each end supports the format version of
+// the other. A refused child is sent that error, and shows it in its status.
+func (t *Transport) checkVersions(c *connection, greeting hello) error {
+	err := cmp.Or(
+		greeting.Build.CheckFormat(fmt.Sprintf("node=%.128s", greeting.From), t.options.Format.FormatVersion()),
+		shard.CurrentBuild.CheckFormat("node="+t.options.NodeID, greeting.Version),
+	)
+	if err != nil && greeting.Subscription != nil {
+		refusal := protocol.Refusal{Reason: protocol.RefusalReason(err.Error())}
+		_ = c.writePacket(delivery{Refusal: &refusal}, nil) // The connection ends either way.
+	}
+	return err
+}
+
+// encodeSize returns the size field of a packet.
+func (c *connection) encodeSize(size int) uint32 {
+	if c.format != nil {
+		if version := c.format.FormatVersion(); version > shard.FormatVersion1 {
+			size |= int(version) << packetVersionShift
+		}
+	}
+	return uint32(size)
+}
+
+// decodeSize returns a packet's size once this node has adopted the sender's
+// format version. A node thus never stores data of a version that its data
+// directory does not declare, even if the store has not told it of the activation.
+func (c *connection) decodeSize(field uint32) (uint32, error) {
+	if c.format == nil {
+		return field, nil
+	}
+	if version := shard.FormatVersion(field >> packetVersionShift); version > c.receivedVersion {
+		if err := c.format.RaiseFormatVersion(version); err != nil {
+			return 0, err
+		}
+		c.receivedVersion = version
+	}
+	return field & (1<<packetVersionShift - 1), nil
+}

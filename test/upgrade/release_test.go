@@ -1,0 +1,142 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+const (
+	// releaseVariable names a build of the previous release. `.ci/run upgrade` sets it.
+	releaseVariable = "CASCADE_RELEASE_BINARY"
+	releaseVersion  = "first-release"
+	scenarioTimeout = 8 * time.Minute
+)
+
+// mixedCluster is a dev cluster with TLS and accounts that the previous release
+// created. Each process runs the binary that a symbolic link with its ID names.
+type mixedCluster struct {
+	*devcluster.Cluster
+	t                        *testing.T
+	ctx                      context.Context
+	release, current         string
+	directory, linkDirectory string
+}
+
+func startReleaseCluster(t *testing.T) *mixedCluster {
+	t.Parallel()
+	c := &mixedCluster{t: t, release: os.Getenv(releaseVariable), current: devtest.BuildBinary(t), directory: t.TempDir(), linkDirectory: t.TempDir()}
+	if c.release == "" {
+		t.Fatalf("%s is not set; run `.ci/run upgrade`", releaseVariable)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
+	t.Cleanup(cancel)
+	c.ctx = ctx
+	c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay")
+	file, err := config.Load(filepath.Join(c.directory, config.FileName))
+	requireNoError(t, err)
+	for _, process := range file.ListProcesses() {
+		c.installBinary(c.release, process.ID)
+	}
+	c.Cluster = devtest.Start(t, devcluster.Options{Directory: c.directory, CommandPrefix: func(process config.Process) []string {
+		return []string{"sh", "-c", `shift; exec "$0" "$@"`, filepath.Join(c.linkDirectory, process.ID)}
+	}})
+	return c
+}
+
+// installBinary takes effect at the next start of process id.
+func (c *mixedCluster) installBinary(binary, id string) {
+	link := filepath.Join(c.linkDirectory, id)
+	requireNoError(c.t, os.RemoveAll(link))
+	requireNoError(c.t, os.Symlink(binary, link))
+}
+
+func (c *mixedCluster) restartProcess(binary, id string) {
+	c.t.Helper()
+	c.installBinary(binary, id)
+	requireNoError(c.t, c.Stop(id))
+	requireNoError(c.t, c.StartProcesses(id))
+}
+
+func (c *mixedCluster) buildCommand(binary string, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(c.ctx, binary, append(arguments, "--dir", c.directory)...)
+}
+
+func (c *mixedCluster) runCommand(binary string, arguments ...string) string {
+	c.t.Helper()
+	output, err := c.buildCommand(binary, arguments...).CombinedOutput()
+	if err != nil {
+		c.t.Fatalf("%s %v: %v\n%s", binary, arguments, err, output)
+	}
+	return string(output)
+}
+
+// expectFailure runs a command that must fail with expected in its output.
+func (c *mixedCluster) expectFailure(expected, binary string, arguments ...string) {
+	c.t.Helper()
+	if output, err := c.buildCommand(binary, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		c.t.Fatalf("%s %v gave error %v, expected %q in:\n%s", binary, arguments, err, expected, output)
+	}
+}
+
+// rollOut moves processes to binary with `cascade rolling-restart`.
+func (c *mixedCluster) rollOut(binary string, flags ...string) {
+	c.t.Helper()
+	script := fmt.Sprintf(`for id in $CASCADE_IDS; do
+		ln -sf %q %q/$id
+		for action in stop start; do %q dev fault --dir %q $action $id; done
+	done`, binary, c.linkDirectory, c.current, c.directory)
+	startedAt := time.Now()
+	c.runCommand(c.current, append([]string{"rolling-restart", "--timeout", "1m", "--exec", script}, flags...)...)
+	c.t.Logf("rolling-restart %v to is_release=%t took %v", flags, binary == c.release, time.Since(startedAt))
+}
+
+func (c *mixedCluster) waitForShard(isExpected func(adminapi.ShardStatus) bool) adminapi.ShardStatus {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+	defer cancel()
+	status, err := c.WaitForShard(ctx, 0, isExpected)
+	if err != nil {
+		c.t.Fatalf("%v; format_version=%d format_detail=%q", err, status.FormatVersion, status.FormatDetail)
+	}
+	return status
+}
+
+// waitForDelay waits until status gives reason for keeping format version 1.
+func (c *mixedCluster) waitForDelay(reason string) adminapi.ShardStatus {
+	c.t.Helper()
+	return c.waitForShard(func(status adminapi.ShardStatus) bool {
+		return status.Healthy && status.FormatVersion == shard.FormatVersion1 && strings.Contains(status.FormatDetail, reason)
+	})
+}
+
+func (c *mixedCluster) waitForActivation() {
+	c.t.Helper()
+	c.waitForShard(func(status adminapi.ShardStatus) bool {
+		return status.Healthy && status.FormatVersion == shard.MaxFormatVersion
+	})
+}
+
+// failOver kills the primary, waits for a successor, and starts the old primary again.
+func (c *mixedCluster) failOver() {
+	c.t.Helper()
+	isHealthy := func(status adminapi.ShardStatus) bool { return status.Healthy }
+	old := c.waitForShard(isHealthy)
+	requireNoError(c.t, c.Kill(old.Primary))
+	c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Writable && status.Primary != old.Primary })
+	requireNoError(c.t, c.StartProcesses(old.Primary))
+	c.waitForShard(isHealthy)
+}
