@@ -239,7 +239,7 @@ func (l *Log) Append(f frame.Frame) error {
 // ErrPurged if the history has that GTID but the hash is no longer known. It
 // reads the disk for a position before the in-memory tail.
 func (l *Log) Contains(position gtid.Position) (bool, error) {
-	if !l.History().Contains(position.GTID) {
+	if !l.History().MayContain(position.GTID) {
 		return false, nil
 	}
 	if position.Sequence == 0 {

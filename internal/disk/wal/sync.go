@@ -35,7 +35,7 @@ func (l *Log) Truncate(sequence gtid.Sequence) error {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
 	end := cursor.Position()
-	base := gtid.Checkpoint{History: l.History().Prefix(end.Sequence), Hash: end.Hash, Configuration: l.revertConfiguration(end.Sequence)}
+	base := gtid.Checkpoint{History: l.History().Truncate(end.GTID), Hash: end.Hash, Configuration: l.revertConfiguration(end.Sequence)}
 	if err := l.saveDiscard(base, cursor); err != nil {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
@@ -59,7 +59,7 @@ func (l *Log) Reset(checkpoint gtid.Checkpoint) error {
 // have different histories.
 func (l *Log) Align(applied gtid.Checkpoint) error {
 	position, last := applied.Position(), l.Last()
-	if last.Sequence < position.Sequence && applied.History.Contains(last.GTID) {
+	if last.Sequence < position.Sequence && applied.History.MayContain(last.GTID) {
 		return l.Reset(applied)
 	}
 	if base := l.Base(); position.Sequence < base {
