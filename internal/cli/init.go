@@ -27,7 +27,7 @@ var (
 )
 
 // layoutFlagNames are the flags that apply only while the cluster file does not exist.
-var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "base-port", "data-dir"}
+var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "base-port", "data-dir", "by-host"}
 
 type initFlags struct {
 	directory                            string
@@ -50,7 +50,7 @@ passwords go to DIRECTORY/passwords. It then issues every certificate that is
 missing, lacks an address or expires within 90 days.
 
 A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
-		Example: `  cascade init --dir payments --shards 4 --data-dir /var/lib/cascade \
+		Example: `  cascade init --dir payments --shards 4 --by-host --data-dir /var/lib/cascade \
     --voter home/a/db1,home/b/db2,home/c/db3,home/a/db4,home/b/db5 \
     --relay east/east-a/relay1 --reader east/east-a/read1,east/east-b/read2 \
     --controller home/a/control1,home/b/control2,home/c/control3`,
@@ -64,8 +64,9 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	flags.StringSliceVar(&f.relays, "relay", nil, "`machines` for relays")
 	flags.StringSliceVar(&f.readers, "reader", nil, "`machines` for readers")
 	flags.StringSliceVar(&f.controllers, "controller", nil, "`machines` for controllers")
-	flags.IntVar(&f.layout.BasePort, "base-port", 7000, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
+	flags.IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
 	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
+	flags.BoolVar(&f.layout.IsByHost, "by-host", false, "write one entry for each machine, not one for each node")
 	flags.BoolVar(&f.renewAll, "renew", false, "replace all certificates except the authority's")
 	_ = command.MarkFlagRequired("dir")
 	return command

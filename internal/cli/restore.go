@@ -55,7 +55,7 @@ func newRestoreCommand() *cobra.Command {
 Every file and frame is verified, and existing data is never overwritten. A shard
 without a target is restored to the end of its archive.
 
-Then start the cluster and run "cascade recover-store". Relays and readers take
+Then start the cluster and run "cascade recover-store --accept-data-loss". Relays and readers take
 snapshots from the voters.`,
 		Example: `  cascade restore --from /mnt/backups --dir restored --before 0:3:81234
   cascade restore --from s3://backups/cascade --dir /etc/cascade --node s0-v1 --time 2027-01-08T04:30:00Z`,
@@ -97,7 +97,7 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 		}
 	}
 	if !f.isDryRun {
-		fmt.Fprintln(output, "Once every voter is restored, start the cluster and run: cascade recover-store --dir", f.directory)
+		fmt.Fprintln(output, "Once every voter is restored, start the cluster and run: cascade recover-store --accept-data-loss --dir", f.directory)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	nodeapi.Register(mux, n)
 	mux.HandleFunc("/v1/snapshot/", n.serveDonor)
 	mux.HandleFunc("/v1/log", n.serveDonor)
+	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
 	mux.Handle("GET /metrics", n.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", n.serveReadiness)

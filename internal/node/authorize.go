@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 )
 
 // callerRole is what a certificate's identity is to this node.
@@ -31,7 +32,7 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
 		return []callerRole{callerMember, callerBackup, callerAdmin}
-	case path == "/metrics", strings.HasPrefix(path, "/debug/"):
+	case path == nodeapi.ExcludedPath, path == "/metrics", strings.HasPrefix(path, "/debug/"):
 		return []callerRole{callerAdmin}
 	}
 	return []callerRole{callerController}

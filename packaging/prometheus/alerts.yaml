@@ -94,8 +94,21 @@ groups:
         annotations:
           summary: "The filters on {{ $labels.instance }} do not fit in memory, so payments read the disk. Raise memory_budget."
 
+      - alert: CascadeStoreFillingUp
+        expr: etcd_mvcc_db_total_size_in_bytes / etcd_server_quota_backend_bytes > 0.7 and on (instance) cascade_controller_store_reachable
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store on {{ $labels.instance }} has used {{ $value | humanizePercentage }} of its quota. When it is full, operators' commands fail."
+
+      - alert: CascadeAuthorityExpiring
+        expr: min(cascade_node_authority_expiry_timestamp_seconds or cascade_controller_authority_expiry_timestamp_seconds) - time() < 180 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster's certificate authority expires within 180 days, and every certificate with it. Replace the authority."
+
       - alert: CascadeCertificateExpiring
-        expr: cascade_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: (cascade_node_certificate_expiry_timestamp_seconds or cascade_controller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `cascade init` and copy the new files."

@@ -28,3 +28,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeStoreUnavailable"}', value: 1}
           - {labels: '{alertname="CascadeErrantNode"}', value: 1}
+
+  - name: a controller's certificates and quota are watched, and an unrelated etcd is not
+    interval: 1m
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x10}
+      - {series: 'cascade_controller_certificate_expiry_timestamp_seconds{instance="c1"}', values: 86400x10}
+      - {series: 'cascade_controller_authority_expiry_timestamp_seconds{instance="c1"}', values: 8640000x10}
+      - {series: 'cascade_node_certificate_expiry_timestamp_seconds{instance="n1"}', values: 8640000x10}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{instance="c1"}', values: 80x10}
+      - {series: 'etcd_server_quota_backend_bytes{instance="c1"}', values: 100x10}
+      - {series: 'etcd_mvcc_db_total_size_in_bytes{instance="other"}', values: 90x10}
+      - {series: 'etcd_server_quota_backend_bytes{instance="other"}', values: 100x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~".*(Expiring|StoreFillingUp)"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CascadeStoreFillingUp", instance="c1"}', value: 1}
+          - {labels: '{alertname="CascadeCertificateExpiring", instance="c1"}', value: 1}
+          - {labels: '{alertname="CascadeAuthorityExpiring"}', value: 1}

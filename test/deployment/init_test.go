@@ -3,6 +3,7 @@ package deployment_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,5 +58,20 @@ func TestInitRefusesMisleadingPlacement(t *testing.T) {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 			t.Errorf("the refused command left files=%v", entries)
 		}
+	}
+}
+
+func TestInitIssuesWhileTwoAuthoritiesAreTrusted(t *testing.T) {
+	directory, other := t.TempDir(), t.TempDir()
+	readAuthority := func(directory string) []byte {
+		expectSuccess(t, "", "init", "--dir", directory)
+		contents, err := os.ReadFile(filepath.Join(directory, "tls", "ca.crt"))
+		requireNoError(t, err)
+		return contents
+	}
+	current, replaced := readAuthority(directory), readAuthority(other)
+	for _, bundle := range [][]byte{slices.Concat(current, replaced), slices.Concat(replaced, current)} {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "tls", "ca.crt"), bundle, 0o600))
+		expectSuccess(t, "issued 10 certificates", "init", "--dir", directory, "--renew")
 	}
 }

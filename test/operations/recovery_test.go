@@ -3,9 +3,11 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/cascade/client"
@@ -171,6 +173,42 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 	// Moving back is routine.
 	h.run("set-role s0-voter1 s0-voter2 s0-voter3 voter")
 	h.run("switchover 0 --to s0-voter1")
+}
+
+// Each old voter holds another part of the lost writes, as errant or as discarded transactions.
+func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
+	t.Parallel()
+	const lostCount = 40
+	h := startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml"), IsSecure: true})
+	connected := h.connect()
+	h.run("verify")
+	laggingVoter := slices.DeleteFunc(h.getShard(0).AckSet, func(id string) bool { return id == h.getShard(0).Primary })[0]
+	h.check(h.Partition([]string{"home"}, nil))
+	for index := range lostCount {
+		if index == lostCount/2 {
+			h.check(h.Kill(laggingVoter))
+		}
+		reply, _ := connected.Write(h.ctx, "SET", fmt.Sprintf("lost:%d", index), "1", "NX")
+		h.check(reply.Error())
+	}
+	h.check(h.Kill("home"))
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
+	h.run("force-failover 0 --accept-data-loss")
+	h.expectRefusal("inspect --shard 0", "the list may be incomplete")
+
+	h.check(h.Heal())
+	h.check(h.StartProcesses("home"))
+	var output string
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		var err error
+		output, err = h.try("inspect --shard 0")
+		return err == nil
+	})
+	for index := range lostCount {
+		if count := strings.Count(output, fmt.Sprintf(`"lost:%d"`, index)); count != 1 {
+			t.Errorf("write %d is listed %d times; expected once", index, count)
+		}
+	}
 }
 
 func TestForcedFailoverWithoutStore(t *testing.T) {

@@ -44,11 +44,31 @@ func OpenAuthority(tlsDirectory, clusterID string) (*Authority, error) {
 			return nil, fmt.Errorf("create certificate authority in %s: %w", tlsDirectory, err)
 		}
 	}
-	signer, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	signer, err := loadSigner(files)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority from %s: %w", tlsDirectory, err)
 	}
 	return &Authority{tlsDirectory, signer}, nil
+}
+
+// loadSigner returns the authority's key with its certificate. While the authority
+// is being replaced, the file holds another one's too, in either order.
+func loadSigner(files Files) (signer tls.Certificate, err error) {
+	certificates, certificateErr := readAuthorities(files.Certificate)
+	key, keyErr := os.ReadFile(files.Key)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return signer, err
+	}
+	for _, certificate := range certificates {
+		if signer, err = tls.X509KeyPair(encodeCertificate(certificate.Raw), key); err == nil {
+			break
+		}
+	}
+	return signer, err
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
 // Issue writes a new key and certificate for identity, valid for the given host
@@ -111,5 +131,5 @@ func writeCertificate(files Files, template *x509.Certificate, signer *tls.Certi
 	if err := os.WriteFile(files.Key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(files.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644)
+	return os.WriteFile(files.Certificate, encodeCertificate(certificateDER), 0o644)
 }

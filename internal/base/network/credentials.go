@@ -3,10 +3,12 @@ package network
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -36,22 +38,41 @@ func NewFiles(tlsDirectory, identity string) Files {
 	}
 }
 
-// LoadAuthorities reads the trusted certificates in the PEM file at path.
-func LoadAuthorities(path string) (*x509.CertPool, error) {
+// readAuthorities returns the certificates in the PEM file at path, at least one.
+func readAuthorities(path string) (certificates []*x509.Certificate, err error) {
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(contents) {
+	for block, rest := pem.Decode(contents); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	if len(certificates) == 0 {
 		return nil, fmt.Errorf("load certificate authority: %s holds no PEM certificate", path)
 	}
-	return authorities, nil
+	return certificates, nil
+}
+
+// LoadAuthorities reads the trusted certificates in the PEM file at path.
+func LoadAuthorities(path string) (*x509.CertPool, error) {
+	certificates, err := readAuthorities(path)
+	return newPool(certificates), err
+}
+
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }
 
 type credentials struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      Expiry
 }
 
 // fileVersion changes whenever a file is rewritten.
@@ -108,7 +129,7 @@ func (f Files) readVersions() (versions [3]fileVersion) {
 }
 
 func (f Files) parse() (*credentials, error) {
-	authorities, err := LoadAuthorities(f.Authority)
+	authorities, err := readAuthorities(f.Authority)
 	if err != nil {
 		return nil, err
 	}
@@ -120,5 +141,12 @@ func (f Files) parse() (*credentials, error) {
 	if name := certificate.Leaf.Subject.CommonName; name != identity {
 		return nil, fmt.Errorf("certificate=%s has common_name=%q; expected %q, from which other processes derive its permissions", f.Certificate, name, identity)
 	}
-	return &credentials{certificate, authorities}, nil
+	// The issuer is not in the file if the certificate comes with an intermediate one.
+	issuer := slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	for _, authority := range authorities {
+		if certificate.Leaf.CheckSignatureFrom(authority) == nil {
+			issuer = authority
+		}
+	}
+	return &credentials{certificate, newPool(authorities), Expiry{certificate.Leaf.NotAfter, issuer.NotAfter}}, nil
 }

@@ -174,12 +174,15 @@ func (n *Network) NewClientTLS(serverIdentities ...string) *tls.Config {
 	}
 }
 
-// GetCertificateExpiry returns the end of the current certificate's validity, and false without TLS.
-func (n *Network) GetCertificateExpiry() (time.Time, bool) {
+// Expiry holds the ends of the validity of a process's certificate and of its authority's.
+type Expiry struct{ Certificate, Authority time.Time }
+
+// GetExpiry returns the expiry of the current certificate, and false without TLS.
+func (n *Network) GetExpiry() (Expiry, bool) {
 	if n.credentials == nil {
-		return time.Time{}, false
+		return Expiry{}, false
 	}
-	return n.credentials.load().certificate.Leaf.NotAfter, true
+	return n.credentials.load().expiry, true
 }
 
 // TLSFiles returns the paths that the embedded etcd member needs, and false without TLS.

@@ -23,6 +23,10 @@ const (
 	KindAddNode       Kind = "add_node"       // Node
 	KindRemoveNode    Kind = "remove_node"    // Nodes
 	KindReplaceNode   Kind = "replace_node"   // Nodes (the old one), Node (the new one)
+	KindAddHost       Kind = "add_host"       // Members
+	KindRemoveHost    Kind = "remove_host"    // Host
+	KindReplaceHost   Kind = "replace_host"   // Host (the old one), Members
+	KindReaddress     Kind = "readdress"      // Members
 	KindSetRole       Kind = "set_role"       // Nodes, Role
 	KindSetRule       Kind = "set_rule"       // Shard, Rule
 	KindPause         Kind = "pause"          // Shard
@@ -61,6 +65,9 @@ type Request struct {
 	Node   *metadata.NodeSpec `json:"node,omitempty"`
 	Role   shard.Role         `json:"role,omitempty"`
 	Rule   durability.Rule    `json:"rule,omitempty"`
+	// Host is a machine whose nodes leave, and Members are nodes that join or move.
+	Host    string              `json:"host,omitempty"`
+	Members []metadata.NodeSpec `json:"members,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,9 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
+
+// MaxMemberCount is the limit on Request.Members. An operation is one value in the store.
+const MaxMemberCount = 2000
 
 const (
 	maxReasonLength = 500
@@ -41,6 +45,10 @@ var kindSpecs = map[Kind]kindSpec{
 	KindAddNode:       {[]string{"node"}, nil, longTimeout},
 	KindRemoveNode:    {[]string{"nodes"}, nil, fleetTimeout},
 	KindReplaceNode:   {[]string{"nodes", "node"}, nil, longTimeout},
+	KindAddHost:       {[]string{"members"}, nil, maxTimeout},
+	KindRemoveHost:    {[]string{"host"}, nil, fleetTimeout},
+	KindReplaceHost:   {[]string{"host", "members"}, nil, maxTimeout},
+	KindReaddress:     {[]string{"members"}, nil, shortTimeout},
 	KindSetRole:       {[]string{"nodes", "role"}, nil, fleetTimeout},
 	KindSetRule:       {[]string{"shard", "rule"}, nil, shortTimeout},
 	KindPause:         {[]string{"shard"}, nil, shortTimeout},
@@ -62,11 +70,29 @@ func (r Request) listFields() []field {
 		{"target", r.Target != "", func() any { return r.Target }},
 		{"nodes", len(r.Nodes) > 0, func() any { return strings.Join(r.Nodes, ",") }},
 		{"node", r.Node != nil, func() any { return r.Node.ID }},
+		{"host", r.Host != "", func() any { return r.Host }},
+		{"members", len(r.Members) > 0, func() any { return fmt.Sprintf("%d on %s", len(r.Members), strings.Join(r.listMemberHosts(), ",")) }},
 		{"to", r.To != "", func() any { return r.To }},
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
 	}
+}
+
+// ListMembers returns the nodes that the request adds or moves.
+func (r Request) ListMembers() []metadata.NodeSpec {
+	if r.Node != nil {
+		return []metadata.NodeSpec{*r.Node}
+	}
+	return r.Members
+}
+
+func (r Request) listMemberHosts() (hosts []string) {
+	for _, member := range r.Members {
+		hosts = append(hosts, member.Host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // String returns the kind and the fields that are set, such as "drain target=zone-a".
@@ -100,6 +126,10 @@ func (r Request) Validate() error {
 		return fmt.Errorf("reason has length=%d: expected at most %d", len(r.Reason), maxReasonLength)
 	case r.TimeoutMs < 0 || r.TimeoutMs > maxTimeout.Milliseconds():
 		return fmt.Errorf("timeout_ms=%d: expected 0 to %d", r.TimeoutMs, maxTimeout.Milliseconds())
+	case len(r.Members) > MaxMemberCount:
+		return fmt.Errorf("members has length=%d: expected at most %d", len(r.Members), MaxMemberCount)
+	case r.Host != "" && slices.Contains(r.listMemberHosts(), r.Host):
+		return fmt.Errorf("host=%.64q cannot replace itself; start its nodes with empty data directories instead", r.Host)
 	case r.Kind == KindReplaceNode && r.Node != nil && (len(r.Nodes) != 1 || r.Nodes[0] == r.Node.ID):
 		return fmt.Errorf("nodes=%v: expected one node other than its replacement node=%s", r.Nodes, r.Node.ID)
 	}
@@ -119,8 +149,8 @@ func (r Request) Validate() error {
 	if r.Rule != "" {
 		_, err = durability.ParseRule(string(r.Rule))
 	}
-	if r.Node != nil {
-		err = checkNode(*r.Node)
+	for _, member := range r.ListMembers() {
+		err = cmp.Or(err, checkNode(member))
 	}
 	return err
 }

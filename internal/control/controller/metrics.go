@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/release"
 	"example.com/cascade/internal/control/planner"
 )
@@ -83,6 +84,13 @@ func newMetrics(c *controller) *metrics {
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "build_info", Help: "1, labelled with the controller's version.", ConstLabels: prometheus.Labels{"version": release.GetVersion()},
 	}).Set(1)
+	if _, hasTLS := c.Network.GetExpiry(); hasTLS {
+		getExpiry := func() network.Expiry { expiry, _ := c.Network.GetExpiry(); return expiry }
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "certificate_expiry_timestamp_seconds", Help: "End of the validity of the controller's certificate."},
+			func() float64 { return float64(getExpiry().Certificate.Unix()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "authority_expiry_timestamp_seconds", Help: "End of the validity of the authority that issued it."},
+			func() float64 { return float64(getExpiry().Authority.Unix()) })
+	}
 	for _, metric := range shardMetrics {
 		options := prometheus.GaugeOpts{Name: "shard_" + metric.name, Help: metric.help}
 		m.shardGauges = append(m.shardGauges, factory.NewGaugeVec(options, []string{"shard"}))

@@ -103,7 +103,9 @@ func (e *execution) runSteps(ctx context.Context) {
 	stepContext, cancel := context.WithDeadline(ctx, e.startedAt.Add(e.request.GetTimeout()))
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentSteps)
+	if e.request.Kind != adminapi.KindReaddress { // Its shards may all be down until their steps start.
+		group.SetLimit(maxConcurrentSteps)
+	}
 	for index, step := range slices.Clone(e.steps) {
 		if step.State == adminapi.StateSucceeded || step.State == adminapi.StateFailed {
 			continue

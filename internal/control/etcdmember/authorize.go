@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,18 +30,18 @@ var errControllersOnly = errors.New("may only use transactions and watches")
 type authorizer struct {
 	controllerIDs []string
 	policy        *metadata.AccessPolicy
-	// server is nil until the member has started.
-	server atomic.Pointer[etcdserver.EtcdServer]
+	// getServer returns nil while the member is stopped.
+	getServer func() *etcdserver.EtcdServer
 }
 
-func newAuthorizer(cluster *config.Cluster) *authorizer {
-	a := &authorizer{controllerIDs: cluster.ListControllerIDs()}
+func newAuthorizer(cluster *config.Cluster, getServer func() *etcdserver.EtcdServer) *authorizer {
+	a := &authorizer{controllerIDs: cluster.ListControllerIDs(), getServer: getServer}
 	a.policy = metadata.NewAccessPolicy(cluster, a.readKey)
 	return a
 }
 
 func (a *authorizer) readKey(ctx context.Context, key string) (*mvccpb.KeyValue, error) {
-	server := a.server.Load()
+	server := a.getServer()
 	if server == nil {
 		return nil, errors.New("cannot be checked while the member starts")
 	}

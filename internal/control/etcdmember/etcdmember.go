@@ -8,10 +8,12 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 
 	"example.com/cascade/internal/base/network"
@@ -39,6 +41,8 @@ type Options struct {
 type Member struct {
 	options Options
 	etcd    *embed.Etcd
+	// server is etcd.Server for other goroutines, or nil while the member is stopped.
+	server atomic.Pointer[etcdserver.EtcdServer]
 }
 
 // Start starts the member. With an empty data directory it first waits for a
@@ -52,8 +56,7 @@ func Start(ctx context.Context, options Options) (*Member, error) {
 }
 
 func (m *Member) start(ctx context.Context) error {
-	access := newAuthorizer(m.options.Cluster)
-	settings, err := buildSettings(m.options, access)
+	settings, err := buildSettings(m.options, newAuthorizer(m.options.Cluster, m.server.Load))
 	if err == nil {
 		err = chooseMembership(ctx, m.options, settings)
 	}
@@ -63,14 +66,14 @@ func (m *Member) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", m.options.Self.ID, m.options.Self.DataDirectory, err)
 	}
-	access.server.Store(m.etcd.Server)
+	m.server.Store(m.etcd.Server)
 	return nil
 }
 
 // Run keeps the member in the store that most controllers have. It returns an
 // error if the member stops before ctx ends.
 func (m *Member) Run(ctx context.Context) error {
-	for ticker := time.Tick(exclusionCheckInterval); ; {
+	for ticker := time.Tick(membershipCheckInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -79,11 +82,17 @@ func (m *Member) Run(ctx context.Context) error {
 		case <-m.etcd.Server.StopNotify():
 			return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
 		case <-ticker:
-			if err := m.rejoinIfExcluded(ctx); err != nil || ctx.Err() != nil {
+			if err := m.repairMembership(ctx); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}
 	}
+}
+
+// HasLeader reports whether the member is part of a quorum.
+func (m *Member) HasLeader() bool {
+	server := m.server.Load()
+	return server != nil && server.Leader() != 0
 }
 
 // Close hands over etcd's leadership, if the member has it, and stops the
@@ -92,6 +101,7 @@ func (m *Member) Close() {
 	if m.etcd == nil {
 		return
 	}
+	m.server.Store(nil)
 	select {
 	case <-m.etcd.Server.ReadyNotify():
 	default:

@@ -71,14 +71,16 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 	}
 }
 
-// joinThrough reports false if peer does not answer or awaits this controller as
-// a founder, and otherwise tries until the member may start or ctx ends.
+func dialStore(options Options, peer config.Controller) (*grpc.ClientConn, error) {
+	return metadata.DialMember(peer.StoreClient.Address, metadata.Options{Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(peer.ID)})
+}
+
+// joinThrough reports whether peer has added this controller to its store. It
+// returns an error only if no further attempt can succeed.
 func joinThrough(ctx context.Context, options Options, peer config.Controller, settings *embed.Config) (bool, error) {
-	connection, err := metadata.DialMember(peer.StoreClient.Address, metadata.Options{
-		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(),
-	})
+	connection, err := dialStore(options, peer)
 	if err != nil {
-		return true, err
+		return false, err
 	}
 	defer connection.Close()
 	cluster := etcdserverpb.NewClusterClient(connection)
@@ -94,17 +96,14 @@ func joinThrough(ctx context.Context, options Options, peer config.Controller, s
 	}) {
 		return false, nil
 	}
-	for {
-		// etcd refuses a change until its members have been connected for 5 s.
-		if err = replaceSelf(ctx, options, cluster, settings); err == nil {
-			options.Logger.Info("joining the store as a new member", "through", peer.ID)
-			return true, nil
-		}
+	// etcd refuses a change until its members have been connected for 5 s.
+	if err := replaceSelf(ctx, options, cluster, settings); err != nil {
 		options.Logger.Warn("cannot join the store yet; retrying", "through", peer.ID, "error", err)
-		if !wakeup.Sleep(ctx, joinRetryInterval) {
-			return true, err
-		}
+		wakeup.Sleep(ctx, joinRetryInterval)
+		return false, nil
 	}
+	options.Logger.Info("joining the store as a new member", "through", peer.ID)
+	return true, nil
 }
 
 // replaceSelf removes any member with this one's name or address, and adds a new one.

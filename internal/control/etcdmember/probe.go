@@ -30,6 +30,7 @@ type listedMember struct {
 
 // peerState is another controller's answer at membersPath.
 type peerState struct {
+	config.Controller
 	// storeID is etcd's cluster ID. It is empty if the controller has no data.
 	storeID string
 	members []listedMember
@@ -67,7 +68,7 @@ func probePeer(ctx context.Context, options Options, peer config.Controller) (pe
 		return peerState{}, err
 	}
 	defer response.Body.Close()
-	state := peerState{storeID: response.Header.Get(storeIDHeader), proposedToken: response.Header.Get(tokenHeader)}
+	state := peerState{Controller: peer, storeID: response.Header.Get(storeIDHeader), proposedToken: response.Header.Get(tokenHeader)}
 	if response.StatusCode != http.StatusGone {
 		err = json.NewDecoder(io.LimitReader(response.Body, maxListingSize)).Decode(&state.members)
 	}

@@ -48,6 +48,11 @@ type NodeSpec struct {
 	Drained bool `json:"drained,omitempty"`
 }
 
+// ListAddresses returns the client, peer and admin address.
+func (n NodeSpec) ListAddresses() []string {
+	return []string{n.ClientAddress, n.PeerAddress, n.AdminAddress}
+}
+
 // Layout is the membership and the tree of one shard. It changes only by
 // compare-and-swap on Revision, which keeps the tree acyclic (T1).
 type Layout struct {

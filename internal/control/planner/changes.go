@@ -22,6 +22,7 @@ func DescribeChanges(before, after Shard) []string {
 
 		changes.addIf(!wasMember, "add %s as "+string(node.Role), node.ID)
 		changes.addIf(wasMember && node.Role != old.Role, "change %s to "+string(node.Role), node.ID)
+		changes.addIf(wasMember && (node.Host != old.Host || !slices.Equal(node.ListAddresses(), old.ListAddresses())), "readdress %s", node.ID)
 		changes.addIf(node.Drained && !old.Drained, "drain %s", node.ID)
 		changes.addIf(!node.Drained && old.Drained, "undrain %s", node.ID)
 		changes.addIf(before.isInAckSet(node.ID) && !after.isInAckSet(node.ID), "remove %s from the ack set", node.ID)

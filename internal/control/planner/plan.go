@@ -18,15 +18,13 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 	for id, shard := range fleet {
 		for _, node := range shard.Layout.Nodes {
 			shardsByNode[node.ID] = id
-			if slices.Contains(request.Nodes, node.ID) || request.Target != "" && matchTarget(request.Target)(node) {
+			if matchNamed(request)(node) || request.Target != "" && matchTarget(request.Target)(node) {
 				selected[id] = true
 			}
-			if request.Node != nil {
-				if err := checkDistinct(*request.Node, node); err != nil {
-					return nil, err
-				}
-			}
 		}
+	}
+	if request.Host != "" && len(selected) == 0 {
+		return nil, fmt.Errorf("the cluster has no node on host=%q", request.Host)
 	}
 	for _, id := range request.Nodes {
 		shard, found := shardsByNode[id]
@@ -39,13 +37,18 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 		}
 	}
 	switch {
-	case request.Node != nil:
-		selected[request.Node.Shard] = true
+	case len(request.ListMembers()) > 0:
+		if err := checkMembers(request.ListMembers(), fleet); err != nil {
+			return nil, err
+		}
+		for _, member := range request.ListMembers() {
+			selected[member.Shard] = true
+		}
 	case request.Shard != nil:
 		selected[*request.Shard] = true
 	case request.Target != "" && len(selected) == 0:
 		return nil, fmt.Errorf("the cluster has no host, zone, region or node named target=%q", request.Target)
-	case request.Target == "" && len(request.Nodes) == 0:
+	case request.Target == "" && request.Host == "" && len(request.Nodes) == 0:
 		return slices.Sorted(maps.Keys(fleet)), nil
 	}
 	for id := range selected {
@@ -54,21 +57,6 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 		}
 	}
 	return slices.Sorted(maps.Keys(selected)), nil
-}
-
-func checkDistinct(added, existing metadata.NodeSpec) error {
-	if added.ID == existing.ID {
-		if added.Shard != existing.Shard {
-			return fmt.Errorf("node=%s already exists in shard=%d", added.ID, existing.Shard)
-		}
-		return nil
-	}
-	for _, address := range []string{added.ClientAddress, added.PeerAddress, added.AdminAddress} {
-		if slices.Contains([]string{existing.ClientAddress, existing.PeerAddress, existing.AdminAddress}, address) {
-			return fmt.Errorf("address=%s belongs to node=%s", address, existing.ID)
-		}
-	}
-	return nil
 }
 
 // PlanSteps returns a step for each of the shards that request concerns. It

@@ -23,7 +23,7 @@ func BuildStages(request adminapi.Request, step adminapi.Step) []Stage {
 }
 
 func buildStages(request adminapi.Request, step adminapi.Step, getCost successorCost) []Stage {
-	isNamed := func(node metadata.NodeSpec) bool { return slices.Contains(request.Nodes, node.ID) }
+	isNamed := matchNamed(request)
 	switch request.Kind {
 	case adminapi.KindReparent:
 		return []Stage{buildReparent(isNamed, request.To)}
@@ -38,12 +38,14 @@ func buildStages(request adminapi.Request, step adminapi.Step, getCost successor
 			return []Stage{buildRebalance()}
 		}
 		return []Stage{buildSwitchover(step.Successor, step.Epoch, getCost), buildRebalance()}
-	case adminapi.KindAddNode:
-		return []Stage{buildAddition(*request.Node)}
-	case adminapi.KindRemoveNode:
+	case adminapi.KindAddNode, adminapi.KindAddHost:
+		return []Stage{buildAddition(request.ListMembers())}
+	case adminapi.KindRemoveNode, adminapi.KindRemoveHost:
 		return []Stage{buildDrain(isNamed, getCost), buildRemoval(isNamed)}
-	case adminapi.KindReplaceNode:
-		return []Stage{buildAddition(*request.Node), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
+	case adminapi.KindReplaceNode, adminapi.KindReplaceHost:
+		return []Stage{buildAddition(request.ListMembers()), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
+	case adminapi.KindReaddress:
+		return buildReaddress(request.Members)
 	case adminapi.KindSetRole:
 		leaving := func(node metadata.NodeSpec) bool { return isNamed(node) && request.Role != shard.RoleVoter }
 		return []Stage{{chooseSuccessor: replacePrimary(leaving, getCost)}, buildRoleChange(isNamed, request.Role)}
@@ -193,32 +195,6 @@ func buildRebalance() Stage {
 			return waitForNodes(isWorking, Shard.describePendingMove)(shard)
 		},
 	}
-}
-
-func buildAddition(added metadata.NodeSpec) Stage {
-	return Stage{
-		edit: func(shard *Shard) error {
-			existing, isMember := shard.Layout.Nodes[added.ID]
-			if existing.Drained = added.Drained; isMember && existing != added {
-				return fmt.Errorf("node=%s already exists with another role, location or address; remove it first", added.ID)
-			}
-			if !isMember {
-				shard.Layout.Nodes[added.ID] = added
-			}
-			return nil
-		},
-		describePending: waitForNodes(matchNode(added.ID), Shard.describePendingNode),
-	}
-}
-
-func buildRemoval(isSelected selector) Stage {
-	return Stage{edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
-		if !node.Drained || shard.isInAckSet(node.ID) {
-			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
-		}
-		delete(shard.Layout.Nodes, node.ID)
-		return nil
-	})}
 }
 
 func buildRoleChange(isSelected selector, role shard.Role) Stage {

@@ -33,7 +33,9 @@ type Cluster struct {
 	// When it is empty, every controller embeds an etcd member.
 	ExternalStore []string     `yaml:"external_store,omitempty"`
 	Controllers   []Controller `yaml:"controllers"`
-	Nodes         []Node       `yaml:"nodes"`
+	// Hosts is empty after Load.
+	Hosts []Host `yaml:"hosts,omitempty"`
+	Nodes []Node `yaml:"nodes,omitempty"`
 }
 
 // Settings are the tunable limits and timeouts of every node.
@@ -111,6 +113,8 @@ type Node struct {
 	Peer Endpoint `yaml:"peer"`
 	// Admin serves status, snapshots, metrics and health over HTTP.
 	Admin Endpoint `yaml:"admin"`
+	// hostKey is the key of the Host that the node came from, if any.
+	hostKey string
 }
 
 // Controller describes one controller and its embedded etcd member.

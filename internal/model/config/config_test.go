@@ -42,7 +42,7 @@ func TestLoadAppliesDefaultsAndMerges(t *testing.T) {
 		Process: Process{ID: "v2", Host: "db2", Zone: "b", Region: "home", DataDirectory: "/var/lib/cascade/v2"},
 		Role:    "voter", Client: NewEndpoint("127.0.0.1:7001"), Peer: NewEndpoint("127.0.0.1:8001"), Admin: NewEndpoint("127.0.0.1:9001"),
 	}
-	if difference := cmp.Diff(expectedNode, cluster.Nodes[1]); difference != "" {
+	if difference := cmp.Diff(expectedNode, cluster.Nodes[1], cmp.AllowUnexported(Node{})); difference != "" {
 		t.Error(difference)
 	}
 	if expected, _ := filepath.Abs("testdata/data/v1"); cluster.Nodes[0].DataDirectory != expected {
@@ -72,7 +72,7 @@ func TestCreateRoundTrips(t *testing.T) {
 		t.Fatal(err)
 	}
 	actual, err := Load(path)
-	if difference := cmp.Diff(expected, actual); difference != "" || err != nil {
+	if difference := cmp.Diff(expected, actual, cmp.AllowUnexported(Node{})); difference != "" || err != nil {
 		t.Error(err, difference)
 	}
 }
@@ -160,7 +160,7 @@ func FuzzParse(f *testing.F) {
 			t.Fatal(err)
 		}
 		actual, err := parse(FileName, encoded)
-		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" || err != nil {
+		if difference := cmp.Diff(expected, actual, cmp.AllowUnexported(Node{}), cmpopts.EquateEmpty()); difference != "" || err != nil {
 			t.Error(err, difference)
 		}
 	})

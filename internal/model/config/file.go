@@ -33,6 +33,7 @@ func parse(path string, contents []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.expandHosts()
 	for _, listener := range cluster.listListeners() {
 		if listener.endpoint.Listen == "" {
 			listener.endpoint.Listen = listener.endpoint.Address

@@ -120,7 +120,7 @@ func (c *Cluster) listListeners() []listener {
 		}
 	}
 	for index := range c.Nodes {
-		node, key := &c.Nodes[index], fmt.Sprintf("nodes[%d]", index)
+		node, key := &c.Nodes[index], c.getNodeKey(index)
 		listeners = append(listeners,
 			listener{key + ".client", &node.Process, &node.Client, missingUsers},
 			listener{key + ".peer", &node.Process, &node.Peer, ""},

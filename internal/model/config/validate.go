@@ -33,6 +33,8 @@ type validator struct {
 	path   string
 	lines  map[string]int
 	errors []error
+	// reportedKeys keeps a host's mistake from being repeated for each of its nodes.
+	reportedKeys []string
 	// firstKeys maps each value that must be unique to the key that has it.
 	firstKeys map[string]string
 }
@@ -55,7 +57,7 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 		v.checkProcess(fmt.Sprintf("controllers[%d]", index), controller.Process)
 	}
 	for index, node := range c.Nodes {
-		v.checkNode(fmt.Sprintf("nodes[%d]", index), node, c.ShardCount)
+		v.checkNode(c.getNodeKey(index), node, c.ShardCount)
 	}
 	for _, listener := range c.listListeners() {
 		v.checkEndpoint(listener.key, *listener.endpoint)
@@ -67,9 +69,10 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 }
 
 func (v *validator) check(isValid bool, key string, value any, format string, arguments ...any) {
-	if isValid || len(v.errors) == maxReportedErrors {
+	if isValid || len(v.errors) == maxReportedErrors || slices.Contains(v.reportedKeys, key) {
 		return
 	}
+	v.reportedKeys = append(v.reportedKeys, key)
 	// A missing key is reported at the line of its nearest present ancestor.
 	presentKey := key
 	for presentKey != "" && v.lines[presentKey] == 0 {

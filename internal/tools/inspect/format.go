@@ -83,5 +83,8 @@ func (s Summary) String() string {
 	for _, path := range s.ErrantLogs {
 		fmt.Fprintf(&text, "\nerrant log kept in %q", path)
 	}
+	if s.History.HasRecoveryAfter(0) {
+		fmt.Fprintf(&text, "\none node may hold only some of the transactions that a recovery lost; `cascade inspect --shard %d` lists them all", s.Shard)
+	}
 	return text.String()
 }

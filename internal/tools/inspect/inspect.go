@@ -7,17 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
-	"sort"
 
+	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
-
-const readSize = 1 << 20
 
 // Summary describes a data directory.
 type Summary struct {
@@ -44,7 +41,7 @@ type Directory struct {
 
 // Open reads a data directory, or an entry of its quarantine.
 func Open(layout datadir.Layout) (*Directory, error) {
-	log, err := openLog(layout, layout.LogPath())
+	log, err := audit.OpenLog(layout, layout.LogPath())
 	if err != nil {
 		return nil, err
 	}
@@ -62,83 +59,17 @@ func Open(layout datadir.Layout) (*Directory, error) {
 	}}, nil
 }
 
-func openLog(layout datadir.Layout, path string) (*wal.Log, error) {
-	return wal.OpenReadOnly(wal.Options{FS: layout.FS, Directory: path, VerifyAfter: math.MaxUint64})
-}
-
 // Visit calls visit with each transaction of source that matches filter, in
 // order. The transaction is valid only until visit returns.
 func (d *Directory) Visit(source Source, filter Filter, visit func(Transaction) error) error {
 	visitFrame := func(f frame.Frame) error { return visitTransactions(f, source, filter, visit) }
 	switch source {
 	case SourceLog:
-		return visitLog(d.log, max(filter.First, 1)-1, filter.getLast(), visitFrame)
+		return audit.VisitLog(d.log, max(filter.First, 1)-1, filter.getLast(), visitFrame)
 	case SourceDiscarded:
 		return wal.ReadFinalDiscards(d.layout.FS, d.layout.DiscardPath(), visitFrame)
 	case SourceErrant:
-		for _, path := range d.Summary.ErrantLogs {
-			if err := d.visitErrantLog(path, visitFrame); err != nil {
-				return fmt.Errorf("read errant log in directory=%s: %w", path, err)
-			}
-		}
-		return nil
+		return audit.VisitErrant(d.layout, d.log, visitFrame)
 	}
 	return fmt.Errorf("unknown source=%q, expected one of %v", source, Sources)
-}
-
-// visitLog visits the retained frames that have a sequence in (after, last].
-func visitLog(log *wal.Log, after, last gtid.Sequence, visit func(frame.Frame) error) error {
-	cursor, err := log.NewCursorNear(max(after, log.Base()))
-	if err != nil {
-		return err
-	}
-	defer cursor.Close()
-	for cursor.Position().Sequence < min(last, log.Last().Sequence) {
-		frames, err := cursor.Next(math.MaxUint64, readSize)
-		if err != nil {
-			return err
-		}
-		for _, f := range frames {
-			if err := visit(f); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// visitErrantLog visits the frames of a kept log from the first that provably
-// differs from the node's current log. If both logs have the same GTIDs and the
-// current one no longer has the hashes, only the last frame is known to differ.
-func (d *Directory) visitErrantLog(path string, visit func(frame.Frame) error) error {
-	errant, err := openLog(d.layout, path)
-	if err != nil || errant.Base() == errant.Last().Sequence {
-		return err
-	}
-	base, last := errant.Base(), errant.Last().Sequence
-	// The hash chain makes every frame after an errant one errant too.
-	sharedCount := sort.Search(int(last-base-1), func(index int) bool {
-		isErrant, searchErr := d.isErrant(errant, base+gtid.Sequence(index)+1)
-		err = errors.Join(err, searchErr)
-		return isErrant
-	})
-	if err != nil {
-		return err
-	}
-	return visitLog(errant, base+gtid.Sequence(sharedCount), last, visit)
-}
-
-// isErrant reports whether the current log contradicts the last frame of errant
-// that ends at or before sequence.
-func (d *Directory) isErrant(errant *wal.Log, sequence gtid.Sequence) (bool, error) {
-	cursor, err := errant.NewCursorNear(sequence)
-	if err != nil {
-		return false, err
-	}
-	defer cursor.Close()
-	isContained, err := d.log.Contains(cursor.Position())
-	if errors.Is(err, wal.ErrPurged) {
-		return false, nil
-	}
-	return !isContained, err
 }

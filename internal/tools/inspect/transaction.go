@@ -19,14 +19,17 @@ type Source string
 const (
 	// SourceLog is the replication log. A voter's last transactions may be uncommitted.
 	SourceLog Source = "log"
-	// SourceDiscarded holds unacknowledged transactions that a failover excluded.
+	// SourceDiscarded holds transactions that a failover excluded before the node
+	// applied them. Only after a forced failover can they have been acknowledged.
 	SourceDiscarded Source = "discarded"
 	// SourceErrant holds transactions that the node had applied, but that are
 	// not in the shard's history.
 	SourceErrant Source = "errant"
+	// SourceExcluded is the union of the discarded and errant transactions of a shard's nodes.
+	SourceExcluded Source = "excluded"
 )
 
-// Sources lists every source.
+// Sources lists the sources in a data directory.
 var Sources = []Source{SourceLog, SourceDiscarded, SourceErrant}
 
 var kindNames = map[frame.Kind]string{

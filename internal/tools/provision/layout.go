@@ -4,22 +4,15 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
 
-// Each kind of listener has its own range of ports above Layout.BasePort.
-const (
-	clientPortOffset     = 0
-	peerPortOffset       = 1000
-	adminPortOffset      = 2000
-	controllerPortOffset = 3000
-)
+// controllerPortOffset separates the controllers' ports from the nodes'.
+const controllerPortOffset = 3000
 
 // Machine is a host and its location.
 type Machine struct {
@@ -47,6 +40,8 @@ type Layout struct {
 	BasePort    int
 	// DataDirectory gets one subdirectory per process. Empty means "data" beside the cluster file.
 	DataDirectory string
+	// IsByHost gives the file one entry for each machine, not for each node.
+	IsByHost bool
 }
 
 // BuildCluster returns the layout as a cluster file with a new id and no security section.
@@ -54,53 +49,44 @@ func (l Layout) BuildCluster() *config.Cluster {
 	cluster := config.NewCluster()
 	cluster.ID, cluster.ShardCount = GenerateClusterID("cascade"), l.ShardCount
 
-	type portRange struct {
-		address string
-		offset  int
-	}
-	usedPortCounts := make(map[portRange]int)
-	allocate := func(machine Machine, offset int) config.Endpoint {
-		key := portRange{machine.Address, offset}
-		port := strconv.Itoa(l.BasePort + offset + usedPortCounts[key])
-		usedPortCounts[key]++
-		endpoint := config.NewEndpoint(net.JoinHostPort(machine.Address, port))
-		if net.ParseIP(machine.Address) == nil && !config.IsLoopback(endpoint.Address) {
-			// A machine often resolves its own name to a loopback address.
-			endpoint.Listen = net.JoinHostPort("0.0.0.0", port)
-		}
-		return endpoint
-	}
+	controllerPortCounts := make(map[string]int)
 	for index, machine := range l.Controllers {
-		cluster.Controllers = append(cluster.Controllers, config.Controller{
-			Process:     l.newProcess(fmt.Sprintf("c%d", index+1), machine),
-			Admin:       allocate(machine, controllerPortOffset),
-			StoreClient: allocate(machine, controllerPortOffset),
-			StorePeer:   allocate(machine, controllerPortOffset),
-		})
+		allocate := func() config.Endpoint {
+			controllerPortCounts[machine.Address]++
+			return config.NewHostEndpoint(machine.Address, l.BasePort+controllerPortOffset+controllerPortCounts[machine.Address]-1)
+		}
+		process := config.Process{ID: fmt.Sprintf("c%d", index+1), Host: machine.Name, Zone: machine.Zone, Region: machine.Region}
+		if l.DataDirectory != "" {
+			process.DataDirectory = filepath.Join(l.DataDirectory, process.ID)
+		}
+		cluster.Controllers = append(cluster.Controllers, config.Controller{Process: process, Admin: allocate(), StoreClient: allocate(), StorePeer: allocate()})
+	}
+	hosts := l.buildHosts()
+	if l.IsByHost {
+		cluster.Hosts = hosts
+		return cluster
 	}
 	for shardID := range l.ShardCount {
-		for _, role := range []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader} {
-			for index, machine := range l.Machines[role] {
-				cluster.Nodes = append(cluster.Nodes, config.Node{
-					Process: l.newProcess(fmt.Sprintf("s%d-%s%d", shardID, role, index+1), machine),
-					Shard:   shardID,
-					Role:    role,
-					Client:  allocate(machine, clientPortOffset),
-					Peer:    allocate(machine, peerPortOffset),
-					Admin:   allocate(machine, adminPortOffset),
-				})
-			}
+		for _, host := range hosts {
+			cluster.Nodes = append(cluster.Nodes, host.BuildNode(shardID))
 		}
 	}
 	return cluster
 }
 
-func (l Layout) newProcess(id string, machine Machine) config.Process {
-	process := config.Process{ID: id, Host: machine.Name, Zone: machine.Zone, Region: machine.Region}
-	if l.DataDirectory != "" {
-		process.DataDirectory = filepath.Join(l.DataDirectory, id)
+// buildHosts gives the machines that share an address consecutive ranges of ports.
+func (l Layout) buildHosts() (hosts []config.Host) {
+	usedPortCounts := make(map[string]int)
+	for _, role := range []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader} {
+		for index, machine := range l.Machines[role] {
+			hosts = append(hosts, config.Host{
+				Name: machine.Name, Zone: machine.Zone, Region: machine.Region, Role: role, NodeName: fmt.Sprintf("%s%d", role, index+1),
+				Address: machine.Address, BasePort: l.BasePort + usedPortCounts[machine.Address], DataDirectory: l.DataDirectory,
+			})
+			usedPortCounts[machine.Address] += l.ShardCount
+		}
 	}
-	return process
+	return hosts
 }
 
 // GenerateClusterID returns prefix with a random suffix.

@@ -1,0 +1,123 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
+)
+
+// checkMembers refuses members that would contradict each other or the rest of
+// fleet. They replace the nodes with the same IDs.
+func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) error {
+	shardsByID := make(map[string]int)
+	for _, member := range members {
+		if _, isRepeated := shardsByID[member.ID]; isRepeated {
+			return fmt.Errorf("node=%s is listed twice", member.ID)
+		}
+		shardsByID[member.ID] = member.Shard
+	}
+	var locations config.Locations
+	idsByAddress := make(map[string]string)
+	add := func(node metadata.NodeSpec) error {
+		for _, address := range node.ListAddresses() {
+			if owner, isTaken := idsByAddress[address]; isTaken {
+				return fmt.Errorf("address=%s belongs to node=%s", address, owner)
+			}
+			idsByAddress[address] = node.ID
+		}
+		return locations.Add(config.Process{ID: node.ID, Host: node.Host, Zone: node.Zone, Region: node.Region}, node.ListAddresses()...)
+	}
+	for _, shard := range fleet {
+		for _, node := range shard.Layout.Nodes {
+			shardID, isReplaced := shardsByID[node.ID]
+			if !isReplaced {
+				_ = add(node) // A contradiction among the others must not block its repair.
+			} else if shardID != node.Shard {
+				return fmt.Errorf("node=%s already exists in shard=%d", node.ID, node.Shard)
+			}
+		}
+	}
+	for _, member := range members {
+		if err := add(member); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// editMembers returns a stage that calls change with each of the members that
+// belong to its shard, and is complete when those that are not drained are current.
+func editMembers(members []metadata.NodeSpec, change func(shard *Shard, member metadata.NodeSpec) error) Stage {
+	isListed := func(node metadata.NodeSpec) bool {
+		return !node.Drained && slices.ContainsFunc(members, matchNode(node.ID))
+	}
+	return Stage{
+		edit: func(shard *Shard) error {
+			for _, member := range members {
+				if member.Shard != shard.ID {
+					continue
+				}
+				if err := change(shard, member); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+		describePending: waitForNodes(isListed, Shard.describePendingNode),
+	}
+}
+
+func buildAddition(members []metadata.NodeSpec) Stage {
+	return editMembers(members, func(shard *Shard, added metadata.NodeSpec) error {
+		existing, isMember := shard.Layout.Nodes[added.ID]
+		switch existing.Drained = added.Drained; {
+		case !isMember:
+			shard.Layout.Nodes[added.ID] = added
+		case existing != added:
+			return fmt.Errorf("node=%s already exists with another role, location or address; use `cascade set-role` or `cascade readdress`, or remove it first", added.ID)
+		}
+		return nil
+	})
+}
+
+// buildReaddress gives nodes the addresses and host of members, and keeps their
+// roles. It skips those that the shard does not have.
+func buildReaddress(members []metadata.NodeSpec) []Stage {
+	edit := editMembers(members, func(shard *Shard, moved metadata.NodeSpec) error {
+		node, isMember := shard.Layout.Nodes[moved.ID]
+		health, addresses := shard.Health[moved.ID], moved.ListAddresses()
+		switch {
+		case !isMember:
+			return nil
+		case node.Zone != moved.Zone || node.Region != moved.Region:
+			return fmt.Errorf("node=%s cannot move from zone=%s/%s to zone=%s/%s, since the rule has counted its copy there; use `cascade replace-host`",
+				node.ID, node.Region, node.Zone, moved.Region, moved.Zone)
+		case health.Reachable && !slices.Equal(node.ListAddresses(), addresses) && !slices.Equal(health.Status.Addresses, addresses):
+			return fmt.Errorf("node=%s still runs at its old addresses; restart it with the new cluster file first", node.ID)
+		}
+		node.Host, node.ClientAddress, node.PeerAddress, node.AdminAddress = moved.Host, moved.ClientAddress, moved.PeerAddress, moved.AdminAddress
+		shard.Layout.Nodes[node.ID] = node
+		return nil
+	})
+	return []Stage{edit, {describePending: func(shard Shard) (string, error) { return shard.DescribeOutage(), nil }}}
+}
+
+func buildRemoval(isSelected selector) Stage {
+	return Stage{edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+		if !node.Drained || shard.isInAckSet(node.ID) {
+			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
+		}
+		delete(shard.Layout.Nodes, node.ID)
+		return nil
+	})}
+}
+
+// matchNamed selects the nodes that request names by ID or by host.
+func matchNamed(request adminapi.Request) selector {
+	return func(node metadata.NodeSpec) bool {
+		return slices.Contains(request.Nodes, node.ID) || request.Host != "" && node.Host == request.Host
+	}
+}

@@ -1,0 +1,102 @@
+// Package audit reads the frames in a node's data directory: its log, and those
+// that it keeps after the shard's history has excluded them. It takes no lock
+// and changes nothing.
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+)
+
+const readSize = 1 << 20
+
+var errPurged = errors.New("earlier errant transactions were purged from the log")
+
+// OpenLog opens the log in directory for reading.
+func OpenLog(layout datadir.Layout, directory string) (*wal.Log, error) {
+	return wal.OpenReadOnly(wal.Options{FS: layout.FS, Directory: directory, VerifyAfter: math.MaxUint64})
+}
+
+// VisitLog visits the retained frames that have a sequence in (after, last].
+func VisitLog(log *wal.Log, after, last gtid.Sequence, visit func(frame.Frame) error) error {
+	cursor, err := log.NewCursorNear(max(after, log.Base()))
+	if err != nil {
+		return err
+	}
+	defer cursor.Close()
+	for cursor.Position().Sequence < min(last, log.Last().Sequence) {
+		frames, err := cursor.Next(math.MaxUint64, readSize)
+		if err != nil {
+			return err
+		}
+		for _, f := range frames {
+			if err := visit(f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// VisitErrant visits the frames of the kept errant logs that current, the node's
+// present log, does not have (T4).
+func VisitErrant(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
+	paths, err := layout.ListErrantLogs()
+	for _, path := range paths {
+		if visitErr := visitErrantLog(layout, path, current, visit); visitErr != nil {
+			err = errors.Join(err, fmt.Errorf("read errant log in directory=%s: %w", path, visitErr))
+		}
+	}
+	return err
+}
+
+// visitErrantLog visits the frames of a kept log from the first that provably
+// differs from the current log. If both logs have the same GTIDs and the
+// current one no longer has the hashes, only the last frame is known to differ.
+func visitErrantLog(layout datadir.Layout, path string, current *wal.Log, visit func(frame.Frame) error) error {
+	errant, err := OpenLog(layout, path)
+	if err != nil || errant.Base() == errant.Last().Sequence {
+		return err
+	}
+	base, last := errant.Base(), errant.Last().Sequence
+	// The hash chain makes every frame after an errant one errant too.
+	sharedCount := sort.Search(int(last-base-1), func(index int) bool {
+		isExcluded, searchErr := contradicts(current, errant, base+gtid.Sequence(index)+1)
+		err = errors.Join(err, searchErr)
+		return isExcluded
+	})
+	if err == nil {
+		err = VisitLog(errant, base+gtid.Sequence(sharedCount), last, visit)
+	}
+	switch {
+	case err != nil:
+		return err
+	case errant.Damaged():
+		return fmt.Errorf("the frames after sequence=%d are damaged", last)
+	case current.History().MaxCommonPrefix(errant.History()) < base:
+		return errPurged
+	}
+	return nil
+}
+
+// contradicts reports whether current excludes the last frame of errant that
+// ends at or before sequence.
+func contradicts(current, errant *wal.Log, sequence gtid.Sequence) (bool, error) {
+	cursor, err := errant.NewCursorNear(sequence)
+	if err != nil {
+		return false, err
+	}
+	defer cursor.Close()
+	isContained, err := current.Contains(cursor.Position())
+	if errors.Is(err, wal.ErrPurged) {
+		return false, nil
+	}
+	return !isContained, err
+}

@@ -1,0 +1,33 @@
+# What a recovery can prove
+
+## "No acknowledged write is lost"
+
+The first release said so whenever every voter answered with a log, also when every log was an old copy.
+
+| option | result |
+|---|---|
+| Trust a directory whose identity file is the original | Rejected: a block-level snapshot keeps the inode. |
+| Require that the running voters revoke the last known ack set | Rejected: without the store, a later and smaller ack set may be known only to the disks that were rolled back. |
+| Require that the restarted voters are all in one zone | Chosen. Every rule puts each write in two zones, whatever the ack set, and a process that has caught up since it started holds all that it has acknowledged. |
+
+The cost is that a recovery after a restore or a power loss needs `--accept-data-loss` although usually nothing is lost.
+Fencing restarts a replica, which would erase this evidence before a second attempt, so the node keeps it in memory.
+
+## A member of a replaced store
+
+etcd derives its cluster and member IDs from the addresses and a token, and the token was the cluster's id. A third controller
+with the old store therefore joined a new one, and the three members gave different answers to a linearizable read.
+
+Founders now agree on a random token: each proposes one, and all adopt the lowest. It is part of each founder's member name,
+where a late founder finds it. Having a late founder join as a new member instead would cost five seconds at most first starts,
+since etcd refuses a change of members for that long.
+
+Two things went wrong on the way. Closing an embedded member that has never had a quorum blocks, so it is stopped first. And a
+controller with a new address first rejoined as a new member, during which `/readyz` succeeded through the other members; a test
+then killed a second controller and stopped the store. It now updates its address in place, and readiness needs its own member.
+
+## The list of lost writes
+
+An old voter that kept running has applied the lost writes and keeps them as errant. One that restarted may not have applied
+them, and truncates them as discarded. One that lagged has only a prefix. No single directory or source is complete, so
+`inspect --shard` merges both sources from all members, and fails while one is missing.
