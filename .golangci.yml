@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [compat, faults, browser]
+  build-tags: [compat, faults, browser, upgrade]
   allow-parallel-runners: true
 
 linters:
