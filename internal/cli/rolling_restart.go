@@ -53,6 +53,7 @@ CASCADE_HOST, and CASCADE_IDS (separated by spaces) in its environment.`,
 			shell := exec.CommandContext(ctx, "sh", "-ec", *script)
 			shell.Env = append(os.Environ(), "CASCADE_KIND="+string(step.Kind), "CASCADE_HOST="+step.Host, "CASCADE_IDS="+strings.Join(step.IDs, " "))
 			shell.Stdout, shell.Stderr = command.ErrOrStderr(), command.ErrOrStderr()
+			shell.WaitDelay = time.Second
 			return shell.Run()
 		}
 		steps, err := restart.Plan(command.Context())
