@@ -1,0 +1,173 @@
+package datagram
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	initialWindowSize = 32 * maxPacketSize
+	minWindowSize     = 4 * maxPacketSize
+	// windowSlack is how far the window may grow beyond its use. It lets a live
+	// stream send a batch at once, and ride out a backoff.
+	windowSlack = 4
+	// After a backoff, the window grows by firstIncrement a round, and by incrementGain more in each further round.
+	// The increment does not depend on the window, so the shares of a link converge.
+	firstIncrement = 2 * maxPacketSize
+	incrementGain  = 1.4
+	// A congested round multiplies the window by a factor between these two.
+	minBackoff, maxBackoff = 0.5, 0.85
+	// pacingGain spreads a window over most of a round trip, so that a short queue absorbs it.
+	pacingGain = 1.1
+	// pacingQuantum is the duration of the longest burst. Timers are no more precise.
+	pacingQuantum = 2 * time.Millisecond
+
+	// The estimate of random loss covers about the last lossMemory packets.
+	initialLossRate = 0.01
+	maxLossRate     = 0.12
+	lossMemory      = 4096
+	// maxQueueDelay is the queue that counts as congestion even without loss.
+	maxQueueDelay = 100 * time.Millisecond
+	// routeMemory is the number of rounds in which a longer route becomes the norm.
+	routeMemory = 256
+	// outageTimeout is the wait for an ack after which nothing is known about the link.
+	outageTimeout = time.Second
+)
+
+// controller decides how fast a sender may send. Like TCP it keeps a window, which
+// it cuts on congestion. Unlike TCP it learns how many packets the link loses while
+// it has no queue, and takes only further losses for congestion.
+type controller struct {
+	// inFlight describes the packets after lastAck.lastNumber.
+	inFlight     []sentPacket
+	inFlightSize int
+	nextSendAt   time.Time
+	lastAck      ackTotals
+
+	// increment is what windowSize gains in a round. It at most doubles.
+	windowSize, increment   float64
+	roundTrip, minRoundTrip time.Duration
+	lossRate                float64
+	round                   round
+	// backoffRoundTrip is the round trip at the last verdict, if that was congestion.
+	backoffRoundTrip time.Duration
+	// isBacklogged is true if data waited throughout the last round.
+	isBacklogged bool
+}
+
+type sentPacket struct {
+	size   int
+	sentAt time.Time
+	// ackedSize is the receiver's total when the packet was sent.
+	ackedSize uint64
+}
+
+// round lasts until a packet that was sent in it is acknowledged.
+type round struct {
+	startedAt                  time.Time
+	startAck                   ackTotals
+	minRoundTrip, roundTripSum time.Duration
+	ackCount                   int
+	reorderDistance            uint64
+	// isDrained is true if the sender ran out of data.
+	isDrained bool
+	// isRecovery is true if the round's acks are for packets sent before a backoff.
+	isRecovery bool
+}
+
+func (r *round) addAck(roundTrip time.Duration, reorderDistance uint64) {
+	r.minRoundTrip, r.reorderDistance = min(r.minRoundTrip, roundTrip), max(r.reorderDistance, reorderDistance)
+	r.roundTripSum += roundTrip
+	r.ackCount++
+}
+
+func newController(now time.Time) controller {
+	c := controller{windowSize: initialWindowSize, increment: math.Inf(1), minRoundTrip: silenceTimeout, lossRate: initialLossRate}
+	c.startRound(now, false)
+	return c
+}
+
+func (c *controller) startRound(now time.Time, isRecovery bool) {
+	c.round = round{startedAt: now, startAck: c.lastAck, minRoundTrip: silenceTimeout, isRecovery: isRecovery}
+}
+
+// getSendTime returns when the next packet may leave, and false if it must wait for an ack.
+func (c *controller) getSendTime() (time.Time, bool) {
+	return c.nextSendAt, float64(c.inFlightSize) < c.windowSize
+}
+
+// recordSent returns the number of a packet that leaves now. isLast is true if no data waits behind it.
+func (c *controller) recordSent(now time.Time, size int, isLast bool) uint64 {
+	if earliest := now.Add(-pacingQuantum); c.nextSendAt.Before(earliest) {
+		c.nextSendAt = earliest
+	}
+	gain := pacingGain + min(c.increment/c.windowSize, 1)
+	c.nextSendAt = c.nextSendAt.Add(time.Duration(float64(size) / (gain * c.windowSize) * float64(c.roundTrip)))
+	c.inFlight, c.inFlightSize = append(c.inFlight, sentPacket{size, now, c.lastAck.size}), c.inFlightSize+size
+	c.round.isDrained = c.round.isDrained || isLast
+	return c.lastAck.lastNumber + uint64(len(c.inFlight))
+}
+
+// handleAck returns when the last packet that a covers was sent, or false if it covers no new one.
+func (c *controller) handleAck(now time.Time, a *ack) (time.Time, bool) {
+	count := a.lastNumber - c.lastAck.lastNumber
+	if count == 0 || count > uint64(len(c.inFlight)) {
+		return time.Time{}, false
+	}
+	// Earlier packets have arrived or are lost, and occupy the link no longer.
+	last := c.inFlight[count-1]
+	isOutage := now.Sub(c.inFlight[0].sentAt) > c.roundTrip+outageTimeout
+	for _, p := range c.inFlight[:count] {
+		c.inFlightSize -= p.size
+	}
+	c.inFlight = c.inFlight[count:]
+	if c.windowSize < windowSlack*float64(a.size-last.ackedSize) {
+		c.windowSize += float64(a.size-c.lastAck.size) * min(c.increment/c.windowSize, 1)
+	}
+	c.lastAck, c.roundTrip = a.ackTotals, now.Sub(last.sentAt)
+	c.minRoundTrip = min(c.minRoundTrip, c.roundTrip)
+	c.round.addAck(c.roundTrip, a.reorderDistance)
+
+	switch {
+	case isOutage:
+		c.windowSize, c.increment = initialWindowSize, math.Inf(1)
+		c.startRound(now, true)
+	case !last.sentAt.Before(c.round.startedAt):
+		c.isBacklogged = !c.round.isDrained
+		c.startRound(now, !c.round.isRecovery && c.judgeRound())
+	}
+	return last.sentAt, true
+}
+
+// judgeRound adapts the window to the round that has ended, and reports whether it was congested.
+func (c *controller) judgeRound() bool {
+	r := &c.round
+	sentCount := float64(c.lastAck.lastNumber - r.startAck.lastNumber)
+	lostCount := sentCount - float64(c.lastAck.packetCount-r.startAck.packetCount)
+	// The most that random loss explains: its mean, a margin, and three standard deviations.
+	// Packets that were overtaken may yet arrive.
+	mean := c.lossRate * sentCount
+	explainedCount := 1.25*mean + 3*math.Sqrt(mean) + 1 + float64(r.reorderDistance)
+	meanRoundTrip := r.roundTripSum / time.Duration(r.ackCount)
+	if hasQueue := meanRoundTrip > c.minRoundTrip+c.minRoundTrip/16+ackInterval; !hasQueue || lostCount < mean {
+		c.lossRate = min(max((c.lossRate*lossMemory+min(lostCount, 2*explainedCount))/(lossMemory+sentCount), 0), maxLossRate)
+	}
+
+	c.minRoundTrip += (r.minRoundTrip - c.minRoundTrip) / routeMemory
+	isDelayed := r.minRoundTrip > c.minRoundTrip+maxQueueDelay
+	if isDelayed && (r.minRoundTrip-c.backoffRoundTrip).Abs() < r.minRoundTrip/16 {
+		// The last backoff changed nothing, so the delay is the route's or of other traffic.
+		c.minRoundTrip, isDelayed = r.minRoundTrip, false
+	}
+	if lostCount <= explainedCount && !isDelayed {
+		c.increment, c.backoffRoundTrip = c.increment*incrementGain, 0
+		return false
+	}
+	backoff := min(maxBackoff, 1-lostCount/sentCount)
+	if isDelayed {
+		backoff = min(backoff, float64(c.minRoundTrip)/float64(meanRoundTrip))
+	}
+	c.windowSize = max(c.windowSize*max(backoff, minBackoff), minWindowSize)
+	c.increment, c.backoffRoundTrip = min(firstIncrement, c.windowSize/32), r.minRoundTrip
+	return true
+}

@@ -1,0 +1,268 @@
+// Package datagram provides reliable byte streams over UDP, for long links that
+// lose packets. There TCP's default congestion control takes each loss for
+// congestion, and each loss stalls the stream for a round trip. This transport
+// paces at the measured bandwidth, and restores lost packets from parity.
+//
+// Like TCP, it neither authenticates nor encrypts: run TLS over it. A connection
+// ID that only the two ends and their path know keeps others from disturbing a stream.
+package datagram
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+)
+
+const (
+	// ackInterval is the longest that an ack waits for further packets.
+	ackInterval = 4 * time.Millisecond
+	// silenceTimeout ends a connection whose peer sends nothing.
+	silenceTimeout = 20 * time.Second
+	// lingerTimeout bounds how long a closed connection keeps undelivered data.
+	lingerTimeout = 5 * time.Second
+)
+
+// Conn is one end of a stream. It implements net.Conn.
+type Conn struct {
+	id                          connectionID
+	localAddress, remoteAddress net.Addr
+	// send transmits one datagram, or loses it.
+	send    func([]byte)
+	hasWork wakeup.Signal
+	// writeMutex keeps the bytes of one Write contiguous.
+	writeMutex sync.Mutex
+
+	mutex              sync.Mutex
+	readable, writable condition
+	sender             sender
+	receiver           receiver
+	isOpening          bool
+	heardAt            time.Time
+	// ackAt is when an ack is due, and closedAt when Close was called. Either may be zero.
+	ackAt, closedAt time.Time
+	// failure is why the connection has ended.
+	failure error
+}
+
+func newConn(id connectionID, localAddress, remoteAddress net.Addr, send func([]byte)) *Conn {
+	now := time.Now()
+	c := &Conn{id: id, localAddress: localAddress, remoteAddress: remoteAddress, send: send, hasWork: wakeup.New(), sender: newSender(now), heardAt: now}
+	c.readable.L, c.writable.L = &c.mutex, &c.mutex
+	return c
+}
+
+// run sends packets until the connection ends.
+func (c *Conn) run() {
+	buffer := make([]byte, 0, maxPacketSize)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		p, retryAt := c.nextPacket(time.Now())
+		if retryAt.IsZero() {
+			if c.send(p.encode(buffer)); p.kind == kindReset {
+				return
+			}
+			continue
+		}
+		timer.Reset(time.Until(retryAt))
+		select {
+		case <-timer.C:
+		case <-c.hasWork:
+		}
+	}
+}
+
+// nextPacket returns the next packet to send, or else the time at which to ask again.
+func (c *Conn) nextPacket(now time.Time) (p packet, retryAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.heardAt) > silenceTimeout {
+		c.failLocked(syscall.ETIMEDOUT)
+	}
+	if !c.closedAt.IsZero() && (len(c.sender.segments) == 0 || now.Sub(c.closedAt) > lingerTimeout) {
+		c.failLocked(net.ErrClosed)
+	}
+	switch {
+	case c.failure != nil:
+		p.kind = kindReset
+	case !c.ackAt.IsZero() && !now.Before(c.ackAt):
+		p, c.ackAt = packet{kind: kindAck, ack: c.receiver.buildAck()}, time.Time{}
+	default:
+		if p, retryAt = c.sender.nextPacket(now); !c.ackAt.IsZero() {
+			retryAt = chooseEarlier(retryAt, c.ackAt)
+		}
+		if c.sender.getQueueLength() <= maxQueueLength/2 {
+			c.writable.Broadcast()
+		}
+	}
+	p.id, p.isOpening = c.id, c.isOpening
+	return p, retryAt
+}
+
+func (c *Conn) handlePacket(p *packet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	switch p.kind {
+	case kindHello, kindWelcome:
+		return
+	case kindReset:
+		c.failLocked(syscall.ECONNRESET)
+	case kindAck:
+		c.sender.handleAck(now, &p.ack)
+		if c.sender.getQueueLength() > 0 || len(c.sender.lostIndexes) > 0 || !c.closedAt.IsZero() {
+			c.hasWork.Notify()
+		}
+	default:
+		if c.receiver.handlePacket(p); c.receiver.readIndex < c.receiver.nextIndex {
+			c.readable.Broadcast()
+		}
+		if c.ackAt.IsZero() {
+			c.ackAt = now.Add(ackInterval)
+			c.hasWork.Notify()
+		}
+	}
+	c.heardAt, c.isOpening = now, false
+}
+
+func (c *Conn) fail(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failLocked(err)
+}
+
+func (c *Conn) failLocked(err error) {
+	if c.failure == nil {
+		c.failure = &net.OpError{Op: "stream", Net: "udp", Source: c.localAddress, Addr: c.remoteAddress, Err: err}
+		c.wakeAll()
+	}
+}
+
+func (c *Conn) wakeAll() {
+	c.readable.Broadcast()
+	c.writable.Broadcast()
+	c.hasWork.Notify()
+}
+
+// checkOpen returns why an operation that waits for a condition must end, if it must.
+func (c *Conn) checkOpen(awaited *condition) error {
+	if !c.closedAt.IsZero() {
+		return net.ErrClosed
+	}
+	if !awaited.deadline.IsZero() && time.Until(awaited.deadline) <= 0 {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// Read implements net.Conn. What arrived before a failure can still be read.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		if err := c.checkOpen(&c.readable); err != nil {
+			return 0, err
+		}
+		switch count, isEnded := c.receiver.read(buffer); {
+		case count > 0 || len(buffer) == 0:
+			return count, nil
+		case isEnded:
+			return 0, io.EOF
+		case c.failure != nil:
+			return 0, c.failure
+		}
+		c.readable.Wait()
+	}
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (count int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		if err := cmp.Or(c.checkOpen(&c.writable), c.failure); err != nil {
+			return count, err
+		}
+		if c.sender.getQueueLength() == 0 {
+			c.hasWork.Notify()
+		}
+		if count += c.sender.write(data[count:]); count == len(data) {
+			return count, nil
+		}
+		c.writable.Wait()
+	}
+}
+
+// Close returns at once. The peer reads what was written before, and then io.EOF.
+func (c *Conn) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.closedAt.IsZero() {
+		return net.ErrClosed
+	}
+	c.closedAt = time.Now()
+	c.sender.addEmptySegment()
+	c.wakeAll()
+	return nil
+}
+
+// CountPackets returns how many packets the peer has sent so far, and how many of them arrived.
+func (c *Conn) CountPackets() (sentCount, receivedCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.receiver.lastNumber, c.receiver.packetCount
+}
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return c.localAddress }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.remoteAddress }
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(deadline time.Time) error {
+	c.readable.setDeadline(deadline)
+	return c.SetWriteDeadline(deadline)
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	c.readable.setDeadline(deadline)
+	return nil
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error {
+	c.writable.setDeadline(deadline)
+	return nil
+}
+
+// condition is a sync.Cond that is also signalled at a deadline.
+type condition struct {
+	sync.Cond
+	deadline time.Time
+	timer    *time.Timer
+}
+
+func (c *condition) setDeadline(deadline time.Time) {
+	c.L.Lock()
+	defer c.L.Unlock()
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	if c.deadline = deadline; !deadline.IsZero() {
+		c.timer = time.AfterFunc(time.Until(deadline), func() {
+			c.L.Lock()
+			defer c.L.Unlock()
+			c.Broadcast()
+		})
+	}
+}

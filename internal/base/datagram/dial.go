@@ -1,0 +1,100 @@
+package datagram
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+)
+
+const (
+	// firstHelloInterval doubles with each repetition, so that a lost hello costs far less than a round trip.
+	firstHelloInterval = 5 * time.Millisecond
+	// socketBufferSize is a request. The kernel grants no more than its limit, which suffices at lower rates.
+	socketBufferSize = 4 << 20
+)
+
+// DialUDP returns a socket for Connect.
+func DialUDP(ctx context.Context, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	socket, err := dialer.DialContext(ctx, "udp", address)
+	if err == nil {
+		enlargeBuffers(socket.(*net.UDPConn))
+	}
+	return socket, err
+}
+
+func enlargeBuffers(socket *net.UDPConn) {
+	_ = socket.SetReadBuffer(socketBufferSize)
+	_ = socket.SetWriteBuffer(socketBufferSize)
+}
+
+// Connect opens a stream to the Listener at the other end of a UDP socket, in one
+// round trip. It closes socket when it fails, or when the stream has ended.
+func Connect(ctx context.Context, socket net.Conn) (*Conn, error) {
+	id, err := requestID(ctx, socket)
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	var c *Conn
+	// An unreachable port means that the peer's process is gone. Other errors are as transient as a loss.
+	handleError := func(err error) {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			c.fail(err)
+		}
+	}
+	c = newConn(id, socket.LocalAddr(), socket.RemoteAddr(), func(data []byte) {
+		_, err := socket.Write(data)
+		handleError(err)
+	})
+	c.isOpening = true
+	go func() {
+		c.run()
+		_ = socket.Close()
+	}()
+	go func() {
+		for buffer := make([]byte, maxPacketSize); ; {
+			size, err := socket.Read(buffer)
+			if handleError(err); errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if p, isValid := decodePacket(buffer[:size]); isValid && p.id == id {
+				c.handlePacket(&p)
+			}
+		}
+	}()
+	return c, nil
+}
+
+func requestID(ctx context.Context, socket net.Conn) (connectionID, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	keepSocket := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	hello := packet{kind: kindHello}
+	_, _ = rand.Read(hello.id[:nonceSize]) // It never fails.
+	go func() {
+		for interval := firstHelloInterval; ctx.Err() == nil; interval = min(2*interval, keepaliveInterval) {
+			if _, err := socket.Write(hello.encode(nil)); err != nil {
+				cancel(err)
+			}
+			wakeup.Sleep(ctx, interval)
+		}
+	}()
+	for buffer := make([]byte, maxPacketSize); ; {
+		size, err := socket.Read(buffer)
+		if err != nil {
+			cancel(err)
+			return connectionID{}, context.Cause(ctx)
+		}
+		p, isValid := decodePacket(buffer[:size])
+		if isValid && p.kind == kindWelcome && bytes.Equal(p.id[:nonceSize], hello.id[:nonceSize]) && keepSocket() {
+			return p.id, nil
+		}
+	}
+}

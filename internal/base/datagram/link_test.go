@@ -1,0 +1,237 @@
+package datagram
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	modelStep = 500 * time.Microsecond
+	megabyte  = 1e6
+	// liveRate is that of 40,000 payments a second, written every liveInterval.
+	liveRate     = 9.5 * megabyte
+	liveInterval = 4 * time.Millisecond
+	patternSize  = 99_991
+)
+
+// pattern is what every stream repeats, twice over.
+var pattern = func() []byte {
+	contents := make([]byte, patternSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(contents)
+	return bytes.Repeat(contents, 2)
+}()
+
+// linkModel runs streams through one bottleneck, in simulated time.
+type linkModel struct {
+	t                       *testing.T
+	delay, jitter, maxQueue time.Duration
+	lossRate, bandwidth     float64
+
+	random         *rand.Rand
+	now, busyUntil time.Time
+	streams        []*modelStream
+	arrivals       map[int64][]func()
+	// sentSize and overflowSize count the bytes offered to the bottleneck, and dropped by it.
+	sentSize, overflowSize float64
+}
+
+type modelStream struct {
+	sender   sender
+	receiver receiver
+	// rate is that at which data becomes available, or 0 if all of it is.
+	rate                  float64
+	startedAt, ackAt      time.Time
+	writtenSize, readSize int
+	// throughput and lags, which are beyond the link's delay, describe the last run.
+	throughput float64
+	lags       []time.Duration
+}
+
+func newLinkModel(t *testing.T, lossRate float64) *linkModel {
+	return &linkModel{
+		t: t, delay: 70 * time.Millisecond, maxQueue: 50 * time.Millisecond, lossRate: lossRate, bandwidth: 50 * megabyte,
+		random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1, 0), arrivals: map[int64][]func(){},
+	}
+}
+
+func (m *linkModel) addStream(rate float64) *modelStream {
+	m.streams = append(m.streams, &modelStream{sender: newSender(m.now), rate: rate, startedAt: m.now})
+	return m.streams[len(m.streams)-1]
+}
+
+func (m *linkModel) run(duration time.Duration) {
+	m.sentSize, m.overflowSize = 0, 0
+	for _, s := range m.streams {
+		s.throughput, s.lags = 0, nil
+	}
+	buffer := make([]byte, patternSize)
+	for end := m.now.Add(duration); m.now.Before(end); m.now = m.now.Add(modelStep) {
+		for _, deliver := range m.arrivals[m.now.UnixNano()] {
+			deliver()
+		}
+		delete(m.arrivals, m.now.UnixNano())
+		for _, index := range m.random.Perm(len(m.streams)) {
+			s := m.streams[index]
+			count, _ := s.receiver.read(buffer)
+			if !bytes.Equal(buffer[:count], pattern[s.readSize%patternSize:][:count]) {
+				m.t.Fatalf("the stream has wrong contents after offset=%d", s.readSize)
+			}
+			s.readSize, s.throughput = s.readSize+count, s.throughput+float64(count)/duration.Seconds()
+			m.writeStream(s)
+			m.sendPackets(s)
+		}
+	}
+}
+
+func (m *linkModel) writeStream(s *modelStream) {
+	size := patternSize
+	if batchSize := int(s.rate * liveInterval.Seconds()); batchSize > 0 {
+		age := m.now.Sub(s.startedAt)
+		size = min(size, int(age/liveInterval+1)*batchSize-s.writtenSize)
+		s.lags = append(s.lags, age-time.Duration(s.readSize/batchSize)*liveInterval-m.delay)
+	}
+	s.writtenSize += s.sender.write(pattern[s.writtenSize%patternSize:][:size])
+}
+
+func (m *linkModel) sendPackets(s *modelStream) {
+	if !s.ackAt.IsZero() && !m.now.Before(s.ackAt) {
+		s.ackAt = time.Time{}
+		m.transmit(packet{kind: kindAck, ack: s.receiver.buildAck()}, m.now, func(p *packet) { s.sender.handleAck(m.now, &p.ack) })
+	}
+	for p, retryAt := s.sender.nextPacket(m.now); retryAt.IsZero(); p, retryAt = s.sender.nextPacket(m.now) {
+		size, wait := float64(p.getSize()), max(m.busyUntil.Sub(m.now), 0)
+		if m.sentSize += size; wait > m.maxQueue {
+			m.overflowSize += size
+			continue
+		}
+		m.busyUntil = m.now.Add(wait + time.Duration(size/m.bandwidth*float64(time.Second)))
+		m.transmit(p, m.busyUntil, func(p *packet) {
+			if s.receiver.handlePacket(p); s.ackAt.IsZero() {
+				s.ackAt = m.now.Add(ackInterval)
+			}
+		})
+	}
+}
+
+func (m *linkModel) transmit(p packet, leavesAt time.Time, handle func(*packet)) {
+	if m.random.Float64() < m.lossRate {
+		return
+	}
+	decoded, isValid := decodePacket(p.encode(nil))
+	if !isValid {
+		m.t.Fatalf("packet=%+v does not decode", p)
+	}
+	delay := m.delay + time.Duration(m.random.Int64N(int64(m.jitter)+1))
+	key := leavesAt.Add(delay).Truncate(modelStep).UnixNano()
+	m.arrivals[key] = append(m.arrivals[key], func() { handle(&decoded) })
+}
+
+func (m *linkModel) expectBetween(name string, actual, lowest, highest float64) {
+	m.t.Helper()
+	if m.t.Logf("%s=%.3f", name, actual); actual < lowest || actual > highest {
+		m.t.Errorf("%s=%.3f; expected %g to %g", name, actual, lowest, highest)
+	}
+}
+
+func (s *modelStream) getLagP99Ms() float64 {
+	return slices.Sorted(slices.Values(s.lags))[len(s.lags)*99/100].Seconds() * 1000
+}
+
+func TestLiveStreamOutrunsRetransmission(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rate, lossRate, maxLagMs, maxOverhead float64
+		jitter                                time.Duration
+	}{
+		"0.1% loss":  {liveRate, 0.001, 15, 1.1, 0},
+		"1% loss":    {liveRate, 0.01, 15, 1.15, 0},
+		"5% loss":    {liveRate, 0.05, 15, 1.3, 0},
+		"reordering": {liveRate, 0.01, 25, 1.15, 8 * time.Millisecond},
+		"low rate":   {liveRate / 50, 0.01, 15, 2.6, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLinkModel(t, testCase.lossRate)
+			s := m.addStream(testCase.rate)
+			m.jitter = testCase.jitter
+			m.run(10 * time.Second)
+			m.run(20 * time.Second)
+			m.expectBetween("lag_p99_ms", s.getLagP99Ms(), 0, testCase.maxLagMs)
+			m.expectBetween("overhead", m.sentSize/20/s.throughput, 1, testCase.maxOverhead)
+		})
+	}
+}
+
+func TestBulkStreamFillsLinkWithoutFloodingIt(t *testing.T) {
+	for name, configure := range map[string]func(*linkModel){
+		"default":       func(*linkModel) {},
+		"1% loss":       func(m *linkModel) { m.lossRate, m.bandwidth = 0.01, 30*megabyte },
+		"5% loss":       func(m *linkModel) { m.lossRate, m.bandwidth = 0.05, 10*megabyte },
+		"shallow queue": func(m *linkModel) { m.maxQueue = 3 * time.Millisecond },
+		"deep queue":    func(m *linkModel) { m.maxQueue, m.bandwidth = 10*time.Second, 2*megabyte },
+		"slow link":     func(m *linkModel) { m.bandwidth = 0.1 * megabyte },
+		"short link":    func(m *linkModel) { m.delay = time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLinkModel(t, 0.001)
+			configure(m)
+			s := m.addStream(0)
+			m.run(4 * time.Second)
+			m.run(min(time.Duration(400*megabyte/m.bandwidth)*time.Second, time.Minute))
+			m.expectBetween("utilization", s.throughput/m.bandwidth, 0.85, 1)
+			m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.05)
+			m.expectBetween("queue_seconds", max(m.busyUntil.Sub(m.now), 0).Seconds(), 0, 0.15)
+		})
+	}
+}
+
+func TestStreamsShareLink(t *testing.T) {
+	m := newLinkModel(t, 0.001)
+	m.bandwidth = 20 * megabyte
+	live, first := m.addStream(2*megabyte), m.addStream(0)
+	m.run(5 * time.Second)
+	second := m.addStream(0)
+	m.run(10 * time.Second)
+	m.run(20 * time.Second)
+	m.expectBetween("live_lag_p99_ms", live.getLagP99Ms(), 0, 500)
+	m.expectBetween("share", second.throughput/first.throughput, 0.5, 2)
+	m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.03)
+}
+
+func TestLiveStreamKeepsUpBesideSnapshot(t *testing.T) {
+	m := newLinkModel(t, 0.001)
+	live := m.addStream(liveRate)
+	m.run(3 * time.Second)
+	for range 3 {
+		m.addStream(0)
+	}
+	m.run(20 * time.Second)
+	m.expectBetween("live_lag_p99_ms", live.getLagP99Ms(), 0, 2000)
+	m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.05)
+}
+
+func TestLiveStreamRecovers(t *testing.T) {
+	for name, impair := range map[string]func(*linkModel){
+		"outage":       func(m *linkModel) { m.lossRate = 1 },
+		"heavy loss":   func(m *linkModel) { m.lossRate = 0.4 },
+		"narrow link":  func(m *linkModel) { m.bandwidth = megabyte },
+		"longer route": func(m *linkModel) { m.delay *= 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLinkModel(t, 0.001)
+			m.delay /= 2
+			s := m.addStream(liveRate)
+			m.run(3 * time.Second)
+			impair(m)
+			m.run(3 * time.Second)
+			m.lossRate, m.bandwidth = 0.001, 50*megabyte
+			m.run(5 * time.Second)
+			m.run(time.Second)
+			m.expectBetween("lag_p99_ms", s.getLagP99Ms(), 0, 20)
+		})
+	}
+}

@@ -1,0 +1,129 @@
+package datagram
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// maxConnectionCount bounds a Listener's memory. A dialer beyond it gets no answer.
+const maxConnectionCount = 1024
+
+// Listener accepts streams on a UDP port. It implements net.Listener.
+//
+// It keeps no state for a hello, and answers with no more bytes than it got. A
+// stream starts only once the dialer has shown that it receives at its address.
+type Listener struct {
+	socket   *net.UDPConn
+	secret   []byte
+	accepted chan *Conn
+	senders  sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[connectionID]*Conn
+	isClosed    bool
+}
+
+// Listen returns a Listener on address.
+func Listen(address netip.AddrPort) (*Listener, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	enlargeBuffers(socket)
+	l := &Listener{socket: socket, secret: []byte(rand.Text()), accepted: make(chan *Conn, maxConnectionCount), connections: map[connectionID]*Conn{}}
+	go l.receivePackets()
+	return l, nil
+}
+
+func (l *Listener) receivePackets() {
+	defer close(l.accepted)
+	for buffer := make([]byte, maxPacketSize); ; {
+		size, source, err := l.socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if p, isValid := decodePacket(buffer[:max(size, 0)]); isValid {
+			l.handlePacket(&p, source)
+		}
+	}
+}
+
+func (l *Listener) handlePacket(p *packet, source netip.AddrPort) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hasRoom := !l.isClosed && max(len(l.connections), len(l.accepted)) < maxConnectionCount
+	switch c := l.connections[p.id]; {
+	case c != nil:
+		c.handlePacket(p)
+	case p.kind == kindHello && hasRoom:
+		l.send((&packet{kind: kindWelcome, id: l.computeID(p.id, source)}).encode(nil), source)
+	case p.kind == kindHello || p.kind == kindReset:
+	case p.isOpening && hasRoom && l.isIssued(p.id, source):
+		l.startConnection(p.id, source).handlePacket(p)
+	default:
+		l.send((&packet{kind: kindReset, id: p.id}).encode(nil), source)
+	}
+}
+
+// computeID completes the nonce at the start of id.
+func (l *Listener) computeID(id connectionID, source netip.AddrPort) connectionID {
+	mac := hmac.New(sha256.New, l.secret)
+	mac.Write(source.AppendTo(id[:nonceSize:nonceSize]))
+	copy(id[nonceSize:], mac.Sum(nil))
+	return id
+}
+
+func (l *Listener) isIssued(id connectionID, source netip.AddrPort) bool {
+	expected := l.computeID(id, source)
+	return hmac.Equal(id[:], expected[:])
+}
+
+func (l *Listener) startConnection(id connectionID, source netip.AddrPort) *Conn {
+	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source), func(data []byte) { l.send(data, source) })
+	l.connections[id] = c
+	l.accepted <- c
+	l.senders.Go(func() {
+		c.run()
+		// Meanwhile a delayed opening packet cannot start the stream again.
+		time.AfterFunc(time.Second, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			delete(l.connections, id)
+		})
+	})
+	return c
+}
+
+// send treats an error as the loss of the packet.
+func (l *Listener) send(data []byte, destination netip.AddrPort) {
+	_, _ = l.socket.WriteToUDPAddrPort(data, destination)
+}
+
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
+	if c, isOpen := <-l.accepted; isOpen {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// Addr implements net.Listener.
+func (l *Listener) Addr() net.Addr { return l.socket.LocalAddr() }
+
+// Close also resets the accepted streams, since they share the Listener's socket.
+func (l *Listener) Close() error {
+	l.mutex.Lock()
+	l.isClosed = true
+	for _, c := range l.connections {
+		c.fail(net.ErrClosed)
+	}
+	l.mutex.Unlock()
+	l.senders.Wait()
+	return l.socket.Close()
+}
