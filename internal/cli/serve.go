@@ -96,6 +96,7 @@ func (f *serveFlags) prepare(logger *slog.Logger) (prepared serveContext, err er
 			return prepared, err
 		}
 		options.Dial = prepared.emulation.NewDialer(prepared.cluster, process)
+		options.DialUDP = prepared.emulation.NewUDPDialer(prepared.cluster, process)
 	}
 	prepared.network, err = network.New(options)
 	return prepared, err

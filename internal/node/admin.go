@@ -82,7 +82,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			status.Status = replica.GetStatus()
 			applied := i.engine.AppliedSequence()
 			status.AppliedGTID = gtid.GTID{Epoch: status.History.EpochAt(applied), Sequence: applied}
-			status.LagMs = float64(i.getLag(status.Status)) / float64(time.Millisecond)
+			i.describeLag(&status)
 		})
 	}
 	if currentAt := n.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {

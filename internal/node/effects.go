@@ -50,8 +50,9 @@ func (e effects) Rebuild(donors []string) {
 		return urls
 	}
 	i.spawn(func(ctx context.Context) error {
+		client := i.Network.NewBulkHTTPClient(i.isInOtherRegion)
 		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
-			FS: i.FS, Directory: i.directory.StagingPath(), HTTPClient: i.Network.HTTPClient(), DonorURLs: listDonorURLs,
+			FS: i.FS, Directory: i.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs,
 			ClusterID: i.Cluster.ID, Shard: i.spec.Shard, Logger: i.Logger,
 		})
 		if err != nil {
@@ -63,6 +64,15 @@ func (e effects) Rebuild(donors []string) {
 }
 
 func (e effects) CancelRebuild() { e.i.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }
+
+func (n *node) isInOtherRegion(adminAddress string) bool {
+	for _, spec := range n.view.Load().Nodes {
+		if spec.AdminAddress == adminAddress {
+			return spec.Region != n.spec.Region
+		}
+	}
+	return false
+}
 
 func (e effects) ReadBoot() {
 	callStore(e.i, (*protocol.Replica).HandleBootView, func(ctx context.Context) (shard.BootView, error) {

@@ -59,7 +59,7 @@ type instance struct {
 
 // runInstance returns nil once ctx has ended, or the reason to stop earlier.
 func (n *node) runInstance(ctx context.Context) error {
-	peerListener, err := n.Network.Listen(n.spec.Peer.Listen)
+	peerListener, err := n.Network.ListenPeers(n.spec.Peer.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
@@ -98,7 +98,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	}
 	i.ctx, i.stop = context.WithCancelCause(ctx)
 	i.transport = peer.New(i.ctx, peer.Options{
-		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial,
+		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial, DialDistant: n.Network.DialDistant,
 		Format: n, Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
 	i.replica = protocol.New(protocol.Options{

@@ -3,11 +3,24 @@ package node
 import (
 	"time"
 
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 )
 
-// idleAfter is how long after its last frame a replica counts as idle.
-const idleAfter = time.Second
+const (
+	// idleAfter is how long after its last frame a replica counts as idle.
+	idleAfter = time.Second
+	// notableLag is the lag from which the status names a link that causes it.
+	notableLag = time.Second
+)
+
+func (i *instance) describeLag(status *nodeapi.NodeStatus) {
+	lag := i.getLag(status.Status)
+	status.LagMs = float64(lag) / float64(time.Millisecond)
+	if lag >= notableLag && status.Detail == "" {
+		status.Detail = i.transport.DescribeBottleneck(status.Parent)
+	}
+}
 
 // getLag returns how far the stored state trails the primary: the same bound, on
 // this node's monotonic clock, that decides whether a read is stale (T7).

@@ -10,11 +10,16 @@ const (
 	minWindowSize     = 4 * maxPacketSize
 	// windowSlack is how far the window may grow beyond its use. It lets a live
 	// stream send a batch at once, and ride out a backoff.
-	windowSlack = 4
-	// After a backoff, the window grows by firstIncrement a round, and by incrementGain more in each further round.
-	// The increment does not depend on the window, so the shares of a link converge.
-	firstIncrement = 2 * maxPacketSize
-	incrementGain  = 1.4
+	windowSlack     = 4
+	liveWindowSlack = 1.5
+	// The window grows by additiveIncrement for each round since the last backoff, about as slowly
+	// as TCP's, so that shares converge. After minQueueFreeCount rounds without a queue the link
+	// has room: the window grows by minGrowth, and by incrementGain more in each further round.
+	minQueueFreeCount = 4
+	additiveIncrement = maxPacketSize / 8
+	maxAdditiveCount  = 128
+	minGrowth         = 0.02
+	incrementGain     = 1.5
 	// A congested round multiplies the window by a factor between these two.
 	minBackoff, maxBackoff = 0.5, 0.85
 	// pacingGain spreads a window over most of a round trip, so that a short queue absorbs it.
@@ -22,14 +27,10 @@ const (
 	// pacingQuantum is the duration of the longest burst. Timers are no more precise.
 	pacingQuantum = 2 * time.Millisecond
 
-	// The estimate of random loss covers about the last lossMemory packets.
-	initialLossRate = 0.01
-	maxLossRate     = 0.12
-	lossMemory      = 4096
 	// maxQueueDelay is the queue that counts as congestion even without loss.
 	maxQueueDelay = 100 * time.Millisecond
 	// routeMemory is the number of rounds in which a longer route becomes the norm.
-	routeMemory = 256
+	routeMemory = 1024
 	// outageTimeout is the wait for an ack after which nothing is known about the link.
 	outageTimeout = time.Second
 )
@@ -47,10 +48,12 @@ type controller struct {
 	// increment is what windowSize gains in a round. It at most doubles.
 	windowSize, increment   float64
 	roundTrip, minRoundTrip time.Duration
-	lossRate                float64
+	loss                    lossEstimate
 	round                   round
 	// backoffRoundTrip is the round trip at the last verdict, if that was congestion.
 	backoffRoundTrip time.Duration
+	// uncongestedCount counts the rounds since then, and queueFreeCount those since the last queue.
+	uncongestedCount, queueFreeCount int
 	// isBacklogged is true if data waited throughout the last round.
 	isBacklogged bool
 }
@@ -82,7 +85,7 @@ func (r *round) addAck(roundTrip time.Duration, reorderDistance uint64) {
 }
 
 func newController(now time.Time) controller {
-	c := controller{windowSize: initialWindowSize, increment: math.Inf(1), minRoundTrip: silenceTimeout, lossRate: initialLossRate}
+	c := controller{windowSize: initialWindowSize, increment: math.Inf(1), minRoundTrip: silenceTimeout, loss: newLossEstimate()}
 	c.startRound(now, false)
 	return c
 }
@@ -144,30 +147,42 @@ func (c *controller) judgeRound() bool {
 	r := &c.round
 	sentCount := float64(c.lastAck.lastNumber - r.startAck.lastNumber)
 	lostCount := sentCount - float64(c.lastAck.packetCount-r.startAck.packetCount)
-	// The most that random loss explains: its mean, a margin, and three standard deviations.
-	// Packets that were overtaken may yet arrive.
-	mean := c.lossRate * sentCount
-	explainedCount := 1.25*mean + 3*math.Sqrt(mean) + 1 + float64(r.reorderDistance)
 	meanRoundTrip := r.roundTripSum / time.Duration(r.ackCount)
-	if hasQueue := meanRoundTrip > c.minRoundTrip+c.minRoundTrip/16+ackInterval; !hasQueue || lostCount < mean {
-		c.lossRate = min(max((c.lossRate*lossMemory+min(lostCount, 2*explainedCount))/(lossMemory+sentCount), 0), maxLossRate)
-	}
-
-	c.minRoundTrip += (r.minRoundTrip - c.minRoundTrip) / routeMemory
-	isDelayed := r.minRoundTrip > c.minRoundTrip+maxQueueDelay
-	if isDelayed && (r.minRoundTrip-c.backoffRoundTrip).Abs() < r.minRoundTrip/16 {
-		// The last backoff changed nothing, so the delay is the route's or of other traffic.
-		c.minRoundTrip, isDelayed = r.minRoundTrip, false
-	}
-	if lostCount <= explainedCount && !isDelayed {
-		c.increment, c.backoffRoundTrip = c.increment*incrementGain, 0
+	idleRoundTrip := c.minRoundTrip + c.minRoundTrip/16 + ackInterval
+	// Packets that were overtaken may yet arrive.
+	isLossy := c.loss.observeRound(sentCount, lostCount, meanRoundTrip > idleRoundTrip) > float64(r.reorderDistance)
+	if isDelayed := c.observeDelay(r.minRoundTrip); !isLossy && !isDelayed {
+		c.accelerate(r.minRoundTrip > idleRoundTrip)
 		return false
 	}
-	backoff := min(maxBackoff, 1-lostCount/sentCount)
-	if isDelayed {
-		backoff = min(backoff, float64(c.minRoundTrip)/float64(meanRoundTrip))
+	// Emptying the queue shows newer streams the link's true round trip.
+	backoff := min(maxBackoff, 1-lostCount/sentCount, float64(c.minRoundTrip)/float64(meanRoundTrip))
+	if r.isDrained {
+		// A live stream keeps its rate for as long as the link delivers it, and bulk transfers yield.
+		backoff = max(backoff, min(liveWindowSlack*float64(c.lastAck.size-r.startAck.size)/c.windowSize, 1))
 	}
 	c.windowSize = max(c.windowSize*max(backoff, minBackoff), minWindowSize)
-	c.increment, c.backoffRoundTrip = min(firstIncrement, c.windowSize/32), r.minRoundTrip
+	c.increment, c.uncongestedCount, c.queueFreeCount, c.backoffRoundTrip = additiveIncrement, 0, 0, r.minRoundTrip
 	return true
+}
+
+// observeDelay takes a round's least round trip, and reports whether it shows too long a queue.
+func (c *controller) observeDelay(roundTrip time.Duration) bool {
+	c.minRoundTrip += (roundTrip - c.minRoundTrip) / routeMemory
+	if roundTrip > c.minRoundTrip+maxQueueDelay && (roundTrip-c.backoffRoundTrip).Abs() < roundTrip/16 {
+		// The last backoff changed nothing, so the delay is the route's or that of other traffic.
+		c.minRoundTrip = roundTrip
+	}
+	return roundTrip > c.minRoundTrip+maxQueueDelay
+}
+
+func (c *controller) accelerate(hasQueue bool) {
+	c.uncongestedCount, c.backoffRoundTrip = min(c.uncongestedCount+1, maxAdditiveCount), 0
+	if c.queueFreeCount++; hasQueue {
+		c.increment, c.queueFreeCount = 0, 0
+	}
+	c.increment = max(c.increment, additiveIncrement*float64(c.uncongestedCount))
+	if c.queueFreeCount >= minQueueFreeCount {
+		c.increment = max(c.increment*incrementGain, c.windowSize*minGrowth)
+	}
 }

@@ -58,7 +58,7 @@ func TestStreamStartsOnlyWithIDIssuedForItsAddress(t *testing.T) {
 	listener, other := listenOnLoopback(t), listenOnLoopback(t)
 	source := other.Addr().(*net.UDPAddr).AddrPort()
 	for expectedCount, issuedFor := range []netip.AddrPort{listener.Addr().(*net.UDPAddr).AddrPort(), source} {
-		listener.handlePacket(&packet{kind: kindPing, isOpening: true, id: listener.computeID(connectionID{}, issuedFor)}, source)
+		listener.handlePacket(&packet{kind: kindPing, isOpening: true, id: listener.computeID(connectionID{}, issuedFor)}, path{remote: source})
 		if count := len(listener.accepted); count != expectedCount {
 			t.Errorf("accepted_count=%d with an ID for address=%s, expected %d", count, issuedFor, expectedCount)
 		}

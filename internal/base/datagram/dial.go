@@ -72,6 +72,13 @@ func Connect(ctx context.Context, socket net.Conn) (*Conn, error) {
 	return c, nil
 }
 
+// Probe returns nil once the Listener at the other end of socket answers. It closes socket.
+func Probe(ctx context.Context, socket net.Conn) error {
+	_, err := requestID(ctx, socket)
+	_ = socket.Close()
+	return err
+}
+
 func requestID(ctx context.Context, socket net.Conn) (connectionID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

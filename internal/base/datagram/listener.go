@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -13,6 +14,16 @@ import (
 
 // maxConnectionCount bounds a Listener's memory. A dialer beyond it gets no answer.
 const maxConnectionCount = 1024
+
+// maxControlSize fits the control message that names a packet's local address.
+const maxControlSize = 128
+
+// path is where a packet came from.
+type path struct {
+	remote netip.AddrPort
+	// control makes a reply come from the address that was dialed, if the host has several.
+	control []byte
+}
 
 // Listener accepts streams on a UDP port. It implements net.Listener.
 //
@@ -36,6 +47,7 @@ func Listen(address netip.AddrPort) (*Listener, error) {
 		return nil, err
 	}
 	enlargeBuffers(socket)
+	requestLocalAddresses(socket)
 	l := &Listener{socket: socket, secret: []byte(rand.Text()), accepted: make(chan *Conn, maxConnectionCount), connections: map[connectionID]*Conn{}}
 	go l.receivePackets()
 	return l, nil
@@ -43,18 +55,18 @@ func Listen(address netip.AddrPort) (*Listener, error) {
 
 func (l *Listener) receivePackets() {
 	defer close(l.accepted)
-	for buffer := make([]byte, maxPacketSize); ; {
-		size, source, err := l.socket.ReadFromUDPAddrPort(buffer)
+	for buffer, control := make([]byte, maxPacketSize), make([]byte, maxControlSize); ; {
+		size, controlSize, _, source, err := l.socket.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if p, isValid := decodePacket(buffer[:max(size, 0)]); isValid {
-			l.handlePacket(&p, source)
+			l.handlePacket(&p, path{source, control[:controlSize]})
 		}
 	}
 }
 
-func (l *Listener) handlePacket(p *packet, source netip.AddrPort) {
+func (l *Listener) handlePacket(p *packet, source path) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	hasRoom := !l.isClosed && max(len(l.connections), len(l.accepted)) < maxConnectionCount
@@ -62,9 +74,9 @@ func (l *Listener) handlePacket(p *packet, source netip.AddrPort) {
 	case c != nil:
 		c.handlePacket(p)
 	case p.kind == kindHello && hasRoom:
-		l.send((&packet{kind: kindWelcome, id: l.computeID(p.id, source)}).encode(nil), source)
+		l.send((&packet{kind: kindWelcome, id: l.computeID(p.id, source.remote)}).encode(nil), source)
 	case p.kind == kindHello || p.kind == kindReset:
-	case p.isOpening && hasRoom && l.isIssued(p.id, source):
+	case p.isOpening && hasRoom && l.isIssued(p.id, source.remote):
 		l.startConnection(p.id, source).handlePacket(p)
 	default:
 		l.send((&packet{kind: kindReset, id: p.id}).encode(nil), source)
@@ -84,8 +96,9 @@ func (l *Listener) isIssued(id connectionID, source netip.AddrPort) bool {
 	return hmac.Equal(id[:], expected[:])
 }
 
-func (l *Listener) startConnection(id connectionID, source netip.AddrPort) *Conn {
-	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source), func(data []byte) { l.send(data, source) })
+func (l *Listener) startConnection(id connectionID, source path) *Conn {
+	source.control = bytes.Clone(source.control)
+	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source.remote), func(data []byte) { l.send(data, source) })
 	l.connections[id] = c
 	l.accepted <- c
 	l.senders.Go(func() {
@@ -101,8 +114,8 @@ func (l *Listener) startConnection(id connectionID, source netip.AddrPort) *Conn
 }
 
 // send treats an error as the loss of the packet.
-func (l *Listener) send(data []byte, destination netip.AddrPort) {
-	_, _ = l.socket.WriteToUDPAddrPort(data, destination)
+func (l *Listener) send(data []byte, destination path) {
+	_, _, _ = l.socket.WriteMsgUDPAddrPort(data, destination.control, destination.remote)
 }
 
 // Accept implements net.Listener.

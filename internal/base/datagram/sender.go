@@ -130,7 +130,7 @@ func (s *sender) takeSegment(now time.Time) packet {
 // anyway, and parity would only slow it.
 func (s *sender) endBlock() {
 	if !s.controller.isBacklogged {
-		shape := chooseShape(len(s.block), s.controller.lossRate)
+		shape := chooseShape(len(s.block), s.controller.loss.rate)
 		for parityIndex, shard := range shape.computeParity(s.block) {
 			s.parity = append(s.parity, packet{kind: kindParity, index: s.nextIndex - uint64(len(s.block)), shape: shape, parityIndex: parityIndex, shard: shard})
 		}

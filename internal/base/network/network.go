@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"example.com/cascade/internal/base/datagram"
 )
 
 // DialFunc opens a TCP connection to a "host:port".
@@ -27,23 +29,27 @@ type Options struct {
 	Identity string
 	// ClusterID, unless empty, is sent with each HTTP request for CheckClusterID.
 	ClusterID string
-	// Dial replaces the operating system's dialer, to emulate links.
-	Dial DialFunc
+	// Dial and DialUDP replace the operating system's dialers, to emulate links.
+	Dial, DialUDP DialFunc
 	// Logger reports certificate reloads. Nil discards the reports.
 	Logger *slog.Logger
 }
 
 // Network is one process's access to the others. It is safe for concurrent use.
 type Network struct {
-	dial        DialFunc
-	credentials *credentialStore // Nil without TLS.
-	httpClient  *http.Client
-	findServer  atomic.Pointer[func(address string) string]
+	dial, dialUDP DialFunc
+	clusterID     string
+	credentials   *credentialStore // Nil without TLS.
+	httpClient    *http.Client
+	findServer    atomic.Pointer[func(address string) string]
 }
 
 // New returns a Network. It fails if the certificates cannot be loaded.
 func New(options Options) (*Network, error) {
-	network := &Network{dial: options.Dial}
+	network := &Network{dial: options.Dial, dialUDP: options.DialUDP, clusterID: options.ClusterID}
+	if network.dialUDP == nil {
+		network.dialUDP = datagram.DialUDP
+	}
 	if network.dial == nil {
 		network.dial = DialTCP
 	}
@@ -54,15 +60,19 @@ func New(options Options) (*Network, error) {
 			return nil, err
 		}
 	}
-	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }
-	network.httpClient = &http.Client{Transport: WithClusterID(&http.Transport{
+	network.httpClient = network.newHTTPClient(network.Dial)
+	return network, nil
+}
+
+func (n *Network) newHTTPClient(dialAddress DialFunc) *http.Client {
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) { return dialAddress(ctx, address) }
+	return &http.Client{Transport: WithClusterID(&http.Transport{
 		DialContext:         dial,
 		DialTLSContext:      dial,
 		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
-	}, options.ClusterID)}
-	return network, nil
+	}, n.clusterID)}
 }
 
 // DialTCP is the DialFunc of the operating system.
@@ -79,7 +89,11 @@ func (n *Network) ExpectServers(findServer func(address string) (identity string
 
 // Dial connects to another process's listener and completes the TLS handshake, if any.
 func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := n.dial(ctx, address)
+	return n.dialSecurely(ctx, n.dial, address)
+}
+
+func (n *Network) dialSecurely(ctx context.Context, dial DialFunc, address string) (net.Conn, error) {
+	connection, err := dial(ctx, address)
 	if err != nil || n.credentials == nil {
 		return connection, err
 	}
@@ -105,24 +119,32 @@ func (n *Network) DialWithoutTLS(ctx context.Context, address string) (net.Conn,
 // Listen opens a listener for the cluster's own processes. With TLS it accepts
 // only peers that present a certificate from the cluster's authority.
 func (n *Network) Listen(address string) (net.Listener, error) {
-	return n.listen(address, tls.RequireAndVerifyClientCert)
+	return n.listen(address, tls.RequireAndVerifyClientCert, false)
+}
+
+// ListenPeers is Listen for a port that DialDistant reaches too.
+func (n *Network) ListenPeers(address string) (net.Listener, error) {
+	return n.listen(address, tls.RequireAndVerifyClientCert, true)
 }
 
 // ListenClients opens a listener for clients or operators, who authenticate
 // with passwords instead of certificates.
 func (n *Network) ListenClients(address string) (net.Listener, error) {
-	return n.listen(address, tls.NoClientCert)
+	return n.listen(address, tls.NoClientCert, false)
 }
 
 // ListenAdmin opens an HTTP listener that serves both the cluster's processes and
-// monitoring systems. Its handler must tell them apart with GetIdentity.
+// monitoring systems. Its handler must tell them apart with GetIdentity. DialDistant reaches it too.
 func (n *Network) ListenAdmin(address string) (net.Listener, error) {
-	return n.listen(address, tls.VerifyClientCertIfGiven)
+	return n.listen(address, tls.VerifyClientCertIfGiven, true)
 }
 
-func (n *Network) listen(address string, clientAuth tls.ClientAuthType) (net.Listener, error) {
+func (n *Network) listen(address string, clientAuth tls.ClientAuthType, hasDatagrams bool) (net.Listener, error) {
 	var configuration net.ListenConfig
 	listener, err := configuration.Listen(context.Background(), "tcp", address)
+	if err == nil && hasDatagrams {
+		listener, err = addDatagramListener(listener)
+	}
 	if err != nil || n.credentials == nil {
 		return listener, err
 	}

@@ -21,6 +21,8 @@ const (
 
 // stream is the child's end of a stream.
 type stream struct {
+	parent string
+	meter  linkMeter
 	cancel context.CancelFunc
 	// latestAck holds at most one unsent ack, since each supersedes the last.
 	latestAck chan protocol.Ack
@@ -29,7 +31,8 @@ type stream struct {
 // OpenStream implements protocol.Effects.
 func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &stream{cancel: cancel, latestAck: make(chan protocol.Ack, 1)}
+	s := &stream{parent: parent, cancel: cancel, latestAck: make(chan protocol.Ack, 1)}
+	s.meter.startedAt, s.meter.isDistant = time.Now(), t.isDistant(parent)
 	t.mutex.Lock()
 	t.streams[id] = s
 	t.mutex.Unlock()
@@ -38,7 +41,7 @@ func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription
 		if c, err := t.connect(ctx, parent, &subscription); err == nil {
 			t.options.Counters.StreamOpens.Add(1)
 			t.goroutines.Go(func() { s.sendAcks(ctx, c) })
-			if err := t.receiveDeliveries(ctx, id, c); errors.Is(err, frame.ErrCorrupt) {
+			if err := t.receiveDeliveries(ctx, id, s, c); errors.Is(err, frame.ErrCorrupt) {
 				t.options.Logger.Error("received a corrupt frame", "parent", parent, "error", err)
 			}
 		}
@@ -79,7 +82,7 @@ func (s *stream) sendAcks(ctx context.Context, c *connection) {
 	}
 }
 
-func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID, c *connection) error {
+func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID, s *stream, c *connection) error {
 	var reportedAt time.Time
 	reportActivity := func() {
 		if time.Since(reportedAt) >= activityInterval {
@@ -96,11 +99,13 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleRefusal(id, *packet.Refusal) })
 			continue
 		}
-		reportedAt, c.onRead = time.Now(), reportActivity
+		firstByteAt := time.Now()
+		reportedAt, c.onRead = firstByteAt, reportActivity
 		frames, err := c.readFrames(packet.FrameCount)
 		if c.onRead = nil; err != nil {
 			return err
 		}
+		s.meter.observeShipment(c.socket, firstByteAt, frames)
 		t.options.Step(func(replica *protocol.Replica) {
 			replica.HandleShipment(id, protocol.Shipment{FeedState: packet.State, Frames: frames})
 		})

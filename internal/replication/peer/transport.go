@@ -45,7 +45,8 @@ type Options struct {
 	NodeID    string
 	Log       *wal.Log
 	Format    Format
-	Dial      func(ctx context.Context, address string) (net.Conn, error)
+	// DialDistant replaces Dial for a stream from another region.
+	Dial, DialDistant network.DialFunc
 	// Step calls its argument with exclusive access to the replica.
 	Step func(func(*protocol.Replica))
 	// CatchUpLimiter is the node's budget, in bytes, for feeds that are behind.
@@ -154,6 +155,12 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 	}
 }
 
+func (t *Transport) isDistant(id string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[id].Region != t.peers[t.options.NodeID].Region
+}
+
 // connect opens a connection to the node id, which is closed when ctx ends.
 func (t *Transport) connect(ctx context.Context, id string, subscription *protocol.Subscription) (*connection, error) {
 	t.mutex.Lock()
@@ -164,7 +171,11 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 	}
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := t.options.Dial(dialCtx, peer.Address)
+	dial := t.options.Dial
+	if subscription != nil && t.isDistant(id) {
+		dial = t.options.DialDistant
+	}
+	socket, err := dial(dialCtx, peer.Address)
 	if err != nil {
 		return nil, err
 	}

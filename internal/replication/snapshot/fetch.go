@@ -8,11 +8,14 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
@@ -24,6 +27,8 @@ const (
 	// trip between parts, and the stall of one connection after a loss; see
 	// journal/snapshots-and-backups.md.
 	streamCount = 32
+	// datagramStreamCount suffices on the datagram transport. More would crowd live streams out of a long link.
+	datagramStreamCount = 3
 	// A small snapshot gets small parts, so that every stream has several.
 	minPartSize    = 4 << 20
 	partsPerStream = 4
@@ -61,9 +66,11 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 		for _, url := range options.DonorURLs() {
 			start := time.Now()
 			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
-			err := client.WithSession(ctx, func(ctx context.Context, session *Session) error {
+			r := &receiver{Layout: staging}
+			err := client.WithSession(r.traceTransport(ctx), func(ctx context.Context, session *Session) error {
 				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
-				return (&receiver{Layout: staging, session: session}).receive(ctx)
+				r.session = session
+				return r.receive(ctx)
 			})
 			if err == nil {
 				logger.Info("snapshot received", "donor", url, "duration", time.Since(start))
@@ -84,8 +91,16 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 // receiver writes one session to the staging directory.
 type receiver struct {
 	datadir.Layout
-	session *Session
-	target  *Target
+	session    *Session
+	target     *Target
+	isDatagram atomic.Bool
+}
+
+// traceTransport makes the requests of ctx set isDatagram.
+func (r *receiver) traceTransport(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { r.isDatagram.Store(network.IsDatagram(info.Conn)) },
+	})
 }
 
 func (r *receiver) receive(ctx context.Context) (err error) {
@@ -104,9 +119,13 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		partSize := min(max(SumSizes(r.session.Files)/(streamCount*partsPerStream), minPartSize), MaxPartSize)
+		concurrency := streamCount
+		if r.isDatagram.Load() {
+			concurrency = datagramStreamCount
+		}
+		partSize := min(max(SumSizes(r.session.Files)/int64(concurrency*partsPerStream), minPartSize), MaxPartSize)
 		parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
-		return RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
+		return RunStreams(ctx, concurrency, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
 	})
 	group.Go(func() error {
 		for {

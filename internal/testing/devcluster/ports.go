@@ -22,7 +22,7 @@ const (
 
 // reservations holds a UDP socket on the first port of each block that this
 // process has chosen, until it exits. Other clusters therefore avoid the block's
-// TCP ports even before their processes listen, and while they are down.
+// other ports even before their processes listen, and while they are down.
 var reservations struct {
 	sync.Mutex
 	sockets []net.PacketConn
@@ -35,7 +35,9 @@ func formatAddress(port int) string {
 // assignPorts gives out consecutive ports, starting with the nodes' client ports.
 func assignPorts(cluster *config.Cluster, basePort int) error {
 	portCount := 3*len(cluster.Nodes) + 4*len(cluster.Controllers)
-	if basePort == 0 {
+	isReserved := basePort == 0
+	if isReserved {
+		portCount += portCount/(portBlockSize-1) + 1
 		var err error
 		if basePort, err = findFreePorts(portCount); err != nil {
 			return err
@@ -47,6 +49,9 @@ func assignPorts(cluster *config.Cluster, basePort int) error {
 	}
 	nextPort := basePort
 	allocate := func() config.Endpoint {
+		if isReserved && (nextPort-basePort)%portBlockSize == 0 {
+			nextPort++ // Nodes listen on UDP too.
+		}
 		nextPort++
 		return config.NewEndpoint(formatAddress(nextPort - 1))
 	}

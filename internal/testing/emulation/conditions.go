@@ -7,6 +7,7 @@
 package emulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -91,6 +92,10 @@ type pathState struct {
 	isBlocked bool
 	// bandwidthRuleIndex is the index in Conditions.Links of the rule that set BytesPerSecond.
 	bandwidthRuleIndex int
+}
+
+func (s pathState) nameBandwidthResource(sender config.Process) string {
+	return fmt.Sprint("link/", sender.ID, "/", s.bandwidthRuleIndex)
 }
 
 func (c *Conditions) resolvePath(sender, receiver config.Process) pathState {

@@ -2,7 +2,6 @@ package emulation
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -72,7 +71,7 @@ func newDelayLine(environment *Environment, sender, receiver config.Process) *de
 func (l *delayLine) refreshState() {
 	if conditions := l.environment.loadConditions(); conditions != l.conditions {
 		l.conditions, l.state = conditions, conditions.resolvePath(l.sender, l.receiver)
-		l.bandwidthResource = fmt.Sprint("link/", l.sender.ID, "/", l.state.bandwidthRuleIndex)
+		l.bandwidthResource = l.state.nameBandwidthResource(l.sender)
 	}
 }
 
@@ -143,10 +142,7 @@ func (l *delayLine) sendSegment(data []byte, sendTime time.Time) int {
 // costs a round trip, and a lost retransmission a timeout that doubles. The
 // model has no congestion window, so loss adds latency but does not cap throughput.
 func (link Link) sampleDelay(size int) time.Duration {
-	delay := link.Delay
-	if link.Jitter > 0 {
-		delay += rand.N(link.Jitter)
-	}
+	delay := link.samplePropagationDelay()
 	lossRate := link.LossPercent / 100
 	packetCount := max(1, math.Ceil(float64(size)/packetSize))
 	if lossRate == 0 || lossRate >= 1 || rand.Float64() < math.Pow(1-lossRate, packetCount) {
@@ -158,6 +154,8 @@ func (link Link) sampleDelay(size int) time.Duration {
 	}
 	return delay
 }
+
+func (link Link) samplePropagationDelay() time.Duration { return link.Delay + rand.N(link.Jitter+1) }
 
 func (l *delayLine) Read(data []byte) (int, error) {
 	l.mutex.Lock()

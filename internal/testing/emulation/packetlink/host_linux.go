@@ -14,17 +14,22 @@ import (
 // Host is a network namespace at one end of a Link. Its TCP behaves as for an
 // unprivileged process on stock Linux: it uses CUBIC, and may not select BBR.
 type Host struct {
-	// Address is the host's IP address.
-	Address     string
-	peerAddress string
-	device      *os.File
-	tasks       chan func()
+	// network and peerNetwork are the first three numbers of each end's IP addresses.
+	network, peerNetwork string
+	device               *os.File
+	tasks                chan func()
 }
 
-const deviceName = "long0"
+const (
+	deviceName   = "long0"
+	addressCount = 5
+)
 
-func openHost(address, peerAddress string) (*Host, error) {
-	h := &Host{Address: address, peerAddress: peerAddress, tasks: make(chan func())}
+// GetAddress returns one of the host's five IP addresses, so that it can stand for several machines.
+func (h *Host) GetAddress(index int) string { return fmt.Sprintf("%s.%d", h.network, index+1) }
+
+func openHost(network, peerNetwork string) (*Host, error) {
+	h := &Host{network: network, peerNetwork: peerNetwork, tasks: make(chan func())}
 	go func() {
 		runtime.LockOSThread() // Never unlocked, so the thread ends with the goroutine.
 		for task := range h.tasks {
@@ -33,8 +38,11 @@ func openHost(address, peerAddress string) (*Host, error) {
 	}()
 	err := h.Run(h.createDevice)
 	if err == nil {
-		err = h.configure("link set lo up", "address add "+address+" dev "+deviceName,
-			"link set "+deviceName+" mtu 1500 txqueuelen 10000 up", "route add "+peerAddress+" dev "+deviceName+" congctl lock cubic")
+		commands := []string{"link set lo up", "link set " + deviceName + " mtu 1500 txqueuelen 10000 up"}
+		for index := range addressCount {
+			commands = append(commands, "address add "+h.GetAddress(index)+" dev "+deviceName)
+		}
+		err = h.configure(append(commands, "route add "+peerNetwork+".0/24 dev "+deviceName+" congctl lock cubic")...)
 	}
 	if err != nil {
 		h.close()
@@ -68,7 +76,7 @@ func (h *Host) Run(task func() error) error {
 
 // AllowBBR lets new sockets select their congestion control. The default stays CUBIC.
 func (h *Host) AllowBBR() error {
-	return h.configure("route replace " + h.peerAddress + " dev " + deviceName + " congctl cubic")
+	return h.configure("route replace " + h.peerNetwork + ".0/24 dev " + deviceName + " congctl cubic")
 }
 
 func (h *Host) configure(ipCommands ...string) error {

@@ -38,12 +38,12 @@ type Link struct {
 
 // Open returns a link between two new hosts.
 func Open(conditions Conditions) (*Link, error) {
-	const nearAddress, farAddress = "192.0.2.1", "192.0.2.2"
-	near, err := openHost(nearAddress, farAddress)
+	const nearNetwork, farNetwork = "192.0.2", "198.51.100"
+	near, err := openHost(nearNetwork, farNetwork)
 	if err != nil {
 		return nil, err
 	}
-	far, err := openHost(farAddress, nearAddress)
+	far, err := openHost(farNetwork, nearNetwork)
 	if err != nil {
 		near.close()
 		return nil, err

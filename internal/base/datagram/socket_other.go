@@ -1,0 +1,7 @@
+//go:build !linux
+
+package datagram
+
+import "net"
+
+func requestLocalAddresses(*net.UDPConn) {}

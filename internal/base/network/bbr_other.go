@@ -1,0 +1,7 @@
+//go:build !linux
+
+package network
+
+import "net"
+
+func preferBBR(*net.TCPConn) {}
