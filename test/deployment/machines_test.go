@@ -149,7 +149,7 @@ hosts:
 	expectRefusal(t, `no node on host="db1"`, "remove-host", "db1", "--dir", d.directory)
 
 	// The moved controller is needed for a quorum from here on.
-	waitUntil(t, "the moved controller has joined", func() bool { return strings.Contains(d.readURL(t, d.cluster.Controllers[2].Admin.Address+"/metrics"), "\netcd_server_has_leader 1") })
+	waitUntil(t, "the moved controller has joined", func() bool { return d.readURL(t, d.cluster.Controllers[2].Admin.Address+"/readyz") == "\"ok\"\n" })
 	d.killMatching(t, "k1")
 	d.run(t, "remove-host read1", "remove s0-read1")
 	d.createKey(t, "d", "a", "b", "c")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/testing/devcluster"
 )
@@ -65,9 +68,9 @@ func (h *harness) isAllowedInStore(identity string, operation clientv3.Op) bool 
 	return err == nil
 }
 
-// subscribeAs opens a stream from parent in the name of childID. The function
+// subscribeAs opens a stream from parent in the name of childID, and sends acks. The function
 // that it returns discards up to byteCount bytes, and reports whether the stream is still open.
-func (h *harness) subscribeAs(identity, childID string, parent config.Node, mode protocol.Mode) (receive func(byteCount int64) bool) {
+func (h *harness) subscribeAs(identity, childID string, parent config.Node, mode protocol.Mode, acks ...any) (receive func(byteCount int64) bool) {
 	h.Helper()
 	const readTimeout = 10 * time.Second
 	child, err := h.Config.FindNode(childID)
@@ -75,13 +78,16 @@ func (h *harness) subscribeAs(identity, childID string, parent config.Node, mode
 	connection, err := h.useCertificate(identity).Dial(h.ctx, parent.Peer.Address)
 	h.check(err)
 	h.Cleanup(func() { connection.Close() })
-	hello, err := cbor.Marshal(map[string]any{
-		"Version": 1, "ClusterID": h.Config.ID, "Shard": parent.Shard, "From": childID, "To": parent.ID,
-		"Subscription": map[string]any{"Mode": mode, "Child": durability.Member{ID: childID, Zone: child.Zone, Region: child.Region}},
-	})
-	h.check(err)
-	_, err = connection.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(hello))), hello...))
-	h.check(err)
+	hello := map[string]any{
+		"Version": 1, "Build": shard.CurrentBuild, "ClusterID": h.Config.ID, "Shard": parent.Shard, "From": childID, "To": parent.ID,
+		"Subscription": map[string]any{"Mode": mode, "Epoch": h.getShard(parent.Shard).Epoch, "Child": durability.Member{ID: childID, Zone: child.Zone, Region: child.Region}},
+	}
+	for _, packet := range append([]any{hello}, acks...) {
+		encoded, err := cbor.Marshal(packet)
+		h.check(err)
+		_, err = connection.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+		h.check(err)
+	}
 	return func(byteCount int64) bool {
 		h.check(connection.SetReadDeadline(time.Now().Add(readTimeout)))
 		_, err := io.CopyN(io.Discard, connection, byteCount)
@@ -122,6 +128,22 @@ func TestCertificatePermitsOnlyItsPresentRole(t *testing.T) {
 	} {
 		if isAllowed {
 			t.Errorf("a removed node may still %s", access)
+		}
+	}
+	finishPayments()
+}
+
+func TestAcknowledgementBeyondTheLogClosesTheStream(t *testing.T) {
+	h := startHarness(t, devcluster.Options{IsSecure: true})
+	h.run("pause 0") // A change of primary would close the stream too.
+	finishPayments := h.startPayments()
+	primary, err := h.WaitForPrimary(h.ctx, 0)
+	h.check(err)
+	voterID := slices.DeleteFunc(h.getShard(0).AckSet, func(id string) bool { return id == primary.ID })[0]
+	h.check(h.Kill(voterID))
+	for _, synced := range []gtid.Sequence{1, 1 << 40} {
+		if isOpen := h.subscribeAs(voterID, voterID, primary, protocol.ModeTail, []any{synced, 0, 0})(100_000); isOpen != (synced == 1) {
+			t.Errorf("after an acknowledgement of sequence=%d the stream has is_open=%t", synced, isOpen)
 		}
 	}
 	finishPayments()

@@ -36,8 +36,11 @@ func (c *controller) buildHandler() http.Handler {
 	return public
 }
 
-// handleReadiness succeeds while this controller can reach a quorum of the store.
+// handleReadiness succeeds while this controller reaches a quorum of the store, and its own member is part of it.
 func (c *controller) handleReadiness(request *http.Request) (string, error) {
+	if c.member != nil && !c.member.HasLeader() {
+		return "", fmt.Errorf("the store member of controller=%s has no leader", c.self.ID)
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), statusReadTimeout)
 	defer cancel()
 	if _, err := c.store.ReadDocument(ctx, leaderKey); err != nil {

@@ -40,6 +40,7 @@ type controller struct {
 	Options
 	self       config.Controller
 	store      *metadata.Store
+	member     *etcdmember.Member // nil with an external store
 	nodes      *nodeapi.Client
 	fleet      *fleetReader
 	observer   *observer
@@ -90,6 +91,7 @@ func Run(ctx context.Context, options Options) error {
 		group.Go(func() error { return member.Run(ctx) })
 	}
 	c := newController(options, self, store)
+	c.member = member
 	options.Network.ExpectServers(c.findServer)
 	group.Go(func() error { return c.serve(ctx, listener) })
 	for _, run := range []func(context.Context){

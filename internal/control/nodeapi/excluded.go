@@ -15,7 +15,8 @@ const (
 	// ExcludedPath serves a node's discarded and errant frames, as they are in a log.
 	ExcludedPath = "/v1/excluded"
 	// ResultTrailer follows those frames. It holds ResultComplete, or an error message.
-	ResultTrailer  = "Cascade-Result"
+	ResultTrailer = "Cascade-Result"
+	// ResultComplete says that no frame is missing.
 	ResultComplete = "complete"
 )
 
