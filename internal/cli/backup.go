@@ -15,16 +15,20 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/tools/backup"
 )
 
 const (
 	// maxConcurrentSnapshots bounds the snapshots that one command reads or restores at once.
 	maxConcurrentSnapshots = 4
-	locationUsage          = "backup `location`: a directory, or s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION]"
+	// backupControllerTimeout is how long a starting backup waits for the controllers.
+	backupControllerTimeout = 5 * time.Second
+	locationUsage           = "backup `location`: a directory, or s3://BUCKET[/PREFIX][?endpoint=URL&region=REGION]"
 )
 
 type backupFlags struct {
@@ -52,14 +56,14 @@ the AWS credentials file.`,
 	}
 	f, flags := &backupFlags{adminFlags: addAdminFlags(command)}, command.Flags()
 	flags.StringVar(&f.location, "to", "", locationUsage)
-	flags.IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`")
-	flags.StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the backup certificate that nodes require (default: the cluster file's)")
+	command.PersistentFlags().IntSliceVar(&f.shards, "shard", nil, "back up only these `shards`")
+	command.PersistentFlags().StringVar(&f.tlsDirectory, "tls-directory", "", "`directory` with the backup certificate that nodes require (default: the cluster file's)")
 	flags.BoolVar(&f.isFollowing, "follow", false, "keep running until interrupted")
 	flags.DurationVar(&f.options.ArchiveInterval, "archive-interval", 5*time.Second, "how often to archive the log")
 	flags.DurationVar(&f.options.SnapshotInterval, "snapshot-interval", 24*time.Hour, "how often --follow takes a snapshot")
 	flags.DurationVar(&f.options.Retention, "retention", 0, "after each snapshot, delete what no restore within this `duration` needs (default: delete nothing)")
 	command.RunE = func(command *cobra.Command, _ []string) error { return f.run(command) }
-	command.AddCommand(newBackupListCommand(f.adminFlags))
+	command.AddCommand(newBackupListCommand(f), newBackupForgetCommand(f))
 	return command
 }
 
@@ -69,7 +73,11 @@ func (f *backupFlags) run(command *cobra.Command) error {
 	}
 	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	f.options.SnapshotLimit = semaphore.NewWeighted(maxConcurrentSnapshots)
-	shardOptions, err := f.prepareShards(command.Context())
+	store, err := objectstore.Open(f.location)
+	if err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
+	shardOptions, err := f.prepareShards(command)
 	if err != nil {
 		return err
 	}
@@ -80,6 +88,7 @@ func (f *backupFlags) run(command *cobra.Command) error {
 	// One shard's failure must not cost the others their backup.
 	failures, repositories := make([]error, len(shardOptions)), make([]backup.Repository, len(shardOptions))
 	for index, options := range shardOptions {
+		options.Repository.Store = store
 		repositories[index] = options.Repository
 		group.Go(func() error {
 			archiver, err := backup.NewArchiver(ctx, options)
@@ -100,13 +109,9 @@ func (f *backupFlags) run(command *cobra.Command) error {
 	return printBackups(command, repositories, f.isJSON)
 }
 
-// prepareShards returns the archiver options of each selected shard.
-func (f *backupFlags) prepareShards(ctx context.Context) (shardOptions []backup.Options, err error) {
-	store, err := objectstore.Open(f.location)
-	if err != nil {
-		return nil, fmt.Errorf("--to: %w", err)
-	}
-	network, err := f.newNetwork()
+// prepareShards returns the archiver options of each selected shard, without a store.
+func (f *backupFlags) prepareShards(command *cobra.Command) (shardOptions []backup.Options, err error) {
+	access, err := f.newNetwork()
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +119,8 @@ func (f *backupFlags) prepareShards(ctx context.Context) (shardOptions []backup.
 	if err != nil {
 		return nil, err
 	}
-	client := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
-	status, err := client.GetStatus(ctx)
+	controllers := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
+	status, err := f.listShards(command, controllers)
 	if err != nil {
 		return nil, err
 	}
@@ -127,16 +132,53 @@ func (f *backupFlags) prepareShards(ctx context.Context) (shardOptions []backup.
 			continue
 		}
 		options := f.options
-		options.Repository = backup.Repository{Store: store, ClusterID: status.ClusterID, Shard: shard.ID}
-		options.ShardCount, options.HTTPClient = len(status.Shards), network.HTTPClient()
-		options.ListDonors = func(ctx context.Context) ([]backup.Donor, error) {
-			requestedAt := time.Now()
-			current, err := client.GetShardStatus(ctx, shard.ID)
-			return backup.RankDonors(current, requestedAt, network.URL), err
-		}
+		options.Repository = backup.Repository{ClusterID: status.ClusterID, Shard: shard.ID}
+		options.ShardCount, options.HTTPClient = len(status.Shards), access.HTTPClient()
+		options.Source = backup.NewNodes(shard, access, controllers)
 		shardOptions = append(shardOptions, options)
 	}
 	return shardOptions, nil
+}
+
+// listShards takes the shards' nodes from the controllers or, while those are
+// down, from the cluster file.
+func (f *backupFlags) listShards(command *cobra.Command, controllers *adminapi.Client) (adminapi.Status, error) {
+	ctx, cancel := context.WithTimeout(command.Context(), backupControllerTimeout)
+	defer cancel()
+	status, err := controllers.GetStatus(ctx)
+	if err == nil && len(status.Shards) > 0 || f.directory == "" || jsonhttp.IsRefusal(err) {
+		return status, err
+	}
+	fmt.Fprintln(command.ErrOrStderr(), "warning: no controller lists the shards; using the nodes of the cluster file:", err)
+	cluster, err := f.loadCluster()
+	if err != nil {
+		return adminapi.Status{}, err
+	}
+	status = adminapi.Status{ClusterID: cluster.ID, Shards: make([]adminapi.ShardStatus, cluster.ShardCount)}
+	for _, node := range cluster.Nodes {
+		shard := &status.Shards[node.Shard]
+		shard.ID, shard.Nodes = node.Shard, append(shard.Nodes, adminapi.NodeStatus{ID: node.ID, Region: node.Region, AdminAddress: node.Admin.Address})
+	}
+	return status, nil
+}
+
+func newBackupForgetCommand(f *backupFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget",
+		Short: "Tell the nodes that their shards are no longer backed up",
+		Long: `Once a shard has been backed up, its payments expire only after they are archived,
+and its nodes report the backup's age. This ends both until the next backup. It
+deletes nothing.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			shardOptions, err := f.prepareShards(command)
+			for _, options := range shardOptions {
+				report := nodeapi.BackupReport{ClusterID: options.Repository.ClusterID, Shard: options.Repository.Shard}
+				err = errors.Join(err, options.Source.Report(command.Context(), report))
+			}
+			return err
+		},
+	}
 }
 
 // newNetwork returns access to the nodes' admin listeners.
@@ -156,7 +198,7 @@ func (f *backupFlags) newNetwork() (*network.Network, error) {
 	return network.New(network.Options{TLSDirectory: tlsDirectory, Identity: identity})
 }
 
-func newBackupListCommand(admin *adminFlags) *cobra.Command {
+func newBackupListCommand(f *backupFlags) *cobra.Command {
 	var location string
 	command := &cobra.Command{
 		Use:   "list --from LOCATION",
@@ -167,7 +209,8 @@ func newBackupListCommand(admin *adminFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printBackups(command, repositories, admin.isJSON)
+			repositories = slices.DeleteFunc(repositories, func(r backup.Repository) bool { return len(f.shards) > 0 && !slices.Contains(f.shards, r.Shard) })
+			return printBackups(command, repositories, f.isJSON)
 		},
 	}
 	command.Flags().StringVar(&location, "from", "", locationUsage)
@@ -198,6 +241,9 @@ func printBackups(command *cobra.Command, repositories []backup.Repository, isJS
 		catalog, err := repository.ReadCatalog(command.Context())
 		if err != nil {
 			return err
+		}
+		for _, damage := range catalog.Damage {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: shard %d of %s: %s\n", repository.Shard, repository.ClusterID, damage)
 		}
 		for _, window := range catalog.ListWindows() {
 			rows = append(rows, row{repository.ClusterID, repository.Shard, window})

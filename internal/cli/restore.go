@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,8 +21,13 @@ import (
 	"example.com/cascade/internal/tools/backup"
 )
 
-// restoreMemoryBudget is the memory of each storage engine that replays a log.
-const restoreMemoryBudget = 512 << 20
+const (
+	// restoreMemoryBudget is the memory of each storage engine that replays a log.
+	restoreMemoryBudget = 512 << 20
+
+	partialPaymentsWarning = "the shards have no common instant, so a payment between shards may be partial: " +
+		"either of its transfers may be restored without the other. Reconcile the clearing accounts before taking payments."
+)
 
 type restoreFlags struct {
 	location      string
@@ -32,6 +39,21 @@ type restoreFlags struct {
 	timeText      string
 	isDryRun      bool
 	isJSON        bool
+}
+
+// restoreReport is what the command prints.
+type restoreReport struct {
+	Shards  []restoredShard `json:"shards"`
+	Nodes   []*restoredNode `json:"nodes"`
+	Warning string          `json:"warning,omitempty"`
+}
+
+// restoredShard is the position that a shard's target stands for.
+type restoredShard struct {
+	Shard  int       `json:"shard"`
+	Target string    `json:"target"`
+	GTID   gtid.GTID `json:"gtid"`
+	Time   time.Time `json:"time"`
 }
 
 // restoredNode is the plan for one node and, once it is restored, the result.
@@ -52,8 +74,12 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --from LOCATION --dir DIRECTORY",
 		Short: "Fill a new cluster's data directories from a backup, to a GTID or a time",
 		Long: `Fill the voters' data directories of a new cluster that has not started yet.
-Every file and frame is verified, and existing data is never overwritten. A shard
-without a target is restored to the end of its archive.
+Every file and frame is verified, and existing data is never overwritten. Running
+an interrupted restore again resumes it.
+
+A shard without --gtid or --before stops at --time, which defaults to the time of
+the earliest such target. Without any target, each shard is restored to the end
+of its archive.
 
 Then start the cluster and run "cascade recover-store --accept-data-loss". Relays and readers take
 snapshots from the voters.`,
@@ -76,20 +102,23 @@ snapshots from the voters.`,
 }
 
 func (f *restoreFlags) run(command *cobra.Command) error {
-	nodes, err := f.planNodes(command.Context())
+	report, err := f.plan(command.Context(), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	if err != nil {
 		return err
 	}
+	output := command.OutOrStdout()
+	if !f.isJSON {
+		report.printPlan(output)
+	}
 	if !f.isDryRun {
-		if err := restoreNodes(command.Context(), nodes); err != nil {
-			return err
+		if err := restoreNodes(command.Context(), report.Nodes); err != nil {
+			return fmt.Errorf("%w; the same command resumes the restore", err)
 		}
 	}
-	output := command.OutOrStdout()
 	if f.isJSON {
-		return writeJSON(output, map[string]any{"nodes": nodes})
+		return writeJSON(output, report)
 	}
-	for _, node := range nodes {
+	for _, node := range report.Nodes {
 		if f.isDryRun {
 			fmt.Fprintf(output, "%s: would start from the snapshot at %s; shard %d is archived up to %s\n", node.ID, node.SnapshotGTID, node.Shard, node.ArchivedGTID)
 		} else {
@@ -100,6 +129,16 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 		fmt.Fprintln(output, "Once every voter is restored, start the cluster and run: cascade recover-store --accept-data-loss --dir", f.directory)
 	}
 	return nil
+}
+
+func (r restoreReport) printPlan(output io.Writer) {
+	for _, s := range r.Shards {
+		fmt.Fprintf(output, "shard %d: target is %s; the last transaction is %s, as of %s\n",
+			s.Shard, s.Target, gtid.Token{Shard: s.Shard, GTID: s.GTID}, s.Time.Format(time.RFC3339Nano))
+	}
+	if r.Warning != "" {
+		fmt.Fprintln(output, "warning:", r.Warning)
+	}
 }
 
 func restoreNodes(ctx context.Context, nodes []*restoredNode) error {
@@ -115,46 +154,55 @@ func restoreNodes(ctx context.Context, nodes []*restoredNode) error {
 	return group.Wait()
 }
 
-// planNodes checks everything that can be checked before the first download.
-func (f *restoreFlags) planNodes(ctx context.Context) (planned []*restoredNode, err error) {
+// plan checks everything that can be checked before a snapshot is downloaded.
+func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report restoreReport, err error) {
 	if f.directory == "" {
-		return nil, errors.New("pass --dir with the directory of the new cluster's file")
+		return report, errors.New("pass --dir with the directory of the new cluster's file")
 	}
 	cluster, err := config.Load(filepath.Join(f.directory, config.FileName))
 	if err != nil {
-		return nil, err
+		return report, err
 	}
 	nodes, nodesErr := f.selectNodes(cluster)
 	targets, targetsErr := f.parseTargets(cluster.ShardCount)
 	if err := errors.Join(nodesErr, targetsErr); err != nil {
-		return nil, err
+		return report, err
 	}
-	repository, err := f.findSource(ctx, cluster.ID)
+	source, err := f.findSource(ctx, cluster.ID)
 	if err != nil {
-		return nil, err
+		return report, err
+	}
+	if err := backup.AlignTargets(ctx, source, targets); err != nil {
+		return report, err
+	}
+	if cluster.ShardCount > 1 {
+		report.Warning = partialPaymentsWarning
 	}
 	plans := map[int]backup.Plan{}
 	for _, node := range nodes {
 		plan, isPlanned := plans[node.Shard]
-		if repository.Shard = node.Shard; !isPlanned {
-			if plan, err = repository.PlanRestore(ctx, targets[node.Shard]); err != nil {
-				return nil, err
+		if source.Shard = node.Shard; !isPlanned {
+			if plan, err = source.PlanRestore(ctx, targets[node.Shard]); err != nil {
+				return report, err
 			}
 			plans[node.Shard] = plan
+			report.Shards = append(report.Shards, restoredShard{node.Shard, targets[node.Shard].String(), plan.Last, plan.Time.UTC()})
 		}
 		if plan.Generation.ShardCount != cluster.ShardCount {
-			return nil, fmt.Errorf("the backup has shard_count=%d, but the new cluster has shard_count=%d", plan.Generation.ShardCount, cluster.ShardCount)
+			return report, fmt.Errorf("the backup has shard_count=%d, but the new cluster has shard_count=%d", plan.Generation.ShardCount, cluster.ShardCount)
 		}
-		if err := backup.CheckEmpty(datadir.Layout{FS: vfs.Default, Path: node.DataDirectory}); err != nil {
-			return nil, err
+		if err := plan.CheckDestination(datadir.Layout{FS: vfs.Default, Path: node.DataDirectory}); err != nil {
+			return report, err
 		}
-		planned = append(planned, &restoredNode{
+		report.Nodes = append(report.Nodes, &restoredNode{
 			ID: node.ID, Shard: node.Shard, plan: plan,
-			SnapshotGTID: plan.Snapshot.Checkpoint.Position().GTID, ArchivedGTID: plan.Generation.End.Position().GTID,
-			options: datadir.Options{FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID},
+			SnapshotGTID: plan.Snapshots[0].Checkpoint.Position().GTID, ArchivedGTID: plan.Generation.End.Position().GTID,
+			options: datadir.Options{
+				FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID, Logger: logger.With("node", node.ID),
+			},
 		})
 	}
-	return planned, nil
+	return report, nil
 }
 
 func (f *restoreFlags) selectNodes(cluster *config.Cluster) ([]config.Node, error) {

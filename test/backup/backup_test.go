@@ -107,7 +107,7 @@ func TestRestoreBeforeMistakenDelete(t *testing.T) {
 	requireNoError(t, err)
 	status, err := source.Admin.GetShardStatus(t.Context(), 0)
 	requireNoError(t, err)
-	donorAddress := backup.RankDonors(status, time.Now(), func(address string) string { return address })[0].URL
+	donorAddress := backup.RankDonors(status.Nodes)[0].AdminAddress
 	for _, node := range status.Nodes {
 		if node.AdminAddress == donorAddress {
 			requireNoError(t, source.Kill(primary.ID, node.ID))

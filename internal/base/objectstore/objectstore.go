@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // Object describes a stored object. Names are relative paths with forward slashes.
@@ -28,6 +31,12 @@ type Store interface {
 	List(ctx context.Context, directory string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
+}
+
+// IsNotFound reports whether err, from Get or a read, means that the object does not exist.
+func IsNotFound(err error) bool {
+	var response minio.ErrorResponse
+	return errors.Is(err, fs.ErrNotExist) || errors.As(err, &response) && response.Code == minio.NoSuchKey
 }
 
 // Open returns the store at location, which is the path of a directory or

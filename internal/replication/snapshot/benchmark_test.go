@@ -2,10 +2,8 @@ package snapshot_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,42 +12,23 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/fsutil"
-	"example.com/cascade/internal/disk/wal"
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
-const benchmarkFileCount, benchmarkFileSize = 64, 16 << 20
+// The donor has about as many bytes as these files.
+const benchmarkFileCount, benchmarkFileSize = 32, 16_000_000
 
-// linkExporter exports one file under many names.
-type linkExporter struct{ path string }
-
-func (linkExporter) AppliedSequence() gtid.Sequence { return 0 }
-
-func (e linkExporter) Export(directory string) (gtid.Checkpoint, error) {
-	err := os.Mkdir(directory, 0o700)
-	for index := range benchmarkFileCount {
-		err = errors.Join(err, os.Link(e.path, filepath.Join(directory, fmt.Sprint(index))))
-	}
-	return gtid.Checkpoint{}, err
-}
-
-// BenchmarkFetch compares a transfer over loopback, from a donor's page cache,
-// with writing the same files directly, as many at once.
+// BenchmarkFetch compares a verified transfer over loopback, from a donor's
+// memory, with writing as many bytes directly.
 func BenchmarkFetch(b *testing.B) {
 	root, contents := b.TempDir(), make([]byte, benchmarkFileSize)
 	rand.Read(contents)
-	exporter := linkExporter{root + "/file"}
-	require(b, os.WriteFile(exporter.path, contents, 0o600))
-	log, err := wal.Open(wal.Options{FS: vfs.NewMem(), Directory: "/log"})
-	require(b, err)
-	donor := snapshot.NewDonor(snapshot.DonorOptions{
-		FS: vfs.Default, Directory: root + "/exports", Engine: exporter, Log: log, Commit: exporter.AppliedSequence, ClusterID: snapshottest.ClusterID,
-	})
-	defer donor.Close()
-	server := httptest.NewServer(donor)
-	defer server.Close()
+	donor := snapshottest.NewReplica(b, snapshot.DonorOptions{})
+	for range benchmarkFileCount * benchmarkFileSize / 1_000_000 {
+		donor.Commit(1, 1000)
+		donor.Purge()
+	}
 
 	measure := func(name string, fill func(directory string)) {
 		b.Run(name, func(b *testing.B) {
@@ -76,7 +55,7 @@ func BenchmarkFetch(b *testing.B) {
 	measure("transfer", func(directory string) {
 		require(b, snapshot.Fetch(b.Context(), snapshot.FetchOptions{
 			FS: vfs.Default, Directory: directory, HTTPClient: http.DefaultClient, ClusterID: snapshottest.ClusterID,
-			DonorURLs: func() []string { return []string{server.URL} },
+			DonorURLs: func() []string { return []string{donor.URL} },
 		}))
 	})
 }

@@ -35,6 +35,8 @@ type Exporter interface {
 	AppliedSequence() gtid.Sequence
 	// Export creates directory as a copy at AppliedSequence or later.
 	Export(directory string) (gtid.Checkpoint, error)
+	// VerifyExport checks every byte of such a copy.
+	VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error)
 }
 
 // DonorOptions configures a Donor.
@@ -80,6 +82,8 @@ type export struct {
 	maxLogSize int64
 	// expiry is nil until the export is complete.
 	expiry *time.Timer
+	// verification is nil until the receiver asks for one.
+	verification *verification
 }
 
 // NewDonor returns a donor, and removes the exports of an earlier process.
@@ -92,6 +96,7 @@ func NewDonor(options DonorOptions) *Donor {
 	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
 	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))
 	d.mux.Handle("DELETE "+sessionsPath+"/{session}", jsonhttp.Handle(d.deleteSession))
+	d.mux.Handle("POST "+sessionsPath+"/{session}/verification", jsonhttp.Handle(d.pollVerification))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/digest", jsonhttp.Handle(d.getDigest))
 	d.mux.Handle("GET "+sessionsPath+"/{session}/part", handleStream(d.sendPart))
 	d.mux.Handle("GET "+logPath, handleStream(d.sendLog))
@@ -247,19 +252,31 @@ func (d *Donor) deleteSession(request *http.Request) (struct{}, error) {
 func (d *Donor) useSession(id string, spooled gtid.Sequence) (map[string]int64, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	found := d.exports[id]
-	if found == nil || found.expiry == nil {
-		return nil, jsonhttp.Errorf(http.StatusNotFound, "snapshot session=%.64q is unknown or has expired", id)
+	found, err := d.findExport(id)
+	if err != nil {
+		return nil, err
 	}
 	found.expiry.Reset(d.options.SessionTimeout)
 	found.retained = max(found.retained, spooled)
 	return found.fileSizes, nil
 }
 
+// findExport requires the mutex.
+func (d *Donor) findExport(id string) (*export, error) {
+	found := d.exports[id]
+	if found == nil || found.expiry == nil {
+		return nil, jsonhttp.Errorf(http.StatusNotFound, "snapshot session=%.64q is unknown or has expired", id)
+	}
+	return found, nil
+}
+
 func (d *Donor) endSession(id string) {
 	d.mutex.Lock()
 	if ended := d.exports[id]; ended != nil && ended.expiry != nil {
 		ended.expiry.Stop()
+		if ended.verification != nil {
+			ended.verification.cancel()
+		}
 	}
 	delete(d.exports, id)
 	d.mutex.Unlock()

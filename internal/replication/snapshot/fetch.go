@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 )
@@ -41,6 +42,8 @@ const (
 	maxUnsyncedSize = 4 << 20
 )
 
+var errNoRoom = errors.New("make room for the snapshot")
+
 // FetchOptions configures Fetch.
 type FetchOptions struct {
 	FS vfs.FS
@@ -51,10 +54,13 @@ type FetchOptions struct {
 	DonorURLs func() []string
 	ClusterID string
 	Shard     int
-	Logger    *slog.Logger
+	// MakeRoom, unless nil, is called with the bytes that a transfer is about to
+	// add to the disk. Its error ends Fetch.
+	MakeRoom func(missingSize int64) error
+	Logger   *slog.Logger
 }
 
-// Fetch fills options.Directory with a durable copy of a donor's storage, and a
+// Fetch fills options.Directory with a verified, durable copy of a donor's storage, and a
 // log of the committed frames after it, ready for datadir's InstallStaging. It
 // tries the donors in turn until one succeeds or ctx ends. Bytes that an earlier
 // attempt or process received are kept if the current donor has the same.
@@ -66,7 +72,7 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 		for _, url := range options.DonorURLs() {
 			start := time.Now()
 			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
-			r := &receiver{Layout: staging}
+			r := &receiver{Layout: staging, makeRoom: options.MakeRoom}
 			err := client.WithSession(r.traceTransport(ctx), func(ctx context.Context, session *Session) error {
 				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
 				r.session = session
@@ -76,6 +82,9 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 				logger.Info("snapshot received", "donor", url, "duration", time.Since(start))
 				return nil
 			}
+			if errors.Is(err, errNoRoom) {
+				return err
+			}
 			if ctx.Err() != nil {
 				break
 			}
@@ -83,7 +92,8 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 			logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
 		}
 		if !wakeup.Sleep(ctx, delay) {
-			return fmt.Errorf("fetch snapshot: %w; last failure: %w", ctx.Err(), lastErr)
+			// A donor's damage must not be taken for damage of this node's own data.
+			return fmt.Errorf("fetch snapshot: %w; last failure: %s", ctx.Err(), lastErr.Error())
 		}
 	}
 }
@@ -93,6 +103,7 @@ type receiver struct {
 	datadir.Layout
 	session    *Session
 	target     *Target
+	makeRoom   func(missingSize int64) error
 	isDatagram atomic.Bool
 }
 
@@ -108,6 +119,11 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
 		return err
 	}
+	if r.makeRoom != nil {
+		if err := r.makeRoom(SumSizes(r.session.Files) - r.target.sumOldSizes()); err != nil {
+			return fmt.Errorf("%w: %w", errNoRoom, err)
+		}
+	}
 	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})
 	if err != nil {
 		return err
@@ -119,13 +135,7 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	filesDone := make(chan struct{})
 	group.Go(func() error {
 		defer close(filesDone)
-		concurrency := streamCount
-		if r.isDatagram.Load() {
-			concurrency = datagramStreamCount
-		}
-		partSize := min(max(SumSizes(r.session.Files)/int64(concurrency*partsPerStream), minPartSize), MaxPartSize)
-		parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
-		return RunStreams(ctx, concurrency, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
+		return r.receiveFiles(ctx)
 	})
 	group.Go(func() error {
 		for {
@@ -145,6 +155,23 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	return errors.Join(group.Wait(), spool.Sync(), spool.Close())
 }
 
+// receiveFiles copies the storage and checks its own checksums, so that a
+// donor's damage does not spread.
+func (r *receiver) receiveFiles(ctx context.Context) error {
+	concurrency := streamCount
+	if r.isDatagram.Load() {
+		concurrency = datagramStreamCount
+	}
+	partSize := min(max(SumSizes(r.session.Files)/int64(concurrency*partsPerStream), minPartSize), MaxPartSize)
+	parts := Split(r.session.Files, partSize/maxChunkSize*maxChunkSize)
+	err := RunStreams(ctx, concurrency, len(parts), func(ctx context.Context, index int) error { return r.receivePart(ctx, parts[index]) })
+	if err != nil {
+		return err
+	}
+	_, err = storage.VerifyExport(ctx, r.FS, r.StoragePath(), nil)
+	return err
+}
+
 func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bool, err error) {
 	err = r.session.client.readLog(ctx, r.session.SessionID, spool.Last(), func(next frame.Frame) error {
 		if err := spool.Append(next); err != nil {
@@ -162,17 +189,17 @@ func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bo
 // same. A name proves nothing: each donor numbers its own files, and an
 // interrupted transfer leaves holes.
 func (r *receiver) receivePart(ctx context.Context, part Part) error {
-	if old := (Part{part.Name, part.Offset, min(part.Size, r.target.oldSizes[part.Name]-part.Offset)}); old.Size > 0 {
-		err := r.target.useFile(part.Name, func(file vfs.File) error {
-			expected, donorErr := r.session.GetDigest(ctx, old)
-			actual, localErr := old.computeDigest(file)
-			if actual == expected {
-				part = part.skip(old.Size)
-			}
-			return errors.Join(donorErr, localErr)
-		})
+	old, actual, err := r.target.ReadOldPrefix(part)
+	if err != nil {
+		return err
+	}
+	if old.Size > 0 {
+		expected, err := r.session.GetDigest(ctx, old)
 		if err != nil {
 			return err
+		}
+		if actual == expected {
+			part = part.skip(old.Size)
 		}
 	}
 	return r.target.WritePart(part, func(output io.Writer) error { return r.session.CopyPart(ctx, part, output) })

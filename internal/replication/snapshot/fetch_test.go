@@ -11,10 +11,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/fsutil"
@@ -163,6 +165,37 @@ func TestFetchKeepsTheFilesOfAnEarlierProcess(t *testing.T) {
 	if hasStale, _ := fsutil.Exists(disk, "/staging/storage/stale"); hasStale || sentSize.Load() > 200_000 {
 		t.Fatalf("second fetch has stale_file=%t and received size=%d of 10 MB again", hasStale, sentSize.Load())
 	}
+}
+
+func TestFetchRefusesDamagedDonor(t *testing.T) {
+	damaged, intact := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	intact.Replicate(damaged.Commit(1, 500))
+	damaged.DamageStorage()
+	disk := vfs.NewCrashableMem()
+	require(t, fetch(t.Context(), disk, damaged.URL, intact.URL))
+	requireCopy(t, disk, intact)
+}
+
+// After a failed fsync, Linux keeps the data readable but never writes it.
+func TestFetchRewritesFileAfterFailedSync(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor.Commit(1, 500)
+	var failedPath atomic.Value
+	var isRewritten atomic.Bool
+	disk := vfs.NewCrashableMem()
+	require(t, fetch(t.Context(), errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync && strings.HasSuffix(operation.Path, ".run") && failedPath.CompareAndSwap(nil, operation.Path) {
+			return syscall.EIO
+		}
+		if operation.Kind == errorfs.OpFileWriteAt && operation.Path == failedPath.Load() {
+			isRewritten.Store(true)
+		}
+		return nil
+	})), donor.URL))
+	if !isRewritten.Load() {
+		t.Fatalf("path=%v was not written again after its fsync failed", failedPath.Load())
+	}
+	requireCopy(t, disk, donor)
 }
 
 func TestReceiverRefusesNamesOutsideStaging(t *testing.T) {

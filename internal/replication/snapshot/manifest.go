@@ -10,6 +10,7 @@
 //	DELETE /v1/snapshot/sessions/ID
 //	GET    /v1/snapshot/sessions/ID/part?name=&offset=&size=  checksummed chunks
 //	GET    /v1/snapshot/sessions/ID/digest?(the same)         SHA-256
+//	POST   /v1/snapshot/sessions/ID/verification              whether the export is verified yet
 //	GET    /v1/log?after=GTID&hash=[&session=ID]              the committed frames so far
 package snapshot
 

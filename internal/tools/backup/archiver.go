@@ -11,27 +11,22 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
-// maxChunkSize is the size of frames at which a chunk is stored.
-const maxChunkSize = 16 << 20
+// auditIntervalCount is after how many archive intervals Follow lists the
+// repository again, to notice objects that have gone missing.
+const auditIntervalCount = 120
 
-// getEncoder returns the compressor that all archivers share.
-var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4))
-})
-
-// Donor is a node to back up from.
-type Donor struct {
-	// URL is the base URL of its admin listener.
-	URL string
-	// CurrentAt is a time at which it had every committed transaction.
-	CurrentAt time.Time
+// Source is the running shard that an Archiver backs up. Nodes implements it.
+type Source interface {
+	// ListDonors returns the shard's usable nodes, at least one, best first.
+	ListDonors(context.Context) ([]Donor, error)
+	Report(context.Context, nodeapi.BackupReport) error
 }
 
 // Options configures an Archiver.
@@ -39,8 +34,7 @@ type Options struct {
 	Repository Repository
 	ShardCount int
 	HTTPClient *http.Client
-	// ListDonors returns the shard's usable nodes, best first.
-	ListDonors func(context.Context) ([]Donor, error)
+	Source     Source
 	// ArchiveInterval separates two reads of the log, and so bounds what a backup lacks.
 	ArchiveInterval time.Duration
 	// SnapshotInterval is the age at which Follow replaces the newest snapshot.
@@ -58,8 +52,11 @@ type Archiver struct {
 	options Options
 	// generation is the newest one. Its number is 0 in an empty repository.
 	generation Generation
-	// newest is the newest snapshot, or zero.
-	newest Snapshot
+	// highestNumber is that of any generation, damaged ones included.
+	highestNumber int
+	// newest is the newest snapshot, or zero if its parts or its log are incomplete.
+	newest    Snapshot
+	auditedAt time.Time
 
 	// storedParts holds the parts that the next snapshot may share, from the
 	// newest snapshot and from attempts that failed since.
@@ -68,19 +65,35 @@ type Archiver struct {
 
 // NewArchiver returns an archiver that continues what the repository holds.
 func NewArchiver(ctx context.Context, options Options) (*Archiver, error) {
-	catalog, err := options.Repository.ReadCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("shard", options.Repository.Shard)
 	a := &Archiver{options: options}
-	if count := len(catalog.Generations); count > 0 {
-		a.generation = catalog.Generations[count-1]
+	return a, a.audit(ctx)
+}
+
+// audit replaces what the archiver remembers with what the repository holds.
+func (a *Archiver) audit(ctx context.Context) error {
+	catalog, err := a.options.Repository.ReadCatalog(ctx)
+	if err != nil {
+		return err
 	}
+	for _, damage := range catalog.Damage {
+		a.options.Logger.Warn("the backup location is damaged", "damage", damage)
+	}
+	a.auditedAt, a.highestNumber, a.newest = time.Now(), catalog.highestNumber, Snapshot{}
+	a.generation, _ = catalog.FindGeneration(catalog.highestNumber)
 	if count := len(catalog.Snapshots); count > 0 {
-		a.setNewest(catalog.Snapshots[count-1])
+		newest := catalog.Snapshots[count-1]
+		a.rememberParts(newest)
+		if newest.Generation == a.generation.Number && catalog.findReach(newest) == a.generation.getSequence() {
+			a.newest = newest
+		}
 	}
-	return a, nil
+	return nil
+}
+
+// isRestorable reports whether a verified snapshot leads to the end of the archive.
+func (a *Archiver) isRestorable() bool {
+	return a.newest.IsVerified && a.newest.Generation == a.generation.Number
 }
 
 // BackUp takes a snapshot and archives the log up to now.
@@ -92,8 +105,29 @@ func (a *Archiver) BackUp(ctx context.Context) error {
 	if err := a.addSnapshot(ctx, !isContinuous); err != nil {
 		return err
 	}
-	_, err = a.extendGeneration(ctx)
-	return err
+	if _, err := a.extendGeneration(ctx); err != nil {
+		return err
+	}
+	if err := a.audit(ctx); err != nil {
+		return err
+	}
+	if a.reportProgress(ctx); !a.isRestorable() {
+		return fmt.Errorf("%w: an object that the new snapshot needs is missing", ErrDamaged)
+	}
+	return nil
+}
+
+// reportProgress tells the nodes how far a restore would get. One that misses a
+// report only expires payments later, and shows an older backup in its metrics.
+func (a *Archiver) reportProgress(ctx context.Context) {
+	progress := nodeapi.BackupProgress{CurrentAt: time.Unix(0, 0), SnapshotAt: time.Unix(0, 0)}
+	if a.isRestorable() {
+		progress = nodeapi.BackupProgress{Archived: a.generation.End.Position().GTID, CurrentAt: a.generation.CurrentAt, SnapshotAt: a.newest.Time}
+	}
+	repository := a.options.Repository
+	if err := a.options.Source.Report(ctx, nodeapi.BackupReport{ClusterID: repository.ClusterID, Shard: repository.Shard, Progress: progress}); err != nil {
+		a.options.Logger.Debug("cannot report the backup's progress to every node", "error", err)
+	}
 }
 
 // Follow archives the log and takes snapshots until ctx ends. It logs failures
@@ -112,8 +146,14 @@ func (a *Archiver) Follow(ctx context.Context) {
 }
 
 func (a *Archiver) runInterval(ctx context.Context) error {
+	if time.Since(a.auditedAt) > auditIntervalCount*a.options.ArchiveInterval {
+		if err := a.audit(ctx); err != nil {
+			return err
+		}
+	}
 	isContinuous, err := a.extendGeneration(ctx)
-	hasRecentSnapshot := a.newest.Generation == a.generation.Number && time.Since(a.newest.Time) < a.options.SnapshotInterval
+	a.reportProgress(ctx)
+	hasRecentSnapshot := a.isRestorable() && time.Since(a.newest.Time) < a.options.SnapshotInterval
 	if err != nil || isContinuous && hasRecentSnapshot {
 		return err
 	}
@@ -161,12 +201,9 @@ func (a *Archiver) addSnapshot(ctx context.Context, needsGeneration bool) error 
 
 // tryDonors calls attempt with each donor until it succeeds.
 func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) error {
-	donors, err := a.options.ListDonors(ctx)
+	donors, err := a.options.Source.ListDonors(ctx)
 	if err != nil {
 		return err
-	}
-	if len(donors) == 0 {
-		return fmt.Errorf("shard=%d has no node that is current", a.options.Repository.Shard)
 	}
 	var failures []error
 	for _, donor := range donors {
@@ -174,6 +211,7 @@ func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) err
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
+		a.options.Logger.Warn("donor failed; trying the next one", "donor", donor.URL, "error", err)
 		failures = append(failures, err)
 	}
 	return fmt.Errorf("all of donor_count=%d failed, the first with: %w", len(donors), failures[0])
@@ -188,6 +226,7 @@ func (a *Archiver) newClient(donor Donor) snapshot.Client {
 func (a *Archiver) archiveLog(ctx context.Context, donor Donor) error {
 	var pending []byte
 	extended := a.generation
+	extended.FormatVersion = max(extended.FormatVersion, donor.FormatVersion)
 	storePending := func() error {
 		err := a.storeChunk(ctx, pending, extended)
 		pending = pending[:0]
@@ -226,10 +265,10 @@ func (a *Archiver) storeChunk(ctx context.Context, frames []byte, extended Gener
 			return err
 		}
 	}
-	if err := repository.writeDocument(ctx, repository.formatGenerationName(extended.Number), extended); err != nil {
+	if err := repository.writeDocument(ctx, repository.formatGenerationName(extended.Number), extended.FormatVersion, extended); err != nil {
 		return err
 	}
-	a.generation = extended
+	a.generation, a.highestNumber = extended, extended.Number
 	return nil
 }
 

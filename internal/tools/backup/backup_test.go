@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/base/objectstore/s3test"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
@@ -33,25 +33,33 @@ type fixture struct {
 	t          *testing.T
 	repository Repository
 	donorURLs  []string
+	reported   nodeapi.BackupProgress
+}
+
+func (f *fixture) ListDonors(context.Context) (donors []Donor, err error) {
+	for _, url := range f.donorURLs {
+		donors = append(donors, Donor{URL: url, CurrentAt: time.Now()})
+	}
+	return donors, nil
+}
+
+func (f *fixture) Report(_ context.Context, report nodeapi.BackupReport) error {
+	f.reported = report.Progress
+	return nil
 }
 
 func newFixture(t *testing.T, location string) *fixture {
 	store, err := objectstore.Open(location)
 	require(t, err)
 	replica := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	return &fixture{replica, t, Repository{Store: store, ClusterID: snapshottest.ClusterID}, []string{replica.URL}}
+	return &fixture{Replica: replica, t: t, repository: Repository{Store: store, ClusterID: snapshottest.ClusterID}, donorURLs: []string{replica.URL}}
 }
 
 // newArchiver stands for a new process.
 func (f *fixture) newArchiver() *Archiver {
 	archiver, err := NewArchiver(f.t.Context(), Options{
 		Repository: f.repository, ShardCount: 1, HTTPClient: http.DefaultClient, ArchiveInterval: time.Millisecond, SnapshotInterval: time.Hour,
-		ListDonors: func(context.Context) (donors []Donor, err error) {
-			for _, url := range f.donorURLs {
-				donors = append(donors, Donor{url, time.Now()})
-			}
-			return donors, nil
-		},
+		Source: f,
 	})
 	require(f.t, err)
 	return archiver
@@ -94,7 +102,7 @@ func (f *fixture) requireRestore(target Target, expected gtid.GTID) Result {
 	defer engine.Close()
 	checksum := snapshottest.ComputeChecksum(f.t, engine)
 	if result != (Result{expected, checksum.Hash, uint64(expected.Sequence)}) || log.Last() != engine.Applied().Position() ||
-		directory.State().PromisedEpoch <= epochGap {
+		directory.State().PromisedEpoch.Generation() != 1 {
 		f.t.Fatalf("restore to %+v gave %+v with log at %s and state=%+v; expected gtid=%s", target, result, log.Last(), directory.State(), expected)
 	}
 	return result
@@ -234,13 +242,10 @@ func TestRestoreDetectsEveryDamagedOrMissingObject(t *testing.T) {
 	}
 	store, disk := f.repository.Store, vfs.NewMem()
 	for _, object := range slices.Concat(f.listObjects(filesDirectory), f.listObjects(logDirectory)) {
-		var contents []byte
-		require(t, f.repository.readObject(t.Context(), object.Name, func(reader io.Reader) (err error) {
-			contents, err = io.ReadAll(reader)
-			return err
-		}))
+		contents, err := f.repository.readBytes(t.Context(), object.Name)
+		require(t, err)
 		requireFailure := func(fault string) {
-			if _, err := f.restore(disk, Target{}); err == nil {
+			if _, err := f.restore(vfs.NewMem(), Target{}); err == nil {
 				t.Fatalf("restore succeeded with %s object=%s", fault, object.Name)
 			}
 		}
@@ -255,7 +260,7 @@ func TestRestoreDetectsEveryDamagedOrMissingObject(t *testing.T) {
 	}
 	_, err := f.restore(disk, Target{})
 	require(t, err)
-	if _, err := f.restore(disk, Target{}); err == nil {
+	if _, err := f.restore(disk, Target{GTID: newGTID(1, 20)}); err == nil {
 		t.Fatal("restore overwrote a data directory")
 	}
 }
@@ -283,20 +288,17 @@ func TestPruneKeepsTheRetentionWindow(t *testing.T) {
 }
 
 func TestRankDonors(t *testing.T) {
-	status := adminapi.ShardStatus{Primary: "primary"}
-	for _, node := range []adminapi.NodeStatus{
+	var actual []string
+	for _, node := range RankDonors([]adminapi.NodeStatus{
 		{ID: "primary", Role: shard.RolePrimary, State: shard.StateLeading},
 		{ID: "distant", Role: shard.RoleReader, State: shard.StateStreaming, Region: "far"},
 		{ID: "errant", Role: shard.RoleReader, State: shard.StateErrant},
-		{ID: "voter", Role: shard.RoleVoter, State: shard.StateStreaming},
-		{ID: "reader", Role: shard.RoleReader, State: shard.StateStreaming, LagMs: 1000},
-	} {
-		node.AdminAddress = node.ID
-		status.Nodes = append(status.Nodes, node)
+		{ID: "a-voter", Role: shard.RoleVoter, State: shard.StateStreaming},
+		{ID: "reader", Role: shard.RoleReader, State: shard.StateStreaming},
+	}) {
+		actual = append(actual, node.ID)
 	}
-	now := time.Now()
-	actual := RankDonors(status, now, func(address string) string { return address })
-	if expected := []Donor{{"reader", now.Add(-time.Second)}, {"voter", now}, {"distant", now}, {"primary", now}}; !slices.Equal(actual, expected) {
+	if expected := []string{"reader", "a-voter", "distant", "primary"}; !slices.Equal(actual, expected) {
 		t.Fatalf("RankDonors = %v, expected %v", actual, expected)
 	}
 }

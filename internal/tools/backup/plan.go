@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
+	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/replication/snapshot"
 )
 
 // ErrNotCovered means that a repository cannot restore to a target.
@@ -21,89 +22,155 @@ type Target struct {
 	// is set, the first to leave out.
 	GTID        gtid.GTID
 	IsExclusive bool
-	// Time, unless zero, leaves out the first frame built after it and all that follow.
+	// Time, unless zero, leaves out the frames built after it.
 	Time time.Time
+}
+
+func (t Target) String() string {
+	switch {
+	case t.IsExclusive:
+		return "before gtid " + t.GTID.String()
+	case t.GTID.Sequence > 0:
+		return "gtid " + t.GTID.String()
+	case !t.Time.IsZero():
+		return "time " + t.Time.UTC().Format(time.RFC3339Nano)
+	}
+	return "the end of the archive"
 }
 
 // Plan says how to reach a target: a snapshot, then the log after it.
 type Plan struct {
 	Repository Repository
 	Generation Generation
-	Snapshot   Snapshot
-	// last and lastTime bound the transactions to restore; a zero lastTime does not.
-	last     gtid.Sequence
-	lastTime time.Time
-	// target is checked against its frame, as the catalog may hold its epoch only in a summary.
-	target gtid.GTID
+	// Last is the last transaction to restore. It was the shard's last at Time.
+	Last gtid.GTID
+	Time time.Time
+	// Snapshots holds those from which the log reaches Last, newest first.
+	Snapshots []Snapshot
+	// chunks is the contiguous log after the oldest of Snapshots.
+	chunks []chunk
 	// highestEpoch is the highest of the whole repository.
 	highestEpoch gtid.Epoch
 }
 
-// PlanRestore chooses the newest snapshot from which the log reaches target.
+// AlignTargets gives each shard whose target is zero the time of the earliest
+// GTID target, if there is one. targets is indexed by shard, and source is any
+// repository of their cluster.
+func AlignTargets(ctx context.Context, source Repository, targets []Target) error {
+	var earliest time.Time
+	for shard, target := range targets {
+		if source.Shard = shard; target.GTID.Sequence == 0 || !slices.Contains(targets, Target{}) {
+			continue
+		}
+		plan, err := source.PlanRestore(ctx, target)
+		if err != nil {
+			return err
+		}
+		if earliest.IsZero() || plan.Time.Before(earliest) {
+			earliest = plan.Time
+		}
+	}
+	for shard := range targets {
+		if targets[shard] == (Target{}) {
+			targets[shard].Time = earliest
+		}
+	}
+	return nil
+}
+
+// PlanRestore finds the transaction at target, and the snapshots that lead there.
 func (r Repository) PlanRestore(ctx context.Context, target Target) (Plan, error) {
 	catalog, err := r.ReadCatalog(ctx)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Repository: r, lastTime: target.Time, target: target.GTID}
+	windows := catalog.ListWindows()
+	for _, window := range slices.Backward(windows) {
+		if plan, err := r.planInWindow(ctx, catalog, window, target); !errors.Is(err, ErrNotCovered) {
+			return plan, err
+		}
+	}
+	var contents []string
+	for _, window := range windows {
+		contents = append(contents, window.String())
+	}
+	return Plan{}, fmt.Errorf("restore shard=%d of cluster_id=%s to %s: %w, which has [%s]",
+		r.Shard, r.ClusterID, target, ErrNotCovered, strings.Join(append(contents, catalog.Damage...), "; "))
+}
+
+func (r Repository) planInWindow(ctx context.Context, catalog *Catalog, window Window, target Target) (plan Plan, err error) {
+	plan = Plan{Repository: r, Last: window.FirstGTID, Time: window.FirstTime}
+	plan.Generation, _ = catalog.FindGeneration(window.Generation)
+	plan.chunks, _ = selectContiguous(catalog.chunks[window.Generation], window.FirstGTID.Sequence)
+	switch {
+	case target.GTID.Sequence > 0:
+		err = plan.locateGTID(ctx, window, target)
+	case !target.Time.IsZero():
+		err = plan.locateTime(ctx, window, target.Time)
+	case window.Generation == catalog.highestNumber && window.LastGTID.Sequence == plan.Generation.getSequence():
+		plan.Last, plan.Time = window.LastGTID, window.LastTime
+	default:
+		err = ErrNotCovered // Less than everything must be asked for by name.
+	}
 	for _, generation := range catalog.Generations {
 		plan.highestEpoch = max(plan.highestEpoch, generation.End.Position().Epoch)
 	}
-	for _, candidate := range slices.Backward(catalog.Snapshots) {
-		generation, isCovered := catalog.FindGeneration(candidate.Generation)
-		plan.Snapshot, plan.Generation, plan.last = candidate, generation, generation.End.Position().Sequence
-		if target.GTID != (gtid.GTID{}) {
-			isCovered, plan.last = isCovered && generation.End.History.MayContain(target.GTID), target.GTID.Sequence
-			if target.IsExclusive {
-				plan.last--
-			}
-		}
-		if !target.Time.IsZero() {
-			isCovered = isCovered && !target.Time.Before(candidate.Time) && !target.Time.After(generation.CurrentAt)
-		}
-		if isCovered && candidate.getSequence() <= plan.last {
-			return plan, nil
+	for _, s := range slices.Backward(catalog.Snapshots) {
+		if s.Generation == window.Generation && window.FirstGTID.Sequence <= s.getSequence() && s.getSequence() <= plan.Last.Sequence {
+			plan.Snapshots = append(plan.Snapshots, s)
 		}
 	}
-	var windows []string
-	for _, window := range catalog.ListWindows() {
-		windows = append(windows, window.String())
+	return plan, err
+}
+
+// locateGTID moves Last from the start of window to target. It reads the
+// target's frame, which has its time and proves its epoch.
+func (p *Plan) locateGTID(ctx context.Context, window Window, target Target) error {
+	id := target.GTID
+	if id == window.FirstGTID && !target.IsExclusive {
+		return nil
 	}
-	return Plan{}, fmt.Errorf("restore shard=%d of cluster_id=%s: %w, which has [%s]", r.Shard, r.ClusterID, ErrNotCovered, strings.Join(windows, "; "))
-}
-
-// Window is the range of targets that one generation can restore.
-type Window struct {
-	Generation    int       `json:"generation"`
-	FirstGTID     gtid.GTID `json:"first_gtid"`
-	LastGTID      gtid.GTID `json:"last_gtid"`
-	FirstTime     time.Time `json:"first_time"`
-	LastTime      time.Time `json:"last_time"`
-	SnapshotCount int       `json:"snapshot_count"`
-	// SnapshotSize is the size in bytes of the newest snapshot.
-	SnapshotSize int64 `json:"snapshot_size"`
-}
-
-func (w Window) String() string {
-	return fmt.Sprintf("gtid %s to %s, time %s to %s", w.FirstGTID, w.LastGTID, w.FirstTime.Format(time.RFC3339Nano), w.LastTime.Format(time.RFC3339Nano))
-}
-
-// ListWindows returns a window for each generation that has a snapshot.
-func (c Catalog) ListWindows() (windows []Window) {
-	for _, generation := range c.Generations {
-		window := Window{Generation: generation.Number, LastGTID: generation.End.Position().GTID, LastTime: generation.CurrentAt}
-		for _, s := range c.Snapshots {
-			if s.Generation != generation.Number {
-				continue
-			}
-			if window.SnapshotCount == 0 {
-				window.FirstGTID, window.FirstTime = s.Checkpoint.Position().GTID, s.Time
-			}
-			window.SnapshotCount, window.SnapshotSize = window.SnapshotCount+1, snapshot.SumSizes(s.Files)
-		}
-		if window.SnapshotCount > 0 {
-			windows = append(windows, window)
-		}
+	if id.Sequence <= window.FirstGTID.Sequence || id.Sequence > window.LastGTID.Sequence {
+		return ErrNotCovered
 	}
-	return windows
+	frames, err := p.Repository.readChunk(ctx, p.chunks[slices.IndexFunc(p.chunks, func(c chunk) bool { return c.last >= id.Sequence })])
+	if err != nil {
+		return err
+	}
+	found := frames[slices.IndexFunc(frames, func(f frame.Frame) bool { return f.Position().Sequence >= id.Sequence })]
+	if found.Epoch() != id.Epoch {
+		return ErrNotCovered
+	}
+	if p.Last, p.Time = id, found.Time(); target.IsExclusive {
+		p.Last.Sequence, p.Time = id.Sequence-1, p.Time.Add(-time.Nanosecond)
+	}
+	if p.Last.Sequence < found.FirstSequence() {
+		p.Last = found.Previous().GTID
+	}
+	return nil
+}
+
+// locateTime moves Last from the start of window to the last frame built by limit.
+func (p *Plan) locateTime(ctx context.Context, window Window, limit time.Time) (err error) {
+	if limit.Before(window.FirstTime) || limit.After(window.LastTime) {
+		return ErrNotCovered
+	}
+	p.Time = limit
+	// The last chunk that the search rejects is the last one that starts by limit.
+	sort.Search(len(p.chunks), func(index int) bool {
+		var frames []frame.Frame
+		if err == nil {
+			frames, err = p.Repository.readChunk(ctx, p.chunks[index])
+		}
+		for _, next := range frames {
+			if next.Time().After(limit) {
+				break
+			}
+			if next.Position().Sequence > p.Last.Sequence {
+				p.Last = next.Position().GTID
+			}
+		}
+		return err != nil || frames[0].Time().After(limit)
+	})
+	return err
 }

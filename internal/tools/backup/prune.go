@@ -4,22 +4,33 @@ import (
 	"context"
 	"math"
 	"path"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
 )
 
 // prune deletes what no restore to cutoff or later needs. It keeps the newest
-// snapshot before cutoff and all that follows it. It deletes a description
-// before the objects described, so an interruption leaves only garbage.
+// complete and verified snapshot before cutoff, and all that follows it. It
+// deletes a description before the objects described, so an interruption leaves
+// only garbage.
 func (r Repository) prune(ctx context.Context, cutoff time.Time) error {
 	catalog, err := r.ReadCatalog(ctx)
 	if err != nil || len(catalog.Snapshots) == 0 {
 		return err
 	}
-	kept := catalog.Snapshots
-	for ; len(kept) > 1 && kept[1].Time.Before(cutoff); kept = kept[1:] {
-		if err := r.Store.Delete(ctx, r.formatSnapshotName(kept[0].ID)); err != nil {
+	firstKept := 0
+	for index, s := range catalog.Snapshots {
+		if s.IsVerified && s.Time.Before(cutoff) {
+			firstKept = index
+		}
+	}
+	kept := catalog.Snapshots[firstKept:]
+	// An incomplete snapshot stays while it is of use if its objects are recovered.
+	for _, s := range slices.Concat(catalog.Snapshots[:firstKept], catalog.incomplete) {
+		if s.Time.After(kept[0].Time) && s.getSequence() >= kept[0].getSequence() {
+			kept = append(kept, s)
+		} else if err := r.Store.Delete(ctx, r.formatSnapshotName(s.ID)); err != nil {
 			return err
 		}
 	}

@@ -1,13 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"slices"
 
 	"example.com/cascade/internal/base/fsutil"
@@ -16,14 +15,6 @@ import (
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/snapshot"
-)
-
-const (
-	// epochGap separates a restored shard's epochs from the archived ones. The
-	// source may have had later epochs than its archive shows, and a token from
-	// them must not name a transaction of the restored history.
-	epochGap = 1000
 )
 
 // Result describes restored data.
@@ -34,25 +25,48 @@ type Result struct {
 	KeyCount uint64 `json:"key_count"`
 }
 
-// CheckEmpty returns an error if the data directory at layout has a log or storage.
-func CheckEmpty(layout datadir.Layout) error {
-	for _, path := range []string{layout.LogPath(), layout.StoragePath()} {
-		exists, err := fsutil.Exists(layout.FS, path)
-		if err != nil {
-			return err
-		}
-		if exists {
-			return fmt.Errorf("data_directory=%s already has data, and a restore never overwrites any", layout.Path)
-		}
-	}
-	return nil
+// restoreProgress is saved in the data directory, so that a restore resumes.
+type restoreProgress struct {
+	SourceCluster string    `json:"source_cluster"`
+	Last          gtid.GTID `json:"last"`
+	// SnapshotID names the snapshot in the staging directory. Once that is
+	// downloaded, the log is applied to it in place.
+	SnapshotID   string `json:"snapshot_id"`
+	IsDownloaded bool   `json:"is_downloaded"`
+	// Result is set once the staging directory is complete.
+	Result *Result `json:"result,omitempty"`
 }
 
-// Restore creates a node's data directory, which must have no data, as planned.
-// It verifies each object's SHA-256 and the log's hash chain, and reads the whole
-// resulting state. After a failure the directory still has no data.
+// CheckDestination returns an error if the data directory at layout has any
+// data but the unused result of this plan.
+func (p Plan) CheckDestination(layout datadir.Layout) error {
+	_, _, err := p.readProgress(layout)
+	return err
+}
+
+func (p Plan) readProgress(layout datadir.Layout) (progress restoreProgress, isInstalled bool, err error) {
+	// Progress that is unreadable or of another plan only costs work.
+	if err := layout.ReadMetadata(datadir.RestoreFile, &progress); err != nil || progress.SourceCluster != p.Repository.ClusterID || progress.Last != p.Last {
+		progress = restoreProgress{SourceCluster: p.Repository.ClusterID, Last: p.Last}
+	}
+	hasLog, logErr := fsutil.Exists(layout.FS, layout.LogPath())
+	hasStorage, storageErr := fsutil.Exists(layout.FS, layout.StoragePath())
+	if err := errors.Join(logErr, storageErr); err != nil || !hasLog && !hasStorage {
+		return progress, false, err
+	}
+	if state, err := layout.ReadState(); err != nil || state.StoreID != "" || progress.Result == nil {
+		return progress, false, fmt.Errorf("data_directory=%s already has data, and a restore never overwrites any", layout.Path)
+	}
+	return progress, true, nil
+}
+
+// Restore creates a node's data directory as planned. It verifies each object's
+// SHA-256, storage's own checksums and the log's hash chain, and takes an older
+// snapshot in place of a damaged one. After a failure the directory has no data
+// that a node would use, and the same call resumes the work.
 func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget int64) (result Result, err error) {
-	if err := CheckEmpty(datadir.Layout{FS: options.FS, Path: options.Path}); err != nil {
+	progress, isInstalled, err := p.readProgress(datadir.Layout{FS: options.FS, Path: options.Path})
+	if err != nil {
 		return Result{}, err
 	}
 	directory, err := datadir.Open(options)
@@ -60,79 +74,88 @@ func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget
 		return Result{}, err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	staging := datadir.Layout{FS: options.FS, Path: directory.StagingPath()}
-	if err := options.FS.RemoveAll(staging.Path); err != nil {
-		return Result{}, err
+	r := &restorer{
+		Plan: p, directory: directory, staging: datadir.Layout{FS: options.FS, Path: directory.StagingPath()},
+		progress: progress, memoryBudget: memoryBudget, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 	}
-	if result, err = p.restoreStaging(ctx, staging, memoryBudget); err != nil {
-		return Result{}, errors.Join(fmt.Errorf("restore data_directory=%s: %w", options.Path, err), options.FS.RemoveAll(staging.Path))
-	}
-	state := shard.DurableState{PromisedEpoch: p.highestEpoch + epochGap}
-	if err := directory.SaveState(state); err != nil {
-		return Result{}, err
-	}
-	if err := directory.InstallStaging(false); err != nil {
-		return Result{}, err
+	// The source may have had later epochs than its archive shows, and a token
+	// from them must not name a transaction of the restored history.
+	state := shard.DurableState{PromisedEpoch: p.highestEpoch.NextGeneration(), FormatVersion: shard.MaxFormatVersion}
+	if !isInstalled {
+		if err := r.install(ctx, state); err != nil {
+			return Result{}, fmt.Errorf("restore data_directory=%s: %w", options.Path, err)
+		}
 	}
 	// Store recovery names its source by incarnation, so the node must have one
 	// before it first boots, and must then keep it (D2).
-	state.Incarnation, state.BootCounter = "restored-"+rand.Text(), 1
-	return result, directory.SaveState(state)
+	state.Incarnation, state.BootCounter = shard.RestoredPrefix+rand.Text(), 1
+	return *r.progress.Result, directory.SaveState(state)
 }
 
-func (p Plan) restoreStaging(ctx context.Context, staging datadir.Layout, memoryBudget int64) (Result, error) {
-	if err := p.downloadSnapshot(ctx, staging); err != nil {
-		return Result{}, err
-	}
-	engine, err := storage.Open(storage.Options{FS: staging.FS, Directory: staging.StoragePath(), MemoryBudget: memoryBudget})
-	if err != nil {
-		return Result{}, err
-	}
-	result, err := p.restoreState(ctx, engine)
-	end := engine.Applied()
-	if err := errors.Join(err, engine.Close()); err != nil {
-		return Result{}, err
-	}
-	log, err := wal.Open(wal.Options{FS: staging.FS, Directory: staging.LogPath()})
-	if err != nil {
-		return Result{}, err
-	}
-	return result, errors.Join(log.Reset(end), log.Close())
+// restorer carries out a plan in one data directory.
+type restorer struct {
+	Plan
+	directory    *datadir.Directory
+	staging      datadir.Layout
+	progress     restoreProgress
+	memoryBudget int64
+	logger       *slog.Logger
 }
 
-func (p Plan) downloadSnapshot(ctx context.Context, staging datadir.Layout) error {
-	target, err := snapshot.NewTarget(staging.FS, staging.StoragePath(), p.Snapshot.Files)
+func (r *restorer) install(ctx context.Context, state shard.DurableState) (err error) {
+	// An earlier attempt has found the snapshots before its own to be damaged.
+	first := max(slices.IndexFunc(r.Snapshots, func(s Snapshot) bool { return s.ID == r.progress.SnapshotID }), 0)
+	for _, source := range slices.Concat(r.Snapshots[first:], r.Snapshots[:first]) {
+		if err = r.stageSnapshot(ctx, source); !errors.Is(err, ErrDamaged) && !errors.Is(err, storage.ErrCorrupt) {
+			break
+		}
+		r.logger.Warn("snapshot is damaged; trying an older one", "snapshot", source.ID, "error", err)
+	}
 	if err != nil {
 		return err
 	}
-	parts, isSame := p.Snapshot.Parts, func(stored StoredPart, part snapshot.Part) bool { return stored.Part == part }
-	if !slices.EqualFunc(parts, snapshot.Split(p.Snapshot.Files, snapshot.MaxPartSize), isSame) {
-		return fmt.Errorf("the parts of snapshot=%s do not match its files", p.Snapshot.ID)
+	result, err := r.stageLog(ctx)
+	if errors.Is(err, storage.ErrCorrupt) {
+		return errors.Join(err, r.staging.FS.RemoveAll(r.staging.Path)) // The local copy is of no further use.
 	}
-	return snapshot.RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) error {
-		return p.Repository.readObject(ctx, p.Repository.formatName(filesDirectory, parts[index].Object), func(contents io.Reader) error {
-			return target.WritePart(parts[index].Part, func(output io.Writer) error { return parts[index].copyVerified(output, contents) })
-		})
-	})
-}
-
-func (p StoredPart) copyVerified(output io.Writer, contents io.Reader) error {
-	hash := sha256.New()
-	if _, err := io.CopyN(io.MultiWriter(hash, output), contents, p.Size); err != nil {
+	if err != nil {
 		return err
 	}
-	if actual := hex.EncodeToString(hash.Sum(nil)); actual != p.SHA256 {
-		return fmt.Errorf("sha256=%s, expected %s", actual, p.SHA256)
+	r.progress.Result = &result
+	if err := errors.Join(r.saveProgress(), r.directory.SaveState(state)); err != nil {
+		return err
 	}
-	return nil
+	return r.directory.InstallStaging(false)
 }
 
-// restoreState takes engine from the snapshot to the target, and checksums it.
-func (p Plan) restoreState(ctx context.Context, engine *storage.Engine) (Result, error) {
-	if actual, expected := engine.Applied().Position(), p.Snapshot.Checkpoint.Position(); actual != expected {
-		return Result{}, fmt.Errorf("snapshot=%s opens at position=%s, expected %s", p.Snapshot.ID, actual, expected)
+func (r *restorer) saveProgress() error {
+	return r.directory.WriteMetadata(datadir.RestoreFile, r.progress)
+}
+
+func (r *restorer) stageSnapshot(ctx context.Context, source Snapshot) error {
+	exists, err := fsutil.Exists(r.staging.FS, r.staging.StoragePath())
+	if err != nil || exists && r.progress.IsDownloaded && r.progress.SnapshotID == source.ID {
+		return err
 	}
-	if err := p.replayLog(ctx, engine); err != nil {
+	r.progress.SnapshotID, r.progress.IsDownloaded, r.progress.Result = source.ID, false, nil
+	if err := r.saveProgress(); err != nil {
+		return err
+	}
+	if err := r.Repository.downloadSnapshot(ctx, source, r.staging); err != nil {
+		return fmt.Errorf("download snapshot=%s: %w", source.ID, err)
+	}
+	r.progress.IsDownloaded = true
+	return r.saveProgress()
+}
+
+// stageLog takes the staged storage to the target, and gives it an empty log.
+func (r *restorer) stageLog(ctx context.Context) (result Result, err error) {
+	engine, err := storage.Open(storage.Options{FS: r.staging.FS, Directory: r.staging.StoragePath(), MemoryBudget: r.memoryBudget})
+	if err != nil {
+		return Result{}, err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	if err := r.replayLog(ctx, engine); err != nil {
 		return Result{}, err
 	}
 	state, err := engine.NewSnapshot()
@@ -140,5 +163,8 @@ func (p Plan) restoreState(ctx context.Context, engine *storage.Engine) (Result,
 		return Result{}, err
 	}
 	checksum, err := state.Checksum(ctx)
-	return Result{engine.Applied().Position().GTID, checksum.Hash, checksum.KeyCount}, errors.Join(err, state.Close())
+	if err := errors.Join(err, state.Close()); err != nil {
+		return Result{}, err
+	}
+	return Result{r.Last, checksum.Hash, checksum.KeyCount}, wal.Create(r.staging.FS, r.staging.LogPath(), engine.Applied())
 }

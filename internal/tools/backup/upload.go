@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -19,7 +20,9 @@ func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor, startsGenerati
 	return a.newClient(donor).WithSession(ctx, func(ctx context.Context, session *snapshot.Session) error {
 		sequence := session.Checkpoint.Position().Sequence
 		if startsGeneration {
-			started := Generation{Number: a.generation.Number + 1, ShardCount: a.options.ShardCount, Start: sequence, End: session.Checkpoint}
+			started := Generation{
+				Number: a.highestNumber + 1, ShardCount: a.options.ShardCount, Start: sequence, End: session.Checkpoint, FormatVersion: donor.FormatVersion,
+			}
 			if err := a.storeChunk(ctx, nil, started); err != nil {
 				return err
 			}
@@ -32,30 +35,40 @@ func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor, startsGenerati
 		if err != nil {
 			return err
 		}
-		taken := Snapshot{session.SessionID, a.generation.Number, session.Checkpoint, session.Time, session.Files, parts}
+		taken := Snapshot{
+			ID: session.SessionID, Generation: a.generation.Number, Checkpoint: session.Checkpoint, Time: session.Time,
+			Files: session.Files, Parts: parts, IsVerified: true,
+		}
 		repository := a.options.Repository
-		if err := repository.writeDocument(ctx, repository.formatSnapshotName(taken.ID), taken); err != nil {
+		if err := repository.writeDocument(ctx, repository.formatSnapshotName(taken.ID), a.generation.FormatVersion, taken); err != nil {
 			return err
 		}
-		a.setNewest(taken)
+		a.newest = taken
+		a.storedParts.Clear()
+		a.rememberParts(taken)
 		a.options.Logger.Info("snapshot stored", "donor", donor.URL, "generation", taken.Generation,
 			"gtid", taken.Checkpoint.Position().GTID.String(), "size", snapshot.SumSizes(taken.Files))
 		return nil
 	})
 }
 
-// uploadParts stores a session's files. It ends with a read of the log from the
-// same donor, which proves that the snapshot lies on the generation's history.
+// uploadParts stores a session's files, and has the donor verify them. It ends
+// with a read of the log from the same donor, which proves that the snapshot
+// lies on the generation's history.
 func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapshot.Session) ([]StoredPart, error) {
 	parts := snapshot.Split(session.Files, snapshot.MaxPartSize)
 	stored, filesDone := make([]StoredPart, len(parts)), make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(filesDone)
-		return snapshot.RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) (err error) {
+		err := snapshot.RunStreams(ctx, streamCount, len(parts), func(ctx context.Context, index int) (err error) {
 			stored[index], err = a.uploadPart(ctx, session, parts[index], fmt.Sprintf("%s-%d", session.SessionID, index))
 			return err
 		})
+		if err != nil {
+			return err
+		}
+		return session.Verify(ctx)
 	})
 	group.Go(func() error {
 		for {
@@ -66,6 +79,7 @@ func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapsh
 				if err := a.archiveLog(ctx, donor); err != nil && ctx.Err() == nil {
 					a.options.Logger.Warn("log archiving failed during a snapshot; retrying", "error", err)
 				}
+				a.reportProgress(ctx)
 			}
 		}
 	})
@@ -75,8 +89,8 @@ func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapsh
 // uploadPart stores part as object, unless the repository already has its contents.
 func (a *Archiver) uploadPart(ctx context.Context, session *snapshot.Session, part snapshot.Part, object string) (StoredPart, error) {
 	if candidate, found := a.storedParts.Load(part); found {
-		digest, err := session.GetDigest(ctx, part)
-		if stored := candidate.(StoredPart); err != nil || digest == stored.SHA256 {
+		stored := candidate.(StoredPart)
+		if isReusable, err := a.checkReusable(ctx, session, stored); err != nil || isReusable {
 			return stored, err
 		}
 	}
@@ -99,10 +113,25 @@ func (a *Archiver) uploadPart(ctx context.Context, session *snapshot.Session, pa
 	return stored, nil
 }
 
-func (a *Archiver) setNewest(newest Snapshot) {
-	a.newest = newest
-	a.storedParts.Clear()
-	for _, stored := range newest.Parts {
-		a.storedParts.Store(stored.Part, stored)
+// checkReusable reports whether both the donor and the repository still have
+// the contents of stored. It reads the object, which may be months old.
+func (a *Archiver) checkReusable(ctx context.Context, session *snapshot.Session, stored StoredPart) (bool, error) {
+	if digest, err := session.GetDigest(ctx, stored.Part); err != nil || digest != stored.SHA256 {
+		return false, err
+	}
+	repository := a.options.Repository
+	err := repository.readObject(ctx, repository.formatName(filesDirectory, stored.Object), func(contents io.Reader) error {
+		return stored.copyVerified(io.Discard, contents)
+	})
+	if errors.Is(err, ErrDamaged) {
+		a.options.Logger.Warn("storing a damaged part again", "error", err)
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (a *Archiver) rememberParts(s Snapshot) {
+	for _, stored := range s.Parts {
+		a.storedParts.LoadOrStore(stored.Part, stored)
 	}
 }

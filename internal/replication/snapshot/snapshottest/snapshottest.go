@@ -3,6 +3,7 @@ package snapshottest
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
@@ -111,6 +113,24 @@ func (r *Replica) Replicate(committed frame.Frame) {
 
 // Purge purges all the log that the donor does not retain.
 func (r *Replica) Purge() { Require(r.t, r.Log.Maintain(r.Donor.RetainedSequence())) }
+
+// DamageStorage flips a bit in the middle of the largest storage file.
+func (r *Replica) DamageStorage() {
+	Require(r.t, r.Engine.Flush())
+	names, err := r.FS.List("/storage")
+	Require(r.t, err)
+	var path string
+	var largest []byte
+	for _, name := range names {
+		if contents, _ := fsutil.ReadFile(r.FS, "/storage/"+name); len(contents) > len(largest) {
+			path, largest = "/storage/"+name, contents
+		}
+	}
+	file, err := r.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	Require(r.t, err)
+	_, err = file.WriteAt([]byte{largest[len(largest)/2] ^ 1}, int64(len(largest)/2))
+	Require(r.t, errors.Join(err, file.Close()))
+}
 
 // ComputeChecksum returns the checksum of engine's state.
 func ComputeChecksum(t testing.TB, engine *storage.Engine) storage.Checksum {

@@ -1,0 +1,40 @@
+package nodeapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// BackupPath takes a BackupReport by POST.
+const BackupPath = "/v1/backup"
+
+// BackupProgress says how far a shard can be restored. It is zero for a shard
+// that is not backed up.
+type BackupProgress struct {
+	// Archived is the last transaction that a restore reaches.
+	Archived gtid.GTID `json:"archived"`
+	// CurrentAt is a time at which Archived was the last committed transaction.
+	CurrentAt time.Time `json:"current_at"`
+	// SnapshotAt is the time of the newest snapshot.
+	SnapshotAt time.Time `json:"snapshot_at"`
+}
+
+// IsZero reports whether the shard is not backed up.
+func (p BackupProgress) IsZero() bool { return p.CurrentAt.IsZero() }
+
+// BackupReport tells a node how far its shard is backed up.
+type BackupReport struct {
+	ClusterID string         `json:"cluster_id"`
+	Shard     int            `json:"shard"`
+	Progress  BackupProgress `json:"progress"`
+}
+
+// ReportBackup replaces what a node knows about its shard's backup.
+func (c *Client) ReportBackup(ctx context.Context, address string, report BackupReport) error {
+	_, err := jsonhttp.Call[struct{}](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+BackupPath, report)
+	return err
+}

@@ -1,0 +1,79 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// verificationPollTimeout is how long a donor holds a request for an unfinished verification.
+const verificationPollTimeout = 10 * time.Second
+
+// verification is a donor's check of one export against storage's own checksums.
+type verification struct {
+	cancel context.CancelFunc
+	// err is set before done is closed.
+	done chan struct{}
+	err  error
+}
+
+// Verify has the donor read and check the whole export. The checksums of a
+// transfer prove only that the receiver has the donor's bytes; a Verify after
+// the transfer proves that those were intact.
+func (s *Session) Verify(ctx context.Context) error {
+	for isDone := false; !isDone; {
+		err := retry(ctx, func() (_ bool, err error) {
+			isDone, err = call[bool](ctx, s.client, http.MethodPost, s.getPath()+"/verification", nil)
+			return false, err
+		})
+		if err != nil {
+			return fmt.Errorf("verify snapshot on donor=%s: %w", s.client.URL, err)
+		}
+	}
+	return nil
+}
+
+// pollVerification starts the session's verification unless it is running, and
+// reports whether it has succeeded.
+func (d *Donor) pollVerification(request *http.Request) (isDone bool, err error) {
+	started, err := d.startVerification(request.PathValue("session"))
+	if err != nil {
+		return false, err
+	}
+	select {
+	case <-started.done:
+		return true, started.err
+	case <-time.After(verificationPollTimeout):
+		return false, nil
+	case <-request.Context().Done():
+		return false, request.Context().Err()
+	}
+}
+
+func (d *Donor) startVerification(id string) (*verification, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	found, err := d.findExport(id)
+	if err != nil {
+		return nil, err
+	}
+	if found.verification != nil {
+		return found.verification, nil
+	}
+	// It reads as fast as a transfer would, but takes no bandwidth from one.
+	var limiter *rate.Limiter
+	if shared := d.options.Limiter; shared != nil {
+		limiter = rate.NewLimiter(shared.Limit(), shared.Burst())
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	started := &verification{cancel: cancel, done: make(chan struct{})}
+	d.work.Go(func() {
+		defer close(started.done)
+		_, started.err = d.options.Engine.VerifyExport(ctx, d.getPath(id, ""), limiter)
+	})
+	found.verification = started
+	return started, nil
+}

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+)
+
+// nodeTimeout bounds the wait for a node or a controller that does not answer.
+const nodeTimeout = 2 * time.Second
+
+// Donor is a node to back up from.
+type Donor struct {
+	// URL is the base URL of its admin listener.
+	URL string
+	// CurrentAt is a time at which it had every committed transaction.
+	CurrentAt     time.Time
+	FormatVersion shard.FormatVersion
+}
+
+// Nodes reaches the nodes of one shard directly. The controllers only tell it
+// of changed members, so a backup continues while they are down.
+type Nodes struct {
+	shard       int
+	client      *nodeapi.Client
+	formatURL   func(address string) string
+	controllers *adminapi.Client
+	members     atomic.Pointer[[]adminapi.NodeStatus]
+}
+
+// NewNodes starts from the IDs, regions and admin addresses of the nodes in known.
+func NewNodes(known adminapi.ShardStatus, access *network.Network, controllers *adminapi.Client) *Nodes {
+	n := &Nodes{shard: known.ID, client: nodeapi.NewClient(access.HTTPClient(), access.URL), formatURL: access.URL, controllers: controllers}
+	n.members.Store(&known.Nodes)
+	return n
+}
+
+// callEach calls all members at once, and joins their errors.
+func callEach(ctx context.Context, members []adminapi.NodeStatus, call func(ctx context.Context, index int) error) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	failures := make([]error, len(members))
+	for index, member := range members {
+		calls.Go(func() {
+			if err := call(ctx, index); err != nil {
+				failures[index] = fmt.Errorf("node=%s: %w", member.ID, err)
+			}
+		})
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}
+
+// ListDonors returns the current nodes, best first.
+func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
+	go n.refreshMembers(ctx)
+	requestedAt, members := time.Now(), slices.Clone(*n.members.Load())
+	versions := make([]shard.FormatVersion, len(members))
+	err = callEach(ctx, members, func(ctx context.Context, index int) error {
+		member := &members[index]
+		status, err := n.client.PollStatus(ctx, member.AdminAddress, requestedAt)
+		member.Role, member.State, member.LagMs, versions[index] = status.Role, status.State, status.LagMs, status.Durable.FormatVersion
+		return err
+	})
+	for _, node := range RankDonors(members) {
+		lag := time.Duration(node.LagMs * float64(time.Millisecond))
+		donors = append(donors, Donor{n.formatURL(node.AdminAddress), requestedAt.Add(-lag), slices.Max(versions)})
+	}
+	if len(donors) == 0 {
+		return nil, errors.Join(fmt.Errorf("shard=%d has no node that is current", n.shard), err)
+	}
+	return donors, nil
+}
+
+func (n *Nodes) refreshMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	if status, err := n.controllers.GetShardStatus(ctx, n.shard); err == nil && len(status.Nodes) > 0 {
+		n.members.Store(&status.Nodes)
+	}
+}
+
+// Report sends report to every node, since any of them may become the primary.
+func (n *Nodes) Report(ctx context.Context, report nodeapi.BackupReport) error {
+	members := *n.members.Load()
+	return callEach(ctx, members, func(ctx context.Context, index int) error {
+		return n.client.ReportBackup(ctx, members[index].AdminAddress, report)
+	})
+}
+
+// RankDonors returns the current ones of a shard's nodes, best first. Replicas
+// in the primary's region come first, voters last among equals, and the primary
+// last of all. The order is stable, because successive snapshots of one node
+// share most of their files.
+func RankDonors(nodes []adminapi.NodeStatus) []adminapi.NodeStatus {
+	var primaryRegion string
+	var ranked []adminapi.NodeStatus
+	for _, node := range nodes {
+		if node.State == shard.StateLeading {
+			primaryRegion = node.Region
+		}
+		if node.State == shard.StateStreaming || node.State == shard.StateLeading {
+			ranked = append(ranked, node)
+		}
+	}
+	computeCost := func(node adminapi.NodeStatus) (cost int) {
+		for _, isCostly := range []bool{node.State == shard.StateLeading, node.Region != primaryRegion, node.Role == shard.RoleVoter} {
+			if cost *= 2; isCostly {
+				cost++
+			}
+		}
+		return cost
+	}
+	slices.SortFunc(ranked, func(a, b adminapi.NodeStatus) int {
+		return cmp.Or(cmp.Compare(computeCost(a), computeCost(b)), cmp.Compare(a.ID, b.ID))
+	})
+	return ranked
+}
