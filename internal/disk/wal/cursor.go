@@ -161,12 +161,12 @@ func (c *Cursor) seek(sequence gtid.Sequence) error {
 	if err != nil {
 		return err
 	}
-	return c.log.classifyReadError(s, c.openSegment(seekPoint, min(sequence, end)))
+	return c.log.classifyReadError(s, c.openSegment(s, seekPoint, min(sequence, end)))
 }
 
 // openSegment moves the cursor to seekPoint, and from there over the frames
 // that end at or before sequence.
-func (c *Cursor) openSegment(seekPoint location, sequence gtid.Sequence) error {
+func (c *Cursor) openSegment(s *segment, seekPoint location, sequence gtid.Sequence) error {
 	c.Close()
 	file, err := c.log.options.FS.Open(c.log.getPath(seekPoint.number))
 	if err != nil {
@@ -177,8 +177,19 @@ func (c *Cursor) openSegment(seekPoint location, sequence gtid.Sequence) error {
 		if frames, err := c.next.readFrames(file, sequence, int(min(2*seekInterval, c.log.options.SegmentSize))); err != nil || len(frames) == 0 {
 			return err
 		}
+		c.log.addSeekPoint(s, c.next)
 	}
 	return nil
+}
+
+// addSeekPoint spares later seeks the scan of a segment that an earlier process wrote.
+func (l *Log) addSeekPoint(s *segment, point location) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// The writer adds the seek points of the newest segment, in order.
+	if s != l.segments[len(l.segments)-1] && point.offset >= s.seekPoints[len(s.seekPoints)-1].offset+seekInterval {
+		s.seekPoints = append(s.seekPoints, point)
+	}
 }
 
 func (c *Cursor) readDisk(limit gtid.Sequence, maxSize int) ([]frame.Frame, error) {
@@ -188,7 +199,7 @@ func (c *Cursor) readDisk(limit gtid.Sequence, maxSize int) ([]frame.Frame, erro
 		return nil, err
 	}
 	if c.file == nil || c.next.number != s.number {
-		if err := c.openSegment(seekPoint, min(position.Sequence, end)); err != nil {
+		if err := c.openSegment(s, seekPoint, min(position.Sequence, end)); err != nil {
 			return nil, c.log.classifyReadError(s, err)
 		}
 	}

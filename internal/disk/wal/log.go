@@ -91,8 +91,8 @@ func (o Options) applyDefaults() Options {
 // segment is a file of the log. It ends at the base of its successor.
 type segment struct {
 	header
-	// seekPoints holds the first record and then, for a segment written by
-	// this process, a record every seekInterval bytes.
+	// seekPoints holds the first record and then, as far as this process has
+	// written or scanned the segment, a record about every seekInterval bytes.
 	seekPoints []location
 	fileSize   int64
 	// isCached is set while the page cache may hold the written file.
