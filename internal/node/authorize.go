@@ -30,7 +30,7 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerOther, callerMember}
 	case path == "/v1/status":
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
-	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
+	case path == "/v1/log", path == nodeapi.BackupPath, strings.HasPrefix(path, "/v1/snapshot/"):
 		return []callerRole{callerMember, callerBackup, callerAdmin}
 	case path == nodeapi.ExcludedPath, path == "/metrics", strings.HasPrefix(path, "/debug/"):
 		return []callerRole{callerAdmin}

@@ -47,3 +47,18 @@ tests:
           - {labels: '{alertname="CascadeStoreFillingUp", instance="c1"}', value: 1}
           - {labels: '{alertname="CascadeCertificateExpiring", instance="c1"}', value: 1}
           - {labels: '{alertname="CascadeAuthorityExpiring"}', value: 1}
+
+  - name: a stopped and a missing backup are reported, and a node that missed a report is not
+    interval: 1m
+    input_series:
+      - {series: 'cascade_node_commit_sequence{instance="n1", shard="0"}', values: 1x70}
+      - {series: 'cascade_node_backup_timestamp_seconds{instance="n1", shard="0"}', values: 0+60x70}
+      - {series: 'cascade_node_backup_timestamp_seconds{instance="n2", shard="0"}', values: 0x70}
+      - {series: 'cascade_node_backup_timestamp_seconds{instance="n3", shard="1"}', values: 0x70}
+      - {series: 'cascade_node_commit_sequence{instance="n4", shard="2"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing", alertname=~"CascadeBackup.*"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="CascadeBackupStale", shard="1"}', value: 1}
+          - {labels: '{alertname="CascadeBackupMissing", shard="2"}', value: 1}

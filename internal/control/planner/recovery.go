@@ -80,6 +80,9 @@ func MissedRecovery(shard Shard, id string) bool {
 // the replies of nodes that have adopted the new store identity; from ordinary
 // reports it is a preview. watermarks may be nil.
 func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Watermarks) (RecoveryPlan, error) {
+	if err := shardView.checkRestoreTargets(); err != nil {
+		return RecoveryPlan{}, err
+	}
 	source, found := shardView.findMostAdvanced()
 	if !found {
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
