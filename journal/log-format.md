@@ -17,7 +17,7 @@ machine runs 1,856 of them.
 | A marker after each sync, in the stream (chosen) | 16 bytes in a page that the next sync rewrites anyway. It survives a process crash at once, and a power loss after the next sync or writeback. |
 
 Syncing the marker too would double the commit's disk time, so only `Truncate`, `Reset`, `Open` and `Close` do. The
-remaining hole needs a power loss and media damage in the same last batch; docs/formats.md states it. A marker's tag
+remaining hole needs a power loss and media damage in the same last batch; the last section closes most of it. A marker's tag
 depends only on the segment number and the offset, so that it is found even when the header is damaged. A client that
 guessed both could make a torn tail look like damage, which costs an incarnation and no data.
 
@@ -73,3 +73,27 @@ The crash test recovers from three crash images before every file system operati
 every offset. Six mutants were tried: a tag without the segment number, no markers, no directory sync for a new segment,
 keeping the frames before a damaged header, no marker search in spares, and an unsynced marker after a truncation. The
 last one survived, because it needs a power loss and a bit flip together, and now has its own test.
+
+## Markers were not enough
+
+Zeroing the last 4 KiB after a clean close dropped 11 synced batches as a torn tail, because the markers went with the
+frames. And the simulator lost writes as soon as it could flip a bit in a batch whose marker a power loss then took.
+
+| option | verdict |
+|---|---|
+| Every invalid tail is damage | A power loss of the whole shard would cost every incarnation, and need an operator. |
+| Acknowledge only once the marker is durable | Exact, but two fsyncs in every commit. Not built. |
+| A parity block after each batch | The next batch overwrites it, possibly before the marker is durable. Not built. |
+| A sync point in a file of its own (chosen) | One more `pwrite` for each sync. It is synced four times a second, at `Close`, and before a segment's first frame, which adds two fsyncs to a rotation. It also reveals a truncated or deleted segment. |
+| Torn only if a sector is still zero (chosen too) | A crash leaves each sector old or new, so anything else is damage, even with no marker and no sync point. |
+
+The last rule must know the old contents, so segments are no longer recycled. By the table above, that costs nothing up
+to 15 KiB a sync, where spares are zero-filled, except that each byte is written twice; at 64 KiB it costs about 200 us.
+A frame of payments ends in a zero byte, which alone in a sector would look unwritten, so the next marker's magic is
+written with the batch.
+
+Neither rule changes the segment format. The first release ignores the new file and always starts a higher segment, so
+"the newest segment is above the sync point's" identifies its recycled files after a rollback.
+
+What remains needs a power loss, and damage that returns a sector of the last quarter second's batches to zero along
+with every later marker. That is byte for byte a torn write.

@@ -80,3 +80,18 @@ snapshot with 358,000 transactions of log 7.8 s. Both gave the checksum that `ca
 The first end-to-end restore found two bugs that no unit test had. Store recovery names its source by incarnation, and a
 restored node had none until it booted, so no primary was ever elected; a restore now assigns one. And a distant relay never
 began its snapshot: each probe of its planned parent took longer than the retry interval, which starved the search for another.
+
+## A successful backup must be restorable
+
+SHA-256 proved only that the repository had the donor's bytes. With one flipped byte on the donor, backups succeeded,
+restores failed, and retention deleted the last good snapshot. Shared parts were trusted without looking.
+
+| question | options | choice |
+|---|---|---|
+| Who checks storage's checksums | The backup process, or the donor. | The donor: the backup process would need a disk as large as the shard. A rebuild checks its own copy. |
+| When | Before, during or after the upload. | After. Damage persists, so only that order covers a bit that flips in between. It costs a second read at the transfer's rate. |
+| Shared parts | Check the listing, or read them. | Read them at each snapshot; a listing misses a flipped bit. Between snapshots, list every ten minutes. |
+| Resuming a restore | A journal of finished parts, or hashing what is on disk. | Hashing, after dropping the page cache. A journal would be wrong after a failed fsync. |
+| Telling the primary what is archived | The store, a frame in the log, or a report to every node. | A report. The store may be down, and a frame would let a backup's certificate write to the log. A node without one asks the voters. |
+
+Only the chosen options were built.

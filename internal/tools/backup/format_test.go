@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/objectstore"
+	"example.com/cascade/internal/replication/snapshot/snapshottest"
+)
+
+// Each fixture is a backup of a real cluster: a snapshot, and a log with a
+// payment, a decline and a delete. The expected checksum is the one that
+// `cascade verify` printed for that cluster. Never rewrite a released fixture.
+func TestRestoreFromEachFormatVersion(t *testing.T) {
+	for location, expectedHash := range map[string]string{
+		"testdata/version1": "e795268de39370a7721a77dcd9d70076",
+	} {
+		store, err := objectstore.Open(location)
+		require(t, err)
+		repositories, err := ListRepositories(t.Context(), store)
+		require(t, err)
+		plan, err := repositories[0].PlanRestore(t.Context(), Target{})
+		require(t, err)
+		result, err := plan.Restore(t.Context(), newNodeOptions(vfs.NewMem()), snapshottest.MemoryBudget)
+		if err != nil || result.Hash != expectedHash || len(plan.chunks) == 0 {
+			t.Errorf("location=%s with chunk_count=%d gave %+v, %v; expected hash=%s", location, len(plan.chunks), result, err, expectedHash)
+		}
+	}
+}
