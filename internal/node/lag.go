@@ -19,6 +19,7 @@ func (i *instance) describeLag(status *nodeapi.NodeStatus) {
 	status.LagMs = float64(lag) / float64(time.Millisecond)
 	if lag >= notableLag && status.Detail == "" {
 		status.Detail = i.transport.DescribeBottleneck(status.Parent)
+		status.IsLinkLimited = status.Detail != ""
 	}
 }
 

@@ -144,6 +144,8 @@ func TestIncident19CascadedVoterBlocksNoWrite(t *testing.T) {
 			r.Require(execute(adminapi.KindDrain, drained[drainIndex]))
 		}
 	}
+	// The drains have recalled the moved voter.
+	r.Require(execute(adminapi.KindDrain, moved))
 	if err := r.Reparent(remaining, faulttest.Reader); err == nil {
 		t.Errorf("moving the last acknowledging voter=%s was not refused", remaining)
 	}
@@ -151,7 +153,7 @@ func TestIncident19CascadedVoterBlocksNoWrite(t *testing.T) {
 		t.Errorf("draining the last acknowledging voter=%s was not refused", remaining)
 	}
 	r.ExpectSamePrimary(primary)
-	for _, id := range drained {
+	for _, id := range append(drained, moved) {
 		r.Require(execute(adminapi.KindUndrain, id))
 	}
 	r.Finish()

@@ -69,11 +69,16 @@ func newObserver(client *nodeapi.Client, minAckSetSize int) *observer {
 // observe returns shards, sorted by ID, with the health of their nodes. It polls,
 // all at once, the nodes that were last polled more than maxAge ago.
 func (o *observer) observe(ctx context.Context, shards fleet, maxAge time.Duration) []planner.Shard {
+	return o.observeEach(ctx, shards, func(metadata.NodeSpec) time.Duration { return maxAge })
+}
+
+// observeEach is observe with a maxAge for each node.
+func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func(metadata.NodeSpec) time.Duration) []planner.Shard {
 	var polls []*poll
 	o.mutex.Lock()
 	for _, shard := range shards {
 		for _, spec := range shard.Layout.Nodes {
-			if node := o.getNode(spec); time.Since(node.polledAt) >= maxAge {
+			if node := o.getNode(spec); time.Since(node.polledAt) >= getMaxAge(spec) {
 				polls = append(polls, o.startPoll(spec, node))
 			}
 		}

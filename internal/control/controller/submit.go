@@ -62,7 +62,7 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, st
 	if err != nil {
 		return nil, err
 	}
-	shards := c.observer.observe(ctx, selectShards(stored, ids...), maxHealthAge)
+	shards := c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored))
 	steps := make([]adminapi.Step, len(shards))
 	for index, shard := range shards {
 		steps[index] = adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch}

@@ -16,10 +16,8 @@ import (
 )
 
 const (
-	// maxHealthAge lets the planning of an operation and its first stage share one poll.
-	maxHealthAge = 50 * time.Millisecond
-	// A stage is checked at intervals that double from the first to the second.
-	minCheckInterval = 10 * time.Millisecond
+	// A stage is checked at intervals that grow from the first to the second.
+	minCheckInterval = 4 * time.Millisecond
 	maxCheckInterval = 250 * time.Millisecond
 	// refusalTimeout is how long a running step may stay unsafe before it fails.
 	// It rides out a failover or a poll that timed out.
@@ -32,7 +30,8 @@ type task struct {
 	*execution
 	index int
 	// step is the task's own copy, which publish shares.
-	step adminapi.Step
+	step  adminapi.Step
+	phase phase
 }
 
 func (t *task) run(ctx context.Context) error {
@@ -74,7 +73,7 @@ type attempt func(ctx context.Context, shard planner.Shard) (pending string, ref
 // refused for refusalTimeout, or ctx ends.
 func (t *task) repeat(ctx context.Context, try attempt) error {
 	acceptedAt := time.Now()
-	for interval := minCheckInterval; ; interval = min(2*interval, maxCheckInterval) {
+	for interval := minCheckInterval; ; interval = min(interval*5/4, maxCheckInterval) {
 		shard, err := t.observeShard(ctx)
 		pending := describeError(err)
 		var refusal error
@@ -112,10 +111,12 @@ func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
 	if err != nil {
 		return planner.Shard{}, err
 	}
-	return t.observer.observe(ctx, fleet{t.step.Shard: stored}, maxHealthAge)[0], ctx.Err()
+	shards := fleet{t.step.Shard: stored}
+	return t.observer.observeEach(ctx, shards, limitHealthAge(t.request, t.phase, shards))[0], ctx.Err()
 }
 
 func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
+	t.phase = phaseApplying
 	err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 		layout, err := stage.Apply(shard)
 		if err != nil || layout.Equal(shard.Layout) {
@@ -126,6 +127,7 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 	if err != nil {
 		return err
 	}
+	t.phase = phaseChecking
 	hasSwitched := false
 	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 		progress, err := stage.Check(shard)

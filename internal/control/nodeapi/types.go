@@ -44,8 +44,10 @@ type NodeStatus struct {
 	Shard       int       `json:"shard"`
 	AppliedGTID gtid.GTID `json:"applied_gtid"`
 	// LagMs is the age of the node's knowledge of the committed history.
-	LagMs     float64   `json:"lag_ms"`
-	StartedAt time.Time `json:"started_at"`
+	LagMs float64 `json:"lag_ms"`
+	// IsLinkLimited is true if the link from Parent causes the lag. Detail then describes it.
+	IsLinkLimited bool      `json:"link_limited,omitempty"`
+	StartedAt     time.Time `json:"started_at"`
 	// ClientError says why clients cannot connect to the node, if they cannot.
 	ClientError string `json:"client_error,omitempty"`
 	// PID and DataDirectory locate the node on its host.

@@ -84,10 +84,10 @@ func findOutcome(shardView Shard, id string) Condition {
 		return Down // It missed a recovery, or belongs to another cluster.
 	case !isFarBehind(health):
 		return Stable
-	case shardView.IsWritable() && !isFarBehind(shardView.Health[health.Status.Parent]):
+	case shardView.IsWritable() && !health.Status.IsLinkLimited && !isFarBehind(shardView.Health[health.Status.Parent]):
 		return Lagging
 	}
-	return Suspect // The cause is further up the tree.
+	return Suspect // The cause is further up the tree, or a link that its children would have to cross too.
 }
 
 // ListUnavailable returns the replicas that clients should not read from now.

@@ -88,6 +88,8 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.
 		step.Changes = DescribeChanges(shard, result)
 		if shard.survivesPrimaryLoss() && !result.survivesPrimaryLoss() {
 			step.Changes = append(step.Changes, "warning: too few voters remain to fail over")
+		} else if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), result.getReparentFloor()) {
+			step.Changes = append(step.Changes, fmt.Sprintf("warning: only %d voters remain in the ack set, so each write has fewer copies", count))
 		}
 		steps = append(steps, step)
 	}
@@ -116,6 +118,11 @@ func simulate(shard Shard, stages []Stage) (Shard, error) {
 		var err error
 		if shard.Layout, err = stage.Apply(shard); err != nil {
 			return shard, err
+		}
+		if stage.checkRequest != nil {
+			if err := stage.checkRequest(before, shard); err != nil {
+				return shard, err
+			}
 		}
 		if stage.chooseSuccessor != nil {
 			successor, err := stage.chooseSuccessor(shard)

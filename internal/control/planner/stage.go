@@ -15,7 +15,9 @@ var ErrSuperseded = errors.New("superseded by a later change to the same shard")
 // operation by running its stages again.
 type Stage struct {
 	// edit changes a copy of the shard's layout. Any function may be nil.
-	edit            func(shard *Shard) error
+	edit func(shard *Shard) error
+	// checkRequest may refuse the edit when it is requested, but not once it runs.
+	checkRequest    func(before, after Shard) error
 	chooseSuccessor func(shard Shard) (string, error)
 	describePending func(shard Shard) (string, error)
 }

@@ -114,7 +114,7 @@ func TestMovedVoterReturnsWhenRuleNeedsIt(t *testing.T) {
 	if shard = repair(setCondition(shard, Down, "v3", "v4")); !shard.isInAckSet("v5") {
 		t.Errorf("v5 is the only voter outside zone a, but has parent=%s", shard.Layout.Parents["v5"])
 	}
-	if shard = repair(setCondition(shard, Stable, "v3")); shard.Layout.Parents["v5"] != "v2" {
+	if shard = repair(setCondition(shard, Stable, "v3", "v4")); shard.Layout.Parents["v5"] != "v2" {
 		t.Errorf("v5 did not return to its pinned parent: parents=%v", shard.Layout.Parents)
 	}
 }

@@ -39,7 +39,7 @@ type interval struct {
 	// increase holds the growth of each counter, and the RSS at the end.
 	increase nodeapi.Counters
 	// keptLiveParent is true if the node has the same parent at both ends,
-	// and neither of the two has failed lately.
+	// is not being re-parented, and neither of the two has failed lately.
 	keptLiveParent bool
 }
 
@@ -126,9 +126,10 @@ func (m *monitor) observeNode(now time.Time, shard int, node adminapi.NodeStatus
 		before = nodeapi.Counters{} // The process has restarted.
 	}
 	hasFailed := func(id string) bool { return now.Sub(m.failedAt[id]) < postFailoverWindow }
+	isMoving := node.PlannedParent != previous.PlannedParent || node.PlannedParent != node.Parent && !hasFailed(node.PlannedParent)
 	m.intervals = append(m.intervals, interval{
 		start: previous.time, end: now, shard: shard, role: node.Role, lagMs: node.LagMs,
-		keptLiveParent: node.Parent == previous.Parent && !hasFailed(node.Parent) && !hasFailed(node.ID),
+		keptLiveParent: node.Parent == previous.Parent && !isMoving && !hasFailed(node.Parent) && !hasFailed(node.ID),
 		increase: nodeapi.Counters{
 			Snapshots:   after.Snapshots - before.Snapshots,
 			StreamOpens: after.StreamOpens - before.StreamOpens,

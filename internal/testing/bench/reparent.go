@@ -7,21 +7,27 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/bench/load"
 )
 
-const operationTimeout = 20 * time.Second
+// operationTimeout outlasts a fault of the churn run, and the time until its node is stable again.
+const operationTimeout = time.Minute
 
 // Reparents describes the re-parents of a run.
 type Reparents struct {
-	// CountByRole counts those that succeeded. The others were refused or
-	// timed out, as is normal when a fault hits the node or its new parent.
-	CountByRole      map[shard.Role]int `json:"succeeded"`
-	FailedCount      int                `json:"failed"`
-	LastError        string             `json:"last_error,omitempty"`
-	MedianDurationMs float64            `json:"median_duration_ms"`
+	// CountByRole counts those that succeeded.
+	CountByRole map[shard.Role]int `json:"succeeded"`
+	// Refusals has the reason for each move that was invalid when it was requested,
+	// as when a fault had just hit its node. Failures has it for each valid move that did not complete.
+	Refusals []string `json:"refusals,omitempty"`
+	Failures []string `json:"failures,omitempty"`
+	// FailedCount counts both.
+	FailedCount      int     `json:"failed"`
+	MaxDurationMs    float64 `json:"max_duration_ms"`
+	MedianDurationMs float64 `json:"median_duration_ms"`
 	// During and Without are the latencies of the requests that did and did
 	// not overlap a re-parent. Both leave out the seconds around an Event.
 	During   load.Latency `json:"latency_during"`
@@ -88,20 +94,21 @@ func (r *reparenter) execute(ctx context.Context, move move) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isMoving[move.node] = false
-	if move.parent == adminapi.ToAuto && (err == nil || r.isPrimary(move.node)) {
+	if isReturn := move.parent == adminapi.ToAuto; isReturn && err == nil || !isReturn && move.role == shard.RoleVoter && jsonhttp.IsRefusal(err) {
 		r.displacedVoter = ""
 	}
 	if err != nil {
 		r.result.FailedCount++
-		r.result.LastError = err.Error()
+		if jsonhttp.IsRefusal(err) {
+			r.result.Refusals = append(r.result.Refusals, err.Error())
+		} else {
+			r.result.Failures = append(r.result.Failures, err.Error())
+		}
 		return
 	}
 	r.result.CountByRole[move.role]++
-	r.durationsMs = append(r.durationsMs, load.ToMilliseconds(time.Since(start)))
-}
-
-func (r *reparenter) isPrimary(node string) bool {
-	return slices.ContainsFunc(r.monitor.getLatest().Shards, func(shard adminapi.ShardStatus) bool { return shard.Primary == node })
+	durationMs := load.ToMilliseconds(time.Since(start))
+	r.durationsMs, r.result.MaxDurationMs = append(r.durationsMs, durationMs), max(r.result.MaxDurationMs, durationMs)
 }
 
 // claimMove chooses the next move. A displaced voter returns to the primary
@@ -133,14 +140,30 @@ func (r *reparenter) claimMove() (move, bool) {
 	return move{}, false
 }
 
-// listMoves returns the sensible moves of the streaming nodes with role:
+func isAtOrBelow(shardStatus adminapi.ShardStatus, node adminapi.NodeStatus, ancestorID string) bool {
+	for range shardStatus.Nodes {
+		if node.ID == ancestorID {
+			return true
+		}
+		node, _ = shardStatus.FindNode(node.PlannedParent)
+	}
+	return false
+}
+
+// listMoves returns the valid and sensible moves of the streaming nodes with role:
 // voters and relays go under a voter, and readers under a relay of their
 // region or, if it has only one, under another reader.
 func listMoves(shardStatus adminapi.ShardStatus, role shard.Role) []move {
+	isMissingVoter := func(node adminapi.NodeStatus) bool {
+		return node.Role == shard.RoleVoter && node.State != shard.StateStreaming || node.ID == shardStatus.Primary && node.State != shard.StateLeading
+	}
+	if role == shard.RoleVoter && slices.ContainsFunc(shardStatus.Nodes, isMissingVoter) {
+		return nil
+	}
 	listParents := func(node adminapi.NodeStatus, parentRole shard.Role) (moves []move) {
 		for _, parent := range shardStatus.Nodes {
 			if parent.Role == parentRole && parent.State == shard.StateStreaming &&
-				parent.ID != node.ID && parent.ID != node.Parent && parent.Parent != node.ID &&
+				parent.ID != node.Parent && !isAtOrBelow(shardStatus, parent, node.ID) &&
 				(role != shard.RoleReader || parent.Region == node.Region) {
 				moves = append(moves, move{node.ID, role, parent.ID})
 			}

@@ -60,9 +60,12 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	r.printEvents(printf)
 	if moves := r.Reparents; moves != nil {
-		printf("\nre-parents: %v, %d failed, median %.0f ms; p99 %.2f ms during, %.2f ms without, ratio %.2f",
-			strings.TrimPrefix(fmt.Sprint(moves.CountByRole), "map"), moves.FailedCount, moves.MedianDurationMs,
+		printf("\nre-parents: %v, %d refused as invalid, %d failed, median %.0f ms, longest %.0f ms; p99 %.2f ms during, %.2f ms without, ratio %.2f",
+			strings.TrimPrefix(fmt.Sprint(moves.CountByRole), "map"), len(moves.Refusals), len(moves.Failures), moves.MedianDurationMs, moves.MaxDurationMs,
 			moves.During.P99Ms, moves.Without.P99Ms, moves.P99Ratio)
+		for _, reason := range slices.Concat(moves.Refusals, moves.Failures) {
+			printf("  %s", reason)
+		}
 	}
 	if len(r.TokenReads) > 0 {
 		printf("\nREGION\tREADERS\tTOKEN READS\tREFUSED\tFLOOR MS\tP50 MS\tP99 MS\tP99 BEYOND FLOOR")

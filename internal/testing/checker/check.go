@@ -47,7 +47,7 @@ type Limits struct {
 
 // DefaultLimits suit a cluster with default settings. MaxStaleness allows for
 // clocks that differ by 2 s.
-var DefaultLimits = Limits{MaxWriteGap: 30 * time.Second, MaxReparentGap: 2 * time.Second, MaxStaleness: 12 * time.Second}
+var DefaultLimits = Limits{MaxWriteGap: 30 * time.Second, MaxReparentGap: 100 * time.Millisecond, MaxStaleness: 12 * time.Second}
 
 // Violation is one observation that contradicts a promise.
 type Violation struct {

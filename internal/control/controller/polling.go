@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	// maxHealthAge lets the planning of an operation and its first stage share one poll.
+	maxHealthAge = 50 * time.Millisecond
+	// monitoredHealthAge is met by the monitor's own polls, on any controller.
+	monitoredHealthAge = 30 * time.Second
+)
+
+// phase is how far an operation has come.
+type phase int
+
+const (
+	phasePlanning phase = iota
+	phaseApplying
+	phaseChecking
+)
+
+// limitHealthAge returns how old each node's health may be in a phase of request. A re-parent
+// polls only the nodes on which that phase depends, since others may be distant or silent.
+func limitHealthAge(request adminapi.Request, current phase, shards fleet) func(metadata.NodeSpec) time.Duration {
+	return func(node metadata.NodeSpec) time.Duration {
+		isVoter := func(id string) bool { return shards[node.Shard].Layout.Nodes[id].Role == shard.RoleVoter }
+		isMoved := slices.Contains(request.Nodes, node.ID)
+		switch {
+		case request.Kind != adminapi.KindReparent,
+			current == phasePlanning && (isMoved || node.ID == request.To),
+			current != phaseChecking && isVoter(node.ID) && slices.ContainsFunc(request.Nodes, isVoter):
+			return maxHealthAge
+		case current == phaseChecking && isMoved:
+			return 0
+		}
+		return monitoredHealthAge
+	}
+}
