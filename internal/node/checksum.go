@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -50,7 +48,7 @@ func (c *checksumJobs) find(sequence gtid.Sequence) *checksumJob {
 }
 
 // startChecksum captures the state, which must end at id, and scans it in the
-// background. Damage that the scan finds stops the instance.
+// background.
 func (i *instance) startChecksum(id gtid.GTID) error {
 	state, err := i.engine.NewSnapshot()
 	if err != nil {
@@ -62,11 +60,8 @@ func (i *instance) startChecksum(id gtid.GTID) error {
 	i.spawn(func(context.Context) error {
 		defer close(job.done)
 		defer cancel()
-		checksum, err := state.Checksum(ctx)
+		checksum, err := i.computeChecksum(ctx, state)
 		job.result.Hash, job.result.KeyCount, job.err = checksum.Hash, checksum.KeyCount, err
-		if errors.Is(err, storage.ErrCorrupt) {
-			return errors.Join(err, state.Close())
-		}
 		return state.Close()
 	})
 	return nil

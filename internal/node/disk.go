@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -26,24 +29,38 @@ const (
 type disk struct {
 	engine *storage.Engine
 	log    *wal.Log
+	*diskUse
+}
+
+// diskUse coordinates the tasks that use a disk.
+type diskUse struct {
+	// stagingMutex is held while a snapshot is fetched.
+	stagingMutex sync.Mutex
+	// heldSequence, unless nil, is the last sequence that the log may purge.
+	heldSequence              atomic.Pointer[gtid.Sequence]
+	isDiskFull, areVotersFull atomic.Bool
 }
 
 // openDisk opens the storage engine and a log that contains what it has applied.
 func (n *node) openDisk() (disk, error) {
+	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	if err != nil {
+		return disk{}, err
+	}
 	budget := int64(n.Cluster.Settings.MemoryBudget)
 	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
 	engine, err := storage.Open(storage.Options{FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger})
 	if err != nil {
 		return disk{}, err
 	}
-	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: int64(n.Cluster.Settings.LogRetention)}
+	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: min(int64(n.Cluster.Settings.LogRetention), int64(usage.TotalBytes/logShare))}
 	log, err := lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
 		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
 	}
-	return disk{engine, log}, nil
+	return disk{engine, log, &diskUse{}}, nil
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
@@ -69,8 +86,12 @@ func (i *instance) runSyncer(ctx context.Context) error {
 	}
 }
 
-// runMaintenance purges the log to its retention (T6) and settles discards (F6).
+// runMaintenance starts the disk's monitors. It
+// purges the log to its retention (T6) and settles discards (F6).
 func (i *instance) runMaintenance(ctx context.Context) error {
+	for _, task := range []func(context.Context) error{i.runScrubs, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor} {
+		i.spawn(task)
+	}
 	ticker := time.NewTicker(maintainInterval)
 	defer ticker.Stop()
 	for {
@@ -83,6 +104,9 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 			return err
 		}
 		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence())
+		if held := i.heldSequence.Load(); held != nil {
+			purgeLimit = min(purgeLimit, *held)
+		}
 		if err := lifecycle.MaintainLog(i.log, i.getProgress(), purgeLimit); err != nil {
 			i.Logger.Warn("maintain the log", "error", err)
 		}

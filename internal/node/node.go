@@ -62,6 +62,8 @@ type node struct {
 	events        eventLog
 	counters      peer.Counters
 	snapshotCount atomic.Uint64
+	diskReport    diskReport
+	diskMetrics   diskMetrics
 
 	outdatedReader outdatedReader
 }
@@ -81,6 +83,7 @@ func Run(ctx context.Context, options Options) error {
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
 	n.metrics = newMetrics(n)
+	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
 	n.directory, err = datadir.Open(datadir.Options{
 		FS: n.FS, Path: spec.DataDirectory, ClusterID: n.Cluster.ID, Shard: spec.Shard, NodeID: spec.ID, Logger: n.Logger,
@@ -121,7 +124,11 @@ func (n *node) serve(ctx context.Context) (err error) {
 
 func (n *node) runInstances(ctx context.Context) error {
 	for ctx.Err() == nil {
-		err := n.runInstance(ctx)
+		run := n.runInstance
+		if n.directory.IsStorageRemoved() {
+			run = n.refillStorage
+		}
+		err := run(ctx)
 		if restart := lifecycle.FindRestart(err); restart != nil {
 			n.Logger.Info("restarting the replica", "reason", restart.Reason)
 			err = restart.Change(n.directory)

@@ -55,7 +55,8 @@ type NodeStatus struct {
 	DataDirectory string   `json:"data_directory"`
 	Counters      Counters `json:"counters"`
 	// Addresses holds the client, peer and admin address in the node's cluster file.
-	Addresses []string `json:"addresses,omitempty"`
+	Addresses []string   `json:"addresses,omitempty"`
+	Disk      DiskStatus `json:"disk"`
 	// Events holds the most recent events, oldest first. The controller polls
 	// every node each second, so a node keeps at most MaxEventCount.
 	Events []shard.Event `json:"events,omitempty"`

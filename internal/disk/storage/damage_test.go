@@ -98,10 +98,15 @@ func TestReplicasRepairEachOthersRecords(t *testing.T) {
 				if engine.Repair(t.Context(), func(context.Context, uint64, gtid.Sequence) []byte { return nil }) == nil {
 					t.Fatal("Repair() succeeded without a source")
 				}
+				_, err := engine.Export("export")
+				requireNoError(t, err)
 				requireNoError(t, engine.Repair(t.Context(), func(_ context.Context, hash uint64, sequence gtid.Sequence) []byte {
 					record, _ := engines[1-index].FindRecord(hash, sequence)
 					return record
 				}))
+				if _, err := engine.VerifyExport(t.Context(), "export", nil); !errors.Is(err, ErrCorrupt) {
+					t.Errorf("VerifyExport() = %v for an export that was damaged until the repair, expected ErrCorrupt", err)
+				}
 				requireNoError(t, errors.Join(engine.Scrub(t.Context(), nil), engine.Damage()))
 				requireNoError(t, load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)))
 			}

@@ -44,7 +44,9 @@ type Engine struct {
 
 	// pebbleDamage is the damage that a read has found in Pebble's files.
 	pebbleDamage atomic.Pointer[error]
-	scrubbedSize atomic.Uint64
+	// unchangedExports has the directories of Export that no repair has followed as its keys.
+	unchangedExports sync.Map
+	scrubbedSize     atomic.Uint64
 
 	// Locks are taken in the order flushMutex or garbageMutex, commitMutex, mutex.
 

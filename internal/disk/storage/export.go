@@ -52,5 +52,11 @@ func (e *Engine) export(directory string) (gtid.Checkpoint, error) {
 			return gtid.Checkpoint{}, err
 		}
 	}
+	for earlier := range e.unchangedExports.Range {
+		if exists, err := fsutil.Exists(fs, earlier.(string)); err == nil && !exists {
+			e.unchangedExports.Delete(earlier)
+		}
+	}
+	e.unchangedExports.Store(directory, nil)
 	return disk.checkpoint, fsutil.SyncDirectory(fs, directory)
 }

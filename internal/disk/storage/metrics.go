@@ -29,6 +29,12 @@ type Metrics struct {
 	RepairCount uint64
 }
 
+// UnflushedSize returns an upper bound on the bytes that the next flushes will write.
+func (e *Engine) UnflushedSize() uint64 {
+	current := e.current.Load()
+	return uint64(current.active.memorySize + current.frozen.memorySize)
+}
+
 // Metrics returns the engine's resource use, or zeros after Close.
 func (e *Engine) Metrics() Metrics {
 	current, err := e.acquireView()

@@ -144,4 +144,6 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 }
 
 // Fatalf reports a failed write of Pebble's manifest, which ends the process (D5).
-func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	pebble.DefaultLogger.Fatalf("storage: "+format, args...)
+}

@@ -47,7 +47,7 @@ func (e *Engine) Repair(ctx context.Context, source RecordSource) error {
 			if file.file.getDamage() == nil || file.isPacked() {
 				continue
 			}
-			job := repair{disk: disk, file: &disk.recordFiles[index], hasher: e.options.tuning.keyHasher, source: source}
+			job := repair{engine: e, disk: disk, file: &disk.recordFiles[index], hasher: e.options.tuning.keyHasher, source: source}
 			if err := job.repairFile(ctx); err != nil {
 				return fmt.Errorf("repair storage file=%s: %w", file.file.name, err)
 			}
@@ -65,6 +65,7 @@ func (e *Engine) Repair(ctx context.Context, source RecordSource) error {
 
 // repair restores the records of one file.
 type repair struct {
+	engine *Engine
 	disk   *diskState
 	file   *recordFile
 	hasher keyHasher
@@ -104,7 +105,10 @@ func (r *repair) restoreRecord(ctx context.Context, address int64, previousHash 
 		return fmt.Errorf("no other replica has the record with hash=%016x at address=%d", pointer.hash, address)
 	}
 	record = binary.LittleEndian.AppendUint32(record, computeCRC(uint64(address), record))
-	r.file.file.store.repairCount.Add(1)
+	r.engine.flushMutex.Lock() // Excludes Export.
+	defer r.engine.flushMutex.Unlock()
+	r.engine.unchangedExports.Clear()
+	r.engine.files.repairCount.Add(1)
 	return r.file.file.overwrite(record, fileHeaderSize+address-r.file.Address)
 }
 

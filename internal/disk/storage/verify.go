@@ -28,20 +28,36 @@ func VerifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rat
 
 // VerifyExport is the function of that name for a directory of e.Export. It also
 // checks the engine's own link to a file that is damaged, which Damage then reports.
+// It fails after a repair, because a copy made before that may hold the damage.
 func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
-	return verifyExport(ctx, e.options.FS, directory, limiter, func(name string) {
+	checkpoint, err := verifyExport(ctx, e.options.FS, directory, limiter, func(name string) {
 		scan := verification{engine: e, ctx: ctx, limiter: limiter}
 		_ = scan.verifyFile(name) // Damage reports the result.
 	})
+	if _, isUnchanged := e.unchangedExports.Load(directory); err == nil && !isUnchanged {
+		return gtid.Checkpoint{}, fmt.Errorf("%w: damage was repaired after the export to directory=%s", ErrCorrupt, directory)
+	}
+	return checkpoint, err
 }
 
 func verifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter, onDamage func(name string)) (gtid.Checkpoint, error) {
+	return readExport(fs, directory, func(export *Engine) error {
+		scan := verification{engine: export, ctx: ctx, limiter: limiter}
+		return scan.verifyFiles(onDamage)
+	})
+}
+
+// ReadCheckpoint returns the checkpoint of a closed directory, and changes no file.
+func ReadCheckpoint(fs vfs.FS, directory string) (gtid.Checkpoint, error) {
+	return readExport(fs, directory, func(*Engine) error { return nil })
+}
+
+func readExport(fs vfs.FS, directory string, read func(*Engine) error) (gtid.Checkpoint, error) {
 	export := newEngine(Options{FS: unlockedFS{fs}, Directory: directory, MemoryBudget: MinMemoryBudget, isReadOnly: true})
 	defer export.cancel(ErrClosed)
 	err := export.open()
 	if err == nil {
-		scan := verification{engine: export, ctx: ctx, limiter: limiter}
-		err = errors.Join(scan.verifyFiles(onDamage), export.releaseResources())
+		err = errors.Join(read(export), export.releaseResources())
 	}
 	if err != nil {
 		return gtid.Checkpoint{}, fmt.Errorf("verify storage directory=%s: %w", directory, err)

@@ -60,6 +60,12 @@ func (f *undoFile) forgetWrites(writeCount uint64) {
 	})
 }
 
+// isUnlinked reports whether the handle alone keeps the file's space in use.
+func (f *undoFile) isUnlinked() bool {
+	var status unix.Stat_t
+	return unix.Fstat(int(f.handle.Fd()), &status) == nil && status.Nlink == 0
+}
+
 // undoJournal tracks the unsynced writes of one process. Writes go straight to
 // the real files, so kill -9 loses nothing and fsync costs what it really does.
 type undoJournal struct {
@@ -102,7 +108,7 @@ func (j *undoJournal) closeFile(closedFile *undoFile) {
 			continue
 		}
 		file.mutex.Lock()
-		if len(file.records) == 0 || time.Since(file.closeTime) > writebackDelay {
+		if len(file.records) == 0 || time.Since(file.closeTime) > writebackDelay || file.isUnlinked() {
 			_ = file.handle.Close()
 			delete(j.files, id)
 		}

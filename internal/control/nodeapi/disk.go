@@ -1,0 +1,47 @@
+package nodeapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// SpaceState says how full a node's disk is. It is empty until it has been measured.
+type SpaceState string
+
+// The states of a disk's space.
+const (
+	SpaceOK   SpaceState = "ok"
+	SpaceLow  SpaceState = "low"  // an operator should free or add space
+	SpaceFull SpaceState = "full" // only the reserve for deletions and compactions is left
+)
+
+// DiskStatus describes the space and the integrity of a node's data directory.
+type DiskStatus struct {
+	Space          SpaceState `json:"space"`
+	TotalBytes     uint64     `json:"total_bytes"`
+	AvailableBytes uint64     `json:"available_bytes"`
+	// Damage describes damaged storage that has not been repaired yet.
+	Damage string `json:"damage,omitempty"`
+	// RebuildError says why a snapshot cannot be received now.
+	RebuildError string `json:"rebuild_error,omitempty"`
+	// ScrubbedAt is when this process last finished reading all its data without an error.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
+}
+
+// RecordPath answers a RecordRequest with the record's bytes, or with null.
+const RecordPath = "/v1/snapshot/record"
+
+// RecordRequest names a payment record that is damaged on the caller's disk.
+type RecordRequest struct {
+	Hash     uint64        `json:"hash,string"`
+	Sequence gtid.Sequence `json:"sequence"`
+}
+
+// FindRecord returns a node's copy of a record, or nil if it has none.
+func (c *Client) FindRecord(ctx context.Context, address string, request RecordRequest) ([]byte, error) {
+	return jsonhttp.Call[[]byte](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RecordPath, request)
+}

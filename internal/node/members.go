@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
+)
+
+// memberTimeout bounds one request to another member's admin API.
+const memberTimeout = 2 * time.Second
+
+func (n *node) newMemberClient() *nodeapi.Client {
+	return nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
+}
+
+// listOtherMembers returns the rest of the shard, the node's own region first.
+func (n *node) listOtherMembers() (members []metadata.NodeSpec) {
+	var distant []metadata.NodeSpec
+	for id, member := range n.getMembers() {
+		if member.Region != n.spec.Region {
+			distant = append(distant, member)
+		} else if id != n.NodeID {
+			members = append(members, member)
+		}
+	}
+	return append(members, distant...)
+}
+
+// pollOtherVoters returns a status for each. That of a silent voter has only its ID.
+func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	voters := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return member.Role != shard.RoleVoter })
+	statuses := make([]nodeapi.NodeStatus, len(voters))
+	var requests sync.WaitGroup
+	for index, voter := range voters {
+		requests.Go(func() {
+			statuses[index], _ = n.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
+			statuses[index].ID = voter.ID
+		})
+	}
+	requests.Wait()
+	return statuses
+}

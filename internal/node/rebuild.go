@@ -1,0 +1,183 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/snapshot"
+)
+
+const rebuildRetryDelay = 5 * time.Second
+
+var (
+	errNoRoom = errors.New("the disk has no room for a snapshot")
+	// errRemoveStorage leads to refillStorage.
+	errRemoveStorage = &lifecycle.RestartError{Reason: "remove the storage to make room for a snapshot", Change: (*datadir.Directory).RemoveStorage}
+)
+
+// fetchSnapshot fills the staging directory. While checkRoom returns errNoRoom,
+// it says so in the status and waits.
+func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, checkRoom func(missingSize int64) error) error {
+	listDonorURLs := func() (urls []string) {
+		for _, id := range listDonors() {
+			if spec, found := n.getMembers()[id]; found {
+				urls = append(urls, n.Network.URL(spec.AdminAddress))
+			}
+		}
+		return urls
+	}
+	report := func(err error) error {
+		n.diskReport.update(func(status *nodeapi.DiskStatus) { status.RebuildError = formatError(err) })
+		return err
+	}
+	defer func() { _ = report(nil) }()
+	for {
+		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
+			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: &http.Client{Transport: donorTransport{n}}, DonorURLs: listDonorURLs,
+			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger,
+			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
+		})
+		if err == nil {
+			n.snapshotCount.Add(1)
+			return nil
+		}
+		if !errors.Is(err, errNoRoom) || !wakeup.Sleep(ctx, rebuildRetryDelay) {
+			return fmt.Errorf("fetch a snapshot: %w", err)
+		}
+	}
+}
+
+// listDonors returns the other members. The primary, which has the most to do, comes last.
+func (n *node) listDonors() (ids []string) {
+	var primary []string
+	for _, member := range n.listOtherMembers() {
+		if member.ID == n.view.Load().Record.Primary {
+			primary = []string{member.ID}
+		} else {
+			ids = append(ids, member.ID)
+		}
+	}
+	return append(ids, primary...)
+}
+
+// checkRoom returns errNoRoom unless size bytes are available, if need be
+// without the storage in quarantine.
+func (n *node) checkRoom(size int64) error {
+	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	if err != nil || int64(usage.AvailBytes) >= size {
+		return err
+	}
+	if err := n.directory.RemoveQuarantinedStorage(); err != nil {
+		return err
+	}
+	if usage, err = n.FS.GetDiskUsage(n.directory.Path); err != nil || int64(usage.AvailBytes) >= size {
+		return err
+	}
+	return fmt.Errorf("%w: free or add missing_bytes=%d", errNoRoom, size-int64(usage.AvailBytes))
+}
+
+// checkRoomBeside returns errRemoveStorage if a snapshot fits only in place of the storage.
+func (i *instance) checkRoomBeside(missingSize int64) error {
+	if err := i.checkRoom(missingSize + int64(getReserveSize(i.diskReport.get().TotalBytes))); !errors.Is(err, errNoRoom) {
+		return err
+	}
+	if err := i.checkRoom(missingSize - int64(i.engine.Metrics().DiskBytes)); err != nil {
+		return err
+	}
+	return errRemoveStorage
+}
+
+// rebuild replaces the log and the storage of a node that is errant or too far behind (T4, T6).
+func (i *instance) rebuild(ctx context.Context, donors []string) error {
+	i.stagingMutex.Lock()
+	defer i.stagingMutex.Unlock()
+	err := i.fetchSnapshot(ctx, func() []string { return donors }, i.checkRoomBeside)
+	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot()))
+	return nil
+}
+
+// replaceStorage replaces damaged storage, and keeps the log. Unless ctx ends
+// first, it stops the instance.
+func (i *instance) replaceStorage(ctx context.Context) {
+	i.handOver()
+	for ctx.Err() == nil {
+		i.stagingMutex.Lock()
+		err := i.stageStorage(ctx)
+		if err == nil {
+			err = &lifecycle.RestartError{Reason: "replace damaged storage", Change: (*datadir.Directory).InstallStagedStorage}
+		}
+		if restart, isRestart := errors.AsType[*lifecycle.RestartError](err); isRestart {
+			i.handOver()
+			i.stop(restart)
+		} else if i.heldSequence.Store(nil); ctx.Err() == nil {
+			i.Logger.Warn("replacing the damaged storage failed; trying again", "error", err)
+		}
+		i.stagingMutex.Unlock()
+		wakeup.Sleep(ctx, rebuildRetryDelay)
+	}
+}
+
+// stageStorage fetches a snapshot from which the node's own log continues.
+func (i *instance) stageStorage(ctx context.Context) error {
+	err := i.fetchSnapshot(ctx, i.listDonors, func(missingSize int64) error {
+		err := i.checkRoomBeside(missingSize)
+		if err == nil {
+			i.heldSequence.Store(new(i.log.Base()))
+		}
+		if errors.Is(err, errRemoveStorage) && i.spec.Role == shard.RoleVoter {
+			return cmp.Or(i.checkOtherVoters(ctx), err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	checkpoint, err := storage.ReadCheckpoint(i.FS, datadir.Layout{FS: i.FS, Path: i.directory.StagingPath()}.StoragePath())
+	if err != nil {
+		return err
+	}
+	position := checkpoint.Position()
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	if err := i.waitUntil(ctx, func() bool { return i.getCommit() >= position.Sequence }); err != nil {
+		return fmt.Errorf("wait for the snapshot's position=%s: %w", position, err)
+	}
+	if isContained, err := i.log.Contains(position); !isContained {
+		return errors.Join(fmt.Errorf("the log lacks the snapshot's position=%s", position), err)
+	}
+	return nil
+}
+
+// checkOtherVoters lets one voter at a time stop voting for the duration of a snapshot.
+func (n *node) checkOtherVoters(ctx context.Context) error {
+	for _, voter := range n.pollOtherVoters(ctx) {
+		isCurrent := voter.State == shard.StateStreaming || voter.State == shard.StateLeading
+		if !isCurrent || voter.Disk.Damage != "" && voter.ID < n.NodeID {
+			return fmt.Errorf("%w beside the storage, which stays until voter=%s is healthy", errNoRoom, voter.ID)
+		}
+	}
+	return nil
+}
+
+// refillStorage installs a snapshot after RemoveStorage, while no instance runs.
+func (n *node) refillStorage(ctx context.Context) error {
+	if err := n.fetchSnapshot(ctx, n.listDonors, n.checkRoom); ctx.Err() != nil {
+		return nil //nolint:nilerr // The next start continues.
+	} else if err != nil {
+		return err
+	}
+	if state := n.directory.State(); state.Errant || state.SnapshotFrom != 0 {
+		return n.directory.InstallStaging(state.Errant)
+	}
+	return n.directory.InstallStagedStorage()
+}

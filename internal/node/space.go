@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+)
+
+const (
+	spaceInterval      = 250 * time.Millisecond
+	voterSpaceInterval = time.Second
+	// A disk is full when no more than 1/reserveShare of it, up to maxReserveSize, is available.
+	reserveShare   = 20
+	maxReserveSize = 4 << 30
+	// Its space is low when no more than 1/lowSpaceShare is.
+	lowSpaceShare = 5
+	// The log takes at most 1/logShare of the disk, whatever log_retention says.
+	logShare = 4
+	// toleratedFullVoterCount other voters may fill up while the primary accepts writes.
+	toleratedFullVoterCount = 1
+)
+
+// diskReport is the disk's part of the node's status.
+type diskReport struct {
+	mutex  sync.Mutex
+	status nodeapi.DiskStatus
+}
+
+func (r *diskReport) get() nodeapi.DiskStatus {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status
+}
+
+func (r *diskReport) update(edit func(*nodeapi.DiskStatus)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	edit(&r.status)
+}
+
+func getReserveSize(diskSize uint64) uint64 { return min(diskSize/reserveShare, maxReserveSize) }
+
+// classifySpace counts unflushedSize, which storage has yet to write, as used.
+// Like df, it ignores the blocks that the file system keeps for others.
+func classifySpace(usage vfs.DiskUsage, unflushedSize uint64) nodeapi.SpaceState {
+	switch size := usage.UsedBytes + usage.AvailBytes; {
+	case usage.AvailBytes <= unflushedSize+getReserveSize(size):
+		return nodeapi.SpaceFull
+	case usage.AvailBytes <= unflushedSize+size/lowSpaceShare:
+		return nodeapi.SpaceLow
+	}
+	return nodeapi.SpaceOK
+}
+
+// runSpaceMonitor measures the node's own disk.
+func (i *instance) runSpaceMonitor(ctx context.Context) error {
+	for previous := nodeapi.SpaceOK; ctx.Err() == nil; wakeup.Sleep(ctx, spaceInterval) {
+		usage, err := i.FS.GetDiskUsage(i.directory.Path)
+		if err != nil {
+			return fmt.Errorf("measure the space of data_directory=%s: %w", i.directory.Path, err)
+		}
+		space := classifySpace(usage, i.engine.UnflushedSize())
+		i.isDiskFull.Store(space == nodeapi.SpaceFull)
+		i.diskReport.update(func(status *nodeapi.DiskStatus) {
+			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
+		})
+		if space != previous {
+			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes)
+			previous = space
+		}
+	}
+	return nil
+}
+
+// runVoterSpaceMonitor watches the other voters' disks while the node is the
+// primary. A replica cannot refuse a frame, so only the primary can spare them.
+func (i *instance) runVoterSpaceMonitor(ctx context.Context) error {
+	for wakeup.Sleep(ctx, voterSpaceInterval) {
+		fullCount := 0
+		if i.getProgress().LeaderEpoch != 0 {
+			for _, status := range i.pollOtherVoters(ctx) {
+				if status.Disk.Space == nodeapi.SpaceFull {
+					fullCount++
+				}
+			}
+		}
+		i.areVotersFull.Store(fullCount > toleratedFullVoterCount)
+	}
+	return nil
+}
+
+var (
+	errDiskFull   = errors.New("the primary's disk is almost full; delete data or add space")
+	errVotersFull = errors.New("the disks of several voters are almost full; delete data or add space")
+)
+
+// checkSpace returns the reason to refuse writes that add data, or nil.
+func (i *instance) checkSpace() error {
+	switch {
+	case i.isDiskFull.Load():
+		return errDiskFull
+	case i.areVotersFull.Load():
+		return errVotersFull
+	}
+	return nil
+}
