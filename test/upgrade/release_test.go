@@ -108,7 +108,11 @@ func (c *mixedCluster) waitForShard(isExpected func(adminapi.ShardStatus) bool) 
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
 	defer cancel()
-	status, err := c.WaitForShard(ctx, 0, isExpected)
+	var status adminapi.ShardStatus
+	_, err := c.WaitForShard(ctx, 0, func(latest adminapi.ShardStatus) bool {
+		status = latest
+		return isExpected(latest)
+	})
 	if err != nil {
 		c.t.Fatalf("%v; format_version=%d format_detail=%q", err, status.FormatVersion, status.FormatDetail)
 	}
