@@ -26,6 +26,8 @@ type Donor struct {
 	// CurrentAt is a time at which it had every committed transaction.
 	CurrentAt     time.Time
 	FormatVersion shard.FormatVersion
+	// IsFirstRelease is set if its build cannot verify a snapshot.
+	IsFirstRelease bool
 }
 
 // Nodes reaches the nodes of one shard directly. The controllers only tell it
@@ -66,16 +68,20 @@ func callEach(ctx context.Context, members []adminapi.NodeStatus, call func(ctx 
 func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 	go n.refreshMembers(ctx)
 	requestedAt, members := time.Now(), slices.Clone(*n.members.Load())
-	versions := make([]shard.FormatVersion, len(members))
+	var donorsByID sync.Map
 	err = callEach(ctx, members, func(ctx context.Context, index int) error {
 		member := &members[index]
 		status, err := n.client.PollStatus(ctx, member.AdminAddress, requestedAt)
-		member.Role, member.State, member.LagMs, versions[index] = status.Role, status.State, status.LagMs, status.Durable.FormatVersion
+		member.Role, member.State = status.Role, status.State
+		donorsByID.Store(member.ID, Donor{
+			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-time.Duration(status.LagMs * float64(time.Millisecond))),
+			FormatVersion: status.Durable.FormatVersion, IsFirstRelease: status.MaxFormatVersion < shard.FormatVersion2,
+		})
 		return err
 	})
 	for _, node := range RankDonors(members) {
-		lag := time.Duration(node.LagMs * float64(time.Millisecond))
-		donors = append(donors, Donor{n.formatURL(node.AdminAddress), requestedAt.Add(-lag), slices.Max(versions)})
+		donor, _ := donorsByID.Load(node.ID)
+		donors = append(donors, donor.(Donor))
 	}
 	if len(donors) == 0 {
 		return nil, errors.Join(fmt.Errorf("shard=%d has no node that is current", n.shard), err)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,9 @@ import (
 
 // takeSnapshot stores a snapshot from donor, and archives the log meanwhile.
 func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor, startsGeneration bool) error {
+	if donor.IsFirstRelease {
+		return fmt.Errorf("donor=%s runs the first release, which cannot verify a snapshot; upgrade it", donor.URL)
+	}
 	return a.newClient(donor).WithSession(ctx, func(ctx context.Context, session *snapshot.Session) error {
 		sequence := session.Checkpoint.Position().Sequence
 		if startsGeneration {
@@ -76,7 +80,7 @@ func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapsh
 			case <-filesDone:
 				return a.archiveLog(ctx, donor)
 			case <-time.After(a.options.ArchiveInterval):
-				if err := a.archiveLog(ctx, donor); err != nil && ctx.Err() == nil {
+				if err := a.archiveLog(ctx, a.refreshDonor(ctx, donor)); err != nil && ctx.Err() == nil {
 					a.options.Logger.Warn("log archiving failed during a snapshot; retrying", "error", err)
 				}
 				a.reportProgress(ctx)
@@ -84,6 +88,15 @@ func (a *Archiver) uploadParts(ctx context.Context, donor Donor, session *snapsh
 		}
 	})
 	return stored, group.Wait()
+}
+
+// refreshDonor returns donor with a later CurrentAt, if it is still current.
+func (a *Archiver) refreshDonor(ctx context.Context, donor Donor) Donor {
+	donors, _ := a.options.Source.ListDonors(ctx) // The old time remains true.
+	if index := slices.IndexFunc(donors, func(other Donor) bool { return other.URL == donor.URL }); index >= 0 {
+		return donors[index]
+	}
+	return donor
 }
 
 // uploadPart stores part as object, unless the repository already has its contents.
