@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
@@ -25,6 +26,7 @@ var errOpening = errors.New("the node is opening its data directory")
 func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
 	nodeapi.Register(mux, n)
+	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(n.serveRoute))
 	mux.HandleFunc("/v1/snapshot/", n.serveDonor)
 	mux.HandleFunc("/v1/log", n.serveDonor)
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
@@ -78,6 +80,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
+		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
 			applied := i.engine.AppliedSequence()
