@@ -27,8 +27,8 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
 	nodeapi.Register(mux, n)
 	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(n.serveRoute))
-	mux.HandleFunc("/v1/snapshot/", n.serveDonor)
-	mux.HandleFunc("/v1/log", n.serveDonor)
+	mux.HandleFunc("/v1/snapshot/", n.checkReaderFormat(n.serveDonor))
+	mux.HandleFunc("/v1/log", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
 	mux.Handle("GET /metrics", n.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
@@ -78,13 +78,13 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
+	status.OutdatedReader = n.outdatedReader.getBuild()
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
 		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
-			applied := i.engine.AppliedSequence()
-			status.AppliedGTID = gtid.GTID{Epoch: status.History.EpochAt(applied), Sequence: applied}
+			status.AppliedGTID = i.engine.Applied().History.Last()
 			i.describeLag(&status)
 		})
 	}
