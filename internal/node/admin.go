@@ -30,6 +30,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("/v1/snapshot/", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("/v1/log", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
+	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(n.serveRecord))
 	mux.Handle("GET /metrics", n.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", n.serveReadiness)
@@ -79,6 +80,10 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 		},
 	}
 	status.OutdatedReader = n.outdatedReader.getBuild()
+	status.Disk = n.diskReport.get()
+	if n.directory.IsStorageRemoved() {
+		status.State, status.Detail = shard.StateRebuilding, "the node has removed its storage to make room for a snapshot"
+	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
 		status.ClientError = i.clientHealth.getError()

@@ -1,0 +1,103 @@
+//go:build faults
+
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/test/faulttest"
+)
+
+// The tests in this file damage the storage of running nodes.
+
+func listVoters(r *faulttest.Run) []string {
+	primary := r.WaitForPrimary()
+	return append([]string{primary.ID}, primary.Followers...)
+}
+
+// waitForStorageFile returns the path of the node's first file with suffix, once it is committed.
+func waitForStorageFile(r *faulttest.Run, id, suffix string) (path string) {
+	directory := filepath.Join(r.GetNode(id).DataDirectory, "storage")
+	r.WaitUntil(id+" has flushed its storage", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*"+suffix))
+		if tables, _ := filepath.Glob(filepath.Join(directory, "*.sst")); len(paths) > 0 && len(tables) > 0 {
+			file, fileErr := os.Stat(paths[0])
+			catalog, catalogErr := os.Stat(tables[len(tables)-1])
+			path = paths[0]
+			return fileErr == nil && catalogErr == nil && !catalog.ModTime().Before(file.ModTime())
+		}
+		return false
+	})
+	return path
+}
+
+func flipStoredBit(r *faulttest.Run, path string, percent int) {
+	contents, err := os.ReadFile(path)
+	r.Require(err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	r.Require(err)
+	offset := len(contents) * percent / 100
+	_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
+	r.Require(err)
+	r.Require(file.Close())
+}
+
+// expectSameIncarnations returns a function that fails the test if any of ids has lost its vote since.
+func expectSameIncarnations(t *testing.T, r *faulttest.Run, ids ...string) func() {
+	incarnations := map[string]string{}
+	for _, id := range ids {
+		incarnations[id] = r.GetStatus(id).Durable.Incarnation
+	}
+	return func() {
+		for id, expected := range incarnations {
+			if actual := r.GetStatus(id).Durable.Incarnation; actual != expected {
+				t.Errorf("node=%s has incarnation=%s, expected it to keep %s", id, actual, expected)
+			}
+		}
+	}
+}
+
+func TestDamagedRecordOnEveryVoterIsRepaired(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	voters := listVoters(r)
+	checkIncarnations := expectSameIncarnations(t, r, voters...)
+	var paths []string
+	for _, id := range voters {
+		paths = append(paths, waitForStorageFile(r, id, ".records"))
+	}
+	for index, path := range paths {
+		flipStoredBit(r, path, 10+10*index)
+	}
+	_, err := r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)})
+	r.Require(err)
+	r.Finish()
+	r.ExpectSnapshots()
+	checkIncarnations()
+	for _, id := range voters {
+		if len(r.SearchLog(id, "repaired the storage")) == 0 {
+			t.Errorf("node=%s logged no repair", id)
+		}
+	}
+}
+
+// Only the distant nodes have good copies.
+func TestDamagedRunOnEveryVoterIsReplacedWithoutTheLog(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	voters := listVoters(r)
+	checkIncarnations := expectSameIncarnations(t, r, voters...)
+	for _, id := range voters {
+		flipStoredBit(r, waitForStorageFile(r, id, ".run"), 40)
+	}
+	_, _ = r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)}) // Finds the damage, unless a read has.
+	for _, id := range voters {
+		r.WaitUntil(id+" has replaced its storage", func() bool {
+			status := r.GetStatus(id)
+			return status.Counters.Snapshots > 0 && status.Disk.Damage == ""
+		})
+	}
+	r.Finish()
+	checkIncarnations()
+}
