@@ -40,6 +40,9 @@ func (b *Builder) Add(write Write) {
 	}
 }
 
+// AddEncoded adds writes from the Pending of another Builder.
+func (b *Builder) AddEncoded(writes []byte) { b.encoded = append(b.encoded, writes...) }
+
 // AbortTransaction drops the writes of the open transaction.
 func (b *Builder) AbortTransaction() { b.encoded = b.encoded[:b.endedSize] }
 

@@ -22,10 +22,10 @@ type Call struct {
 	// wrapper is WITHGTID, IDEMPOTENT, READAFTER or nil.
 	wrapper *Spec
 
-	keys  [][]byte
-	slot  int
-	size  int
-	flags Flags // For EXEC, the union over the queued calls.
+	keys                [][]byte
+	slot                int
+	size, argumentCount int
+	flags               Flags // For EXEC, the union over the queued calls.
 	// isRestricted is set by RestrictToPayments.
 	isRestricted bool
 
@@ -66,8 +66,19 @@ func (c *Call) Operands() [][]byte { return c.operands }
 // IsWrapped reports whether the command is inside WITHGTID, IDEMPOTENT or READAFTER.
 func (c *Call) IsWrapped() bool { return c.wrapper != nil }
 
-// IsRangeRead reports whether the call may iterate over elements or keys, and so may be slow.
-func (c *Call) IsRangeRead() bool { return c.flags&(flagElementRange|flagKeyScan) != 0 }
+// MayBeLarge reports whether the call has many arguments, or may iterate over elements or keys.
+func (c *Call) MayBeLarge() bool {
+	const maxSmallArgumentCount = 128
+	return c.flags&(flagElementRange|flagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount
+}
+
+// MayAddData reports whether the call has a write other than a removal.
+func (c *Call) MayAddData() bool {
+	return c.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)
+}
+
+// ArgumentCount returns the number of arguments; for EXEC, of those queued.
+func (c *Call) ArgumentCount() int { return c.argumentCount }
 
 // IsKeyScan reports whether the call uses Reader.ScanKeys.
 func (c *Call) IsKeyScan() bool { return c.flags&flagKeyScan != 0 }
@@ -95,7 +106,7 @@ func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapp
 // parse derives the unexported fields from Arguments.
 func (c *Call) parse() error {
 	c.wrapper, c.queued, c.watches, c.isRestricted = nil, nil, nil, false
-	c.keys, c.slot, c.size = c.keys[:0], NoSlot, c.Request.Size()
+	c.keys, c.slot, c.size, c.argumentCount = c.keys[:0], NoSlot, c.Request.Size(), len(c.Arguments)
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
 	}

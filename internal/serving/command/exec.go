@@ -9,13 +9,13 @@ import (
 
 func runExec(e *execution, exec *Call) error {
 	for _, watch := range exec.watches {
-		if !e.primary.watches.isUnmodified(watch) {
+		if !e.precomputation.isRecording() && !e.primary.watches.isUnmodified(watch) {
 			e.reply.WriteNullArray()
 			return nil
 		}
 	}
 	// The previous release discards a transaction with MINBALANCE, as a syntax error.
-	isAtomic := exec.IsWrite() && (e.usesFormatVersion2() ||
+	isAtomic := exec.IsWrite() && !e.precomputation.isRecording() && (e.usesFormatVersion2() ||
 		slices.ContainsFunc(exec.queued, func(call *Call) bool { return call.HasPayment() && call.transfer.hasMinBalance }))
 	e.reply.WriteArray(len(exec.queued))
 	for index, call := range exec.queued {

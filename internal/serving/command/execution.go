@@ -18,6 +18,10 @@ type execution struct {
 	gtid        gtid.GTID
 	primary     *primaryState
 
+	// precomputation may be nil. While it records, modifiedKeys lists the writes of a command.
+	precomputation *Precomputation
+	modifiedKeys   [][]byte
+
 	hasWritten        bool
 	isRestricted      bool   // See Call.RestrictToPayments.
 	mayCreateKeys     bool   // Of the running command.
@@ -64,6 +68,13 @@ func (e *execution) runHandler(run handler, call *Call) error {
 }
 
 func (e *execution) runCommand(call *Call) error {
+	if e.precomputation != nil {
+		return e.precomputation.runCommand(e, call)
+	}
+	return e.computeCommand(call)
+}
+
+func (e *execution) computeCommand(call *Call) error {
 	if err := e.checkReplySize(); err != nil {
 		return err
 	}
@@ -74,7 +85,7 @@ func (e *execution) runCommand(call *Call) error {
 			return err
 		}
 	}
-	e.mayCreateKeys = call.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite
+	e.mayCreateKeys = call.MayAddData()
 	return call.spec.run(e, call)
 }
 
@@ -100,6 +111,9 @@ var errReplyTooLarge = newReplyError("ERR the reply exceeds the limit of %d byte
 func (e *execution) markModified(key []byte) {
 	e.hasWritten = true
 	e.primary.watches.markModified(key)
+	if e.precomputation.isRecording() {
+		e.modifiedKeys = append(e.modifiedKeys, key)
+	}
 }
 
 // rollBack discards the writes of the transaction so far.
@@ -108,6 +122,7 @@ func (e *execution) rollBack() {
 	e.hasWritten = false
 	e.primary.idempotencyHorizon = 0 // The discarded writes may have advanced it.
 	e.primary.watches.discardModified()
+	e.precomputation.resetUse()
 }
 
 // usesFormatVersion2 reports whether every node of the shard supports atomic

@@ -60,7 +60,7 @@ type Transaction interface {
 
 // Interpreter executes calls on a primary, one at a time. It remembers facts
 // about the transactions that it has executed, so it must be replaced whenever
-// one that succeeded is discarded.
+// one that succeeded is discarded other than by Discard.
 type Interpreter struct {
 	execution execution
 	state     primaryState
@@ -81,26 +81,35 @@ func NewInterpreter(shardIndex int) *Interpreter {
 }
 
 // Execute runs a prepared call as one transaction and appends its reply. A call
-// may be executed again if its first execution was discarded.
+// may be executed again if its first execution was discarded. precomputation is
+// nil, or is of call and has been run.
 //
 // An error is one that transaction returned. Its writes are then rolled back, and
 // the caller must discard the reply.
-func (i *Interpreter) Execute(call *Call, transaction Transaction, reply *resp.Writer) error {
+func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
 	e := &i.execution
 	e.begin(transaction, reply)
 	e.transaction, e.gtid, e.primary = transaction, transaction.GTID(), &i.state
-	e.isRestricted = call.isRestricted
+	e.isRestricted, e.precomputation = call.isRestricted, precomputation
+	precomputation.resetUse()
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
 		i.state = primaryState{shard: i.state.shard, epoch: e.gtid.Epoch}
 	}
 	err := e.runCall(call)
+	if err == nil {
+		err = precomputation.checkUse()
+	}
 	if err != nil {
 		e.rollBack()
 	}
+	e.precomputation = nil
 	i.state.watches.commitModified()
 	return err
 }
+
+// Discard rolls back the transaction of the last Execute.
+func (i *Interpreter) Discard() { i.execution.rollBack() }
 
 var readExecutionPool = sync.Pool{New: func() any { return new(execution) }}
 

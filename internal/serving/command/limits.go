@@ -20,6 +20,6 @@ const (
 	// MaxReplySize is the reply size in bytes at which a request stops reading.
 	MaxReplySize = 32 << 20
 	// MaxVisitedElementCount is the number of elements that one request may
-	// iterate over. It bounds the time for which a request delays payments.
+	// iterate over. It bounds the time for which a request holds its keys.
 	MaxVisitedElementCount = 100_000
 )

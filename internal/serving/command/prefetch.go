@@ -1,7 +1,7 @@
 package command
 
 // maxPrefetchedElementCount bounds the memory that prefetching takes for one request.
-const maxPrefetchedElementCount = 64
+const maxPrefetchedElementCount = 256
 
 // memberLocator returns the operands from the first member on, and the distance between members.
 type memberLocator func(operands [][]byte) (members [][]byte, step int)

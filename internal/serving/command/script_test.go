@@ -53,27 +53,31 @@ func TestScripts(t *testing.T) {
 		t.Fatalf("list scripts: paths=%v error=%v", paths, err)
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			script, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			first := newConnection()
-			other := &commandtest.Connection{Store: first.Store}
-			restricted := &commandtest.Connection{Store: first.Store, HasPaymentsRole: true}
-			for line := range strings.SplitSeq(string(script), "\n") {
-				if line == "" || line[0] == '#' {
-					continue
-				}
-				request, expected, _ := strings.Cut(line, " -> ")
-				if request, isOther := strings.CutPrefix(request, "other:"); isOther {
-					expectReply(t, other, request, expected)
-				} else if request, isRestricted := strings.CutPrefix(request, "payments:"); isRestricted {
-					expectReply(t, restricted, request, expected)
-				} else {
-					expectReply(t, first, request, expected)
-				}
-			}
-		})
+		t.Run(filepath.Base(path), func(t *testing.T) { runScript(t, path, false) })
+		t.Run(filepath.Base(path)+" precomputed", func(t *testing.T) { runScript(t, path, true) })
+	}
+}
+
+func runScript(t *testing.T, path string, isPrecomputing bool) {
+	script, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := newConnection()
+	first.Store.IsPrecomputing = isPrecomputing
+	other := &commandtest.Connection{Store: first.Store}
+	restricted := &commandtest.Connection{Store: first.Store, HasPaymentsRole: true}
+	for line := range strings.SplitSeq(string(script), "\n") {
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		request, expected, _ := strings.Cut(line, " -> ")
+		if request, isOther := strings.CutPrefix(request, "other:"); isOther {
+			expectReply(t, other, request, expected)
+		} else if request, isRestricted := strings.CutPrefix(request, "payments:"); isRestricted {
+			expectReply(t, restricted, request, expected)
+		} else {
+			expectReply(t, first, request, expected)
+		}
 	}
 }

@@ -136,6 +136,7 @@ func (s *Session) queueCall(call *Call) error {
 func (s *Session) finishTransaction(exec *Call) error {
 	isAborted := s.isAborted
 	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
+	exec.argumentCount = s.queuedArgumentCount
 	watchedSlot := s.watchedSlot
 	*s = Session{}
 	if isAborted {

@@ -61,7 +61,7 @@ func (f *paymentFixture) prepare(t testing.TB) {
 func (f *paymentFixture) execute(t testing.TB) {
 	f.Reset()
 	f.reply.Buffer = f.reply.Buffer[:0]
-	if err := f.interpreter.Execute(&f.call, f, &f.reply); err != nil || f.reply.Buffer[0] != '*' {
+	if err := f.interpreter.Execute(&f.call, nil, f, &f.reply); err != nil || f.reply.Buffer[0] != '*' {
 		t.Fatalf("Execute: reply=%q error=%v", f.reply.Buffer, err)
 	}
 }
@@ -98,7 +98,7 @@ func BenchmarkExecuteTransferWhileKeysAreWatched(b *testing.B) {
 	watch.AppendArgument([]byte("WATCH"))
 	watch.AppendArgument([]byte("other"))
 	fixture.session.Prepare(&watch, &fixture.reply)
-	if err := fixture.interpreter.Execute(&watch, fixture, &fixture.reply); err != nil {
+	if err := fixture.interpreter.Execute(&watch, nil, fixture, &fixture.reply); err != nil {
 		b.Fatal(err)
 	}
 	for b.Loop() {

@@ -8,6 +8,9 @@
 //
 //	queue -> open batch -> sealed batches -> OnComplete
 //
+// Expensive groups take a detour through the deferredQueue, so that payments go
+// first, and large requests do most of their work as a backgroundRequest.
+//
 // A batch with writes completes when its frame commits. One without completes
 // when all that it saw is committed and the epoch has been confirmed since (C5).
 //
@@ -68,6 +71,8 @@ type Options struct {
 	// A longer one saves the voters processor time and adds half of itself to the
 	// mean latency (journal/batch-pacing.md). It defaults to 1 ms.
 	BatchInterval time.Duration
+	// CheckSpace, if set, returns an error while the disk is too full for more data. It must be cheap.
+	CheckSpace func() error
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Logger defaults to discarding.
@@ -80,6 +85,8 @@ type limits struct {
 	// holdTimeout is how long a request waits to be executed. It covers a
 	// failover, and is also the queueing delay at which overload is shed.
 	holdTimeout time.Duration
+	// deferredTimeout replaces holdTimeout for a group in the deferredQueue.
+	deferredTimeout time.Duration
 	// commitTimeout is how long an executed request waits for its commit or confirmation.
 	commitTimeout time.Duration
 	// overlaySize bounds the overlay, and so the frames that storage has yet to apply.
@@ -93,6 +100,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	holdTimeout:     time.Second,
+	deferredTimeout: 10 * time.Second,
 	commitTimeout:   5 * time.Second,
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
@@ -108,6 +116,7 @@ type Executor struct {
 	shard      int
 	engine     Engine
 	replicator Replicator
+	checkSpace func() error
 	limits     limits
 	metrics    *metrics
 	logger     *slog.Logger
@@ -116,6 +125,7 @@ type Executor struct {
 
 	// servingEpoch is the epoch that this node leads with every inherited frame applied, or 0.
 	servingEpoch     atomic.Uint64
+	requestedHorizon atomic.Uint64
 	checksumRequests chan chan<- checksumResult
 	prefetchHelpers  *semaphore.Weighted
 
@@ -134,12 +144,16 @@ func New(options Options) *Executor {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.CheckSpace == nil {
+		options.CheckSpace = func() error { return nil }
+	}
 	limits := defaultLimits
 	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
 	return &Executor{
 		shard:            options.Shard,
 		engine:           options.Engine,
 		replicator:       options.Replicator,
+		checkSpace:       options.CheckSpace,
 		limits:           limits,
 		metrics:          newMetrics(options.Registerer),
 		logger:           options.Logger,

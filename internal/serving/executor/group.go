@@ -15,6 +15,13 @@ const (
 	// executor looks for commits only between groups, so they must be short.
 	maxGroupRequests = 128
 	maxGroupSize     = 512 << 10
+	// Cost counts the arguments of requests other than TRANSFER, and each KiB of
+	// requests and values. A unit takes up to about a microsecond to execute.
+	minExpensiveCost = 96
+	maxGroupCost     = 256
+	minLargeCost     = 1024
+	// A request with more than maxInlineArgumentCount arguments is precomputed without an attempt to execute it.
+	maxInlineArgumentCount = 4096
 	// These approximate the memory of a request, and of each key, beyond the arguments.
 	requestOverhead = 512
 	keyOverhead     = 160
@@ -32,8 +39,10 @@ type Stream struct {
 	FindAddress func(nodeID string) string
 
 	burst atomic.Uint64
-	// firstAcceptedBurst belongs to the executor's goroutine.
+	// The rest belongs to the executor's goroutine.
 	firstAcceptedBurst uint64
+	deferredCount      int
+	lastScan           uint64
 }
 
 // BeginBurst records that the next requests arrived after a pause in the
@@ -58,11 +67,22 @@ type Group struct {
 	burst       uint64
 	submittedAt time.Time
 
+	argumentCount, argumentSize int
+	hasPayment                  bool
+	// mayBeLarge says that the group is one request for which Call.MayBeLarge.
+	// precomputation is then nil only if nothing of it can be precomputed.
+	mayBeLarge, needsPrecomputation bool
+	precomputation                  *command.Precomputation
+	// hasConflict caches backgroundRequest.conflictsWith for checkedGeneration.
+	hasConflict       bool
+	checkedGeneration uint64
+
 	// prefetched holds the engine's value of each key of each request, as of
-	// prefetchedAt or later. The values point into valueBuffer.
+	// prefetchedAt or later. valueSize is their total size.
 	prefetched   []prefetchedValue
 	prefetchedAt gtid.Sequence
-	valueBuffer  []byte
+	valueSize    int
+	valueChunk   []byte
 	// deferred lists the indexes in prefetched that FinishPrefetch has to load,
 	// and batchKeys is its scratch memory.
 	deferred  []int
@@ -86,7 +106,30 @@ func (g *Group) Len() int { return len(g.requests) }
 
 // IsFull reports whether the group should be submitted before another request is added.
 func (g *Group) IsFull() bool {
-	return len(g.requests) >= maxGroupRequests || g.getSize() >= maxGroupSize
+	return len(g.requests) >= maxGroupRequests || g.getSize() >= maxGroupSize || g.argumentCount >= maxGroupCost || g.mayBeLarge
+}
+
+func (g *Group) getCost() int { return g.argumentCount + (g.argumentSize+g.valueSize)>>10 }
+
+func (g *Group) isExpensive() bool { return g.mayBeLarge || g.getCost() >= minExpensiveCost }
+
+func (g *Group) isLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
+
+// followsRefusal reports whether the client sent the group before it could see an earlier refusal.
+func (g *Group) followsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst }
+
+// addCost accounts for call, which is about to be appended.
+func (g *Group) addCost(call *command.Call) {
+	g.argumentSize += call.Size()
+	g.hasPayment = g.hasPayment || call.HasPayment()
+	if call.Name() != "transfer" {
+		g.argumentCount += call.ArgumentCount()
+	}
+	g.mayBeLarge, g.precomputation = g.Len() == 0 && call.MayBeLarge(), nil
+	if g.mayBeLarge {
+		g.precomputation = command.NewPrecomputation(call)
+	}
+	g.needsPrecomputation = g.precomputation != nil && (call.IsKeyScan() || call.ArgumentCount() > maxInlineArgumentCount)
 }
 
 // IsCommittedRead reports whether the group was filled by AddCommittedRead.
@@ -101,9 +144,10 @@ func (g *Group) Reset() {
 	if g.getSize() > maxGroupSize/2 || cap(g.prefetched) > 8*maxGroupRequests {
 		g.prefetched, g.batchKeys = nil, nil
 	}
-	g.requests, g.prefetched = g.requests[:0], g.prefetched[:0]
-	g.valueBuffer, g.Replies.Buffer = recycleBuffer(g.valueBuffer), recycleBuffer(g.Replies.Buffer)
-	g.requestSize, g.readEpoch = 0, 0
+	g.clearPrefetched()
+	g.requests, g.Replies.Buffer = g.requests[:0], recycleBuffer(g.Replies.Buffer)
+	g.requestSize, g.readEpoch, g.argumentCount, g.argumentSize, g.checkedGeneration = 0, 0, 0, 0, 0
+	g.hasPayment, g.mayBeLarge, g.needsPrecomputation, g.precomputation = false, false, false, nil
 }
 
 func recycleBuffer(buffer []byte) []byte {
@@ -113,7 +157,7 @@ func recycleBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-func (g *Group) getSize() int { return g.requestSize + len(g.valueBuffer) + len(g.Replies.Buffer) }
+func (g *Group) getSize() int { return g.requestSize + g.valueSize + len(g.Replies.Buffer) }
 
 // appendRequest adds added, and returns an unused Call in exchange for its own.
 func (g *Group) appendRequest(added request) *command.Call {

@@ -10,7 +10,7 @@ import (
 // metrics are updated per batch, never per successful request.
 type metrics struct {
 	refusals                             *prometheus.CounterVec
-	prefetchMisses                       prometheus.Counter
+	prefetchMisses, precomputations      prometheus.Counter
 	overlaySize                          prometheus.Gauge
 	frameTransactions                    prometheus.Histogram
 	queueDuration                        prometheus.Histogram
@@ -30,6 +30,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		prefetchMisses: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_executor_prefetch_misses_total",
 			Help: "Keys that the executor's goroutine had to read from storage itself."}),
+		precomputations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cascade_executor_precomputations_total",
+			Help: "Large requests that were computed in the background."}),
 		overlaySize: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "cascade_executor_overlay_bytes",
 			Help: "Size of the overlay of recent writes."}),

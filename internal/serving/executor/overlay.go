@@ -59,6 +59,16 @@ func (o *overlay) shrink(applied gtid.Sequence, limit int) bool {
 	return o.getSize() < limit
 }
 
+// raiseFloor drops applied layers until the floor is at least sequence, which must
+// not be above the last one assigned, and reports whether it is.
+func (o *overlay) raiseFloor(sequence, applied gtid.Sequence) bool {
+	o.active.last = max(o.active.last, sequence)
+	for o.floor < sequence && applied >= o.retiring.last {
+		o.rotate()
+	}
+	return o.floor >= sequence
+}
+
 func (o *overlay) rotate() {
 	o.floor, o.retireAtSize = o.retiring.last, 0
 	o.retiring.reset()

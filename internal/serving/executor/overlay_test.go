@@ -20,6 +20,9 @@ func generateRequests(random *rand.Rand) []string {
 		"HSET {a}h%[1]d f%[2]d %[3]d", "HDEL {a}h%[1]d f%[2]d", "HGET {a}h%[1]d f%[2]d", "HGETALL {a}h%[1]d",
 		"ZADD {a}z%[1]d %[3]d m%[2]d", "ZADD {a}z%[1]d %[2]d m%[3]d", "ZREM {a}z%[1]d m%[2]d", "DEL {a}z%[1]d {a}h%[1]d",
 		"ZRANGE {a}z%[1]d 0 -1 WITHSCORES", "ZRANGE {a}z%[1]d 0 2 REV", "ZRANGE {a}z%[1]d %[2]d %[3]d BYSCORE LIMIT 0 2",
+		// These are precomputed.
+		"ZADD {a}z%[1]d" + strings.Repeat(" %[3]d m%[2]d", maxInlineElementCount+2),
+		"DEL {a}h%[1]d" + strings.Repeat(" {a}s0", maxInlineArgumentCount),
 		"SET {a}padding " + strings.Repeat("x", 100<<10),
 	}
 	generateCommand := func() string {

@@ -37,9 +37,11 @@ type pipeline struct {
 	// last is the sequence of the newest transaction in the overlay.
 	last gtid.Sequence
 
-	queue  []*Group
-	open   *batch
-	sealed []*batch
+	queue      []*Group
+	deferred   deferredQueue
+	background backgroundRequest
+	open       *batch
+	sealed     []*batch
 	// uncommittedSize is the payload of sealed.
 	uncommittedSize int
 	unusedBatches   []*batch
@@ -71,20 +73,24 @@ func newPipeline(executor *Executor) *pipeline {
 // step advances every stage once, and reports whether it could do more at once.
 func (p *pipeline) step() (hasMore bool) {
 	p.wasRefused = false
+	p.monitor.needsApplied.Store(true)
 	p.receive()
 	p.expireSealed()
 	p.updateOverlay()
 	p.refuseQueued()
 	hasMore = p.executeQueued()
+	hasMore = p.executeDeferred() || hasMore
 	if len(p.open.groups) > 0 && p.getSealDelay() <= 0 {
 		p.seal()
 	}
 	if len(p.checksumRequests) > 0 {
 		p.proposeChecksum(<-p.checksumRequests)
 	}
+	p.proposeHorizon()
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
 	}
+	p.monitor.needsApplied.Store(p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
 	return hasMore && !p.wasRefused
 }
 
@@ -162,11 +168,9 @@ func (p *pipeline) updateOverlay() {
 	}
 	// C5: every frame of the log must be visible before anything is executed.
 	p.last = max(p.progress.Last, p.proposed)
-	p.monitor.needsApplied.Store(true)
 	if p.engine.AppliedSequence() < p.last {
 		return
 	}
-	p.monitor.needsApplied.Store(false)
 	p.overlay, p.interpreter = newOverlay(p.last), command.NewInterpreter(p.shard)
 	p.servingEpoch.Store(uint64(p.epoch))
 	p.refreshPrefetched(p.queue)
@@ -174,115 +178,14 @@ func (p *pipeline) updateOverlay() {
 
 // dropOverlay undoes the open batch, which no other node has seen, and queues it again.
 func (p *pipeline) dropOverlay() {
-	p.monitor.needsApplied.Store(false)
 	if p.overlay == nil {
 		return
 	}
 	p.overlay, p.interpreter, p.transaction = nil, nil, newTransaction(p.engine)
-	p.queue = slices.Concat(p.open.groups, p.queue)
+	p.background.stop()
+	p.queue = slices.Concat(p.open.groups, p.deferred.removeAll(), p.queue)
 	p.open = new(batch)
 	p.metrics.overlaySize.Set(0)
-}
-
-// executeQueued executes some queued groups, and reports whether more could follow at once.
-func (p *pipeline) executeQueued() bool {
-	if p.overlay == nil || len(p.queue) == 0 {
-		return false
-	}
-	p.overlay.trim(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt))
-	for requestCount := 0; p.overlay != nil && len(p.queue) > 0; {
-		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
-			return true
-		}
-		if !p.hasCapacity() {
-			return false
-		}
-		group := p.popQueued()
-		requestCount += group.Len()
-		if group.burst < group.Stream.firstAcceptedBurst {
-			p.refuse(group, p.progress, refusalOrder)
-			continue
-		}
-		p.executeGroup(group)
-	}
-	return false
-}
-
-func (p *pipeline) popQueued() *Group {
-	group := p.queue[0]
-	p.queue[0] = nil
-	if len(p.queue) == 1 {
-		p.queue = p.queue[:0]
-	} else {
-		p.queue = p.queue[1:]
-	}
-	return group
-}
-
-// hasCapacity reports whether replication and storage are close enough behind.
-func (p *pipeline) hasCapacity() bool {
-	if p.overlay.getSize() >= p.limits.overlaySize {
-		p.monitor.needsApplied.Store(true)
-		if !p.overlay.shrink(p.engine.AppliedSequence(), p.limits.overlaySize) {
-			return false
-		}
-		p.monitor.needsApplied.Store(false)
-	}
-	return p.uncommittedSize < p.limits.uncommittedSize
-}
-
-func (p *pipeline) executeGroup(group *Group) {
-	if len(p.open.groups) == 0 {
-		p.open.first = p.last + 1
-		p.metrics.queueDuration.Observe(p.now.Sub(group.submittedAt).Seconds())
-	}
-	p.open.groups = append(p.open.groups, group)
-	if group.readEpoch == p.epoch {
-		return
-	}
-	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
-	p.transaction.now, p.transaction.formatVersion = p.now, p.progress.FormatVersion
-	p.overlay.warmCache(group)
-	for index := range group.requests {
-		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
-			return
-		}
-		p.executeRequest(group, &group.requests[index])
-	}
-}
-
-// sealWithin cuts a frame after the first executedCount requests of group, which
-// moves on to the next batch. It reports whether execution can continue.
-func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
-	sealed := p.open
-	if p.seal(); p.overlay == nil {
-		return false
-	}
-	// These writes must not run again if the rest of the group has to.
-	markUncertain(group.requests[:executedCount])
-	sealed.groups = slices.Delete(sealed.groups, len(sealed.groups)-1, len(sealed.groups))
-	p.open.first, p.open.groups = p.last+1, append(p.open.groups, group)
-	return true
-}
-
-func (p *pipeline) executeRequest(group *Group, request *request) {
-	if request.isUncertain {
-		p.writeRefusal(group, refusalUncertain)
-		return
-	}
-	replyStart := len(group.Replies.Buffer)
-	p.transaction.begin(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay, group, request)
-	err := p.interpreter.Execute(request.call, p.transaction, &group.Replies)
-	if err == nil {
-		err = p.transaction.reserveReplies()
-	}
-	if err != nil {
-		p.transaction.Rollback()
-		group.Replies.Buffer = group.Replies.Buffer[:replyStart]
-		p.WriteFailure(&group.Replies, err)
-	} else if p.transaction.commit() {
-		p.last++
-	}
 }
 
 // getSealDelay returns how much longer the open batch should grow. Every batch
@@ -300,10 +203,16 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.sealed) > 0 || p.progress.NeedsControlFrame:
+	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || p.progress.NeedsControlFrame:
 		return timeoutCheckInterval
 	default:
 		return 0
+	}
+}
+
+func (p *pipeline) sealOpenBatch() {
+	if len(p.open.groups) > 0 {
+		p.seal()
 	}
 }
 
@@ -346,39 +255,4 @@ func (p *pipeline) finishSeal(err error) {
 		p.failure = err
 		p.dropOverlay()
 	}
-}
-
-func (p *pipeline) proposeChecksum(results chan<- checksumResult) {
-	if len(p.open.groups) > 0 {
-		p.seal()
-	}
-	if p.overlay == nil {
-		results <- checksumResult{err: errChecksumRefused}
-		return
-	}
-	p.last++
-	p.open.first, p.open.last, p.open.checksumResults = p.last, p.last, results
-	err := p.replicator.ProposeChecksum(p.epoch, p.last)
-	if errors.Is(err, shard.ErrNotPrimary) {
-		results <- checksumResult{err: errChecksumRefused}
-	}
-	p.finishSeal(err)
-}
-
-// proposeControlFrame offers the next sequence to the protocol, and reports whether
-// it was taken. It needs no overlay: the frame may be what ends a stall.
-func (p *pipeline) proposeControlFrame() bool {
-	if len(p.open.groups) > 0 {
-		p.seal()
-	}
-	if p.epoch == 0 || p.failure != nil {
-		return false
-	}
-	next := max(p.progress.Last, p.proposed) + 1
-	err := p.replicator.ProposeControlFrame(p.epoch, next)
-	if errors.Is(err, shard.ErrNotPrimary) {
-		return false
-	}
-	p.last, p.proposed, p.failure = next, next, err
-	return true
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,8 @@ type prefetchedValue struct {
 
 // Add appends call to group and, on the primary, reads its keys from the engine
 // so that the executor's goroutine need not. The group takes call; Add returns
-// an unused Call in exchange.
+// an unused Call in exchange. A call that MayBeLarge delays other clients unless
+// it is alone in its group.
 //
 // On an error, which is from package memory, the group is unchanged.
 func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) {
@@ -51,13 +53,14 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	}
 	added := request{call: call}
 	requestSize := group.requestSize + getRequestSize(call)
-	group.Memory.Cover(requestSize + 2*len(group.valueBuffer))
+	group.Memory.Cover(requestSize + 2*group.valueSize)
 	if e.IsServing() {
 		// A write goes ahead without its values: it may hold the memory that it would wait for.
 		if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
 			return call, err
 		}
 	}
+	group.addCost(call)
 	return group.appendRequest(added), nil
 }
 
@@ -65,7 +68,7 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 // that of the reply, which lets the connection apply back-pressure in time. A
 // payment's reply is always short, so its reads are deferred to FinishPrefetch.
 func (e *Executor) prefetch(group *Group, target *request, requestSize int) error {
-	firstIndex, previousBuffer, keys := len(group.prefetched), group.valueBuffer, target.call.Keys()
+	firstIndex, previousSize, keys := len(group.prefetched), group.valueSize, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
 	var err error
 	if target.call.Name() == "transfer" {
@@ -79,7 +82,7 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	}
 	if err != nil {
 		clear(group.prefetched[firstIndex:])
-		group.prefetched, group.valueBuffer = group.prefetched[:firstIndex], previousBuffer
+		group.prefetched, group.valueSize = group.prefetched[:firstIndex], previousSize
 		return err
 	}
 	target.prefetchEnd = len(group.prefetched)
@@ -91,16 +94,42 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 func (e *Executor) prefetchValues(group *Group, keys [][]byte, isElement bool, requestSize int) error {
 	for _, key := range keys {
 		read := prefetchedValue{key: key, hash: hashKey(key), isElement: isElement}
-		if extended, exists, err := readValue(e.engine, key, group.valueBuffer, isElement); err == nil {
-			if err := group.Memory.Grow(requestSize+2*len(extended), true); err != nil {
+		if value, exists, err := readValue(e.engine, key, group.getValueSpace(), isElement); err == nil {
+			if err := group.Memory.Grow(requestSize+2*(group.valueSize+len(value)), true); err != nil {
 				return err
 			}
-			read.entry, read.isLoaded = entry{extended[len(group.valueBuffer):len(extended):len(extended)], exists}, true
-			group.valueBuffer = extended
+			read.entry, read.isLoaded = entry{group.keepValue(value), exists}, true
 		}
 		group.prefetched = append(group.prefetched, read)
 	}
 	return nil
+}
+
+// getValueSpace returns the empty buffer into which the next value is read. A full
+// chunk is replaced, not grown: earlier values would keep each outgrown copy alive.
+func (g *Group) getValueSpace() []byte {
+	const chunkSize, minSpace = 4 << 10, 256
+	if cap(g.valueChunk)-len(g.valueChunk) < minSpace {
+		g.valueChunk = make([]byte, 0, chunkSize)
+	}
+	return g.valueChunk[len(g.valueChunk):]
+}
+
+// keepValue accounts for a value that was appended to getValueSpace. One that did not fit has memory of its own.
+func (g *Group) keepValue(value []byte) []byte {
+	if end := len(g.valueChunk) + len(value); end <= cap(g.valueChunk) {
+		g.valueChunk = g.valueChunk[:end]
+	}
+	g.valueSize += len(value)
+	return slices.Clip(value)
+}
+
+// clearPrefetched drops every reference to a prefetched value.
+func (g *Group) clearPrefetched() {
+	if g.valueSize > 0 {
+		clear(g.prefetched)
+	}
+	g.prefetched, g.valueChunk, g.valueSize = g.prefetched[:0], g.valueChunk[:0], 0
 }
 
 func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
@@ -174,7 +203,7 @@ func (e *Executor) refreshPrefetched(groups []*Group) {
 	for _, group := range groups {
 		workers.Go(func() error {
 			group.prefetchedAt = e.engine.AppliedSequence()
-			group.prefetched, group.valueBuffer = group.prefetched[:0], group.valueBuffer[:0]
+			group.clearPrefetched()
 			for index := range group.requests {
 				_ = e.prefetch(group, &group.requests[index], group.requestSize) // Without memory, the executor reads the engine itself.
 			}

@@ -153,10 +153,15 @@ func (e *Executor) WriteRedirect(replies *resp.Writer, slot int, address string)
 	e.WriteRefusal(replies, "moved", errorcode.Moved.Sprintf("%d %s", slot, bracketRemover.Replace(address)))
 }
 
+// diskFullError holds an error of Options.CheckSpace.
+type diskFullError struct{ error }
+
 // WriteFailure writes the reply of a request that had no effect because of err,
-// which is from package memory, from the engine, or errReadTooLarge.
+// which is from package memorybudget, from the engine, errReadTooLarge or a diskFullError.
 func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
 	switch {
+	case errors.As(err, new(diskFullError)):
+		e.WriteRefusal(replies, "disk_full", errorcode.DiskFull.Sprintf("%v", err))
 	case errors.Is(err, errReadTooLarge):
 		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"time"
 
 	"example.com/cascade/internal/disk/storage"
@@ -8,6 +9,16 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
+
+// A request that exceeds one of these on the executor's goroutine is undone and precomputed.
+const (
+	maxInlineElementCount = 256
+	maxInlineMissSize     = 1 << 20
+	// seekCost is the number of elements that the start of an iteration counts as.
+	seekCost = 8
+)
+
+var errNeedsPrecomputation = errors.New("request is too large for the executor's goroutine")
 
 // transaction implements command.Transaction for one request at a time. Writes
 // go to the open frame's Builder, and reach the overlay only on commit.
@@ -21,11 +32,15 @@ type transaction struct {
 	overlay       *overlay
 	group         *Group
 
+	// isBudgeted says that the request can be precomputed instead, and elementCount is its work so far.
+	isBudgeted   bool
+	elementCount int
+
 	// ownWrites indexes the first indexedSize bytes of the open transaction. It
 	// is filled only if a command reads after it has written.
 	ownWrites   *layer
 	indexedSize int
-	layers      [3]*layer
+	layers      []*layer
 	view        layeredReader
 	base        prefetchedReader
 }
@@ -49,7 +64,8 @@ func (t *transaction) FormatVersion() shard.FormatVersion { return t.formatVersi
 // begin starts the transaction of one request of group. It gets id if it writes.
 func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, request *request) {
 	t.id, t.overlay, t.group = id, overlay, group
-	t.layers = [...]*layer{t.ownWrites, overlay.active, overlay.retiring}
+	t.isBudgeted, t.elementCount = group.precomputation != nil && !group.needsPrecomputation, 0
+	t.layers = append(t.layers[:0], t.ownWrites, overlay.active, overlay.retiring)
 	t.view.layers = t.layers[1:]
 	// A key that is not in the overlay has not changed since the floor.
 	t.base.values, t.base.index, t.base.missSize = nil, 0, 0
@@ -58,27 +74,51 @@ func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, reques
 	}
 }
 
+// beginOnSnapshot starts a transaction that reads only snapshot, and is never committed.
+func (t *transaction) beginOnSnapshot(snapshot storage.Reader) {
+	t.base.Reader, t.layers = snapshot, []*layer{t.ownWrites}
+}
+
+// GetElement implements command.Reader.
+func (t *transaction) GetElement(key, buffer []byte) ([]byte, bool, error) {
+	t.elementCount++
+	return t.guardedReader.GetElement(key, buffer)
+}
+
+// IterateElements implements command.Reader.
+func (t *transaction) IterateElements(lower, upper []byte, reverse bool, visit func(key, value []byte) bool) error {
+	t.elementCount += seekCost
+	return t.guardedReader.IterateElements(lower, upper, reverse, func(key, value []byte) bool {
+		t.elementCount += 1 + (len(key)+len(value))>>10
+		return visit(key, value)
+	})
+}
+
 // prepareRead makes the transaction's writes visible to its next read.
 func (t *transaction) prepareRead() error {
 	if pending := t.Pending(); len(pending) > t.indexedSize {
 		t.ownWrites.add(pending[t.indexedSize:])
-		t.indexedSize, t.view.layers = len(pending), t.layers[:]
+		t.indexedSize, t.view.layers = len(pending), t.layers
+	}
+	if t.isBudgeted && (t.elementCount > maxInlineElementCount || t.base.missSize > maxInlineMissSize) {
+		return errNeedsPrecomputation
 	}
 	return t.reserveReplies()
 }
 
-func (t *transaction) reserveReplies() error { return t.group.Memory.Grow(t.group.getSize(), false) }
-
-// commit adds the writes to the frame and the overlay, and reports whether there were any.
-func (t *transaction) commit() bool {
-	pending := t.Pending()
-	if len(pending) == 0 {
-		return false
+func (t *transaction) reserveReplies() error {
+	if t.group == nil {
+		return nil // The limits on a request bound the one that is being precomputed.
 	}
-	t.overlay.add(t.id.Sequence, pending)
+	return t.group.Memory.Grow(t.group.getSize(), false)
+}
+
+// commit adds the writes to the frame and the overlay, and precomputed only to the frame.
+func (t *transaction) commit(precomputed []byte) {
+	t.overlay.add(t.id.Sequence, t.Pending())
+	t.AddEncoded(precomputed)
 	t.EndTransaction()
 	t.clearOwnWrites()
-	return true
 }
 
 // Rollback implements command.Transaction.

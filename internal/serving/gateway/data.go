@@ -72,7 +72,7 @@ func (c *connection) findShard() int {
 func (c *connection) findLane(added *operation) lane {
 	switch {
 	// HGETALL is how a payment is read back. Other ranges can be long.
-	case added.watch != nil, len(added.requests) > maxSharedRequestSize, c.call.IsRangeRead() && c.call.Name() != "hgetall":
+	case added.watch != nil, len(added.requests) > maxSharedRequestSize, c.call.MayBeLarge() && c.call.Name() != "hgetall":
 		return laneDedicated
 	case c.call.IsWrite():
 		return laneWrite

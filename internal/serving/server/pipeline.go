@@ -140,12 +140,12 @@ func (p *pipeline) submit() error {
 	return p.addToGroup(false)
 }
 
-// shouldReadCommitted keeps range reads off the executor's goroutine. That needs
+// shouldReadCommitted keeps large reads off the executor's goroutine. That needs
 // the connection's earlier requests answered first, so a short range read in the
 // middle of a pipeline goes to the executor after all.
 func (p *pipeline) shouldReadCommitted() bool {
 	call := p.call
-	if !call.IsRangeRead() || call.RequiresPrimary() || !p.executor.IsServing() {
+	if !call.MayBeLarge() || call.RequiresPrimary() || !p.executor.IsServing() {
 		return false
 	}
 	if p.group != nil && !p.group.IsCommittedRead() || p.output.hasOverlayRequests() {
@@ -158,7 +158,7 @@ func (p *pipeline) shouldReadCommitted() bool {
 }
 
 func (p *pipeline) addToGroup(isCommittedRead bool) error {
-	if len(p.replies.Buffer) > 0 || p.group != nil && p.group.IsCommittedRead() != isCommittedRead {
+	if len(p.replies.Buffer) > 0 || p.group != nil && (p.group.IsCommittedRead() != isCommittedRead || !isCommittedRead && p.call.MayBeLarge()) {
 		p.flush()
 	}
 	return p.readStorage(func() (err error) {

@@ -23,6 +23,8 @@ type Store struct {
 	Next gtid.GTID
 	// Version is the active format version.
 	Version shard.FormatVersion
+	// IsPrecomputing treats every call as a large one.
+	IsPrecomputing bool
 	// Writes holds the write set of the latest call.
 	Writes writeset.Builder
 
@@ -78,8 +80,10 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	}
 	store.predicted = c.call.ListElementKeys(func(keyIndex int) []byte { return store.Keys[string(c.call.Keys()[keyIndex])] })
 	var err error
-	if c.call.RequiresPrimary() {
-		err = store.interpreter.Execute(&c.call, store, &reply)
+	if store.IsPrecomputing {
+		err = store.executePrecomputed(&c.call, &reply)
+	} else if c.call.RequiresPrimary() {
+		err = store.interpreter.Execute(&c.call, nil, store, &reply)
 	} else {
 		err = command.ExecuteRead(&c.call, store, &reply)
 	}
@@ -88,6 +92,43 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	}
 	return string(reply.Buffer), err
 }
+
+func (s *Store) executePrecomputed(call *command.Call, reply *resp.Writer) error {
+	precomputation := command.NewPrecomputation(call)
+	if precomputation != nil {
+		if err := precomputation.Run(s, reply.Version); err != nil {
+			return err
+		}
+		s.Rollback()
+	}
+	err := s.interpreter.Execute(call, precomputation, s, reply)
+	for writes := writeset.NewIterator(precomputation.Writes()); writes.Next(); {
+		s.applyWrite(writes.Write)
+	}
+	return err
+}
+
+func (s *Store) applyWrite(write writeset.Write) {
+	switch write.Kind {
+	case writeset.Put:
+		s.Put(write.Key, write.Value)
+	case writeset.Delete:
+		s.Delete(write.Key)
+	case writeset.ExpireRecord:
+		s.ExpireRecord(write.Key)
+	case writeset.PutElement:
+		s.PutElement(write.Key, write.Value)
+	case writeset.DeleteElement:
+		s.DeleteElement(write.Key)
+	case writeset.DeleteElementRange:
+		s.DeleteElementRange(write.Key, write.Value)
+	default:
+		panic("a write of kind=" + write.Kind.String() + " was precomputed")
+	}
+}
+
+// Pending implements command.RecordingTransaction.
+func (s *Store) Pending() []byte { return s.Writes.Pending() }
 
 func (s *Store) invalidateBorrowed() {
 	for _, slice := range s.borrowed {

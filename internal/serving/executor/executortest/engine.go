@@ -45,6 +45,8 @@ func (e *Engine) Apply(last gtid.GTID, payload []byte) {
 		switch writes.Kind {
 		case writeset.Put, writeset.PutRecord:
 			next.keys[key] = value
+		case writeset.ExpireRecord:
+			next.keys[key] = writeset.ExpiredValue
 		case writeset.Delete:
 			delete(next.keys, key)
 		case writeset.PutElement:

@@ -88,7 +88,8 @@ func (n *Node) startEpoch(epoch gtid.Epoch, primary string) {
 	last := n.progress.Last + 1
 	n.unapplied = append(n.unapplied, logFrame{last: gtid.GTID{Epoch: epoch, Sequence: last}})
 	n.progress = shard.Progress{
-		Primary: primary, PrimaryEpoch: epoch, Last: last, Commit: last, Readable: true, CurrentAt: time.Now()}
+		FormatVersion: shard.MaxFormatVersion,
+		Primary:       primary, PrimaryEpoch: epoch, Last: last, Commit: last, Readable: true, CurrentAt: time.Now()}
 }
 
 // Depose fences the node before any successor is published.

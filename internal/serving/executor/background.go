@@ -1,0 +1,102 @@
+package executor
+
+import (
+	"context"
+	"slices"
+
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
+)
+
+// backgroundRequest is the one large request that another goroutine precomputes.
+//
+// Its keys are locked from the start, so a snapshot of storage that has every
+// earlier write is current for them. Its writes bypass the overlay, so the keys
+// stay locked until the overlay's floor has passed those writes.
+type backgroundRequest struct {
+	// precomputation is nil while there is no such request.
+	precomputation *command.Precomputation
+	// generation changes with precomputation.
+	generation uint64
+
+	// group is set until the request has been executed, and lastWrite afterwards.
+	group     *Group
+	lastWrite gtid.Sequence
+
+	cancel context.CancelFunc
+	// result receives the error of the precomputation, and err keeps it.
+	result chan error
+	err    error
+}
+
+func (b *backgroundRequest) isActive() bool { return b.precomputation != nil }
+
+func (b *backgroundRequest) isFinished() bool {
+	select {
+	case b.err = <-b.result:
+		b.result = nil
+	default:
+	}
+	return b.result == nil
+}
+
+// conflictsWith reports whether group names a locked key.
+func (b *backgroundRequest) conflictsWith(group *Group) bool {
+	if !b.isActive() {
+		return false
+	}
+	if group.checkedGeneration != b.generation {
+		group.checkedGeneration = b.generation
+		group.hasConflict = slices.ContainsFunc(group.requests, func(r request) bool { return b.precomputation.ConflictsWith(r.call) })
+	}
+	return group.hasConflict
+}
+
+// stop waits for the goroutine to end, and unlocks the keys.
+func (b *backgroundRequest) stop() {
+	if b.isActive() {
+		b.cancel()
+	}
+	if b.result != nil {
+		<-b.result
+	}
+	*b = backgroundRequest{generation: b.generation}
+}
+
+func (p *pipeline) startBackground(group *Group) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result, last := make(chan error, 1), p.last
+	p.background = backgroundRequest{
+		precomputation: group.precomputation, generation: p.background.generation + 1, group: group, cancel: cancel, result: result,
+	}
+	provisional := newTransaction(nil)
+	provisional.id, provisional.now, provisional.formatVersion = gtid.GTID{Epoch: p.epoch, Sequence: last + 1}, p.now, p.progress.FormatVersion
+	p.metrics.precomputations.Inc()
+	go func() {
+		defer p.monitor.wake.Notify()
+		if !p.WaitUntilApplied(ctx, last) {
+			result <- ctx.Err()
+			return
+		}
+		result <- p.engine.View(func(snapshot storage.Reader) error {
+			provisional.beginOnSnapshot(&guardedReader{snapshot, ctx.Err})
+			return group.precomputation.Run(provisional, group.Replies.Version)
+		})
+	}()
+}
+
+// finishBackground follows the execution of the background request.
+func (p *pipeline) finishBackground() {
+	if len(p.background.precomputation.Writes()) == 0 {
+		p.background.stop()
+	} else {
+		p.background.group, p.background.lastWrite = nil, p.last
+	}
+}
+
+func (p *pipeline) releaseBackgroundKeys() {
+	if last := p.background.lastWrite; last != 0 && p.overlay.raiseFloor(last, p.engine.AppliedSequence()) {
+		p.background.stop()
+	}
+}

@@ -1,0 +1,167 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+const (
+	// While other groups are queued, one deferred group runs in each deferredInterval.
+	deferredInterval = time.Millisecond
+	// Deferred groups are paced for paymentProtectionTime after a payment.
+	paymentProtectionTime = time.Second
+	// deferredWindowSize bounds the bytes of small deferred groups that a payment finds ahead of it in the log.
+	deferredWindowSize = 256 << 10
+
+	// A large group delays payments while it executes and while its frame is
+	// replicated. Each unit of time beyond toleratedDelay postpones the next large
+	// group by pacingFactor units, so that fewer than 1% of payments notice.
+	replicationTimePerMiB = 4 * time.Millisecond
+	toleratedDelay        = 3 * time.Millisecond
+	pacingFactor          = 200
+	maxPacingDelay        = 8 * time.Second
+)
+
+// deferredQueue holds the groups that must not delay payments: expensive ones, those
+// that conflict with the background request, and the later ones of their streams.
+type deferredQueue struct {
+	groups []*Group
+	// scanCount identifies a call of findReady.
+	scanCount uint64
+
+	lastExecutedAt, lastPaymentAt, nextLargeAt time.Time
+	// windowSize counts the bytes written since windowEnd, which must commit before the next group runs.
+	windowSize int
+	windowEnd  gtid.Sequence
+}
+
+func (q *deferredQueue) insert(index int, group *Group) {
+	group.Stream.deferredCount++
+	q.groups = slices.Insert(q.groups, index, group)
+}
+
+func (q *deferredQueue) remove(index int) *Group {
+	group := q.groups[index]
+	group.Stream.deferredCount--
+	q.groups = slices.Delete(q.groups, index, index+1)
+	return group
+}
+
+func (q *deferredQueue) removeAll() []*Group {
+	groups := q.groups
+	for _, group := range groups {
+		group.Stream.deferredCount = 0
+	}
+	*q = deferredQueue{scanCount: q.scanCount}
+	return groups
+}
+
+// findReady returns the index of the oldest group that is the first of its stream and isReady, or -1.
+func (q *deferredQueue) findReady(isReady func(*Group) bool) int {
+	q.scanCount++
+	return slices.IndexFunc(q.groups, func(group *Group) bool {
+		isFirst := group.Stream.lastScan != q.scanCount
+		group.Stream.lastScan = q.scanCount
+		return isFirst && isReady(group)
+	})
+}
+
+// recordExecution paces the queue after a group that began at start, and wrote size bytes up to sequence last.
+func (q *deferredQueue) recordExecution(start time.Time, isLarge bool, size int, last gtid.Sequence) {
+	q.lastExecutedAt = time.Now()
+	if start.Sub(q.lastPaymentAt) > paymentProtectionTime {
+		return
+	}
+	if q.windowSize += size; q.windowSize >= deferredWindowSize {
+		q.windowSize, q.windowEnd = 0, last
+	}
+	if isLarge {
+		delay := q.lastExecutedAt.Sub(start) + replicationTimePerMiB*time.Duration(size)>>20
+		q.nextLargeAt = q.lastExecutedAt.Add(min(pacingFactor*(delay-toleratedDelay), maxPacingDelay))
+	}
+}
+
+func (p *pipeline) shouldDefer(group *Group) bool {
+	return group.Stream.deferredCount > 0 ||
+		group.readEpoch != p.epoch && (group.isExpensive() || p.background.conflictsWith(group))
+}
+
+func (p *pipeline) isDeferredReady(group *Group) bool {
+	switch {
+	case p.background.group == group:
+		return p.background.isFinished()
+	case p.isOverdue(group) || group.followsRefusal():
+		return true
+	case group.isLarge() && (p.now.Before(p.deferred.nextLargeAt) || p.background.isActive()):
+		return false
+	default:
+		return !p.background.conflictsWith(group)
+	}
+}
+
+func (p *pipeline) isOverdue(group *Group) bool {
+	return p.now.Sub(group.submittedAt) >= p.limits.deferredTimeout
+}
+
+// executeDeferred advances one deferred group, and reports whether another could follow at once.
+func (p *pipeline) executeDeferred() bool {
+	if p.overlay == nil {
+		return false
+	}
+	p.releaseBackgroundKeys()
+	if len(p.queue) > 0 && p.now.Sub(p.deferred.lastExecutedAt) < deferredInterval {
+		return false
+	}
+	index := p.deferred.findReady(p.isDeferredReady)
+	if index < 0 {
+		return false
+	}
+	group := p.deferred.groups[index]
+	isPrecomputed := p.background.group == group
+	// Half of the overlay is kept for payments.
+	canExecute := p.progress.Commit >= p.deferred.windowEnd && p.hasCapacity((p.limits.overlaySize+1)/2)
+	switch {
+	case group.followsRefusal():
+		p.refuseDeferred(index, refusalOrder)
+	case p.isOverdue(group) && (!isPrecomputed || !canExecute):
+		p.refuseDeferred(index, refusalOverload)
+	case !canExecute:
+		return false
+	case group.needsPrecomputation && !isPrecomputed:
+		p.startBackground(group)
+	default:
+		p.executeDeferredGroup(index)
+	}
+	return len(p.deferred.groups) > 0
+}
+
+func (p *pipeline) refuseDeferred(index int, reason refusal) {
+	group := p.deferred.remove(index)
+	if p.background.group == group {
+		p.background.stop()
+	}
+	p.refuseInOrder(group, reason)
+}
+
+func (p *pipeline) executeDeferredGroup(index int) {
+	isLarge := p.deferred.groups[index].isLarge()
+	if isLarge {
+		if p.sealOpenBatch(); p.overlay == nil {
+			return
+		}
+	}
+	group, start, previousSize := p.deferred.remove(index), time.Now(), p.uncommittedSize+p.transaction.Size()
+	if !p.executeGroup(group) {
+		group.needsPrecomputation = true
+		p.deferred.insert(index, group)
+	}
+	if p.overlay == nil {
+		return
+	}
+	if p.background.group == group {
+		p.finishBackground()
+	}
+	p.deferred.recordExecution(start, isLarge, p.uncommittedSize+p.transaction.Size()-previousSize, p.last)
+}

@@ -1,0 +1,118 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/serving/executor/executortest"
+)
+
+// largeWrite adds 1,000 members, which is too many for the executor's goroutine.
+var largeWrite = func() string {
+	words := []string{"ZADD {a}set"}
+	for index := range 1000 {
+		words = append(words, fmt.Sprintf("%d m%[1]d", index))
+	}
+	return strings.Join(words, " ")
+}()
+
+func TestPaymentsPassLargeTransaction(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		// The precomputation waits for storage to apply this write.
+		f.newClient().submit("MSET {a}from 10 {a}to 0")
+		c := f.newClient()
+		large := c.submit("MULTI", "TRANSFER {a}p1 {a}from {a}to 3", "WITHGTID {a} "+largeWrite, "GET {a}from", "EXEC")
+		pipelined, conflicting := c.submit("GET {a}to"), f.newClient().submit("ZCARD {a}set")
+		payment := f.newClient().submit("TRANSFER {a}p2 {a}from {a}to 5")
+		f.Commit()
+		f.Confirm()
+		payment.expectReplies("[ok 0:1:3]")
+		pipelined.expectNoReply()
+		conflicting.expectNoReply()
+
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		large.expectReplies("[[ok 0:1:4] [1000 0:1:4] 2]")
+		pipelined.expectReplies("8")
+		conflicting.expectReplies("1000")
+	})
+}
+
+func TestDeclineDiscardsPrecomputedWrites(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.newClient().submit("MSET {a}from 10 {a}to 0")
+		large := f.newClient().submit("MULTI", largeWrite, "TRANSFER {a}p1 {a}from {a}to 10", "EXEC")
+		f.newClient().submit("TRANSFER {a}p2 {a}from {a}to 1")
+		f.Commit()
+		f.ApplySome(1) // In this snapshot the balance suffices.
+		large.expectNoReply()
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		large.expectReplies("-EXECABORT index=1 code=INSUFFICIENT")
+		f.newClient().submit("EXISTS {a}set").expectReplies("0")
+	})
+}
+
+func TestPrecomputedWriteAbortsWatcher(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		watcher := f.newClient()
+		watcher.submit("WATCH {a}set")
+		f.newClient().submit(largeWrite).expectReplies("1000")
+		watcher.submit("MULTI", "EXEC").expectReplies("nil")
+	})
+}
+
+func TestChangedIdempotencyRecordRepeatsPrecomputation(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.newClient().submit("SET {a}other 1")
+		large := f.newClient().submit("MULTI", "IDEMPOTENT {a} 1000 id "+largeWrite, "ZADD {a}set 1 last", "ZCARD {a}set", "EXEC")
+		f.newClient().submit("IDEMPOTENT {a} 1000 id INCR {a}other")
+		f.Commit()
+		f.ApplySome(1)
+		large.expectNoReply()
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		if reply := large.getReplies()[0]; !strings.HasPrefix(reply, "[-CONFLICT") || !strings.HasSuffix(reply, " 1 1]") {
+			f.t.Errorf("reply=%q, expected a conflict and a set of one member", reply)
+		}
+	})
+}
+
+func TestDeposedPrimaryRedirectsDeferredRequests(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.newClient().submit("SET {a} 1")
+		c := f.newClient()
+		large, pipelined := c.submit(largeWrite), c.submit("SET {a} 2")
+		f.Follow(2, "other")
+		large.expectReplies(movedToOther)
+		pipelined.expectReplies(movedToOther)
+	})
+}
+
+func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		largeValue := "SET {a} " + strings.Repeat("x", 2<<20)
+		for _, request := range []string{largeValue, largeValue, "MSET {a}from 10 {a}to 0"} {
+			f.newClient().submit(request).expectReplies("OK")
+		}
+		f.newClient().submit("TRANSFER {a}p1 {a}from {a}to 1")
+		f.newClient().submit(largeValue).expectReplies("OK")
+		paced := f.newClient().submit(largeValue)
+		f.newClient().submit("TRANSFER {a}p2 {a}from {a}to 1").expectReplies("[ok 0:1:7]")
+		paced.expectNoReply()
+		f.advanceClock(maxPacingDelay)
+		paced.expectReplies("OK")
+	})
+}
+
+func TestFullDiskRefusesOnlyNewData(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("MSET {a}from 10 {a}to 0", "TRANSFER {a}p1 {a}from {a}to 1", "HSET {a}hash f 1 g 2")
+		f.executor.checkSpace = func() error { return errors.New("the disk is full") }
+		executortest.CheckReplies(t,
+			f.execute("TRANSFER {a}p2 {a}from {a}to 1", "TRANSFER {a}p1 {a}from {a}to 1",
+				"MULTI", "DEL {a}from", "SET {a} 1", "EXEC", "IDEMPOTENT {a} 1000 id HDEL {a}hash f", "GET {a}from"),
+			"-DISKFULL", "[duplicate 0:1:3]", "-DISKFULL", "[1 0:1:5]", "9")
+	})
+}

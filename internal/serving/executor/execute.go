@@ -1,0 +1,139 @@
+package executor
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
+)
+
+// executeQueued executes some queued groups, and reports whether more could follow at once.
+func (p *pipeline) executeQueued() bool {
+	if p.overlay == nil || len(p.queue) == 0 {
+		return false
+	}
+	p.overlay.trim(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt))
+	for requestCount := 0; p.overlay != nil && len(p.queue) > 0; {
+		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
+			return true
+		}
+		if !p.hasCapacity(p.limits.overlaySize) {
+			return false
+		}
+		group := p.popQueued()
+		requestCount += group.Len()
+		switch {
+		case group.followsRefusal():
+			p.refuse(group, p.progress, refusalOrder)
+		case p.shouldDefer(group):
+			p.deferred.insert(len(p.deferred.groups), group)
+		default:
+			if group.hasPayment {
+				p.deferred.lastPaymentAt = p.now
+			}
+			p.executeGroup(group)
+		}
+	}
+	return false
+}
+
+func (p *pipeline) popQueued() *Group {
+	group := p.queue[0]
+	p.queue[0] = nil
+	if len(p.queue) == 1 {
+		p.queue = p.queue[:0]
+	} else {
+		p.queue = p.queue[1:]
+	}
+	return group
+}
+
+// hasCapacity reports whether replication and storage are close enough behind.
+func (p *pipeline) hasCapacity(maxOverlaySize int) bool {
+	return p.overlay.shrink(p.engine.AppliedSequence(), maxOverlaySize) && p.uncommittedSize < p.limits.uncommittedSize
+}
+
+// executeGroup adds group to the open batch. It returns false, and has no effect,
+// if the one request of a group that mayBeLarge must first be precomputed.
+func (p *pipeline) executeGroup(group *Group) bool {
+	if len(p.open.groups) == 0 {
+		p.open.first = p.last + 1
+		p.metrics.queueDuration.Observe(p.now.Sub(group.submittedAt).Seconds())
+	}
+	p.open.groups = append(p.open.groups, group)
+	if group.readEpoch == p.epoch {
+		return true
+	}
+	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
+	p.transaction.now, p.transaction.formatVersion = p.now, p.progress.FormatVersion
+	p.overlay.warmCache(group)
+	for index := range group.requests {
+		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
+			return true
+		}
+		if !p.executeRequest(group, &group.requests[index]) {
+			p.open.groups = slices.Delete(p.open.groups, len(p.open.groups)-1, len(p.open.groups))
+			return false
+		}
+	}
+	return true
+}
+
+// sealWithin cuts a frame after the first executedCount requests of group, which
+// moves on to the next batch. It reports whether execution can continue.
+func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
+	sealed := p.open
+	if p.seal(); p.overlay == nil {
+		return false
+	}
+	// These writes must not run again if the rest of the group has to.
+	markUncertain(group.requests[:executedCount])
+	sealed.groups = slices.Delete(sealed.groups, len(sealed.groups)-1, len(sealed.groups))
+	p.open.first, p.open.groups = p.last+1, append(p.open.groups, group)
+	return true
+}
+
+// executeRequest writes the reply of request, or returns false if it must be precomputed.
+func (p *pipeline) executeRequest(group *Group, request *request) bool {
+	if request.isUncertain {
+		p.writeRefusal(group, refusalUncertain)
+		return true
+	}
+	replyStart := len(group.Replies.Buffer)
+	err := p.executeTransaction(group, request)
+	if err == nil {
+		return true
+	}
+	group.Replies.Buffer = group.Replies.Buffer[:replyStart]
+	if errors.Is(err, errNeedsPrecomputation) || errors.Is(err, command.ErrStalePrecomputation) {
+		return false
+	}
+	p.WriteFailure(&group.Replies, err)
+	return true
+}
+
+func (p *pipeline) executeTransaction(group *Group, request *request) error {
+	var precomputation *command.Precomputation
+	if p.background.group == group {
+		if precomputation = group.precomputation; p.background.err != nil {
+			return p.background.err
+		}
+	}
+	p.transaction.begin(gtid.GTID{Epoch: p.epoch, Sequence: p.last + 1}, p.overlay, group, request)
+	if err := p.interpreter.Execute(request.call, precomputation, p.transaction, &group.Replies); err != nil {
+		return err
+	}
+	hasWrites := len(p.transaction.Pending()) > 0 || len(precomputation.Writes()) > 0
+	err := p.transaction.reserveReplies()
+	if spaceErr := p.checkSpace(); spaceErr != nil && hasWrites && request.call.MayAddData() {
+		err = diskFullError{spaceErr}
+	}
+	if err != nil {
+		p.interpreter.Discard()
+	} else if hasWrites {
+		p.transaction.commit(precomputation.Writes())
+		p.last++
+	}
+	return err
+}
