@@ -108,6 +108,12 @@ func (e effects) RaiseWatermarks(record shard.Record, watermarks shard.Watermark
 	})
 }
 
+func (e effects) RaiseMarks(marks shard.StoredMarks) {
+	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, e.i.store.RaiseMarks(ctx, e.i.spec.Shard, marks)
+	})
+}
+
 // callStore passes the result of request to handle. The protocol repeats a
 // request that fails. A request may outlast its first repetitions, so that a
 // distant or slow store still answers.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,17 +103,18 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Format: n, Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
 	i.replica = protocol.New(protocol.Options{
-		ID:             n.NodeID,
-		Identity:       fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
-		Log:            d.log,
-		Effects:        effects{i.transport, i},
-		ReadClock:      func() time.Duration { return time.Since(n.startedAt) },
-		GetApplied:     d.engine.AppliedSequence,
-		State:          n.directory.State(),
-		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		FailureTimeout: settings.FailureTimeout,
-		MinAckSetSize:  settings.MinAckSetSize,
-		MaxTailBacklog: maxTailBacklog,
+		ID:              n.NodeID,
+		Identity:        fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
+		Log:             d.log,
+		Effects:         effects{i.transport, i},
+		ReadClock:       func() time.Duration { return time.Since(n.startedAt) },
+		GetApplied:      d.engine.AppliedSequence,
+		State:           n.directory.State(),
+		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		FailureTimeout:  cmp.Or(settings.FailureTimeout, protocol.DefaultFailureTimeout),
+		ElectionTimeout: cmp.Or(settings.FailureTimeout, protocol.DefaultElectionTimeout),
+		MinAckSetSize:   settings.MinAckSetSize,
+		MaxTailBacklog:  maxTailBacklog,
 	})
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
@@ -227,8 +229,12 @@ func (i *instance) ProposeChecksum(epoch gtid.Epoch, first gtid.Sequence) error 
 	return i.propose(frame.Header{Kind: frame.KindChecksum, Epoch: epoch, Count: 1, Time: time.Now()}, first, nil)
 }
 
-// ProposeControlFrame implements executor.Replicator. The replica announces no control frame yet.
-func (i *instance) ProposeControlFrame(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
+// ProposeControlFrame implements executor.Replicator.
+func (i *instance) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error {
+	err := shard.ErrNotPrimary
+	i.step(func(replica *protocol.Replica) { err = replica.ProposeControlFrame(epoch, first) })
+	return err
+}
 
 func (i *instance) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
 	err := shard.ErrNotPrimary

@@ -51,7 +51,7 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	case err != nil:
 		err = fmt.Errorf("switchover to target=%s has no known result yet: %w", target, err)
 	case after.PrimaryEpoch == before.PrimaryEpoch:
-		err = fmt.Errorf("switchover to target=%s could not allocate an epoch in the store; the primary keeps serving", target)
+		err = fmt.Errorf("switchover to target=%s did not start a new epoch; the primary keeps serving", target)
 	case request.Target != "" && after.Primary != target:
 		err = fmt.Errorf("target=%s failed during the switchover; primary=%s leads epoch=%d", target, after.Primary, after.PrimaryEpoch)
 	}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -42,17 +43,19 @@ func (s *Store) readBoot(ctx context.Context, shardID int, nodeID string) (shard
 	response, err := s.run(ctx,
 		clientv3.OpGet(s.formatKey(shardsPrefix, shardID, recordName)),
 		clientv3.OpGet(s.formatKey(bootPrefix, shardID, nodeID)),
-		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, "")))
+		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, "")),
+		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, marksName)))
 	if err != nil {
 		return shard.BootView{}, fmt.Errorf("read boot record of node=%s: %w", nodeID, err)
 	}
 	var watermarks shard.Watermarks
+	var marks shard.StoredMarks
 	record, recordErr := decodeShardRecord(getEntry(response, 0), response.Header)
 	boot, bootErr := decodeBootRecord(getEntry(response, 1))
-	if err := errors.Join(recordErr, bootErr, decode(getEntry(response, 2), &watermarks)); err != nil {
+	if err := errors.Join(recordErr, bootErr, decode(getEntry(response, 2), &watermarks), decode(getEntry(response, 3), &marks)); err != nil {
 		return shard.BootView{}, fmt.Errorf("read shard=%d: %w", shardID, err)
 	}
-	return shard.BootView{Record: record, Boot: boot, Watermark: watermarks[nodeID]}, nil
+	return shard.BootView{Record: record, Boot: boot, Watermark: watermarks[nodeID], Marks: marks}, nil
 }
 
 // SwapBoot writes record if the stored one is at record.Revision, and returns
@@ -73,7 +76,7 @@ func (s *Store) SwapBoot(ctx context.Context, shardID int, nodeID string, record
 // StoreID, and returns the current record in either case. It never creates a
 // record (S4). After an error the outcome is unknown.
 func (s *Store) SwapShard(ctx context.Context, shardID int, record shard.Record) (shard.Record, error) {
-	swap := buildSwap(s.formatKey(shardsPrefix, shardID, recordName), record.Revision, encode(record), s.buildPrimaryRoute(shardID, record))
+	swap := buildSwap(s.formatKey(shardsPrefix, shardID, recordName), record.Revision, encodeShardRecord(record), s.buildPrimaryRoute(shardID, record))
 	// Revisions of a rebuilt store can coincide with those of the lost one.
 	identity := clientv3.Value(s.formatKey(shardsPrefix, shardID, identityName))
 	swap.conditions = append(swap.conditions, clientv3.Compare(identity, "=", record.StoreID))
@@ -94,13 +97,32 @@ func formatStoreID(header *etcdserverpb.ResponseHeader, nonce string) string {
 	return fmt.Sprintf("%016x-%s", header.ClusterId, nonce)
 }
 
+// storedRecord is a shard record in the store. With an origin, its recovery_source
+// is text, which a build of format version 1 fails to decode and so cannot act on.
+type storedRecord struct {
+	shard.Record
+	RecoverySource json.RawMessage `json:"recovery_source,omitempty"`
+}
+
+func encodeShardRecord(record shard.Record) string {
+	if record.Origin == nil {
+		return encode(record)
+	}
+	return encode(storedRecord{record, json.RawMessage(`"voters"`)})
+}
+
 // decodeShardRecord returns the record even with ErrRestoredStore.
 func decodeShardRecord(entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (shard.Record, error) {
 	if entry == nil {
 		return shard.Record{}, ErrNoShardRecord
 	}
-	record := shard.Record{Revision: entry.ModRevision}
-	if err := decode(entry, &record); err != nil {
+	stored := storedRecord{Record: shard.Record{Revision: entry.ModRevision}}
+	err := decode(entry, &stored)
+	record := stored.Record
+	if err == nil && record.Origin == nil {
+		err = decode(entry, &record)
+	}
+	if err != nil {
 		return shard.Record{}, err
 	}
 	if !strings.HasPrefix(record.StoreID, formatStoreID(header, "")) {

@@ -90,7 +90,7 @@ func RestartWithSnapshot() error {
 // RestartWithStore returns the restart that makes the node adopt storeID (S3).
 func RestartWithStore(storeID string) error {
 	return &RestartError{"adopt store_id=" + storeID, func(directory *datadir.Directory) error {
-		return updateState(directory, func(state *shard.DurableState) { state.StoreID, state.StoreRevision = storeID, 0 })
+		return updateState(directory, func(state *shard.DurableState) { state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil })
 	}}
 }
 

@@ -219,10 +219,11 @@ func (l *Log) Size() int64 {
 }
 
 // Append adds f to the end of the log, in memory only, and keeps a reference to it.
+// It may race with a failing write, which only Sync reports.
 func (l *Log) Append(f frame.Frame) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.err != nil {
+	if errors.Is(l.err, ErrClosed) || errors.Is(l.err, ErrReadOnly) {
 		return l.err
 	}
 	if f.Previous() != l.last.Position() {

@@ -161,7 +161,8 @@ func TestSyncErrorIsSticky(t *testing.T) {
 	requireError(t, log.Sync(), errorfs.ErrInjected)
 	isFailing.Store(false)
 	requireError(t, log.Sync(), errorfs.ErrInjected)
-	requireError(t, log.Append(buildFrame(log.Last(), 1, 0)), errorfs.ErrInjected)
+	requireNoError(t, log.Append(buildFrame(log.Last(), 1, 0)))
+	requireError(t, log.Sync(), errorfs.ErrInjected)
 	if log.Synced() != 0 {
 		t.Fatalf("Synced() = %d after a failed sync", log.Synced())
 	}

@@ -235,7 +235,7 @@ func (l *Log) replaceWriter(base gtid.Checkpoint, keepPrefix bool) error {
 	if err != nil || l.writer.isPrepared {
 		return err
 	}
-	l.writer.capacity = l.options.SegmentSize
+	l.writer.capacity = l.options.SegmentSize + int64(len(base.Configuration))
 	return fsutil.SyncDirectory(l.options.FS, l.options.Directory)
 }
 

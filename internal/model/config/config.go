@@ -51,7 +51,8 @@ type Settings struct {
 	// the primary's history.
 	MaxStaleness time.Duration `yaml:"max_staleness"`
 	// FailureTimeout is the silence after which voters suspect the primary.
-	FailureTimeout time.Duration `yaml:"failure_timeout"`
+	// Zero selects the defaults.
+	FailureTimeout time.Duration `yaml:"failure_timeout,omitempty"`
 	// MinAckSetSize is the size below which the ack set never shrinks (A1).
 	MinAckSetSize int `yaml:"min_ack_set_size"`
 	// MaxConnections bounds the client connections of a node.
@@ -79,7 +80,6 @@ func NewCluster() *Cluster {
 			LogRetention:     64 * GiB,
 			CatchUpBandwidth: 200 * MiB,
 			MaxStaleness:     10 * time.Second,
-			FailureTimeout:   300 * time.Millisecond,
 			MinAckSetSize:    2,
 			MaxConnections:   20_000,
 			ClientBufferSize: 256 * MiB,

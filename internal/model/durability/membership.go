@@ -1,8 +1,6 @@
 package durability
 
 import (
-	"encoding/json"
-	"fmt"
 	"slices"
 
 	"example.com/cascade/internal/model/gtid"
@@ -41,25 +39,6 @@ type Membership struct {
 	Current Configuration `json:"current"`
 	// Previous holds the electors of each configuration that Current is replacing.
 	Previous []Electors `json:"previous,omitempty"`
-}
-
-// ParseMembership reads the result of Encode.
-func ParseMembership(payload string) (membership Membership, err error) {
-	if err := json.Unmarshal([]byte(payload), &membership); err != nil {
-		return Membership{}, fmt.Errorf("parse configuration=%.64q: %w", payload, err)
-	}
-	return membership, nil
-}
-
-// Encode returns the payload of m's frame. identity names the cluster and the
-// shard, so that the chain hashes of different shards never agree.
-func (m Membership) Encode(identity string) []byte {
-	// Strings and integers always encode.
-	payload, _ := json.Marshal(struct {
-		Identity string `json:"identity"`
-		Membership
-	}{identity, m})
-	return payload
 }
 
 // Change returns the membership with which the leader of epoch moves to next.

@@ -17,6 +17,11 @@ type Origin struct {
 	Configuration durability.Configuration `json:"configuration"`
 }
 
+// IsSame reports whether other is a copy of o.
+func (o Origin) IsSame(other *Origin) bool {
+	return other != nil && o.Epoch == other.Epoch && o.StoreID == other.StoreID
+}
+
 // GetMembership returns the membership in force at the end of log (E1).
 func (o Origin) GetMembership(log gtid.Checkpoint) (durability.Membership, error) {
 	if log.Configuration != "" {
@@ -35,6 +40,16 @@ type ElectionState struct {
 	Predecessors []Predecessor `json:"predecessors,omitempty"`
 	// Marks is what the node has witnessed of all voters (E11).
 	Marks Marks `json:"marks,omitempty"`
+}
+
+// ListPredecessors returns the predecessors' incarnations. s may be nil.
+func (s *ElectionState) ListPredecessors() (incarnations []string) {
+	if s != nil {
+		for _, predecessor := range s.Predecessors {
+			incarnations = append(incarnations, predecessor.Incarnation)
+		}
+	}
+	return incarnations
 }
 
 // Predecessor is an earlier incarnation, and the disk as its successor found it.

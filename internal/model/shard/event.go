@@ -13,6 +13,8 @@ type EventKind string
 const (
 	EventBooted         EventKind = "booted"
 	EventNewIncarnation EventKind = "new_incarnation"
+	EventInherited      EventKind = "incarnations_inherited"
+	EventSlowPrimary    EventKind = "primary_slow"
 	EventPrimaryLost    EventKind = "primary_lost"
 	EventAllocated      EventKind = "epoch_allocated"
 	EventRevoked        EventKind = "primary_revoked"

@@ -12,7 +12,7 @@ const (
 	MaxMarksPerNode = 8
 	// maxMarkedNodeCount exceeds any shard's voters, so that only nodes that
 	// stopped voting long ago lose their marks.
-	maxMarkedNodeCount = 32
+	maxMarkedNodeCount = 16
 )
 
 // Mark is what one process is known to have made durable (E11).

@@ -23,6 +23,16 @@ type Record struct {
 	// RecoverySource is set, in place of a primary and an ack set, by store
 	// recovery and forced failover. The next primary needs this member's log.
 	RecoverySource *durability.Member `json:"recovery_source,omitempty"`
+	// Origin is set once the voters decide among themselves. The rest of the
+	// record then only reports what they have decided, and may lag.
+	Origin *Origin `json:"origin,omitempty"`
+}
+
+// HandOver returns the record that gives the authority to the voters' logs,
+// starting from configuration (E13).
+func (r Record) HandOver(configuration durability.Configuration) Record {
+	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration}, nil
+	return r
 }
 
 // ListRevokers returns the members whose replies a failover counts (F2). A
@@ -59,6 +69,7 @@ type BootView struct {
 	// Boot and Watermark are the node's own, and zero if absent.
 	Boot      BootRecord
 	Watermark Watermark
+	Marks     StoredMarks
 }
 
 // DurableState is what a node keeps on disk beside its log.
@@ -77,4 +88,6 @@ type DurableState struct {
 	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
+	// Election is nil until the node knows the shard's Origin.
+	Election *ElectionState `json:"election,omitempty"`
 }

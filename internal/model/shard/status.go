@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -38,6 +39,12 @@ type Status struct {
 	PrimaryEpoch gtid.Epoch    `json:"primary_epoch"`
 	History      gtid.Set      `json:"gtid_set"`
 	Commit       gtid.Sequence `json:"commit"`
+	// Membership is the one in force in a voter's log (E1). It is zero before the shard has an Origin.
+	Membership durability.Membership `json:"membership,omitzero"`
+	// Inherited lists the earlier incarnations that a voter answers for (E12).
+	Inherited []string `json:"inherited,omitempty"`
+	// ElectionTimeout is the silence after which a voter now suspects a busy primary (E9).
+	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
 	// LogBase is the sequence after which the node can serve frames.
 	LogBase gtid.Sequence `json:"log_base"`
 	// CurrentAt is that of Progress.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -13,7 +14,7 @@ type arrayAck struct {
 	_       struct{} `cbor:",toarray"`
 	Synced  gtid.Sequence
 	Round   uint64
-	Penalty protocol.CandidatePenalty
+	Penalty election.CandidatePenalty
 }
 
 // encodeAck returns the packet for ack. Its Clock is set if the parent reads maps.

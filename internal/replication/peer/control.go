@@ -19,12 +19,17 @@ const (
 	// idleRedialInterval while none is.
 	redialInterval     = 20 * time.Millisecond
 	idleRedialInterval = 500 * time.Millisecond
+	// idleTimeout closes an unused connection to a peer that is not kept warm.
+	idleTimeout = 5 * time.Second
 )
 
 // controlSender sends control messages to one peer.
 type controlSender struct {
 	queue  chan protocol.Message
 	cancel context.CancelFunc
+	// isWarm keeps the connection open while there is nothing to send, and a spare ready.
+	isWarm bool
+	spares chan spare
 }
 
 // Send implements protocol.Effects.
@@ -45,24 +50,28 @@ func (t *Transport) getControlSender(id string) *controlSender {
 	m := t.controlSenders[id]
 	if m == nil {
 		ctx, cancel := context.WithCancel(t.ctx)
-		m = &controlSender{queue: make(chan protocol.Message, maxQueuedMessages), cancel: cancel}
+		m = &controlSender{queue: make(chan protocol.Message, maxQueuedMessages), cancel: cancel, isWarm: t.peers[id].IsWarm, spares: make(chan spare)}
 		t.controlSenders[id] = m
-		t.goroutines.Go(func() { t.runControlSender(ctx, id, m.queue) })
+		t.goroutines.Go(func() { t.runControlSender(ctx, id, m) })
 	}
 	return m
 }
 
-func (t *Transport) runControlSender(ctx context.Context, id string, queue chan protocol.Message) {
+func (t *Transport) runControlSender(ctx context.Context, id string, m *controlSender) {
 	var first protocol.Message
 	for ctx.Err() == nil {
-		t.sendMessages(ctx, id, first, queue)
-		for len(queue) > 0 {
-			<-queue // An old pre-vote or heartbeat would only mislead.
+		t.sendMessages(ctx, id, first, m)
+		for len(m.queue) > 0 {
+			<-m.queue // An old pre-vote or heartbeat would only mislead.
 		}
 		wakeup.Sleep(ctx, redialInterval)
+		var redial <-chan time.Time
+		if m.isWarm {
+			redial = time.After(idleRedialInterval)
+		}
 		select {
-		case first = <-queue:
-		case <-time.After(idleRedialInterval):
+		case first = <-m.queue:
+		case <-redial:
 			first = protocol.Message{}
 		case <-ctx.Done():
 		}
@@ -70,7 +79,7 @@ func (t *Transport) runControlSender(ctx context.Context, id string, queue chan 
 }
 
 // sendMessages sends message and then the queue, until the connection fails.
-func (t *Transport) sendMessages(ctx context.Context, id string, message protocol.Message, queue <-chan protocol.Message) {
+func (t *Transport) sendMessages(ctx context.Context, id string, message protocol.Message, m *controlSender) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(pingTimeout, cancel)
@@ -86,11 +95,15 @@ func (t *Transport) sendMessages(ctx context.Context, id string, message protoco
 			watchdog.Reset(pingTimeout)
 		}
 	})
+	if m.isWarm {
+		t.goroutines.Go(func() { t.offerSpares(ctx, id, m.spares) })
+	}
 	ping := time.NewTicker(pingInterval)
 	defer ping.Stop()
-	for c.writePacket(message, nil) == nil {
+	for usedAt := time.Now(); c.writePacket(message, nil) == nil && (m.isWarm || time.Since(usedAt) < idleTimeout); {
 		select {
-		case message = <-queue:
+		case message = <-m.queue:
+			usedAt = time.Now()
 		case <-ping.C:
 			message = protocol.Message{}
 		case <-ctx.Done():
@@ -110,7 +123,7 @@ func (t *Transport) receiveMessages(c *connection, from string) {
 			if c.writePacket(message, nil) != nil {
 				return
 			}
-		case t.maySend(from):
+		case message.IsOpenToReplicas() || t.maySend(from):
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleMessage(from, message) })
 		}
 	}

@@ -38,7 +38,7 @@ func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription
 	t.mutex.Unlock()
 	t.goroutines.Go(func() {
 		defer cancel()
-		if c, err := t.connect(ctx, parent, &subscription); err == nil {
+		if c, err := t.subscribe(ctx, parent, subscription); err == nil {
 			t.options.Counters.StreamOpens.Add(1)
 			t.goroutines.Go(func() { s.sendAcks(ctx, c) })
 			if err := t.receiveDeliveries(ctx, id, s, c); errors.Is(err, frame.ErrCorrupt) {

@@ -139,6 +139,9 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 		t.options.Logger.Warn("refused peer connection", "received", fmt.Sprintf("%+v", greeting.identity), "expected", fmt.Sprintf("%+v", expected.identity))
 		return
 	}
+	if t.awaitSubscription(ctx, cancel, c, greeting) != nil {
+		return
+	}
 	if err := t.admit(ctx, socket, &caller{greeting.From, greeting.Subscription, cancel}); err != nil {
 		t.options.Logger.Warn("refused peer connection", "error", err)
 		return

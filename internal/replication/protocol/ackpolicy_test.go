@@ -51,7 +51,7 @@ func TestAckSetPolicy(t *testing.T) {
 				now: duration, blockedDuration: testCase.blockedDuration, followers: testCase.followers, voterCount: 5,
 				isViable: func(members []durability.Member) bool { return len(members) >= 2 },
 			})
-			actual := strings.Join(slices.Sorted(slices.Values(listIDs(members))), "")
+			actual := strings.Join(slices.Sorted(slices.Values(durability.ListIDs(members))), "")
 			if actual != testCase.expectedFollowers || needsVoters != testCase.expectedNeedsVoters {
 				t.Errorf("followers=%s needs_voters=%t; expected %s and %t", actual, needsVoters, testCase.expectedFollowers, testCase.expectedNeedsVoters)
 			}

@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 type bootPhase uint8
@@ -12,6 +14,7 @@ type bootPhase uint8
 const (
 	bootReading   bootPhase = iota // waiting for an acceptable BootView
 	bootRecording                  // saving the boot counter, then recording it in the store
+	bootSaving                     // saving a new incarnation, which needs no store (E10)
 	bootDone
 )
 
@@ -21,14 +24,25 @@ type bootProgress struct {
 	request  pacer
 	revision int64  // of the boot record to replace
 	refusal  string // why the store was refused (S3)
+	doneAt   time.Duration
 }
 
 // HandleBootView takes the result of ReadBoot.
 func (r *Replica) HandleBootView(view shard.BootView) {
+	if r.isActive() && r.elector != nil {
+		r.elector.witness.handleStoreAnswer(view)
+		r.advance()
+	}
 	if r.boot.phase != bootReading {
 		return
 	}
 	if r.boot.refusal = r.findStoreMismatch(view.Record); r.boot.refusal != "" {
+		return
+	}
+	if origin := view.Record.Origin; origin != nil {
+		r.state.StoreID, r.state.Election = view.Record.StoreID, &shard.ElectionState{Origin: *origin}
+		r.startIncarnation(r.findStateLoss(view))
+		r.HandleRecord(view.Record)
 		return
 	}
 	if reason := r.findStateLoss(view); reason != "" {
@@ -49,10 +63,7 @@ func (r *Replica) HandleBootRecord(record shard.BootRecord) {
 		return
 	}
 	if record.Incarnation == r.savedState.Incarnation && record.BootCounter == r.state.BootCounter {
-		r.boot.phase = bootDone
-		r.detector.bootedAt = r.now
-		r.report(shard.EventBooted, r.state.PromisedEpoch, "incarnation=%s boot_counter=%d gtid_set=%s",
-			r.state.Incarnation, r.state.BootCounter, r.log.History())
+		r.finishBoot()
 	} else {
 		r.boot = bootProgress{} // A swap of an earlier process landed late.
 	}
@@ -61,11 +72,38 @@ func (r *Replica) HandleBootRecord(record shard.BootRecord) {
 
 func (r *Replica) advanceBoot() {
 	switch {
+	case r.boot.phase == bootReading && r.state.Election != nil:
+		r.startIncarnation(r.findLocalStateLoss())
+	case r.boot.phase == bootSaving && r.savedState.Incarnation == r.state.Incarnation && len(r.plan.Peers) > 0:
+		r.finishBoot()
 	case r.boot.phase == bootReading && r.boot.request.isDue(r.now, StoreTimeout):
 		r.effects.ReadBoot()
 	case r.boot.phase == bootRecording && r.savedState.BootCounter == r.state.BootCounter && r.boot.request.isDue(r.now, StoreTimeout):
 		r.effects.SwapBoot(shard.BootRecord{Revision: r.boot.revision, Incarnation: r.state.Incarnation, BootCounter: r.state.BootCounter})
 	}
+}
+
+// startIncarnation gives this process its own identity. Unless the disk has lost
+// state, it records the last process as a predecessor (E10).
+func (r *Replica) startIncarnation(stateLoss string) {
+	r.boot.phase = bootSaving
+	latest := shard.Predecessor{Incarnation: r.state.Incarnation, Last: r.log.Last().GTID}
+	latest.PromisedEpoch = max(r.state.PromisedEpoch, latest.Last.Epoch) // A frame may be synced before its promise.
+	r.state.Incarnation, r.state.PromisedEpoch, r.state.SnapshotFrom = r.generateID(), latest.PromisedEpoch, 0
+	r.state.BootCounter++
+	r.startElector()
+	predecessors := election.AddPredecessor(r.state.Election.Predecessors, latest, r.elector.membership.ListMembers())
+	if stateLoss != "" {
+		predecessors = nil
+		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
+	}
+	r.elector.witness.setPredecessors(predecessors)
+}
+
+func (r *Replica) finishBoot() {
+	r.boot.phase, r.boot.doneAt = bootDone, r.now
+	r.report(shard.EventBooted, r.state.PromisedEpoch, "incarnation=%s boot_counter=%d gtid_set=%s",
+		r.state.Incarnation, r.state.BootCounter, r.log.History())
 }
 
 // findStoreMismatch returns why record cannot come from the store that this
@@ -74,7 +112,7 @@ func (r *Replica) findStoreMismatch(record shard.Record) string {
 	switch {
 	case r.state.StoreID != "" && record.StoreID != r.state.StoreID:
 		return fmt.Sprintf("store_id=%s differs from store_id=%s on disk; recover the store", record.StoreID, r.state.StoreID)
-	case record.Revision < r.state.StoreRevision || record.Epoch < r.state.PromisedEpoch:
+	case record.Revision < r.state.StoreRevision || record.Origin == nil && record.Epoch < r.state.PromisedEpoch:
 		return fmt.Sprintf("store has revision=%d epoch=%d, older than revision=%d promised_epoch=%d on disk; recover the store",
 			record.Revision, record.Epoch, r.state.StoreRevision, r.state.PromisedEpoch)
 	}
@@ -83,19 +121,29 @@ func (r *Replica) findStoreMismatch(record shard.Record) string {
 
 // findStateLoss returns why the disk may have lost durable state, or "" (D2).
 func (r *Replica) findStateLoss(view shard.BootView) string {
+	if reason := r.findLocalStateLoss(); reason != "" {
+		return reason
+	}
 	acknowledged := gtid.GTID{Epoch: view.Watermark.Epoch, Sequence: view.Watermark.Sequence}
 	switch state := r.state; {
-	case state.Incarnation == "":
-		return "the disk is empty, copied, damaged or was errant"
 	case state.BootCounter < view.Boot.BootCounter,
 		state.BootCounter == view.Boot.BootCounter && state.Incarnation != view.Boot.Incarnation:
 		return fmt.Sprintf("boot_counter=%d is not the store's latest, boot_counter=%d", state.BootCounter, view.Boot.BootCounter)
+	case state.Incarnation == view.Watermark.Incarnation && !r.log.History().Contains(acknowledged):
+		return fmt.Sprintf("gtid_set=%s lacks acknowledged gtid=%s", r.log.History(), acknowledged)
+	}
+	return ""
+}
+
+// findLocalStateLoss is the part of findStateLoss that needs no store.
+func (r *Replica) findLocalStateLoss() string {
+	switch state := r.state; {
+	case state.Incarnation == "":
+		return "the disk is empty, copied, damaged or was errant"
 	case r.log.Last().Sequence+1 < state.SnapshotFrom:
 		// Otherwise the snapshot, a prefix of the history, holds every frame of
 		// the replaced log that is or will be committed.
 		return fmt.Sprintf("the snapshot ends at sequence=%d, before the log that it replaced", r.log.Last().Sequence)
-	case state.Incarnation == view.Watermark.Incarnation && !r.log.History().Contains(acknowledged):
-		return fmt.Sprintf("gtid_set=%s lacks acknowledged gtid=%s", r.log.History(), acknowledged)
 	}
 	return ""
 }

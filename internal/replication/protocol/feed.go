@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/replication/election"
 )
 
 // feed is the parent's end of a subscription. One that is not in
@@ -23,7 +24,7 @@ type feed struct {
 
 // HandleSubscription takes a child's request for a stream.
 func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
-	if subscription.Mode == ModeTail && r.leadership != nil && subscription.Epoch == r.leadership.epoch {
+	if subscription.Mode == ModeTail && subscription.Epoch == r.state.PromisedEpoch {
 		r.closeFeeds(func(f *feed) bool { return f.Mode == ModeTail && f.Child.ID == subscription.Child.ID })
 	}
 	f := &feed{id: id, Subscription: subscription}
@@ -51,7 +52,7 @@ func (r *Replica) HandleFeedFailure(id FeedID, reason RefusalReason) {
 // HandleFeedClosed reports that a child's connection failed or ended.
 func (r *Replica) HandleFeedClosed(id FeedID) {
 	if f := r.findFeed(id); f != nil && f.Mode == ModeTail && f.isStarted {
-		r.leadership.watermarks = pacer{} // The voter may be about to restart (D2).
+		r.leadership.marks = pacer{} // The voter may be about to restart (D2).
 	}
 	r.closeFeeds(func(f *feed) bool { return f.id == id })
 }
@@ -78,6 +79,9 @@ func (r *Replica) advanceFeeds() {
 			// link. A voter does not wait, since a failover may need its search to end.
 			r.deferFeed(f)
 			continue
+		}
+		if f.Mode == ModeTail && r.elector != nil && r.elector.isCampaigning(f.Epoch) {
+			continue // The voter subscribed as it voted (E6).
 		}
 		if !r.canServe(f) {
 			r.refuseFeed(f, Refusal{Reason: RefusalUnavailable})
@@ -131,8 +135,9 @@ func (r *Replica) admitFeed(f *feed) {
 	default:
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
-			isUrgent = !l.isPublished || containsIncarnation(l.configuration.AckSet, f.Child)
-			r.resetFollower(f.Child)
+			isUrgent = !l.isPublished || r.mayCount(f)
+			r.authority.recordProgress()
+			l.followers.reset(f.Child, r.startProbe())
 		}
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
@@ -152,12 +157,18 @@ func (r *Replica) deferFeed(f *feed) {
 func (r *Replica) shouldRedirect(f *feed) bool {
 	l := r.leadership
 	return f.Mode == ModeTail && l.isPublished && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
-		!containsIncarnation(l.configuration.AckSet, f.Child) && r.getBlockedDuration() <= r.options.FailureTimeout
+		!r.mayCount(f) && r.getBlockedDuration() <= r.options.FailureTimeout
+}
+
+// mayCount reports whether f's child is in the ack set, or may inherit a member of it (E12).
+func (r *Replica) mayCount(f *feed) bool {
+	voter := election.Voter{Member: f.Child, Inherited: f.Predecessors}
+	return slices.ContainsFunc(r.authority.getMembership().ListMembers(), voter.AnswersFor)
 }
 
 func (r *Replica) markConflict(f *feed) {
 	f.isStarted, f.isConflicting = false, true
-	if r.isPrimary() {
+	if r.leadership != nil && r.leadership.isPublished {
 		r.leadership.round++
 		f.conflictRound = r.leadership.round
 	}

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -10,19 +10,15 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// leadership is the state of an epoch's leader: a candidate that has appended
-// its epoch-start frame, and then the published primary. Its epoch is always
-// the promised one.
+// leadership is the state of an epoch's leader, from its first frame until it is
+// deposed. Its epoch is always the promised one.
 type leadership struct {
-	epoch       gtid.Epoch
-	epochStart  gtid.Sequence
+	epoch      gtid.Epoch
+	epochStart gtid.Sequence
+	// isPublished is true once the frame at epochStart is committed.
 	isPublished bool
-	// configuration is the published one. change, if any, is required too (A2).
-	configuration durability.Configuration
-	change        *configurationChange
-	policy        ackSetPolicy
-	// followers holds only progress acknowledged in this epoch (C3).
-	followers []*follower
+	policy      ackSetPolicy
+	followers   followers
 
 	round, confirmedRound uint64
 	// probe is the oldest heartbeat that is not yet both confirmed and committed.
@@ -32,8 +28,10 @@ type leadership struct {
 	// applied is storage's sequence, unchanged while behind since appliedAt.
 	applied   gtid.Sequence
 	appliedAt time.Duration
+	// proposedSize is the size of the frames proposed since the last tick.
+	proposedSize int
 
-	heartbeat, announce, watermarks pacer
+	heartbeat, announce, marks pacer
 }
 
 // probe marks the leader's round and log at one moment.
@@ -42,20 +40,6 @@ type probe struct {
 	last      gtid.Sequence
 	startedAt time.Duration
 	clock     Instant
-}
-
-// follower is the leader's view of one incarnation of a voter.
-type follower struct {
-	member  durability.Member
-	synced  gtid.Sequence
-	round   uint64
-	penalty CandidatePenalty
-	heardAt time.Duration
-	// currentAt is the latest time whose whole log the follower has synced,
-	// if isCurrentKnown. It moves each time that the follower passes target.
-	currentAt      time.Duration
-	isCurrentKnown bool
-	target         probe
 }
 
 // Propose appends a frame with count sequences from first, if this node is
@@ -67,6 +51,20 @@ func (r *Replica) Propose(header frame.Header, first gtid.Sequence, payload []by
 		return shard.ErrNotPrimary
 	}
 	r.appendFrame(frame.Build(last, header, payload))
+	r.leadership.proposedSize += len(payload)
+	r.busyUntil = r.now + busyDuration
+	r.publish()
+	return nil
+}
+
+// ProposeControlFrame appends, at sequence, the frame that
+// Progress.NeedsControlFrame asks for. If none is needed any more, or under the
+// conditions of Propose, it returns ErrNotPrimary.
+func (r *Replica) ProposeControlFrame(epoch gtid.Epoch, sequence gtid.Sequence) error {
+	if r.elector == nil || !r.elector.needsControlFrame() || epoch != r.leadership.epoch || sequence != r.log.Last().Sequence+1 {
+		return shard.ErrNotPrimary
+	}
+	r.elector.appendNextMembership()
 	r.publish()
 	return nil
 }
@@ -96,36 +94,58 @@ func (r *Replica) HandleAck(id FeedID, ack Ack) {
 		r.HandleFeedClosed(id) // No correct voter acknowledges what was never sent.
 		return
 	}
-	f := r.leadership.findFollower(feed.Child)
-	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
-	f.penalty, f.heardAt = ack.Penalty, r.now
+	r.leadership.followers.find(feed.Child).recordAck(ack, feed.Predecessors, r.now)
 	r.advance()
 }
 
-func (r *Replica) isPrimary() bool { return r.leadership != nil && r.leadership.isPublished }
-
-func (r *Replica) isAccepting() bool {
-	return r.isPrimary() && (r.attempt == nil || r.attempt.phase == attemptAllocating)
+// isPrimary reports whether this node may execute requests. An elected leader
+// ships them right behind its first frame (E8).
+func (r *Replica) isPrimary() bool {
+	return r.leadership != nil && (r.leadership.isPublished || r.state.Election != nil)
 }
 
-// startLeading follows the publication, which commits the epoch-start frame (F5).
+func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.authority.isHoldingRequests() }
+
+// startEpoch appends the first frame of the promised epoch (E8, F4).
+func (r *Replica) startEpoch(kind frame.Kind, payload []byte) {
+	epoch := r.state.PromisedEpoch
+	r.appendControlFrame(kind, payload)
+	r.leadership = &leadership{
+		epoch: epoch, epochStart: r.log.Last().Sequence, appliedAt: r.now,
+		policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout},
+	}
+	r.leadership.probe = r.startProbe()
+	r.isChosen = true
+	r.followLeader(r.options.ID, epoch)
+}
+
+func (r *Replica) appendControlFrame(kind frame.Kind, payload []byte) {
+	r.appendFrame(frame.Build(r.log.Last(), frame.Header{Kind: kind, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}, payload))
+}
+
+// startLeading follows the commit of the epoch's first frame.
 func (r *Replica) startLeading() {
 	l := r.leadership
-	l.isPublished, l.configuration, l.appliedAt = true, r.record.Configuration, r.now
-	for _, member := range l.configuration.AckSet {
-		// A follower of another incarnation is the newer one, and has a feed.
-		if member.ID != r.options.ID && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == member.ID }) {
-			r.resetFollower(member)
-		}
-	}
-	r.commit = max(r.commit, l.epochStart)
-	// The news of the publication may be old, but the probe precedes the publication itself.
+	l.isPublished, l.appliedAt = true, r.now
+	// The news of the commit may be old, but the probe precedes the commit itself.
 	r.confirmProbe(0)
 	r.hasFollowedPrimary = true
 	r.upstream.clearAncestors()
 	l.round++
 	l.probe = r.startProbe()
-	r.announce(func(string) bool { return true })
+	r.announceToAll()
+}
+
+func (r *Replica) reportPromotion(previous string, isSwitchover bool) {
+	event := shard.Event{Time: r.wallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch}
+	if isSwitchover {
+		event.Kind = shard.EventSwitchover
+	}
+	if r.primaryHeardAt != 0 {
+		event.Duration = r.readClock().subtract(r.primaryHeardAt)
+	}
+	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, previous, durability.ListIDs(r.authority.getMembership().Current.AckSet))
+	r.effects.Report(event)
 }
 
 // stepDown ends any leadership. From here on nothing commits or is confirmed (C5).
@@ -133,77 +153,45 @@ func (r *Replica) stepDown(reason string) {
 	if r.leadership == nil {
 		return
 	}
-	if r.leadership.isPublished {
+	r.authority.recordProgress()
+	if r.isPrimary() {
 		r.publish() // Frames that committed in this step still get their replies.
 		r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
-		r.detector.primaryHeardAt = r.now
+		r.primaryHeardAt = r.readClock()
 	}
 	r.leadership = nil
 	r.closeUncommittedFeeds()
 }
 
-// advanceLeadership advances the commit sequence and the confirmed round (C3, C5).
-func (r *Replica) advanceLeadership() {
-	if !r.isPrimary() {
-		return
-	}
-	l := r.leadership
-	// Publication committed everything up to the epoch-start frame, so any
-	// further frame is of this epoch.
-	r.commit = max(r.commit, findWatermark(l, r.getSynced))
-	l.confirmedRound = max(l.confirmedRound, findWatermark(l, r.getRound))
-	r.advanceChange()
-}
-
-// findWatermark returns the progress that satisfies every required configuration (A2).
-func findWatermark[T ~uint64](l *leadership, getProgress func(durability.Member) T) T {
-	watermark := durability.FindWatermark(l.configuration, getProgress)
-	if l.change != nil {
-		watermark = min(watermark, durability.FindWatermark(l.change.record.Configuration, getProgress))
-	}
-	return watermark
-}
-
 // getSynced returns how much of the log member holds durably. The leader too
 // counts only after its own fsync (C1).
 func (r *Replica) getSynced(member durability.Member) gtid.Sequence {
-	if member.ID == r.options.ID {
+	if r.getVoter().AnswersFor(member) {
 		return r.log.Synced()
 	}
-	if f := r.leadership.findFollower(member); f != nil {
+	if f := r.leadership.followers.find(member); f != nil {
 		return f.synced
 	}
 	return 0
 }
 
 func (r *Replica) getRound(member durability.Member) uint64 {
-	if member.ID == r.options.ID {
+	if r.getVoter().AnswersFor(member) {
 		return r.leadership.round
 	}
-	if f := r.leadership.findFollower(member); f != nil {
+	if f := r.leadership.followers.find(member); f != nil {
 		return f.round
 	}
 	return 0
 }
 
-func (l *leadership) findFollower(member durability.Member) *follower {
-	for _, f := range l.followers {
-		if isSameIncarnation(f.member, member) {
-			return f
+// expectFollowers makes the members that have yet to subscribe count as silent, not as absent (A1).
+func (r *Replica) expectFollowers(configuration durability.Configuration) {
+	for _, member := range configuration.AckSet {
+		if l := r.leadership; member.ID != r.options.ID && l.followers.findNode(member.ID) == nil {
+			l.followers.reset(member, r.startProbe())
 		}
 	}
-	return nil
-}
-
-// resetFollower forgets what any incarnation of member has acknowledged, since
-// its disk may have been replaced or rolled back since then (D2, D3).
-func (r *Replica) resetFollower(member durability.Member) {
-	l, heardAt := r.leadership, r.now
-	if known := l.findFollower(member); known != nil {
-		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
-	}
-	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool { return f.member.ID == member.ID })
-	l.followers = append(l.followers, &follower{member: member, heardAt: heardAt, target: r.startProbe()})
 }
 
 func (r *Replica) startProbe() probe {
@@ -219,49 +207,35 @@ func (r *Replica) confirmProbe(stampIndex uint64) {
 
 func (r *Replica) tickLeadership() {
 	l := r.leadership
-	if l.heartbeat.isDue(r.now, heartbeatInterval) {
+	if r.isBusy() || l.heartbeat.isDue(r.now, idleHeartbeatInterval) {
 		l.round++
 		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
 			r.confirmProbe(r.stamp.Index + 1)
 			l.probe = r.startProbe()
 		}
 	}
-	for _, f := range l.followers {
-		if f.synced >= f.target.last && r.isReachable(f) {
-			f.currentAt, f.isCurrentKnown, f.target = f.target.startedAt, true, r.startProbe()
-		}
-	}
-	if !l.isPublished {
+	l.followers.updateLags(r.startProbe(), r.options.FailureTimeout)
+	if !r.isPrimary() {
 		return
 	}
-	r.planChange()
 	l.requestsFailover = r.shouldRequestFailover()
 	if l.requestsFailover {
-		r.penalizedUntil = r.now + penaltyDuration // Its longer log would get this node elected again.
+		r.penalize(penaltyDuration) // Its longer log would get this node elected again.
 	}
 	if l.announce.isDue(r.now, resendInterval) {
 		// A voter that is to leave the ack set needs the news that it may move.
 		r.announce(func(id string) bool {
-			return r.getPlacement(id) != placementDirect ||
-				!slices.ContainsFunc(l.followers, func(f *follower) bool { return f.member.ID == id && r.now-f.heardAt <= 2*resendInterval })
+			f := l.followers.findNode(id)
+			return f == nil || r.now-f.heardAt > 2*resendInterval || r.getPlacement(id) != placementDirect
 		})
 	}
-	if l.watermarks.isDue(r.now, watermarkInterval) {
-		r.publishWatermarks()
-	}
-	if r.record.Epoch > l.epoch && r.attempt == nil && r.now >= r.detector.quietUntil+stuckEpochTimeout {
-		// An attempt died after F1. Until an epoch is published again, the ack
-		// set cannot change and voters that restart cannot follow (F0).
-		r.attempt = r.newAttempt()
-		r.attempt.target = r.options.ID
-	}
 }
 
-func (r *Replica) isReachable(f *follower) bool { return r.now-f.heardAt < r.options.FailureTimeout }
-
-func (r *Replica) isCaughtUp(f *follower) bool {
-	return r.isReachable(f) && f.isCurrentKnown && r.now-f.currentAt <= maxFollowerLag
+func (r *Replica) isReachable(f *follower) bool {
+	return f.isReachable(r.now, r.options.FailureTimeout)
 }
+
+func (r *Replica) isCaughtUp(f *follower) bool { return r.isReachable(f) && f.isWithinLag(r.now) }
 
 // getBlockedDuration returns how long the oldest heartbeat or frame has waited.
 func (r *Replica) getBlockedDuration() time.Duration { return r.now - r.leadership.probe.startedAt }
@@ -276,7 +250,7 @@ func (r *Replica) shouldRequestFailover() bool {
 	if blocked > blockedTimeout || r.now-l.appliedAt > blockedTimeout {
 		return true
 	}
-	if blocked <= r.options.FailureTimeout {
+	if blocked <= r.options.FailureTimeout || !l.isPublished && blocked <= slowMemberTimeout {
 		return false
 	}
 	if !r.isViable(r.selectConfiguration(r.isReachable)) {
@@ -287,6 +261,8 @@ func (r *Replica) shouldRequestFailover() bool {
 		r.isViable(r.selectConfiguration(func(f *follower) bool { return f.synced >= l.probe.last }))
 }
 
+func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }) }
+
 // announce tells the selected voters who leads the promised epoch.
 func (r *Replica) announce(isSelected func(id string) bool) {
 	announcement := Announcement{Epoch: r.state.PromisedEpoch, Record: r.record}
@@ -295,18 +271,9 @@ func (r *Replica) announce(isSelected func(id string) bool) {
 	}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
-			r.send(id, Message{Announcement: &announcement})
+			own := announcement
+			own.NeedsVoters = own.NeedsVoters || r.elector != nil && r.isMember(id) // Its log may not show that yet.
+			r.send(id, Message{Announcement: &own})
 		}
 	}
-}
-
-// publishWatermarks lets a voter that restarts from an old disk notice (D2). It
-// includes the followers outside the ack set, which may be added at any time.
-func (r *Replica) publishWatermarks() {
-	watermarks := shard.Watermarks{}
-	for _, member := range r.selectConfiguration(func(*follower) bool { return true }).AckSet {
-		sequence := min(r.getSynced(member), r.commit)
-		watermarks[member.ID] = shard.Watermark{Incarnation: member.Incarnation, Epoch: r.log.History().EpochAt(sequence), Sequence: sequence}
-	}
-	r.effects.RaiseWatermarks(r.record, watermarks)
 }

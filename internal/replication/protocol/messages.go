@@ -1,56 +1,107 @@
 package protocol
 
 import (
-	"cmp"
+	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
-// Message is a control message between voters. Exactly one pointer is set.
+// Message is a control message between nodes. After Origin, at most one pointer is set.
 type Message struct {
 	// StoreID is the sender's store. Epochs of different stores are unrelated.
-	StoreID      string
-	PreVote      *PreVote      `cbor:",omitempty"`
-	Fence        *Fence        `cbor:",omitempty"`
-	FenceReply   *FenceReply   `cbor:",omitempty"`
+	StoreID string
+	// Origin is the sender's, if it has one. It then takes the place of StoreID.
+	Origin *shard.Origin `cbor:",omitempty"`
+
+	Suspicion    *Suspicion    `cbor:",omitempty"`
+	VoteRequest  *VoteRequest  `cbor:",omitempty"`
+	Vote         *Vote         `cbor:",omitempty"`
 	LogQuery     *LogQuery     `cbor:",omitempty"`
 	LogReport    *LogReport    `cbor:",omitempty"`
-	Nomination   *Nomination   `cbor:",omitempty"`
 	Announcement *Announcement `cbor:",omitempty"`
+	TakeOver     *TakeOver     `cbor:",omitempty"`
+	Ping         *Ping         `cbor:",omitempty"`
+	Pong         *Pong         `cbor:",omitempty"`
+	MarkQuery    *MarkQuery    `cbor:",omitempty"`
+	MarkReport   *MarkReport   `cbor:",omitempty"`
+	Introduction *Introduction `cbor:",omitempty"`
+
+	// These belong to the election through the store.
+	PreVote    *PreVote    `cbor:",omitempty"`
+	Fence      *Fence      `cbor:",omitempty"`
+	FenceReply *FenceReply `cbor:",omitempty"`
+	Nomination *Nomination `cbor:",omitempty"`
 }
 
-// PreVote says that the sender has lost the primary of Record (F0).
-type PreVote struct {
-	Record shard.Record
-	Member durability.Member
+// IsOpenToReplicas reports whether a relay or reader may send the message. Each
+// is a witness (E12, E13), and its Suspicion only makes its promise known.
+func (m Message) IsOpenToReplicas() bool {
+	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, Suspicion: m.Suspicion}
 }
 
-// Fence asks a voter to promise Epoch (F2).
-type Fence struct{ Epoch gtid.Epoch }
+// Suspicion is a pre-vote: the sender has lost the leader, or has found it again (E9).
+type Suspicion struct {
+	election.Ballot
+	IsRetracted bool `cbor:",omitempty"`
+}
 
-// CandidatePenalty ranks voters as candidates. Lower is better.
-type CandidatePenalty uint8
+// VoteRequest asks a voter to promise Epoch (E5). Its repetitions are the candidate's heartbeat.
+type VoteRequest struct {
+	Epoch gtid.Epoch
+	// Incarnation is the candidate's, and Last the end of its log.
+	Incarnation string
+	Last        gtid.Position
+	// ReplacedEpoch is that of the newest leader that the candidate knows.
+	ReplacedEpoch gtid.Epoch
+	// IsAnswered is true once the candidate has this voter's vote.
+	IsAnswered bool `cbor:",omitempty"`
+}
 
-// The penalties.
-const (
-	PenaltyNone CandidatePenalty = iota
-	PenaltyApplyBacklog
-	PenaltyFailedCandidacy
-	PenaltyRebuilding // refuses every nomination
-)
+// Vote reports a durable promise and the synced log behind it (E6).
+type Vote struct {
+	election.Ballot
+	// Candidate is the incarnation that asked.
+	Candidate string
+	// Frames holds the rest of the log after the candidate's, if that is small.
+	Frames []frame.Frame `cbor:",omitempty"`
+}
 
-// FenceReply reports a durable promise and the synced log behind it (F2).
-type FenceReply struct {
-	Epoch       gtid.Epoch
-	Member      durability.Member
-	BootCounter uint64
-	Log         gtid.Checkpoint
-	// IsRestarted is true if the voter has followed no primary since it started.
-	IsRestarted bool
-	Penalty     CandidatePenalty `cbor:"Handicap"`
+// TakeOver asks a voter to run for election at once, in place of the primary of Epoch.
+type TakeOver struct {
+	Epoch gtid.Epoch
+	// HighestEpoch is the highest promise that the primary knows of.
+	HighestEpoch gtid.Epoch
+	Timeout      time.Duration
+}
+
+// Ping measures a round trip while the primary seems slow (E14).
+type Ping struct{ SentAt time.Duration }
+
+// Pong answers a Ping.
+type Pong struct {
+	SentAt time.Duration
+	// CommitRoundTrip is the round trip that the sender's commits would take if it led.
+	CommitRoundTrip time.Duration
+}
+
+// MarkQuery asks a witness for its marks, on behalf of the sender's Incarnation (E12).
+type MarkQuery struct{ Incarnation string }
+
+// MarkReport answers a MarkQuery.
+type MarkReport struct {
+	Incarnation string
+	Marks       shard.Marks
+}
+
+// Introduction says that Member has seen the record of Revision, and has
+// neither led nor followed a primary since it started (E13).
+type Introduction struct {
+	Revision int64
+	Member   durability.Member
 }
 
 // Witness is the end of another voter's log.
@@ -73,19 +124,6 @@ type LogReport struct {
 	Conflicts []string
 }
 
-// Nomination asks one boot of one incarnation to lead Record.Epoch (F3).
-type Nomination struct {
-	Record      shard.Record
-	Incarnation string
-	BootCounter uint64
-	// Log is the chosen log, which Source reported.
-	Log    gtid.Checkpoint
-	Source string
-	// Voters are those who replied to the fence.
-	Voters       []durability.Member
-	IsSwitchover bool
-}
-
 // Announcement is the heartbeat of a candidate or primary to a voter that
 // does not stream from it.
 type Announcement struct {
@@ -97,114 +135,4 @@ type Announcement struct {
 	// NeedsVoters recalls voters that were moved under other parents.
 	NeedsVoters      bool
 	RequestsFailover bool `cbor:"IsAbdicating"`
-}
-
-// StreamID names a stream at its child.
-type StreamID uint64
-
-// FeedID names a stream at its parent.
-type FeedID uint64
-
-// Mode says which frames a stream carries.
-type Mode uint8
-
-const (
-	// ModeCommitted carries committed frames only, from any node (C4).
-	ModeCommitted Mode = iota
-	// ModeTail carries the whole log of an epoch's leader to a voter, which
-	// acknowledges it (C1, C2).
-	ModeTail
-	// ModeCopy carries the chosen log to a candidate (F3).
-	ModeCopy
-)
-
-// Subscription opens a stream.
-type Subscription struct {
-	Child durability.Member
-	Mode  Mode
-	// Epoch is the child's promised epoch. It is 0 in ModeCommitted.
-	Epoch gtid.Epoch
-	// Log is the child's log. The stream continues after it.
-	Log gtid.Checkpoint
-	// IsStandby marks a second stream, on which the child does not depend.
-	IsStandby bool
-	// Clock is the child's clock when it subscribed (T7).
-	Clock Instant `cbor:",omitempty"`
-}
-
-// Stamp is a moment at which a primary was confirmed. It travels down the
-// tree, and shows each replica that its ancestors are in touch with a primary.
-type Stamp struct {
-	_     struct{} `cbor:",toarray"`
-	Epoch gtid.Epoch
-	// Index orders the stamps of one epoch. UnixNano cannot, because the primary's clock may be set back.
-	Index    uint64
-	UnixNano int64
-}
-
-func (s Stamp) isAfter(other Stamp) bool {
-	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index)) > 0
-}
-
-// FeedState is what a parent tells its children in every shipment.
-type FeedState struct {
-	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
-	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
-	// Round is the leader's latest confirmation round (C5).
-	Round            uint64        `cbor:"2,keyasint,omitempty"`
-	RequestsFailover bool          `cbor:"3,keyasint,omitempty"`
-	Last             gtid.Sequence `cbor:"-"`
-	Commit           gtid.Sequence `cbor:"4,keyasint"`
-	// Stamp is when the log up to Commit held the whole committed history.
-	Stamp Stamp `cbor:"5,keyasint"`
-	// Ancestors lists the parent's own ancestors, to detect a cycle.
-	Ancestors []string `cbor:"6,keyasint,omitempty"`
-	// CurrentAt is when the log up to Commit held the whole committed history
-	// (T7). A Shipper translates it from the parent's clock to its child's.
-	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
-	// HasClock is false from a build of format version 1, which lacks CurrentAt and Ack.Clock.
-	HasClock     bool          `cbor:"8,keyasint,omitempty"`
-	ClockSamples []ClockSample `cbor:"-"`
-}
-
-// Shipment carries zero or more consecutive frames to a child. The first one
-// of a stream shows that the parent's log contains the child's.
-type Shipment struct {
-	FeedState
-	Frames []frame.Frame `cbor:"-"`
-}
-
-// Ack is a voter's progress on a ModeTail stream. On other streams only Clock is set.
-type Ack struct {
-	// Synced is the end of the leader's log that the voter holds durably.
-	Synced gtid.Sequence `cbor:"1,keyasint,omitempty"`
-	// Round was the latest seen while the stream's epoch was still the promised one.
-	Round   uint64           `cbor:"2,keyasint,omitempty"`
-	Penalty CandidatePenalty `cbor:"3,keyasint,omitempty"`
-	// Clock is a recent reading of the child's clock (T7). It is set if the parent's FeedState.HasClock is.
-	Clock Instant `cbor:"4,keyasint,omitempty"`
-}
-
-// RefusalReason says why a parent does not ship frames.
-type RefusalReason string
-
-// The reasons. Every one but RefusalBehind ends the stream.
-const (
-	// RefusalBehind is repeated until the parent has passed the child (T3).
-	RefusalBehind      RefusalReason = "parent is behind"
-	RefusalUnavailable RefusalReason = "parent is unavailable"
-	RefusalPurged      RefusalReason = "parent has purged the next frame"
-	RefusalFarBehind   RefusalReason = "catch up from another voter first"
-	RefusalConflict    RefusalReason = "histories conflict"
-)
-
-// Refusal answers a subscription in place of shipments.
-type Refusal struct {
-	Reason RefusalReason
-	// Epoch and History are set with RefusalConflict by a leader.
-	Epoch   gtid.Epoch
-	History gtid.Set
-	// IsConfirmed is true if that leader is the published primary and
-	// confirmed its epoch after it found the conflict (T4).
-	IsConfirmed bool
 }

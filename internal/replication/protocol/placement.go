@@ -11,7 +11,7 @@ import (
 func (r *Replica) advanceUpstream() {
 	r.acknowledge(r.upstream.current)
 	r.acknowledge(r.upstream.standby)
-	if r.leadership != nil || r.candidacy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
+	if r.leadership != nil || r.copy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
 		r.upstream.suspend(r.now)
 	} else if r.upstream.advance(r.now, r.getTreeView()) {
 		r.state.SnapshotFrom = r.log.Last().Sequence + 1
@@ -20,8 +20,9 @@ func (r *Replica) advanceUpstream() {
 }
 
 func (r *Replica) getTreeView() treeView {
+	primary, epoch := r.authority.getPrimary()
 	return treeView{
-		self: r.self, peers: r.plan.Peers, primary: r.record.Primary, hasHistory: r.record.PrimaryEpoch > 0,
+		self: r.self, peers: r.plan.Peers, primary: primary, hasHistory: epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
 	}
 }
@@ -29,16 +30,14 @@ func (r *Replica) getTreeView() treeView {
 // getPlannedSource returns where the node should stream from. Its parent is
 // empty if there is no such node now (T1).
 func (r *Replica) getPlannedSource() source {
-	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isInAckSet() ||
-		r.leader.needsVoters || r.leader.epoch > r.record.PrimaryEpoch
-	planned := source{parent: cmp.Or(r.self.Parent, r.record.Primary)}
+	primary, primaryEpoch := r.authority.getPrimary()
+	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isMember(r.options.ID) ||
+		r.leader.needsVoters || r.leader.epoch > primaryEpoch
+	planned := source{parent: cmp.Or(r.self.Parent, primary)}
 	if r.isVoter() && isTailNeeded {
-		if r.leader.epoch != r.state.PromisedEpoch || !r.isPromiseSaved() {
-			return source{}
-		}
-		planned = source{parent: r.leader.id, mode: ModeTail, epoch: r.leader.epoch}
+		planned = source{parent: r.authority.getPromisedLeader(), mode: ModeTail, epoch: r.state.PromisedEpoch}
 	}
-	if planned.parent == r.options.ID {
+	if planned.parent == r.options.ID || planned.parent == "" {
 		return source{}
 	}
 	return planned
@@ -46,9 +45,10 @@ func (r *Replica) getPlannedSource() source {
 
 // dialStream implements streamDialer.
 func (r *Replica) dialStream(id StreamID, from source) (gtid.Position, Stamp) {
-	log := r.getCheckpoint()
+	log := gtid.Checkpoint{History: r.log.History(), Hash: r.log.Last().Hash}
 	r.effects.OpenStream(id, from.parent, Subscription{
 		Child: r.getMember(), Mode: from.mode, Epoch: from.epoch, Log: log, IsStandby: from.isStandby, Clock: r.readClock(),
+		Predecessors: r.state.Election.ListPredecessors(),
 	})
 	return log.Position(), r.stamp
 }

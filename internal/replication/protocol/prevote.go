@@ -1,135 +1,205 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
-// detector decides when a failover is worth trying (F0). A voter that has lost
-// the primary says so to the others. Every voter that hears this from enough
-// of them tries to allocate an epoch, and the store picks one coordinator.
-type detector struct {
-	// quietUntil is when the last sign of a primary or an attempt expires.
-	quietUntil     time.Duration
-	primaryHeardAt time.Duration
-	bootedAt       time.Duration
-	isVoting       bool
-	votedRevision  int64
-	resend         pacer
-	votes          []receivedPreVote
+const (
+	// rankDelay is how much longer each rank waits before it runs: two round trips and fsyncs.
+	rankDelay = 10 * time.Millisecond
+	// firstRankDelay replaces it while no client can be waiting, so that a new shard gets its preferred primary.
+	firstRankDelay = 250 * time.Millisecond
+	// candidateTimeout is the least silence after which voters give up on a candidate.
+	candidateTimeout = 3 * requestInterval
+)
+
+// preVote collects the voters that suspect the leader (E9). Nobody raises a
+// promise until they could win, so a voter with a bad link disturbs nothing.
+type preVote struct {
+	ballots    election.Tally
+	receivedAt map[string]time.Duration
+	// isSuspecting is true if this node's last Suspicion was not a retraction.
+	isSuspecting bool
+	resend       pacer
+	// winnableAt is since when the ballots would win, if isWinnable.
+	winnableAt time.Duration
+	isWinnable bool
 }
 
-type receivedPreVote struct {
-	member     durability.Member
-	revision   int64
-	receivedAt time.Duration
-}
-
-func (r *Replica) postponePreVote(duration time.Duration) {
-	r.detector.quietUntil = max(r.detector.quietUntil, r.now+duration)
-}
-
-// observeLeaderAlive records a heartbeat of the leader of the promised epoch.
-func (r *Replica) observeLeaderAlive(requestsFailover bool) {
-	if requestsFailover {
-		r.observeLeaderLost()
+func (p *preVote) record(ballot election.Ballot, isRetracted bool, now time.Duration) {
+	if isRetracted {
+		p.ballots.Remove(ballot.Member.ID)
 		return
 	}
-	r.postponePreVote(r.options.FailureTimeout)
-	if r.leader.epoch == r.record.PrimaryEpoch {
-		r.detector.primaryHeardAt = r.now
+	if p.receivedAt == nil {
+		p.receivedAt = map[string]time.Duration{}
 	}
+	p.ballots.Add(ballot)
+	p.receivedAt[ballot.Member.ID] = now
 }
 
-// observeLeaderLost skips the timeout, unless a newer attempt is under way.
-func (r *Replica) observeLeaderLost() {
-	if r.record.Epoch <= r.leader.epoch {
-		r.detector.quietUntil = r.now
-	}
+func (p *preVote) expire(now time.Duration) {
+	p.ballots = slices.DeleteFunc(p.ballots, func(ballot election.Ballot) bool { return now-p.receivedAt[ballot.Member.ID] > preVoteLifetime })
 }
 
-func (r *Replica) hasLostPrimary() bool {
-	if !r.isVoter() || r.candidacy != nil || r.attempt != nil || r.now < r.detector.quietUntil {
-		return false
-	}
-	// A primary joins the pre-vote only if it could answer the fence.
-	return r.leadership == nil || r.leadership.requestsFailover && r.log.Synced() == r.log.Last().Sequence
-}
+func (p *preVote) clear() { p.ballots, p.isWinnable = nil, false }
 
-func (r *Replica) handlePreVote(from string, preVote PreVote) {
-	r.observeRecord(preVote.Record)
-	d := &r.detector
-	d.votes = slices.DeleteFunc(d.votes, func(vote receivedPreVote) bool { return vote.member.ID == from })
-	d.votes = append(d.votes, receivedPreVote{preVote.Member, preVote.Record.Revision, r.now})
-}
-
-func (r *Replica) advancePreVote() {
-	d := &r.detector
-	if !r.hasLostPrimary() {
-		d.isVoting = false
+func (e *elector) observeHeartbeat(state FeedState) {
+	if state.RequestsFailover {
+		e.detector.ObserveLoss()
 		return
 	}
-	if !d.isVoting && r.record.Primary != "" {
-		r.report(shard.EventPrimaryLost, r.record.PrimaryEpoch, "primary=%s", r.record.Primary)
-	}
-	if !d.isVoting || d.votedRevision != r.record.Revision {
-		d.isVoting, d.votedRevision, d.resend = true, r.record.Revision, pacer{}
-	}
-	if d.resend.isDue(r.now, resendInterval) {
-		for _, id := range r.listVoters() {
-			r.send(id, Message{PreVote: &PreVote{Record: r.record, Member: r.getMember()}})
+	if state.LeaderEpoch != 0 {
+		e.timeout.Adopt(e.now, state.Timeout)
+		if state.Stamp.Epoch == state.LeaderEpoch {
+			e.attemptCount, e.primaryHeardAt = 0, e.readClock()
 		}
 	}
-	if r.canFailOver(r.listPreVoters()) {
-		r.attempt = r.newAttempt()
+	if state.IsBusy {
+		e.busyUntil = e.now + busyDuration
+	} else if state.LeaderEpoch != 0 {
+		e.busyUntil = 0
 	}
+	e.detector.ObserveHeartbeat(e.getSuspicionTimeout(state.IsBusy))
 }
 
-func (r *Replica) listPreVoters() []durability.Member {
-	var members []durability.Member
-	for _, vote := range r.detector.votes {
-		if vote.revision == r.record.Revision && r.now-vote.receivedAt <= preVoteLifetime {
-			members = append(members, vote.member)
+func (e *elector) observeCandidate() {
+	e.detector.Postpone(e.backOff(max(e.timeout.Get(e.now), candidateTimeout), election.MaxTimeout))
+}
+
+func (e *elector) observeLeaderLost() { e.detector.ObserveLoss() }
+
+func (e *elector) getSuspicionTimeout(isBusy bool) time.Duration {
+	timeout := e.backOff(e.timeout.Get(e.now), election.MaxTimeout)
+	// A long link delays and loses packets too often for the short timeout.
+	if !isBusy || e.isAcrossRegions() {
+		return max(timeout, e.options.FailureTimeout, 3*idleHeartbeatInterval)
+	}
+	return timeout
+}
+
+// isAcrossRegions reports whether this node is in another region than its leader, or as the leader than a member.
+func (e *elector) isAcrossRegions() bool {
+	return slices.ContainsFunc(e.membership.Current.AckSet, func(member durability.Member) bool {
+		return member.Region != e.self.Region && (e.leadership != nil || member.ID == e.leader.id)
+	})
+}
+
+// backOff doubles timeout for each failed attempt, up to limit.
+func (e *elector) backOff(timeout, limit time.Duration) time.Duration {
+	const maxDoublingCount = 8
+	return max(timeout, min(timeout<<min(max(e.attemptCount-1, 0), maxDoublingCount), limit))
+}
+
+func (e *elector) isSuspecting() bool {
+	switch {
+	case e.campaign != nil || e.truncation != nil:
+		return false
+	case e.leadership != nil:
+		return e.leadership.requestsFailover && e.log.Synced() == e.log.Last().Sequence // It could vote.
+	case !e.isVoter():
+		// A former voter's promise may keep it from rejoining (F6) until the primary learns of it.
+		return e.state.PromisedEpoch > e.leader.epoch && e.detector.IsSuspecting(false)
+	}
+	isCorroborated := slices.ContainsFunc(e.preVote.ballots, func(ballot election.Ballot) bool {
+		return ballot.Member.ID != e.options.ID && ballot.Epoch >= e.state.PromisedEpoch && e.isMember(ballot.Member.ID)
+	})
+	// A voter outside the ack set has no say in whether the primary is lost, but the next one may need it.
+	return e.detector.IsSuspecting(isCorroborated) || isCorroborated && !e.isMember(e.options.ID)
+}
+
+func (e *elector) advancePreVote() {
+	p := &e.preVote
+	p.expire(e.now)
+	if isSuspecting := e.isSuspecting(); isSuspecting != p.isSuspecting {
+		p.isSuspecting, p.isWinnable, p.resend = isSuspecting, false, pacer{}
+		if !isSuspecting {
+			e.sendToVoters(Message{Suspicion: &Suspicion{Ballot: election.Ballot{Voter: e.getVoter()}, IsRetracted: true}})
 		}
 	}
-	return members
-}
-
-// canFailOver reports whether voters could both revoke the primary and satisfy
-// the rule afterwards.
-func (r *Replica) canFailOver(voters []durability.Member) bool {
-	if r.record.PrimaryEpoch == 0 && len(voters) < len(r.listVoters()) && r.now-r.detector.bootedAt < firstElectionWait {
-		return false
+	if !p.isSuspecting {
+		return
 	}
-	if r.plan.FailoverPaused && r.record.Primary != "" {
-		return false
+	if p.resend.isDue(e.now, resendInterval) {
+		e.sendToVoters(Message{Suspicion: &Suspicion{Ballot: e.buildBallot()}})
 	}
-	return isRevokedBy(r.record, voters) &&
-		slices.ContainsFunc(voters, func(voter durability.Member) bool { return r.canLead(voter.ID, voters) })
+	best, isWon := p.ballots.FindWinningLog()
+	if !isWon || e.isFailoverPaused() {
+		p.isWinnable = false
+		return
+	}
+	if !p.isWinnable {
+		p.isWinnable, p.winnableAt = true, e.now
+	}
+	if e.isRebuilding && best.Log.Position() == e.log.Last() && (e.now-p.winnableAt >= election.MaxTimeout || e.attemptCount > len(p.ballots)) {
+		e.effects.CancelRebuild() // No other voter can lead, so there may never be a donor (T6).
+	}
+	if delay, isEligible := e.getCampaignDelay(); isEligible && e.now >= p.winnableAt+delay {
+		if e.leader.id != "" {
+			e.report(shard.EventPrimaryLost, e.leader.epoch, "primary=%s suspected_by=%v", e.leader.id, durability.ListIDs(p.ballots.ListMembers()))
+		}
+		e.startCampaign(false)
+	}
 }
 
-// canLead reports whether the plan allows id to be promoted, and voters could
-// then satisfy the rule (F3).
-func (r *Replica) canLead(id string, voters []durability.Member) bool {
-	peer, _ := r.findPeer(id)
-	return peer.Role == shard.RoleVoter && peer.Promotable && !peer.Drained && r.isViable(r.newConfiguration(id, voters))
+func (e *elector) isFailoverPaused() bool {
+	return e.plan.FailoverPaused && e.membership.Current.Primary != ""
 }
 
-// isRevokedBy reports whether fencing voters ends the record's primary and
-// finds every frame that it committed (F2). Other incarnations count for
-// nothing (D3).
-func isRevokedBy(record shard.Record, voters []durability.Member) bool {
-	isFenced := func(member durability.Member) bool { return containsIncarnation(voters, member) }
-	return record.IsRevoked(isFenced) && (record.RecoverySource == nil || isFenced(*record.RecoverySource))
+// getCampaignDelay returns how long this voter leaves to better successors.
+func (e *elector) getCampaignDelay() (delay time.Duration, isEligible bool) {
+	voters := e.preVote.ballots.ListMembers()
+	order := e.orderSuccessors()
+	step := rankDelay
+	if e.membership.Current.Primary == "" {
+		step = firstRankDelay
+	}
+	if len(order) > 0 && !slices.Contains(durability.ListIDs(voters), order[0]) {
+		delay = step / 2 // Its pre-vote may be on the way.
+	}
+	order = slices.DeleteFunc(order, func(id string) bool { return !e.canLead(id, voters) })
+	rank := slices.Index(e.preVote.ballots.RankCandidates(order), e.options.ID)
+	return delay + time.Duration(rank)*step, rank >= 0
 }
 
-func containsIncarnation(members []durability.Member, expected durability.Member) bool {
-	return slices.ContainsFunc(members, func(member durability.Member) bool { return isSameIncarnation(member, expected) })
+// orderSuccessors returns the voters in the order in which they should lead if all are equally fit.
+func (e *elector) orderSuccessors() []string {
+	previous, _ := e.findPeer(e.leader.id)
+	listDrawbacks := func(id string) []bool {
+		peer, _ := e.findPeer(id)
+		return []bool{
+			!peer.Promotable || peer.Drained,
+			id == previous.ID,
+			!e.isMember(id),
+			id != e.plan.PreferredPrimary,
+			previous.ID != "" && peer.Region != previous.Region,
+			peer.Zone == previous.Zone, // It may have failed with the primary.
+			slices.ContainsFunc(e.plan.Peers, func(child shard.Peer) bool { return child.Parent == id }),
+		}
+	}
+	ids := e.listVoters()
+	slices.SortStableFunc(ids, func(a, b string) int { return slices.CompareFunc(listDrawbacks(a), listDrawbacks(b), compareBools) })
+	return ids
 }
 
-func isSameIncarnation(a, b durability.Member) bool {
-	return a.ID == b.ID && a.Incarnation == b.Incarnation
+func (e *elector) describeFailover() string {
+	ballots := e.preVote.ballots
+	switch c := e.campaign; {
+	case c != nil && len(c.comparison.Excluded) > 0:
+		return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict or are unreadable", c.comparison.Excluded)
+	case c != nil:
+		ballots = c.votes
+	case !e.preVote.isSuspecting || !e.isVoter() || !e.detector.IsSuspecting(false):
+		return ""
+	case e.isFailoverPaused():
+		return "the primary is lost and automatic failover is paused"
+	}
+	counted := slices.DeleteFunc(slices.Clone(e.membership.ListMembers()), func(member durability.Member) bool { return !ballots.Includes(member) })
+	return fmt.Sprintf("the primary is lost; failover is missing ack set members %v%s", e.listMissingMembers(counted), e.witness.describeWait())
 }

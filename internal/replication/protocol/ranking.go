@@ -94,3 +94,13 @@ func (t treeView) rankPeers(random *rand.Rand, compare func(a, b shard.Peer) int
 	}
 	return ids
 }
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -26,12 +28,14 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.raisePromise(announcement.Epoch)
 	if announcement.History.Last().Epoch != announcement.Epoch {
-		r.postponePreVote(r.options.FailureTimeout) // The candidate is still copying.
+		r.authority.observeCandidate() // The candidate is still copying.
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
 	r.leader.needsVoters = announcement.NeedsVoters
-	r.observeLeaderAlive(announcement.RequestsFailover)
+	if s := r.upstream.current; r.elector == nil || s == nil || s.mode != ModeTail || announcement.RequestsFailover {
+		r.authority.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
+	}
 	// If the suffix cannot be discarded, the leader's refusal says what to do.
 	r.discardSuffix(announcement.Epoch, announcement.History)
 }
@@ -39,7 +43,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 	if epoch > r.leader.epoch {
 		r.leader = leader{id: id, epoch: epoch}
-		r.postponePreVote(r.options.FailureTimeout)
+		r.authority.observeCandidate()
 	}
 }
 
@@ -68,6 +72,9 @@ func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 
 func (r *Replica) advanceTruncation() {
 	if t := r.truncation; t != nil && !t.isRunning && r.isPromiseSaved() {
+		if t.sequence < r.commit {
+			panic(fmt.Sprintf("truncate the log after sequence=%d, below commit=%d", t.sequence, r.commit))
+		}
 		t.isRunning = true
 		r.report(shard.EventDiscarded, r.state.PromisedEpoch, "sequences %d-%d of gtid_set=%s", t.sequence+1, r.log.Last().Sequence, r.log.History())
 		r.effects.TruncateLog(t.sequence)
@@ -77,6 +84,9 @@ func (r *Replica) advanceTruncation() {
 // HandleTruncated reports that TruncateLog has finished.
 func (r *Replica) HandleTruncated() {
 	r.truncation = nil
+	if r.elector != nil {
+		r.elector.loadMembership()
+	}
 	r.upstream.retryNow()
 	r.advance()
 }
@@ -126,5 +136,5 @@ func (r *Replica) advanceRebuild() {
 // stopServing stops streams and reads before a rebuild. advanceFeeds closes its feeds.
 func (r *Replica) stopServing() {
 	r.upstream.closeAllStreams()
-	r.attempt, r.isReadable, r.isChosen = nil, false, false
+	r.isReadable, r.isChosen = false, false
 }

@@ -13,74 +13,12 @@ package protocol
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
-
-// Log is the replication log as the protocol sees it. The caller syncs it in
-// the background and calls HandleSynced afterwards.
-type Log interface {
-	// Append adds a frame to the log's memory.
-	Append(frame.Frame) error
-	Last() gtid.Position
-	Synced() gtid.Sequence
-	History() gtid.Set
-	Base() gtid.Sequence
-	// Contains is the only method that may read the disk. It is called only
-	// to vet the log of a restarted voter during a failover.
-	Contains(gtid.Position) (bool, error)
-}
-
-// Effects carries out a Replica's decisions. No method may block or call back
-// into the Replica. A message or store request may be lost, delayed or repeated.
-type Effects interface {
-	// Send delivers a message to HandleMessage of another node.
-	Send(to string, message Message)
-
-	// SaveState makes state durable, then calls HandleStateSaved.
-	SaveState(state shard.DurableState)
-	// TruncateLog durably discards the frames after sequence, keeping them for
-	// audit, then calls HandleTruncated.
-	TruncateLog(sequence gtid.Sequence)
-	// Rebuild replaces the node's data with a snapshot from one of donors,
-	// and starts a new Replica. An errant node loses its mark and its incarnation.
-	Rebuild(donors []string)
-	// CancelRebuild starts a new Replica on the present data.
-	CancelRebuild()
-
-	// ReadBoot leads to HandleBootView.
-	ReadBoot()
-	// SwapBoot and SwapShard replace a record if its revision is still the
-	// argument's, and pass the current one to HandleBootRecord or HandleRecord.
-	SwapBoot(shard.BootRecord)
-	SwapShard(shard.Record)
-	// RaiseWatermarks merges watermarks into the stored ones, if record is still the current one.
-	RaiseWatermarks(record shard.Record, watermarks shard.Watermarks)
-
-	// OpenStream connects to parent, whose HandleSubscription receives the
-	// subscription. The stream delivers, in order, to HandleShipment and
-	// HandleRefusal, and at last to HandleStreamClosed.
-	OpenStream(id StreamID, parent string, subscription Subscription)
-	SendAck(StreamID, Ack)
-	CloseStream(StreamID)
-
-	// StartFeed starts shipping the log to a child, as a Shipper decides. If
-	// the log does not contain after, it calls HandleFeedFailure instead.
-	// An urgent feed bypasses the catch-up budget (T5).
-	StartFeed(id FeedID, mode Mode, after gtid.Position, isUrgent bool)
-	SendRefusal(FeedID, Refusal)
-	// CloseFeed closes the child's stream, after any refusal sent before.
-	CloseFeed(FeedID)
-
-	// Publish reports the replica's state after each step.
-	Publish(shard.Progress, FeedState)
-	Report(shard.Event)
-}
 
 // Options configures a Replica.
 type Options struct {
@@ -99,7 +37,9 @@ type Options struct {
 	Random *rand.Rand
 	// FailureTimeout is the silence after which a peer counts as lost.
 	FailureTimeout time.Duration
-	MinAckSetSize  int
+	// ElectionTimeout is the least silence after which voters replace a busy primary (E9).
+	ElectionTimeout time.Duration
+	MinAckSetSize   int
 	// MaxTailBacklog is the number of transactions by which a voter outside the
 	// ack set may be behind and still catch up from the primary.
 	MaxTailBacklog gtid.Sequence
@@ -146,15 +86,21 @@ type Replica struct {
 	isRebuilding bool
 	truncation   *truncation
 
-	leader     leader // whom this node follows
-	detector   detector
-	fence      pendingFence
-	attempt    *attempt    // non-nil while coordinating a failover
-	candidacy  *candidacy  // non-nil from nomination to publication
-	leadership *leadership // non-nil from the epoch-start frame until deposed
-	// nominatedEpoch is the last epoch for which a nomination was accepted.
-	nominatedEpoch gtid.Epoch
-	// penalizedUntil makes others preferred after a failed candidacy.
+	// authority is elector once the shard has an origin. elector is nil before.
+	authority authority
+	elector   *elector
+	founder   founder
+	// inherited lists the predecessors that this process answers for (E12).
+	inherited []string
+
+	leader     leader      // whom this node follows
+	copy       *logCopy    // non-nil while a candidate adopts the chosen log
+	leadership *leadership // non-nil from the epoch's first frame until deposed
+	// primaryHeardAt is the time of the last heartbeat of a primary.
+	primaryHeardAt Instant
+	// busyUntil is when the shard counts as idle, unless more is written.
+	busyUntil time.Duration
+	// penalizedUntil makes other candidates preferred.
 	penalizedUntil time.Duration
 
 	upstream upstream
@@ -176,6 +122,7 @@ func New(options Options) *Replica {
 		commit:     options.GetApplied(),
 	}
 	r.upstream = upstream{dialer: r, random: options.Random}
+	r.authority, r.founder = &legacyElection{Replica: r}, founder{Replica: r}
 	return r
 }
 
@@ -187,16 +134,25 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 	if r.leadership != nil {
 		r.tickLeadership()
 	}
+	if r.isActive() {
+		r.authority.tick(elapsed)
+	}
 	r.advance()
 }
 
 // TickInterval returns how often the replica needs Tick in its present role.
 func (r *Replica) TickInterval() time.Duration {
-	if r.isVoter() {
+	switch {
+	case r.isBusy():
+		return busyTickInterval
+	case r.isVoter():
 		return voterTickInterval
 	}
 	return maxTickStep
 }
+
+// isBusy reports whether the shard is being written, so that a failure must be noticed quickly (E9).
+func (r *Replica) isBusy() bool { return r.now < r.busyUntil && r.elector != nil }
 
 // HandlePlan replaces the plan.
 func (r *Replica) HandlePlan(plan shard.Plan) {
@@ -214,10 +170,13 @@ func (r *Replica) HandleRecord(record shard.Record) {
 
 // HandleMessage takes a control message from another node.
 func (r *Replica) HandleMessage(from string, message Message) {
-	if r.isActive() && message.StoreID == r.state.StoreID { // D1, S3, T4
-		r.dispatch(from, message)
-		r.advance()
+	if !r.isActive() { // D1, T4
+		return
 	}
+	if r.reconcileAuthority(from, message) {
+		r.dispatch(from, message)
+	}
+	r.advance()
 }
 
 // HandleStateSaved reports that the argument of the last SaveState is durable.
@@ -232,13 +191,8 @@ func (r *Replica) HandleSynced() { r.advance() }
 func (r *Replica) advance() {
 	r.advanceBoot()
 	if r.isActive() {
-		// In the order of a failover, so that one pass takes it as far as it can go.
-		r.advanceLeadership()
-		r.advancePreVote()
-		r.advanceAttempt()
-		r.advanceFence()
-		r.advanceAttempt()
-		r.advanceCandidacy()
+		r.founder.advance()
+		r.authority.advance()
 		r.advanceTruncation()
 		r.advanceUpstream()
 	}
@@ -253,26 +207,20 @@ func (r *Replica) advance() {
 
 func (r *Replica) dispatch(from string, message Message) {
 	switch {
-	case message.PreVote != nil && message.PreVote.Member.ID == from:
-		r.handlePreVote(from, *message.PreVote)
-	case message.Fence != nil:
-		r.handleFence(from, *message.Fence)
-	case message.FenceReply != nil && message.FenceReply.Member.ID == from:
-		r.handleFenceReply(from, *message.FenceReply)
-	case message.LogQuery != nil:
-		r.handleLogQuery(from, *message.LogQuery)
-	case message.LogReport != nil:
-		r.handleLogReport(from, *message.LogReport)
-	case message.Nomination != nil:
-		r.handleNomination(*message.Nomination)
 	case message.Announcement != nil:
 		r.handleAnnouncement(from, *message.Announcement)
+	case message.LogQuery != nil:
+		r.handleLogQuery(from, *message.LogQuery)
+	case message.Introduction != nil && message.Introduction.Member.ID == from:
+		r.founder.handleIntroduction(*message.Introduction)
+	default:
+		r.authority.handleMessage(from, message)
 	}
 }
 
 // send delivers a message to this node itself at once.
 func (r *Replica) send(to string, message Message) {
-	message.StoreID = r.state.StoreID
+	message.StoreID, message.Origin = r.state.StoreID, r.getOrigin()
 	if to == r.options.ID {
 		r.dispatch(to, message)
 		return
@@ -280,20 +228,30 @@ func (r *Replica) send(to string, message Message) {
 	r.effects.Send(to, message)
 }
 
+// sendToVoters sends message to every voter, this node included.
+func (r *Replica) sendToVoters(message Message) {
+	for _, id := range r.listVoters() {
+		r.send(id, message)
+	}
+}
+
 // observeRecord adopts record if it is newer, and from the known store (S3).
 func (r *Replica) observeRecord(record shard.Record) {
-	if r.boot.phase == bootReading || record.StoreID != r.state.StoreID || record.Revision <= r.record.Revision {
+	if r.boot.phase == bootReading || record.StoreID != r.state.StoreID ||
+		record.Revision <= r.record.Revision || record.Revision < r.state.StoreRevision {
 		return
 	}
-	if record.Epoch > r.record.Epoch {
-		r.postponePreVote(r.scaleByFailedAttempts(record, r.options.FailureTimeout))
+	if record.Origin != nil && r.isActive() {
+		r.adoptOrigin(*record.Origin)
 	}
-	r.record = record
-	r.state.StoreRevision = record.Revision
+	if origin := r.getOrigin(); origin != nil && !origin.IsSame(record.Origin) {
+		return
+	}
+	previous := r.record
+	r.record, r.state.StoreRevision = record, record.Revision
 	r.raisePromise(record.PrimaryEpoch)
 	r.followLeader(record.Primary, record.PrimaryEpoch)
-	r.settleCandidacy()
-	r.settleChange()
+	r.authority.observeRecordChange(previous)
 }
 
 // raisePromise stops everything that this node does on behalf of epochs below
@@ -304,12 +262,24 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	}
 	r.stepDown(fmt.Sprintf("promised epoch=%d", epoch))
 	r.state.PromisedEpoch = epoch
-	r.candidacy = nil
+	r.copy = nil
+	r.authority.observePromise()
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}
 	r.upstream.closeStreams(func(s *stream) bool { return s.mode != ModeCommitted })
 	r.closeUncommittedFeeds()
+}
+
+// advanceCommit is the only writer of commit.
+func (r *Replica) advanceCommit(sequence gtid.Sequence) {
+	if sequence <= r.commit {
+		return
+	}
+	if last := r.log.Last().Sequence; sequence > last || r.truncation != nil && sequence > r.truncation.sequence {
+		panic(fmt.Sprintf("commit=%d exceeds last_sequence=%d or truncation=%+v", sequence, last, r.truncation))
+	}
+	r.commit = sequence
 }
 
 // isPromiseSaved reports whether the promised epoch would survive a crash.
@@ -318,47 +288,15 @@ func (r *Replica) isPromiseSaved() bool { return r.savedState.PromisedEpoch == r
 // isActive reports whether the node takes part in replication.
 func (r *Replica) isActive() bool { return r.boot.phase == bootDone && !r.state.Errant }
 
-func (r *Replica) isVoter() bool { return r.self.Role == shard.RoleVoter || r.isInAckSet() }
-
-func (r *Replica) isInAckSet() bool {
-	return containsIncarnation(r.record.ListRevokers(), r.getMember())
-}
-
-func (r *Replica) findPeer(id string) (shard.Peer, bool) {
-	index := slices.IndexFunc(r.plan.Peers, func(peer shard.Peer) bool { return peer.ID == id })
-	if index < 0 {
-		return shard.Peer{}, false
-	}
-	return r.plan.Peers[index], true
-}
-
-func (r *Replica) isPlannedVoter(id string) bool {
-	peer, _ := r.findPeer(id)
-	return peer.Role == shard.RoleVoter
-}
-
-// listVoters returns the planned voters and the published ack set, this node included.
-func (r *Replica) listVoters() []string {
-	var ids []string
-	for _, peer := range r.plan.Peers {
-		if peer.Role == shard.RoleVoter || slices.ContainsFunc(r.record.ListRevokers(), func(member durability.Member) bool { return member.ID == peer.ID }) {
-			ids = append(ids, peer.ID)
-		}
-	}
-	return ids
-}
-
-func (r *Replica) getMember() durability.Member {
-	return durability.Member{ID: r.options.ID, Incarnation: r.state.Incarnation, Zone: r.self.Zone, Region: r.self.Region}
-}
-
-func (r *Replica) getCheckpoint() gtid.Checkpoint {
-	return gtid.Checkpoint{History: r.log.History(), Hash: r.log.Last().Hash}
-}
-
 func (r *Replica) appendFrame(f frame.Frame) {
+	if f.Epoch() > r.state.PromisedEpoch || r.truncation != nil {
+		panic(fmt.Sprintf("append frame=%s with promised_epoch=%d and truncation=%+v", f.Position(), r.state.PromisedEpoch, r.truncation))
+	}
 	if err := r.log.Append(f); err != nil {
 		panic(fmt.Sprintf("append frame=%s to log=%s: %v", f.Position(), r.log.Last(), err))
+	}
+	if f.Kind() == frame.KindConfiguration && r.elector != nil {
+		r.elector.loadMembership()
 	}
 }
 

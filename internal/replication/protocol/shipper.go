@@ -30,6 +30,9 @@ type Shipper struct {
 func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipment, bool, error) {
 	shipment := Shipment{FeedState: state}
 	shipment.CurrentAt = s.translateCurrentAt(state)
+	if state.Marks == s.sent.Marks {
+		shipment.Marks = nil
+	}
 	if s.hasSent {
 		var err error
 		if shipment.Frames, err = s.Cursor.Next(state.GetLimit(s.Mode), maxSize); err != nil {

@@ -8,12 +8,13 @@ import (
 )
 
 func (r *Replica) publish() {
+	primary, primaryEpoch := r.authority.getPrimary()
 	progress := shard.Progress{
 		FormatVersion: r.savedState.FormatVersion,
 		Accepting:     r.isAccepting(),
-		IsVoter:       r.isVoter() || r.fence.coordinator != "",
-		Primary:       r.record.Primary,
-		PrimaryEpoch:  r.record.PrimaryEpoch,
+		IsVoter:       r.isVoter(),
+		Primary:       primary,
+		PrimaryEpoch:  primaryEpoch,
 		Last:          r.log.Last().Sequence,
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
@@ -33,26 +34,29 @@ func (r *Replica) publish() {
 	if r.isPrimary() {
 		progress.LeaderEpoch, progress.ConfirmedRound = r.leadership.epoch, r.leadership.confirmedRound
 	} else {
-		progress.PrimaryLost = r.record.Primary == "" || r.record.Primary == r.options.ID || r.isActive() && r.isVoter() &&
-			(r.state.PromisedEpoch > r.record.PrimaryEpoch || r.attempt != nil || r.now >= r.detector.quietUntil)
+		progress.PrimaryLost = primary == "" || primary == r.options.ID
 	}
-	r.effects.Publish(progress, state)
+	r.effects.Publish(r.authority.annotate(progress, state))
 }
 
 // GetStatus describes the replica to an operator.
 func (r *Replica) GetStatus() shard.Status {
+	primary, primaryEpoch := r.authority.getPrimary()
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
 		ParentError:        r.upstream.plannedError,
 		Children:           []string{},
-		Primary:            r.record.Primary,
-		PrimaryEpoch:       r.record.PrimaryEpoch,
+		Primary:            primary,
+		PrimaryEpoch:       primaryEpoch,
 		History:            r.log.History(),
 		Commit:             r.commit,
 		PrimaryClockOffset: r.primaryClockOffset,
 		LogBase:            r.log.Base(),
 		CurrentAt:          r.convertToTime(r.freshness.currentAt),
+	}
+	if e := r.elector; e != nil && r.isVoter() {
+		status.Membership, status.Inherited, status.ElectionTimeout = e.membership, r.inherited, e.timeout.Get(r.now)
 	}
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {
@@ -70,24 +74,24 @@ func (r *Replica) GetStatus() shard.Status {
 }
 
 func (r *Replica) describeState() (shard.State, string) {
-	switch current := r.upstream.current; {
+	switch current, failover := r.upstream.current, r.authority.describeFailover(); {
 	case r.boot.phase != bootDone:
 		return shard.StateStarting, cmp.Or(r.boot.refusal, "waiting for the store and the shard record")
 	case r.state.Errant:
 		return shard.StateErrant, "the log holds transactions outside the primary's history; fetching a snapshot"
 	case r.isRebuilding:
 		return shard.StateRebuilding, ""
-	case r.candidacy != nil:
+	case r.copy != nil || r.leadership != nil && !r.isPrimary():
 		return shard.StateEstablishing, ""
 	case r.isPrimary() && r.getBlockedDuration() > r.options.FailureTimeout:
 		l := r.leadership
 		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.probe.round && f.synced >= l.probe.last })
 		return shard.StateBlocked, fmt.Sprintf("rule=%s is not met: synced sequence=%d of %d here, missing ack set members %v",
-			l.configuration.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
+			r.authority.getMembership().Current.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
 	case r.isPrimary():
 		return shard.StateLeading, ""
-	case r.attempt != nil || r.detector.isVoting:
-		return shard.StateConnecting, r.describeFailover()
+	case failover != "":
+		return shard.StateConnecting, failover
 	case current == nil || current.isSilent(r.now):
 		return shard.StateConnecting, r.upstream.plannedError
 	case current.isBehind || !r.isReadable:

@@ -30,9 +30,9 @@ type stream struct {
 	// equals the parent's up to it.
 	received   gtid.Position
 	isAccepted bool
-	isBehind   bool  // received is short of the parent's commit sequence
-	stamp      Stamp // the newest received
-	round      uint64
+	isBehind   bool      // received is short of the parent's commit sequence
+	stamp      Stamp     // the newest received
+	heartbeat  FeedState // the latest of a ModeTail stream
 	lastAck    Ack
 	// hasClock is true if the parent takes samples of this node's clock.
 	hasClock    bool
@@ -68,7 +68,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		return fmt.Errorf("parent descends from this node through %v", shipment.Ancestors)
 	}
 	for _, f := range shipment.Frames {
-		if s.mode == ModeCopy && !r.candidacy.nomination.Log.History.Contains(f.Position().GTID) {
+		if s.mode == ModeCopy && !r.copy.chosen.History.Contains(f.Position().GTID) {
 			break // The source's log has changed since it was chosen (F3).
 		}
 		if err := r.acceptFrame(s, f); err != nil {
@@ -81,7 +81,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	}
 	// Nothing has verified a candidate's log or commit sequence before publication.
 	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
-		r.commit = max(r.commit, min(shipment.Commit, s.received.Sequence))
+		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
 		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
 		r.observeHistoryEnd(s, shipment)
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
@@ -92,8 +92,12 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		s.progressAt, s.stamp = r.now, shipment.Stamp
 	}
 	if s.mode == ModeTail {
-		s.round, s.progressAt = shipment.Round, r.now
-		r.observeLeaderAlive(shipment.RequestsFailover)
+		s.heartbeat, s.progressAt = shipment.FeedState, r.now
+		r.followLeader(s.parent, s.epoch)
+		r.authority.observeHeartbeat(s.heartbeat)
+	}
+	if shipment.Marks != nil && r.elector != nil {
+		r.elector.witness.observeMarks(*shipment.Marks)
 	}
 	return nil
 }
@@ -133,7 +137,7 @@ func (r *Replica) HandleStreamActivity(id StreamID) {
 	}
 	s.heardAt, s.progressAt = r.now, r.now
 	if s.mode == ModeTail {
-		r.observeLeaderAlive(false)
+		r.authority.observeHeartbeat(s.heartbeat)
 		r.effects.SendAck(s.id, s.lastAck)
 	}
 }
@@ -148,11 +152,11 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	switch {
 	case s.isStandby || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
 	case s.mode == ModeCopy:
-		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
+		r.authority.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
 	case s.mode == ModeTail && refusal.Reason != RefusalPurged:
-		r.observeLeaderLost()
+		r.authority.observeLeaderLost()
 	}
 	r.advance()
 }
@@ -166,7 +170,7 @@ func (r *Replica) HandleStreamClosed(id StreamID) {
 	}
 	r.upstream.failStream(s, "connection closed")
 	if s.mode == ModeTail {
-		r.observeLeaderLost()
+		r.authority.observeLeaderLost()
 	}
 	r.advance()
 }
@@ -181,9 +185,9 @@ func (r *Replica) acknowledge(s *stream) {
 	if s.hasClock && s.clockSample.isDue(r.now, clockSampleInterval) {
 		ack.Clock = r.readClock()
 	}
-	if s.mode == ModeTail {
+	if s.mode == ModeTail && r.isPromiseSaved() {
 		ack.Synced = min(r.log.Synced(), s.received.Sequence)
-		ack.Round, ack.Penalty = s.round, r.getPenalty()
+		ack.Round, ack.Penalty, ack.InheritedCount = s.heartbeat.Round, r.getPenalty(), len(r.inherited)
 	}
 	if ack != s.lastAck {
 		s.lastAck = ack

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // ErrSwitchoverRefused reports a switchover that was not started. The primary
@@ -16,14 +17,14 @@ var ErrSwitchoverRefused = errors.New("switchover refused")
 // StartSwitchover hands the primary role to target, or to the best voter if
 // target is empty, and returns the voter chosen.
 //
-// The epoch is allocated while writes go on. Only then does the primary hold
-// new requests, let those in flight commit, and fence itself and the others.
+// The primary holds new requests and lets those in flight commit, so that no
+// write is left in doubt when target is elected.
 func (r *Replica) StartSwitchover(target string) (string, error) {
 	if !r.isPrimary() {
 		return "", fmt.Errorf("%w: node=%s is %w", ErrSwitchoverRefused, r.options.ID, shard.ErrNotPrimary)
 	}
-	if r.attempt != nil {
-		return "", fmt.Errorf("%w: the attempt for epoch=%d is still running", ErrSwitchoverRefused, r.attempt.record.Epoch)
+	if r.IsCoordinating() {
+		return "", fmt.Errorf("%w: another switchover from epoch=%d is still running", ErrSwitchoverRefused, r.leadership.epoch)
 	}
 	target = cmp.Or(target, r.chooseSuccessor())
 	if target == "" {
@@ -32,23 +33,22 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if err := r.checkSuccessor(target); err != nil {
 		return "", fmt.Errorf("%w: target=%s %w", ErrSwitchoverRefused, target, err)
 	}
-	r.attempt = r.newAttempt()
-	r.attempt.target = target
+	r.authority.startSwitchover(target)
 	r.advance()
 	return target, nil
 }
 
 // IsCoordinating reports whether this node is running a failover or switchover.
-func (r *Replica) IsCoordinating() bool { return r.attempt != nil }
+func (r *Replica) IsCoordinating() bool { return r.authority.isCoordinating() }
 
 func (r *Replica) chooseSuccessor() string {
 	var best *follower
 	for _, f := range r.leadership.followers {
-		if r.checkSuccessor(f.member.ID) != nil {
+		if r.checkSuccessor(f.Member.ID) != nil {
 			continue
 		}
-		if f.member.ID == r.plan.PreferredPrimary {
-			return f.member.ID
+		if f.Member.ID == r.plan.PreferredPrimary {
+			return f.Member.ID
 		}
 		if best == nil || f.synced > best.synced {
 			best = f
@@ -57,12 +57,12 @@ func (r *Replica) chooseSuccessor() string {
 	if best == nil {
 		return ""
 	}
-	return best.member.ID
+	return best.Member.ID
 }
 
 func (r *Replica) checkSuccessor(id string) error {
 	followers := r.leadership.followers
-	index := slices.IndexFunc(followers, func(f *follower) bool { return f.member.ID == id })
+	index := slices.IndexFunc(followers, func(f *follower) bool { return f.Member.ID == id })
 	switch {
 	case id == r.options.ID:
 		return errors.New("is already the primary")
@@ -72,7 +72,7 @@ func (r *Replica) checkSuccessor(id string) error {
 		return errors.New("is drained, is not promotable, or could not satisfy the rule")
 	case !r.isCaughtUp(followers[index]):
 		return fmt.Errorf("lags by more than max_lag=%s: it has synced sequence=%d of %d", maxFollowerLag, followers[index].synced, r.log.Last().Sequence)
-	case followers[index].penalty == PenaltyApplyBacklog:
+	case followers[index].penalty == election.PenaltyApplyBacklog:
 		return fmt.Errorf("has more than max_backlog=%d transactions left to apply", maxApplyBacklog)
 	}
 	return nil
@@ -86,6 +86,6 @@ func (r *Replica) isDrained(target string) bool {
 	}
 	last := r.log.Last().Sequence
 	return r.commit == last && !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return f.member.ID == target && f.synced < last
+		return f.Member.ID == target && f.synced < last
 	})
 }

@@ -34,12 +34,18 @@ type checker struct {
 	logs map[incarnationKey]*wal.Log
 	// record is the last shard record with a primary.
 	record shard.Record
+	// configuration is the one by which the primary of commitEpoch committed last.
+	configuration durability.Configuration
+	commitEpoch   gtid.Epoch
+	// newestElected owns the highest epoch that the voters have elected.
+	newestElected *epochOwner
 }
 
 // epochOwner is the process that built an epoch's first frame.
 type epochOwner struct {
-	process     *process
-	start       gtid.Position
+	process *process
+	start   gtid.Position
+	// isPublished is true from the start if the voters elected the process.
 	isPublished bool
 }
 
@@ -84,7 +90,11 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 	}
 	c.previous[position] = f.Previous()
 	if owner := c.epochs[position.Epoch]; owner == nil {
-		c.epochs[position.Epoch] = &epochOwner{process: p, start: position}
+		owner = &epochOwner{process: p, start: position, isPublished: f.Kind() == frame.KindConfiguration}
+		c.epochs[position.Epoch] = owner
+		if owner.isPublished {
+			c.checkElected(owner)
+		}
 		c.checkCandidate()
 	} else if owner.process != p || f.Kind() == frame.KindEpochStart {
 		c.failf("P2", "node=%s built frame=%s in an epoch that node=%s started at %s", p.id, position, owner.process.id, owner.start)
@@ -110,7 +120,10 @@ func (c *checker) commit(id string, position gtid.Position) {
 
 // checkRecord takes each write of the shard record. A publication commits the epoch's first frame (F5).
 func (c *checker) checkRecord(record shard.Record) {
-	if record.Primary == "" {
+	if record.Origin != nil {
+		c.checkReportedRecord(record)
+	}
+	if record.Primary == "" || record.Origin != nil {
 		return
 	}
 	if record.PrimaryEpoch != c.record.PrimaryEpoch {
@@ -124,7 +137,7 @@ func (c *checker) checkRecord(record shard.Record) {
 	if len(record.AckSet) < c.config.minAckSetSize {
 		c.failf("A1", "the store publishes %s with min_ack_set_size=%d", formatRecord(record), c.config.minAckSetSize)
 	}
-	c.record = record
+	c.record, c.configuration, c.commitEpoch = record, record.Configuration, record.PrimaryEpoch
 	c.checkDurability()
 }
 
@@ -136,12 +149,12 @@ func (c *checker) checkDurability() {
 		return // No failover counts the old ack set. checkCandidate covers the source.
 	}
 	last := c.getLastCommitted()
-	holders := slices.DeleteFunc(slices.Clone(c.record.AckSet), func(member durability.Member) bool {
+	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {
 		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
-		return log == nil || log.Synced() < last.Sequence || !log.History().Contains(last.GTID)
+		return log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
 	})
-	if last.Sequence > 0 && !isRuleMet(c.record.Configuration, holders) {
-		c.failf("durability", "committed frame=%s is durable only on %v, with %s", last, holders, formatRecord(c.record))
+	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
+		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }
 
@@ -149,7 +162,7 @@ func (c *checker) checkDurability() {
 // the whole history, and so that its predecessor is revoked (F2, F3).
 func (c *checker) checkCandidate() {
 	last, owner := c.getLastCommitted(), c.epochs[c.store.record.Epoch]
-	if owner != nil && !owner.isPublished && !c.store.isRestored &&
+	if owner != nil && !owner.isPublished && !c.store.isRestored && c.store.record.Origin == nil &&
 		c.findAncestor(owner.start, last.Sequence) != last {
 		c.failf("F3", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
 	}
@@ -160,7 +173,7 @@ func isRuleMet(configuration durability.Configuration, holders []durability.Memb
 	countOthers := func(isSame func(a, b durability.Member) bool) int {
 		return len(slices.CompactFunc(slices.Clone(holders), isSame)) - 1
 	}
-	if !slices.ContainsFunc(holders, func(holder durability.Member) bool { return holder.ID == configuration.Primary }) ||
+	if !configuration.IsPrimaryOptional && !slices.ContainsFunc(holders, func(holder durability.Member) bool { return holder.ID == configuration.Primary }) ||
 		countOthers(func(a, b durability.Member) bool { return a.Zone == b.Zone }) == 0 {
 		return false
 	}
@@ -199,6 +212,7 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 		// A fault put the frame into storage, and the node does not expose it.
 	case progress.LeaderEpoch != 0:
 		c.commit(p.id, position)
+		c.checkElectedCommit(p, progress.LeaderEpoch)
 		c.checkDurability()
 		c.checkCandidate()
 	default:
@@ -232,6 +246,7 @@ func (c *checker) checkEvent(p *process, event shard.Event) {
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
 		c.checkDurability()
 	}
+	c.checkInheritance(p, event)
 	if event.Kind == shard.EventErrant && !p.isErrant() {
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}

@@ -21,7 +21,7 @@ func TestDeposedPrimaryConfirmsNoRead(t *testing.T) {
 		s.runFor(s.primary.process.pausedUntil - s.now)
 		s.clients.sendRead(s.primary.process)
 		s.runFor(time.Second)
-		s.expect(s.primary.process.progress.LeaderEpoch == 1, "the old primary has not learned of its successor")
+		s.expect(s.primary.process.progress.LeaderEpoch == s.epoch, "the old primary has not learned of its successor")
 	})
 }
 
@@ -38,7 +38,7 @@ func TestFencedVotersAcknowledgeNothing(t *testing.T) {
 		s.runFor(1500 * time.Millisecond)
 		s.expect(s.statistics[string(shard.EventNominated)] > 1, "a candidate is nominated")
 		s.expectRecovery()
-	})
+	}, useStoreElection)
 }
 
 func TestLateSwapCannotLandAfterAckSetReturns(t *testing.T) {
@@ -53,7 +53,7 @@ func TestLateSwapCannotLandAfterAckSetReturns(t *testing.T) {
 		s.expectWrites()
 		s.primary.process.SwapShard(lateSwap)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestChangeStaysRequiredWhileItsSwapMayLand(t *testing.T) {
@@ -116,7 +116,7 @@ func TestRestoredStoreIsRefusedUntilRecovered(t *testing.T) {
 				}
 				s.runFor(10 * time.Second)
 				s.expectRecovery()
-			}, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
+			}, func(c *config) { c.relayCount, c.readerCount = 0, 0 }, useStoreElection)
 		})
 	}
 }

@@ -131,7 +131,7 @@ func TestStartRestoresLostPromise(t *testing.T) {
 		})
 		s.runFor(time.Second)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestOlderSnapshotCostsIncarnation(t *testing.T) {

@@ -43,6 +43,7 @@ func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Dur
 func (n *node) replaceDisk(root *inode, duration time.Duration) {
 	n.losePower(duration)
 	n.disk.replaceContents(root)
+	n.destroyedIncarnation = n.incarnation
 }
 
 func (n *node) emptyDisk(duration time.Duration) bool {
@@ -54,6 +55,9 @@ func (n *node) emptyDisk(duration time.Duration) bool {
 func (n *node) restoreOldDisk(duration time.Duration) bool {
 	if n.image == nil {
 		return false
+	}
+	if n.store.record.Origin != nil {
+		return n.rollBack(duration)
 	}
 	watermark := n.store.watermarks[n.id]
 	isBehindWatermark := watermark.Incarnation == n.image.state.Incarnation &&
@@ -164,7 +168,7 @@ func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
 	}
 	if log.Close() == nil && isApplied {
 		// On a full disk the frames stay in the log alone.
-		_ = writeStorage(n.disk, n.getLayout().StoragePath(), gtid.Checkpoint{History: log.History(), Hash: log.Last().Hash})
+		_ = writeStorage(n.disk, n.getLayout().StoragePath(), log.Checkpoint())
 	}
 	return true
 }

@@ -43,7 +43,7 @@ func TestNominationIsVoidAfterRestart(t *testing.T) {
 		s.waitUntilBooted(candidate)
 		candidate.deliverMessage(coordinator.id, nomination)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestNominationIsVoidAfterDiskLoss(t *testing.T) {
@@ -57,7 +57,7 @@ func TestNominationIsVoidAfterDiskLoss(t *testing.T) {
 		candidate.deliverMessage(coordinator.id, nomination)
 		s.runFor(time.Second)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
@@ -74,7 +74,7 @@ func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
 		candidate.deliverMessage(source.id, nomination)
 		s.runFor(time.Second)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestReplyToEarlierFenceIsIgnored(t *testing.T) {
@@ -100,7 +100,7 @@ func TestReplyToEarlierFenceIsIgnored(t *testing.T) {
 		successor.die()
 		s.runFor(time.Second)
 		s.expectRecovery()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestRestartedVotersWaitForMoreReplies(t *testing.T) {
@@ -111,7 +111,7 @@ func TestRestartedVotersWaitForMoreReplies(t *testing.T) {
 		s.runFor(4 * time.Second)
 		s.expect(s.getPrimary() == s.primary, "no successor is published yet (F2)")
 		s.expectWrites()
-	}, useThreeVoters)
+	}, useThreeVoters, useStoreElection)
 }
 
 func TestCandidateCannotPublishAfterNewerAllocation(t *testing.T) {
@@ -144,7 +144,7 @@ func TestCandidateCannotPublishAfterNewerAllocation(t *testing.T) {
 		s.waitUntil("two epochs are established", func() bool { return s.statistics[string(shard.EventEstablished)] == 3 })
 		s.runFor(time.Second)
 		s.expectRecovery()
-	})
+	}, useStoreElection)
 }
 
 func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
@@ -173,7 +173,7 @@ func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
 		s.expect(s.checker.isCommitted(discarded), "the discarded frame is committed")
 		s.runFor(2 * maintenanceInterval)
 		s.expectRecovery()
-	})
+	}, useStoreElection)
 }
 
 func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {

@@ -67,6 +67,9 @@ func (s *simulation) injectFaults() {
 		s.checkReparenting()
 		return
 	}
+	if s.drawChance(0.7) {
+		s.schedule(s.drawDuration(0, 4*time.Second), s.activateFormat)
+	}
 	share := drawElement(s.random, 0.15, 0.3, 0.6)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !s.drawChance(share) })
 	enabled = append(enabled, drawElement(s.random, faults...))
@@ -101,11 +104,14 @@ func (s *simulation) injectFaults() {
 
 // drawNode favours the primary, and then the voters.
 func (s *simulation) drawNode() *node {
-	if primary := s.findNode(s.store.record.Primary); primary != nil && s.drawChance(0.3) {
+	if primary := s.findPrimary(); primary != nil && s.drawChance(0.3) {
 		return primary
 	}
 	return drawElement(s.random, drawElement(s.random, s.nodes, s.listVoters())...)
 }
+
+// findPrimary returns the node that committed last, or nil.
+func (s *simulation) findPrimary() *node { return s.findNode(s.checker.configuration.Primary) }
 
 // listVoters returns the nodes that the first plan makes voters.
 func (s *simulation) listVoters() []*node { return s.nodes[len(s.nodes)-s.config.voterCount:] }

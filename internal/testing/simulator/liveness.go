@@ -75,7 +75,8 @@ func (s *simulation) checkConvergence() bool {
 	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
 		primary := s.findNode(s.store.record.Primary)
 		isFailingOver := primary == nil || primary.getRunningProcess() == nil || primary.process.progress.LeaderEpoch != s.store.record.Epoch
-		if isFailingOver && s.findBlocker() != "" {
+		// Under an origin, a change of the ack set needs the same quorums as a failover.
+		if (isFailingOver || s.store.record.Origin != nil) && s.findBlocker() != "" {
 			return false
 		}
 		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())
@@ -91,6 +92,9 @@ func (s *simulation) findPlanDeviation() string {
 	record := s.store.record
 	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
 		return "the record has an unpublished epoch or another rule than the plan"
+	}
+	if s.store.plan.FormatVersion >= shard.FormatVersion2 && record.Origin == nil {
+		return "the store is still the authority"
 	}
 	floor := s.config.getReparentFloor()
 	if len(record.AckSet) < floor {
@@ -123,7 +127,9 @@ func (s *simulation) findBlocker() string {
 	switch {
 	case !s.isRevocableWithout(), s.store.isRestored && !s.store.hasConsent:
 		return "by_lost_disks"
-	case !s.hasViableAckSet():
+	case !s.hasViableAckSet(),
+		// An errant voter cannot hold the first frame, so it is missing from the previous quorums (E3).
+		s.store.record.Origin != nil && !s.isRevocableWithout(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isErrant() })...):
 		return "by_errant_voters"
 	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):
 		return "by_ambiguous_conflict"
@@ -153,6 +159,9 @@ func (s *simulation) isNeededButInDoubt(n *node) bool {
 // the dead nodes, and the incarnations that faults have destroyed.
 func (s *simulation) isRevocableWithout(excluded ...*node) bool {
 	record := s.store.record
+	if record.Origin != nil {
+		return s.canElectWithout(*record.Origin, excluded)
+	}
 	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
 		n := s.findNode(member.ID)
 		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !n.isDead && !slices.Contains(excluded, n)
@@ -184,6 +193,7 @@ func (s *simulation) describeShard() string {
 			fmt.Fprintf(&text, "%s %s incarnation=%.4s promised_epoch=%d gtid_set=%s base=%d commit=%d parent=%s planned=%s %s",
 				status.Role, status.State, status.Durable.Incarnation, status.Durable.PromisedEpoch, status.History, status.LogBase,
 				status.Commit, status.Parent, s.store.plan.Peers[n.index].Parent, status.Detail)
+			fmt.Fprintf(&text, " inherited=%.4s members=%.6v", status.Inherited, status.Membership.ListMembers())
 		}
 	}
 	return text.String()

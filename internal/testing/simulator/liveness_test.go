@@ -20,7 +20,7 @@ func TestCoordinatorDiesWhilePrimaryIsHealthy(t *testing.T) {
 		})
 		s.waitUntil("the allocated epoch is superseded", func() bool { return s.store.record.Epoch == s.store.record.PrimaryEpoch })
 		s.expectRecovery()
-	})
+	}, useStoreElection)
 }
 
 func TestCompetingCoordinatorsElectOnePrimary(t *testing.T) {
@@ -56,6 +56,10 @@ func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
 				s.interruptAtEvent(kind, s.primary.die, (*node).die)
 				s.expectWrites()
 				s.expectRecovery()
+			}, func(c *config) {
+				if kind == shard.EventAllocated || kind == shard.EventNominated {
+					useStoreElection(c)
+				}
 			})
 		})
 	}
@@ -124,7 +128,7 @@ func TestAckSetShrinksToTwoVoters(t *testing.T) {
 			}
 		})
 		s.expect(len(s.store.record.AckSet) == 2, "the ack set has two members")
-	})
+	}, useStoreElection)
 }
 
 func TestStoreOutageStopsNoWrites(t *testing.T) {

@@ -2,8 +2,10 @@ package simulator
 
 import (
 	"fmt"
+	"reflect"
 	"time"
 
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -119,7 +121,23 @@ func formatMessage(m protocol.Message) string {
 		return fmt.Sprintf("LogReport %+v", *m.LogReport)
 	case m.Nomination != nil:
 		return fmt.Sprintf("Nomination epoch=%d source=%s gtid_set=%s", m.Nomination.Record.Epoch, m.Nomination.Source, m.Nomination.Log.History)
+	case m.Announcement != nil:
+		a := m.Announcement
+		return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t requests_failover=%t", a.Epoch, a.History, a.NeedsVoters, a.RequestsFailover)
+	case m.Suspicion != nil:
+		return fmt.Sprintf("Suspicion %s is_retracted=%t", formatBallot(m.Suspicion.Ballot), m.Suspicion.IsRetracted)
+	case m.Vote != nil:
+		return "Vote " + formatBallot(m.Vote.Ballot)
 	}
-	a := m.Announcement
-	return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t is_abdicating=%t", a.Epoch, a.History, a.NeedsVoters, a.RequestsFailover)
+	m.Origin = nil
+	for field, value := range reflect.ValueOf(m).Fields() {
+		if value.Kind() == reflect.Pointer && !value.IsNil() {
+			return fmt.Sprintf("%s %+v", field.Name, value.Elem())
+		}
+	}
+	return "Origin"
+}
+
+func formatBallot(b election.Ballot) string {
+	return fmt.Sprintf("epoch=%d incarnation=%.4s inherited=%.4s last=%s penalty=%d", b.Epoch, b.Member.Incarnation, b.Inherited, b.Log.History.Last(), b.Penalty)
 }

@@ -31,6 +31,11 @@ type node struct {
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string
+	// incarnations lists all of the node's, and lastBooted is the process of the last.
+	incarnations []string
+	lastBooted   *process
+	// rollbacks lists those of the disk since the shard has had an origin.
+	rollbacks []rollback
 	// These faults can stay hidden through a change of incarnation.
 	hasForgedDisk, hasDamagedLog bool
 	// image is an earlier copy of the disk.

@@ -24,13 +24,18 @@ func (n *node) reparentAtRandom() {
 
 // requestSwitchover asks the published primary to hand its role to target.
 func (s *simulation) requestSwitchover(target string) {
-	if primary := s.findNode(s.store.record.Primary); primary != nil && primary.getRunningProcess() != nil {
+	if primary := s.findPrimary(); primary != nil && primary.getRunningProcess() != nil {
 		p := primary.process
 		p.step(func() {
 			chosen, err := p.replica.StartSwitchover(target)
 			s.tracef("operator", "switchover from primary=%s to target=%s: error=%v", p.id, chosen, err)
 		})
 	}
+}
+
+// activateFormat ends an upgrade, so that the voters begin to elect among themselves (E13).
+func (s *simulation) activateFormat() {
+	s.store.updatePlan(func(plan *shard.Plan) { plan.FormatVersion = shard.MaxFormatVersion })
 }
 
 func (n *node) changeRule(time.Duration) {

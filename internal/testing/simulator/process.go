@@ -34,16 +34,18 @@ type process struct {
 
 	logWorker, stateWorker, maintenanceWorker *worker
 
-	streams, feeds []*connection
-	lastFeedID     protocol.FeedID
-	isWatchDue     bool
-	requests       []request
+	streams, feeds                []*connection
+	lastFeedID                    protocol.FeedID
+	isWatchDue, isControlFrameDue bool
+	requests                      []request
 
 	tickedAt, maintainedAt time.Duration
 	pausedUntil            time.Duration
 	// deferred holds the steps that were due during a pause.
 	deferred []func()
 
+	// committedConfiguration is the payload of the configuration by which this process last committed.
+	committedConfiguration string
 	// lowestParentCommit is the lowest commit sequence in any shipment received.
 	lowestParentCommit gtid.Sequence
 }
@@ -94,6 +96,13 @@ func (p *process) step(action func()) {
 	action()
 	if !p.isAlive() || p.replica == nil {
 		return
+	}
+	if p.progress.NeedsControlFrame && !p.isControlFrameDue {
+		p.isControlFrameDue = true
+		p.schedule(p.drawDuration(0, time.Millisecond), func() {
+			p.isControlFrameDue = false
+			_ = p.replica.ProposeControlFrame(p.progress.LeaderEpoch, p.progress.Last+1)
+		})
 	}
 	for _, c := range p.feeds {
 		p.ship(c)
@@ -151,7 +160,7 @@ func (p *process) startReplica() {
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
-		FailureTimeout: failureTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
+		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.watchStore()
@@ -226,6 +235,7 @@ func (p *process) Report(event shard.Event) {
 	p.statistics[string(event.Kind)]++
 	if event.Kind == shard.EventBooted {
 		p.incarnation, p.hasOldDisk = p.directory.State().Incarnation, false
+		p.incarnations, p.lastBooted = append(p.incarnations, p.incarnation), p
 	}
 	if event.Kind == shard.EventErrant {
 		p.destroyedIncarnation = p.incarnation // It answers no more fences (T4).

@@ -14,7 +14,9 @@ import (
 )
 
 // isRecovering is true from a restore of the store until the next publication.
-func (s *store) isRecovering() bool { return s.isRestored || s.record.RecoverySource != nil }
+func (s *store) isRecovering() bool {
+	return s.isRestored || s.record.Primary == "" && s.record.PrimaryEpoch > 0
+}
 
 // restoreStore replaces the store with a backup of its present contents after
 // duration, and then recovers it. It mostly spares a shard with disk faults, whose

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -22,6 +23,8 @@ type scenario struct {
 	// primary is the first primary, and others the remaining voters.
 	primary *node
 	others  []*node
+	// epoch is that of primary.
+	epoch gtid.Epoch
 }
 
 // newScenarioConfig returns the product's small topology, with a second relay.
@@ -36,23 +39,37 @@ func newScenarioConfig() config {
 
 func useThreeVoters(c *config) { c.voterCount = 3 }
 
-// runScenario runs script on a converged shard, once for each seed.
+func useStoreElection(c *config) { c.formatVersion = shard.FormatVersion1 }
+
+func useVoterElection(c *config) { c.formatVersion = shard.FormatVersion2 }
+
+// runScenario runs script on a converged shard, under both elections unless edits select one.
 func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 	t.Helper()
-	config := newScenarioConfig()
-	for _, edit := range edits {
-		edit(&config)
+	for _, version := range []shard.FormatVersion{shard.FormatVersion2, shard.FormatVersion1} {
+		config := newScenarioConfig()
+		config.formatVersion = version
+		for _, edit := range edits {
+			edit(&config)
+		}
+		if config.formatVersion == version {
+			runScenarioSeeds(t, config, script)
+		}
 	}
+}
+
+func runScenarioSeeds(t *testing.T, config config, script func(*scenario)) {
+	t.Helper()
 	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(config, newRandom(seed), getTrace())}
 		err := s.run(func() {
 			s.expectRecovery()
-			s.primary = s.getPrimary()
+			s.primary, s.epoch = s.getPrimary(), s.checker.commitEpoch
 			s.others = removeNodes(s.listVoters(), s.primary)
 			script(s)
 		})
 		if err != nil {
-			t.Fatalf("seed=%d: %v", seed, err)
+			t.Fatalf("format_version=%d seed=%d: %v", config.formatVersion, seed, err)
 		}
 	}
 }
@@ -61,7 +78,7 @@ func removeNodes(nodes []*node, removed ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(removed, n) })
 }
 
-func (s *scenario) getPrimary() *node { return s.findNode(s.store.record.Primary) }
+func (s *scenario) getPrimary() *node { return s.findPrimary() }
 
 func (n *node) getStatus() shard.Status { return n.process.replica.GetStatus() }
 

@@ -40,6 +40,9 @@ func (p *process) applyCommitted() {
 		p.checker.checkApply(p, f)
 		p.storage.applied = f.Extend(p.storage.applied)
 	}
+	if len(frames) > 0 {
+		p.applyCommitted()
+	}
 }
 
 func readStorage(disk *fileSystem, directory string) (checkpoint gtid.Checkpoint, err error) {

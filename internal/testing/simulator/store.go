@@ -29,6 +29,7 @@ type storeContents struct {
 	// boots is indexed like the nodes.
 	boots      []shard.BootRecord
 	watermarks shard.Watermarks
+	marks      shard.StoredMarks
 }
 
 func newStore(s *simulation, plan shard.Plan) store {
@@ -98,7 +99,7 @@ func (p *process) requestStore(execute func() (reply func())) {
 // ReadBoot implements protocol.Effects.
 func (p *process) ReadBoot() {
 	p.requestStore(func() func() {
-		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id]}
+		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id], Marks: p.store.marks}
 		return func() { p.replica.HandleBootView(view) }
 	})
 }
@@ -141,6 +142,16 @@ func (p *process) RaiseWatermarks(record shard.Record, watermarks shard.Watermar
 	})
 }
 
+// RaiseMarks implements protocol.Effects.
+func (p *process) RaiseMarks(marks shard.StoredMarks) {
+	p.requestStore(func() func() {
+		if marks.StoreID == p.store.record.StoreID {
+			p.store.marks = shard.StoredMarks{StoreID: marks.StoreID, Marks: p.store.marks.Marks.Merge(marks.Marks)}
+		}
+		return nil
+	})
+}
+
 func (s *store) isCurrent(record shard.Record) bool {
 	return s.record.Revision == record.Revision && s.record.StoreID == record.StoreID
 }
@@ -157,6 +168,9 @@ func formatRecord(record shard.Record) string {
 		record.Revision, record.Epoch, record.AttemptID, record.PrimaryEpoch, record.Primary, record.Rule)
 	for _, member := range record.AckSet {
 		text += fmt.Sprintf("%s/%.4s ", member.ID, member.Incarnation)
+	}
+	if record.Origin != nil {
+		text += fmt.Sprintf("origin_epoch=%d", record.Origin.Epoch)
 	}
 	return text
 }

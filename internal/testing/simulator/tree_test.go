@@ -29,7 +29,7 @@ func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
 				s.runFor(5 * time.Second)
 				for _, n := range replicas {
 					s.expect(n.openedStreamCount == 0, "node="+n.id+" opens no stream (T2)")
-					s.expect(n.process.log.Last().Epoch == 2, "node="+n.id+" receives the new epoch")
+					s.expect(n.process.log.Last().Epoch > s.epoch, "node="+n.id+" receives the new epoch")
 				}
 			})
 		})
@@ -129,7 +129,7 @@ func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
 		s.separate(s.primary, s.others...)
 		s.separateFromStore(s.primary)
 		reader := s.findNode("reader1")
-		s.waitUntil("the reader has the new epoch", func() bool { return reader.process.log.Last().Epoch > 1 })
+		s.waitUntil("the reader has the new epoch", func() bool { return reader.process.log.Last().Epoch > s.epoch })
 		reader.reparent(s.primary.id)
 		s.runFor(2 * time.Second)
 		s.expect(reader.getStatus().ParentError == string(protocol.RefusalConflict), "the deposed primary refuses the reader")

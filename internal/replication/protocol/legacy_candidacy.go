@@ -28,7 +28,7 @@ type candidacy struct {
 	swap        pacer
 }
 
-func (r *Replica) handleNomination(nomination Nomination) {
+func (r *legacyElection) handleNomination(nomination Nomination) {
 	r.observeRecord(nomination.Record)
 	epoch := nomination.Record.Epoch
 	if epoch != r.state.PromisedEpoch || epoch != r.record.Epoch || epoch <= r.nominatedEpoch ||
@@ -45,13 +45,10 @@ func (r *Replica) handleNomination(nomination Nomination) {
 	}
 	r.attempt = nil
 	r.candidacy = &candidacy{nomination: nomination, deadline: r.now + r.scaleByFailedAttempts(r.record, attemptTimeout)}
-	r.upstream.closeAllStreams()
-	if !r.discardSuffix(epoch, nomination.Log.History) {
-		r.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", nomination.Log.History, r.commit))
-	}
+	r.startCopy(nomination.Source, nomination.Log)
 }
 
-func (r *Replica) advanceCandidacy() {
+func (r *legacyElection) advanceCandidacy() {
 	c := r.candidacy
 	if c == nil {
 		return
@@ -63,14 +60,14 @@ func (r *Replica) advanceCandidacy() {
 		r.abandonCandidacy("no progress in copying the log, reaching voters or publishing")
 		return
 	}
-	if r.leadership == nil && r.truncation == nil {
+	if r.leadership == nil {
 		r.copyChosenLog()
 	}
 	if r.candidacy == nil {
 		return
 	}
 	if c.announce.isDue(r.now, resendInterval) {
-		r.announce(func(string) bool { return true })
+		r.announceToAll()
 	}
 	if r.leadership != nil && c.publication == nil {
 		r.preparePublication()
@@ -80,7 +77,7 @@ func (r *Replica) advanceCandidacy() {
 	}
 }
 
-func (r *Replica) sumCandidacyProgress() gtid.Sequence {
+func (r *legacyElection) sumCandidacyProgress() gtid.Sequence {
 	progress := r.log.Last().Sequence
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
@@ -90,40 +87,25 @@ func (r *Replica) sumCandidacyProgress() gtid.Sequence {
 	return progress
 }
 
-// copyChosenLog fetches what the log lacks, and starts the epoch once it
-// matches the chosen one exactly (F3, F4).
-func (r *Replica) copyChosenLog() {
-	c := r.candidacy
-	last, chosen := r.log.Last(), c.nomination.Log.Position()
-	switch {
-	case last == chosen:
-		r.upstream.closeAllStreams()
-		header := frame.Header{Kind: frame.KindEpochStart, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}
-		payload := fmt.Appendf(nil, "%s primary=%s attempt=%s", r.options.Identity, r.options.ID, c.nomination.Record.AttemptID)
-		r.appendFrame(frame.Build(last, header, payload))
-		r.leadership = &leadership{epoch: header.Epoch, epochStart: last.Sequence + 1, policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout}}
-		r.leadership.probe = r.startProbe()
-		r.isChosen = true
-		r.followLeader(r.options.ID, header.Epoch)
+// copyChosenLog starts the epoch once the log matches the chosen one (F3, F4).
+func (r *legacyElection) copyChosenLog() {
+	if c := r.candidacy; r.advanceCopy() {
+		r.startEpoch(frame.KindEpochStart, fmt.Appendf(nil, "%s primary=%s attempt=%s", r.options.Identity, r.options.ID, c.nomination.Record.AttemptID))
 		c.establishedAt, c.announce = r.now, pacer{}
-	case last.Sequence >= chosen.Sequence:
-		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
-	default:
-		r.upstream.follow(r.now, source{parent: c.nomination.Source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
 	}
 }
 
 // preparePublication fixes the new ack set once its holders of the epoch-start
 // frame satisfy the rule (F4). It prefers every voter that may be alive, since
 // a larger ack set survives more failures.
-func (r *Replica) preparePublication() {
+func (r *legacyElection) preparePublication() {
 	c, l := r.candidacy, r.leadership
 	isHolder := func(member durability.Member) bool { return r.getSynced(member) >= l.epochStart }
 
 	// newConfiguration keeps the first incarnation given for each ID.
 	members := []durability.Member{r.getMember()}
 	for _, f := range l.followers {
-		members = append(members, f.member)
+		members = append(members, f.Member)
 	}
 	members = append(members, c.nomination.Voters...)
 	for _, member := range c.nomination.Record.AckSet {
@@ -132,13 +114,13 @@ func (r *Replica) preparePublication() {
 		}
 	}
 	configuration := r.newConfiguration(r.options.ID, members)
-	if !r.isViable(r.selectConfiguration(func(f *follower) bool { return isHolder(f.member) })) {
+	if !r.isViable(r.selectConfiguration(func(f *follower) bool { return isHolder(f.Member) })) {
 		c.lackedHoldersAt = r.now
 	}
 	if !configuration.IsSatisfied(isHolder) && r.now >= c.establishedAt+ackSetWait {
 		// A voter that is catching up may be waiting for this node, and gets as long as A1 would give it.
 		configuration.AckSet = slices.DeleteFunc(configuration.AckSet, func(member durability.Member) bool {
-			f := l.findFollower(member)
+			f := l.followers.find(member)
 			return !isHolder(member) && (f == nil || r.now > c.lackedHoldersAt+slowMemberTimeout)
 		})
 	}
@@ -148,11 +130,11 @@ func (r *Replica) preparePublication() {
 	record := c.nomination.Record
 	record.PrimaryEpoch, record.Configuration, record.RecoverySource = l.epoch, configuration, nil
 	c.publication = &record
-	r.report(shard.EventEstablished, l.epoch, "ack_set=%v", listIDs(configuration.AckSet))
+	r.report(shard.EventEstablished, l.epoch, "ack_set=%v", durability.ListIDs(configuration.AckSet))
 }
 
 // settleCandidacy acts on a new record, which decides the swap of F5.
-func (r *Replica) settleCandidacy() {
+func (r *legacyElection) settleCandidacy() {
 	c := r.candidacy
 	if c == nil || r.record.Revision <= c.nomination.Record.Revision {
 		return
@@ -162,22 +144,16 @@ func (r *Replica) settleCandidacy() {
 		return
 	}
 	r.candidacy = nil
+	r.configuration = r.record.Configuration
+	r.expectFollowers(r.configuration)
+	r.advanceCommit(r.leadership.epochStart)
 	r.startLeading()
-	event := shard.Event{Time: r.wallTime, Kind: shard.EventFailover, Epoch: r.record.PrimaryEpoch}
-	if c.nomination.IsSwitchover {
-		event.Kind = shard.EventSwitchover
-	}
-	if r.detector.primaryHeardAt > 0 {
-		event.Duration = r.now - r.detector.primaryHeardAt
-	}
-	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, c.nomination.Record.Primary, listIDs(r.record.AckSet))
-	r.effects.Report(event)
+	r.reportPromotion(c.nomination.Record.Primary, c.nomination.IsSwitchover)
 }
 
-func (r *Replica) abandonCandidacy(reason string) {
+func (r *legacyElection) abandonCandidacy(reason string) {
 	r.report(shard.EventAbandoned, r.candidacy.nomination.Record.Epoch, "%s", reason)
 	r.stepDown(reason)
 	r.candidacy = nil
-	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
-	r.penalizedUntil = r.now + penaltyDuration
+	r.failCopy()
 }

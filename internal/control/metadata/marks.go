@@ -1,0 +1,39 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/model/shard"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// marksName is the key of a shard's marks, below watermarksPrefix.
+const marksName = "marks"
+
+// RaiseMarks merges marks into the shard's (E11). It returns ErrConflict if
+// marks.StoreID is not this store's, or another call intervened.
+func (s *Store) RaiseMarks(ctx context.Context, shardID int, marks shard.StoredMarks) error {
+	key := s.formatKey(watermarksPrefix, shardID, marksName)
+	response, err := s.run(ctx, clientv3.OpGet(key))
+	if err != nil {
+		return fmt.Errorf("read marks of shard=%d: %w", shardID, err)
+	}
+	var stored shard.StoredMarks
+	entry := getEntry(response, 0)
+	if err := decode(entry, &stored); err != nil {
+		return err
+	}
+	marks.Marks = stored.Marks.Merge(marks.Marks)
+	if marks.StoreID == stored.StoreID && slices.Equal(marks.Marks, stored.Marks) {
+		return nil
+	}
+	value := encode(marks)
+	swap := buildSwap(key, entry.GetModRevision(), value)
+	swap.conditions = append(swap.conditions, clientv3.Compare(clientv3.Value(s.formatKey(shardsPrefix, shardID, identityName)), "=", marks.StoreID))
+	if _, err := s.commitSwap(ctx, swap, value); err != nil {
+		return fmt.Errorf("raise marks of shard=%d: %w", shardID, err)
+	}
+	return nil
+}

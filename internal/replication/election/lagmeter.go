@@ -1,0 +1,34 @@
+package election
+
+import "time"
+
+// LagMeter samples how long one counter takes to follow another, such as a log's synced sequence its last.
+type LagMeter struct {
+	// The running sample began at startedAt and ends at target, if isRunning.
+	target    uint64
+	startedAt time.Duration
+	isRunning bool
+	// latest is the last complete sample, which ended at endedAt.
+	latest, endedAt time.Duration
+}
+
+// Observe takes both counters at time now.
+func (m *LagMeter) Observe(now time.Duration, issued, completed uint64) {
+	if m.isRunning && completed >= min(m.target, issued) {
+		m.latest, m.endedAt, m.isRunning = now-m.startedAt, now, false
+	}
+	if !m.isRunning && completed < issued {
+		m.target, m.startedAt, m.isRunning = issued, now, true
+	}
+}
+
+// Get returns the lag at time now. A complete sample counts for as long as it took.
+func (m *LagMeter) Get(now time.Duration) (lag time.Duration) {
+	if now-m.endedAt <= m.latest {
+		lag = m.latest
+	}
+	if m.isRunning {
+		lag = max(lag, now-m.startedAt)
+	}
+	return lag
+}

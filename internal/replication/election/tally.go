@@ -1,0 +1,141 @@
+// Package election holds the decisions of an election among a shard's voters:
+// when to suspect the primary, who runs, who has won, and which incarnations a
+// restarted voter answers for. Each type owns its state, and has no I/O, clock
+// or goroutine. Package protocol connects them. Comments cite the rules of
+// docs/protocol.md.
+package election
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// Voter is a process, and the earlier incarnations that it answers for (E12).
+type Voter struct {
+	Member    durability.Member
+	Inherited []string `cbor:",omitempty"`
+}
+
+// AnswersFor reports whether the voter's votes and acknowledgements count as member's.
+func (v Voter) AnswersFor(member durability.Member) bool {
+	return member.ID == v.Member.ID && (member.Incarnation == v.Member.Incarnation || slices.Contains(v.Inherited, member.Incarnation))
+}
+
+// CandidatePenalty ranks voters as candidates. Lower is better.
+type CandidatePenalty uint8
+
+// The penalties.
+const (
+	PenaltyNone CandidatePenalty = iota
+	PenaltyApplyBacklog
+	PenaltyUnhealthy  // recently failed as a candidate or primary, or has a slow disk
+	PenaltyRebuilding // cannot lead
+)
+
+// Ballot describes a voter in a vote or a pre-vote.
+type Ballot struct {
+	Voter
+	// Epoch is the voter's promised epoch.
+	Epoch gtid.Epoch
+	Log   gtid.Checkpoint
+	// IsRestarted is true if the voter has followed no primary since it started.
+	IsRestarted bool
+	Penalty     CandidatePenalty `cbor:"Handicap"`
+	// Membership is the one in force at the end of Log. The receiver sets it.
+	Membership durability.Membership `cbor:"-"`
+}
+
+// Tally holds at most one ballot for each node.
+type Tally []Ballot
+
+// Add records ballot in place of any earlier one of its node.
+func (t *Tally) Add(ballot Ballot) {
+	t.Remove(ballot.Member.ID)
+	*t = append(*t, ballot)
+}
+
+// Remove forgets the ballot of node id.
+func (t *Tally) Remove(id string) {
+	*t = slices.DeleteFunc(*t, func(ballot Ballot) bool { return ballot.Member.ID == id })
+}
+
+// Filter returns the ballots for which isKept is true.
+func (t Tally) Filter(isKept func(Ballot) bool) Tally {
+	return slices.DeleteFunc(slices.Clone(t), func(ballot Ballot) bool { return !isKept(ballot) })
+}
+
+// Includes reports whether some ballot answers for member.
+func (t Tally) Includes(member durability.Member) bool {
+	return slices.ContainsFunc(t, func(ballot Ballot) bool { return ballot.AnswersFor(member) })
+}
+
+// ListMembers returns the voters' present incarnations.
+func (t Tally) ListMembers() []durability.Member {
+	members := make([]durability.Member, len(t))
+	for index, ballot := range t {
+		members[index] = ballot.Member
+	}
+	return members
+}
+
+// FindMostAdvanced returns the first ballot with the highest last GTID. The tally must not be empty.
+func (t Tally) FindMostAdvanced() Ballot {
+	return slices.MaxFunc(t, func(a, b Ballot) int { return a.Log.History.Last().Compare(b.Log.History.Last()) })
+}
+
+// FindWinningLog returns a log that holds every committed frame: the most
+// advanced one among votes that win by that log's membership (E7).
+//
+// Ignoring a vote is always safe, since it could have been lost. That keeps a
+// log from deciding if its voter counts nowhere, or its membership lacks votes.
+func (t Tally) FindWinningLog() (Ballot, bool) {
+	var members []durability.Member
+	for _, vote := range t {
+		members = append(members, vote.Membership.ListMembers()...)
+	}
+	for votes := t.Filter(func(vote Ballot) bool { return slices.ContainsFunc(members, vote.AnswersFor) }); len(votes) > 0; {
+		best := votes.FindMostAdvanced()
+		if best.Membership.IsWonBy(votes.Includes) {
+			return best, true
+		}
+		votes.Remove(best.Member.ID)
+	}
+	return Ballot{}, false
+}
+
+// maxCheapCopy is the number of transactions that a candidate may lack without losing rank.
+const maxCheapCopy = 2000
+
+// RankCandidates returns the tally's nodes, the best successor first. Among
+// equally fit ones it follows order, which also selects the eligible nodes (E9).
+func (t Tally) RankCandidates(order []string) []string {
+	best := t.FindMostAdvanced().Log.History
+	getCost := func(ballot Ballot) (cost int) {
+		if last := ballot.Log.History.Last(); !best.Contains(last) || last.Sequence+maxCheapCopy < best.Last().Sequence {
+			cost += 2
+		}
+		if ballot.IsRestarted {
+			cost++ // Its caches are cold.
+		}
+		return cost
+	}
+	eligible := t.Filter(func(ballot Ballot) bool {
+		return ballot.Penalty != PenaltyRebuilding && slices.Contains(order, ballot.Member.ID)
+	})
+	slices.SortFunc(eligible, func(a, b Ballot) int {
+		return cmp.Or(cmp.Compare(a.Penalty, b.Penalty), getCost(a)-getCost(b), slices.Index(order, a.Member.ID)-slices.Index(order, b.Member.ID))
+	})
+	return durability.ListIDs(eligible.ListMembers())
+}
+
+// rankCount is the number of ranks that an epoch's low bits distinguish.
+const rankCount = 8
+
+// GetNextEpoch returns the epoch in which a candidate of rank runs, given the
+// highest known one. The best-ranked of racing candidates gets the highest (E9).
+func GetNextEpoch(highest gtid.Epoch, rank int) gtid.Epoch {
+	return (highest/rankCount+2)*rankCount - gtid.Epoch(min(rank+1, rankCount))
+}

@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"context"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// spare is an open connection to another voter that awaits its subscription.
+// It takes the TCP and TLS handshakes out of a failover (E6).
+type spare struct {
+	*connection
+	close context.CancelFunc
+}
+
+// offerSpares keeps one spare to node id ready. ctx is that of the control
+// connection, whose pings show that the node is still the same process.
+func (t *Transport) offerSpares(ctx context.Context, id string, spares chan<- spare) {
+	for ctx.Err() == nil {
+		if t.options.Format.FormatVersion() < shard.FormatVersion2 || !t.offerSpare(ctx, id, spares) {
+			wakeup.Sleep(ctx, idleRedialInterval)
+		}
+	}
+}
+
+// offerSpare reports whether a stream took the spare.
+func (t *Transport) offerSpare(ctx context.Context, id string, spares chan<- spare) bool {
+	spareCtx, cancel := context.WithCancel(t.ctx)
+	if c, err := t.connect(spareCtx, id, &protocol.Subscription{}); err == nil {
+		select {
+		case spares <- spare{c, cancel}:
+			return true
+		case <-ctx.Done():
+		}
+	}
+	cancel()
+	return false
+}
+
+// subscribe opens a stream, on a spare if it is for a leader's log and one is ready.
+func (t *Transport) subscribe(ctx context.Context, parent string, subscription protocol.Subscription) (*connection, error) {
+	var spares chan spare
+	t.mutex.Lock()
+	if m := t.controlSenders[parent]; m != nil && subscription.Mode != protocol.ModeCommitted {
+		spares = m.spares
+	}
+	t.mutex.Unlock()
+	select {
+	case s := <-spares:
+		context.AfterFunc(ctx, s.close)
+		return s.connection, s.writePacket(subscription, nil)
+	default:
+		return t.connect(ctx, parent, &subscription)
+	}
+}
+
+// awaitSubscription completes the hello of a spare, whose subscription is empty.
+func (t *Transport) awaitSubscription(ctx context.Context, cancel context.CancelFunc, c *connection, greeting hello) error {
+	if greeting.Subscription == nil || greeting.Subscription.Child.ID != "" {
+		return nil
+	}
+	if err := t.admit(ctx, c.socket, &caller{id: greeting.From, disconnect: cancel}); err != nil {
+		return err
+	}
+	c.format = t.options.Format
+	return c.readPacket(greeting.Subscription)
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"fmt"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+)
+
+// logCopy is a winning candidate's adoption of the chosen log (E8). It exists
+// only while the candidate's epoch is the promised one.
+type logCopy struct {
+	source string
+	chosen gtid.Checkpoint
+}
+
+// startCopy discards what the chosen log lacks, or abandons the candidacy.
+func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
+	r.copy = &logCopy{source, chosen}
+	r.upstream.closeAllStreams()
+	r.upstream.retryNow()
+	if !r.discardSuffix(r.state.PromisedEpoch, chosen.History) {
+		r.authority.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", chosen.History, r.commit))
+	}
+}
+
+// copyFrames appends those of frames that continue the log toward the chosen one.
+func (r *Replica) copyFrames(frames []frame.Frame) {
+	for _, encoded := range frames {
+		f, err := frame.Parse(encoded)
+		if err == nil && r.truncation == nil && f.Previous() == r.log.Last() && r.copy.chosen.History.Contains(f.Position().GTID) {
+			r.appendFrame(f)
+		}
+	}
+}
+
+// advanceCopy fetches what the log lacks. Once the log matches the chosen one
+// exactly, it ends the copy and returns true.
+func (r *Replica) advanceCopy() bool {
+	switch last, chosen := r.log.Last(), r.copy.chosen.Position(); {
+	case r.truncation != nil:
+	case last == chosen:
+		r.upstream.closeAllStreams()
+		r.copy = nil
+		return true
+	case last.Sequence >= chosen.Sequence:
+		r.authority.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
+	default:
+		r.upstream.follow(r.now, source{parent: r.copy.source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
+	}
+	return false
+}
+
+// failCopy ends any copy of a candidacy that was abandoned.
+func (r *Replica) failCopy() {
+	r.copy = nil
+	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	r.penalize(penaltyDuration)
+}

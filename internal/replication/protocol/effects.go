@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Log is the replication log as the protocol sees it. The caller syncs it in
+// the background and calls HandleSynced afterwards.
+type Log interface {
+	// Append adds a frame to the log's memory.
+	Append(frame.Frame) error
+	Last() gtid.Position
+	Synced() gtid.Sequence
+	History() gtid.Set
+	Checkpoint() gtid.Checkpoint
+	Base() gtid.Sequence
+	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
+	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
+	// Contains is the only method that may read the disk. It is called only
+	// to vet the log of a restarted voter during a failover.
+	Contains(gtid.Position) (bool, error)
+}
+
+// Effects carries out a Replica's decisions. No method may block or call back
+// into the Replica. A message or store request may be lost, delayed or repeated.
+type Effects interface {
+	// Send delivers a message to HandleMessage of another node.
+	Send(to string, message Message)
+
+	// SaveState makes state durable, then calls HandleStateSaved.
+	SaveState(state shard.DurableState)
+	// TruncateLog durably discards the frames after sequence, keeping them for
+	// audit, then calls HandleTruncated.
+	TruncateLog(sequence gtid.Sequence)
+	// Rebuild replaces the node's data with a snapshot from one of donors,
+	// and starts a new Replica. An errant node loses its mark and its incarnation.
+	Rebuild(donors []string)
+	// CancelRebuild starts a new Replica on the present data.
+	CancelRebuild()
+
+	// ReadBoot leads to HandleBootView.
+	ReadBoot()
+	// SwapBoot and SwapShard replace a record if its revision is still the
+	// argument's, and pass the current one to HandleBootRecord or HandleRecord.
+	SwapBoot(shard.BootRecord)
+	SwapShard(shard.Record)
+	// RaiseWatermarks merges watermarks into the stored ones, if record is still the current one.
+	RaiseWatermarks(record shard.Record, watermarks shard.Watermarks)
+	// RaiseMarks merges marks into the stored ones, if the store is the one that they name (E11).
+	RaiseMarks(marks shard.StoredMarks)
+
+	// OpenStream connects to parent, whose HandleSubscription receives the
+	// subscription. The stream delivers, in order, to HandleShipment and
+	// HandleRefusal, and at last to HandleStreamClosed.
+	OpenStream(id StreamID, parent string, subscription Subscription)
+	SendAck(StreamID, Ack)
+	CloseStream(StreamID)
+
+	// StartFeed starts shipping the log to a child, as a Shipper decides. If
+	// the log does not contain after, it calls HandleFeedFailure instead.
+	// An urgent feed bypasses the catch-up budget (T5).
+	StartFeed(id FeedID, mode Mode, after gtid.Position, isUrgent bool)
+	SendRefusal(FeedID, Refusal)
+	// CloseFeed closes the child's stream, after any refusal sent before.
+	CloseFeed(FeedID)
+
+	// Publish reports the replica's state after each step.
+	Publish(shard.Progress, FeedState)
+	Report(shard.Event)
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/election"
+)
+
+// follower is the leader's view of one incarnation of a voter.
+type follower struct {
+	election.Voter
+	synced  gtid.Sequence
+	round   uint64
+	penalty election.CandidatePenalty
+	heardAt time.Duration
+	// currentAt is the latest time whose whole log the follower has synced,
+	// if isCurrentKnown. It moves each time that the follower passes target.
+	currentAt      time.Duration
+	isCurrentKnown bool
+	target         probe
+}
+
+// recordAck takes an acknowledgement on a stream whose subscription listed predecessors.
+func (f *follower) recordAck(ack Ack, predecessors []string, now time.Duration) {
+	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
+	f.penalty, f.heardAt = ack.Penalty, now
+	f.Inherited = predecessors[len(predecessors)-min(max(ack.InheritedCount, 0), len(predecessors)):]
+}
+
+func (f *follower) isReachable(now, timeout time.Duration) bool { return now-f.heardAt < timeout }
+
+func (f *follower) isWithinLag(now time.Duration) bool {
+	return f.isCurrentKnown && now-f.currentAt <= maxFollowerLag
+}
+
+// followers holds one follower for each node, with only the progress that it
+// has acknowledged in this epoch (E3).
+type followers []*follower
+
+// find returns the follower that answers for member, or nil.
+func (all followers) find(member durability.Member) *follower {
+	if f := all.findNode(member.ID); f != nil && f.AnswersFor(member) {
+		return f
+	}
+	return nil
+}
+
+func (all followers) findNode(id string) *follower {
+	for _, f := range all {
+		if f.Member.ID == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// reset forgets what any incarnation of member has acknowledged, since its disk
+// may have been replaced or rolled back since then (D2, D3).
+func (all *followers) reset(member durability.Member, now probe) {
+	heardAt := now.startedAt
+	if known := all.find(member); known != nil {
+		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
+	}
+	*all = slices.DeleteFunc(*all, func(f *follower) bool { return f.Member.ID == member.ID })
+	*all = append(*all, &follower{Voter: election.Voter{Member: member}, heardAt: heardAt, target: now})
+}
+
+// updateLags gives each reachable follower that has reached its target the next one.
+func (all followers) updateLags(now probe, timeout time.Duration) {
+	for _, f := range all {
+		if f.synced >= f.target.last && f.isReachable(now.startedAt, timeout) {
+			f.currentAt, f.isCurrentKnown, f.target = f.target.startedAt, true, now
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
+)
+
+// This file says who this node is, and who the shard's voters are.
+
+func (r *Replica) getMember() durability.Member {
+	return durability.Member{ID: r.options.ID, Incarnation: r.state.Incarnation, Zone: r.self.Zone, Region: r.self.Region}
+}
+
+func (r *Replica) getVoter() election.Voter {
+	return election.Voter{Member: r.getMember(), Inherited: r.inherited}
+}
+
+func (r *Replica) buildBallot() election.Ballot {
+	return election.Ballot{
+		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
+		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(),
+	}
+}
+
+func (r *Replica) getPenalty() election.CandidatePenalty {
+	switch {
+	case r.needsSnapshot():
+		return election.PenaltyRebuilding
+	case r.now < r.penalizedUntil:
+		return election.PenaltyUnhealthy
+	case r.commit > r.options.GetApplied()+maxApplyBacklog:
+		return election.PenaltyApplyBacklog
+	}
+	return election.PenaltyNone
+}
+
+func (r *Replica) penalize(duration time.Duration) {
+	r.penalizedUntil = max(r.penalizedUntil, r.now+duration)
+}
+
+func (r *Replica) isVoter() bool { return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) }
+
+// isMember reports whether some incarnation of node id counts in commits or elections.
+func (r *Replica) isMember(id string) bool {
+	return slices.ContainsFunc(r.authority.getMembership().ListMembers(), func(member durability.Member) bool { return member.ID == id })
+}
+
+// listMissingMembers returns the IDs of the members that are not present.
+func (r *Replica) listMissingMembers(present []durability.Member) []string {
+	ids, known := durability.ListIDs(r.authority.getMembership().ListMembers()), durability.ListIDs(present)
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return slices.Contains(known, id) })
+}
+
+// listVoters returns the planned voters and the members, this node included.
+func (r *Replica) listVoters() []string {
+	var ids []string
+	for _, peer := range r.plan.Peers {
+		if peer.Role == shard.RoleVoter || r.isMember(peer.ID) {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Replica) findPeer(id string) (shard.Peer, bool) {
+	index := slices.IndexFunc(r.plan.Peers, func(peer shard.Peer) bool { return peer.ID == id })
+	if index < 0 {
+		return shard.Peer{}, false
+	}
+	return r.plan.Peers[index], true
+}
+
+func (r *Replica) isPlannedVoter(id string) bool {
+	peer, _ := r.findPeer(id)
+	return peer.Role == shard.RoleVoter
+}

@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
+)
+
+// StreamID names a stream at its child.
+type StreamID uint64
+
+// FeedID names a stream at its parent.
+type FeedID uint64
+
+// Mode says which frames a stream carries.
+type Mode uint8
+
+const (
+	// ModeCommitted carries committed frames only, from any node (C4).
+	ModeCommitted Mode = iota
+	// ModeTail carries the whole log of an epoch's leader to a voter, which
+	// acknowledges it (C1, C2).
+	ModeTail
+	// ModeCopy carries the chosen log to a candidate (F3).
+	ModeCopy
+)
+
+// Subscription opens a stream.
+type Subscription struct {
+	Child durability.Member
+	Mode  Mode
+	// Epoch is the child's promised epoch. It is 0 in ModeCommitted.
+	Epoch gtid.Epoch
+	// Log is the child's log. The stream continues after it.
+	Log gtid.Checkpoint
+	// IsStandby marks a second stream, on which the child does not depend.
+	IsStandby bool
+	// Clock is the child's clock when it subscribed (T7).
+	Clock Instant `cbor:",omitempty"`
+	// Predecessors lists the incarnations that the child may inherit, oldest first (E12).
+	Predecessors []string `cbor:",omitempty"`
+}
+
+// Stamp is a moment at which a primary was confirmed. It travels down the
+// tree, and shows each replica that its ancestors are in touch with a primary.
+type Stamp struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch gtid.Epoch
+	// Index orders the stamps of one epoch. UnixNano cannot, because the primary's clock may be set back.
+	Index    uint64
+	UnixNano int64
+}
+
+func (s Stamp) isAfter(other Stamp) bool {
+	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index)) > 0
+}
+
+// FeedState is what a parent tells its children in every shipment.
+type FeedState struct {
+	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
+	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
+	// Round is the leader's latest confirmation round (C5).
+	Round            uint64        `cbor:"2,keyasint,omitempty"`
+	RequestsFailover bool          `cbor:"3,keyasint,omitempty"`
+	Last             gtid.Sequence `cbor:"-"`
+	Commit           gtid.Sequence `cbor:"4,keyasint"`
+	// Stamp is when the log up to Commit held the whole committed history.
+	Stamp Stamp `cbor:"5,keyasint"`
+	// Ancestors lists the parent's own ancestors, to detect a cycle.
+	Ancestors []string `cbor:"6,keyasint,omitempty"`
+	// CurrentAt is when the log up to Commit held the whole committed history
+	// (T7). A Shipper translates it from the parent's clock to its child's.
+	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
+	// HasClock is false from a build of format version 1, which lacks CurrentAt and Ack.Clock.
+	HasClock     bool          `cbor:"8,keyasint,omitempty"`
+	ClockSamples []ClockSample `cbor:"-"`
+	// Timeout is the leader's election timeout. IsBusy promises the heartbeats that it needs (E9).
+	Timeout time.Duration `cbor:"16,keyasint,omitempty"`
+	IsBusy  bool          `cbor:"17,keyasint,omitempty"`
+	// Marks are the parent's (E11). A Shipper sends them only when the pointer changes.
+	Marks *shard.Marks `cbor:"18,keyasint,omitempty"`
+}
+
+// Shipment carries zero or more consecutive frames to a child. The first one
+// of a stream shows that the parent's log contains the child's.
+type Shipment struct {
+	FeedState
+	Frames []frame.Frame `cbor:"-"`
+}
+
+// Ack is a voter's progress on a ModeTail stream. On other streams only Clock is set.
+type Ack struct {
+	// Synced is the end of the leader's log that the voter holds durably.
+	Synced gtid.Sequence `cbor:"1,keyasint,omitempty"`
+	// Round was the latest seen while the stream's epoch was still the promised one.
+	Round   uint64                    `cbor:"2,keyasint,omitempty"`
+	Penalty election.CandidatePenalty `cbor:"3,keyasint,omitempty"`
+	// Clock is a recent reading of the child's clock (T7). It is set if the parent's FeedState.HasClock is.
+	Clock Instant `cbor:"4,keyasint,omitempty"`
+	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (E12).
+	InheritedCount int `cbor:"8,keyasint,omitempty"`
+}
+
+// RefusalReason says why a parent does not ship frames.
+type RefusalReason string
+
+// The reasons. Every one but RefusalBehind ends the stream.
+const (
+	// RefusalBehind is repeated until the parent has passed the child (T3).
+	RefusalBehind      RefusalReason = "parent is behind"
+	RefusalUnavailable RefusalReason = "parent is unavailable"
+	RefusalPurged      RefusalReason = "parent has purged the next frame"
+	RefusalFarBehind   RefusalReason = "catch up from another voter first"
+	RefusalConflict    RefusalReason = "histories conflict"
+)
+
+// Refusal answers a subscription in place of shipments.
+type Refusal struct {
+	Reason RefusalReason
+	// Epoch and History are set with RefusalConflict by a leader.
+	Epoch   gtid.Epoch
+	History gtid.Set
+	// IsConfirmed is true if that leader is the published primary and
+	// confirmed its epoch after it found the conflict (T4).
+	IsConfirmed bool
+}
