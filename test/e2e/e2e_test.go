@@ -66,7 +66,7 @@ func TestWritesAreRefusedUntilRuleCanBeMet(t *testing.T) {
 	primary := r.WaitForPrimary()
 	r.Require(r.Kill(primary.Followers...))
 	r.ExpectNoAcknowledgement(func() { r.WaitForOutcome(primary.ID, checker.KindTransfer, checker.OutcomeRefused) })
-	r.Require(r.StartProcesses(primary.Followers[0]))
+	r.Require(r.StartProcesses(primary.Followers[:2]...))
 	r.WaitForPrimary()
 	r.Finish()
 }
