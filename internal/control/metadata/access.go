@@ -153,12 +153,12 @@ func (p *AccessPolicy) buildGrant(ctx context.Context, node NodeSpec) (Grant, er
 		readablePrefixes: []string{p.prefix + routesPrefix, formatKey(shardsPrefix, ""), formatKey(bootPrefix, ""), formatKey(watermarksPrefix, "")},
 		writableKeys:     []string{formatKey(bootPrefix, node.ID)},
 	}
-	var record shard.Record
+	var record storedRecord
 	entry, err := p.readKey(ctx, formatKey(shardsPrefix, recordName))
 	if err := errors.Join(err, decode(entry, &record)); err != nil {
 		return Grant{}, err
 	}
-	if MayVote(node, record) {
+	if MayVote(node, record.Record) {
 		grant.writablePrefixes = []string{formatKey(watermarksPrefix, "")}
 		grant.writableKeys = append(grant.writableKeys, formatKey(shardsPrefix, recordName), formatKey(routesPrefix, primaryName))
 	}

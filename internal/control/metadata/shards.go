@@ -138,7 +138,7 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 // Only an operator's command may call it (S4). If the shard has ever had a
 // primary, its voters must have adopted record.StoreID first (S3).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout Layout) error {
-	value := encode(record)
+	value := encodeShardRecord(record)
 	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value,
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, layoutName), encode(layout)),
