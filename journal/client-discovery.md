@@ -22,6 +22,38 @@ discovery monotone: a resumed old primary cannot pull a client back, so `MOVED` 
 publication, which shows that no timer is on the path. On real processes, the first complete version gave gaps of
 327, 331 and 334 ms for a pause, a power loss and a one-way partition, with a failure timeout of 300 ms.
 
+## When the election itself takes 25 ms
+
+Three watchers were enough while a failover took 330 ms. With a budget of 50 ms for the whole gap, the client's own steps
+mattered: the news reached a watched voter up to one heartbeat after the winner had it, and a new connection then took
+three round trips (TCP, TLS, `HELLO`), with the winner signing handshakes just when it has a backlog.
+
+| Option | Round trips from the election to the re-sent request's arrival | Verdict |
+|---|---|---|
+| Three watchers, then dial | 4, and a heartbeat if the winner is not watched | Replaced. |
+| A full pool open to every voter | 1 | Rejected on paper. valkey-go allocates its ring in advance, about 1.5 MB for each connection: near 1 GB at 64 shards. |
+| Raw sockets kept open, and given to valkey-go at the failover | 2, because it sends `HELLO` and waits | Not built. |
+| Watch every other voter, and re-send on the watch connection | 1 | Chosen. |
+
+The winner's `CASCADE.WAITPRIMARY` returns exactly when its connection is needed, so one connection does both jobs, and the
+long poll doubles as its health check. A shard costs six connections in place of five. The rings now shrink with the shard
+count. Only released commands are used, so this works against the first release too.
+`TestBacklogIsResentWithoutConnecting` makes each dial take 100 ms of a fake clock, and requires 500 payments to finish at the instant of the election.
+
+## Other shards' primaries without the store
+
+Voters elect without the store, so its routes can be stale, and a node cannot tell: a store with a full quota still answers reads.
+
+| Option | Verdict |
+|---|---|
+| A new primary announces itself to the fleet | 1,855 TLS handshakes on the node that has just taken over, and no help for a node that alone is cut off from the store. |
+| Gossip | Constant traffic among idle nodes, and any node could misdirect any shard. |
+| Ask each shard's voters after a route was given to a client | Built. Nothing while idle, at most 20 small requests a second otherwise. The first client may get the stale route, and its retry the right one. |
+
+An isolated primary kept naming itself. Answering every topology request with an error would fix that, but a client whose
+seeds are all in a shard without a quorum could then reach no other shard. So the node leaves out only its own shard while it
+reaches another, and answers with an error once it reaches none.
+
 ## What valkey-go needed
 
 - Its cluster client keeps routing private, so the client uses one single-node client per connection and
