@@ -127,6 +127,7 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 }
 
 func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
+	t.Parallel()
 	for _, action := range []devcluster.Action{devcluster.ActionStop, devcluster.ActionPowerLoss} {
 		t.Run(string(action), func(t *testing.T) {
 			c := startReleaseCluster(t)
@@ -152,6 +153,7 @@ func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
 }
 
 func TestBackupOfReleaseIsRestoredAndContinued(t *testing.T) {
+	t.Parallel()
 	for name, isContinued := range map[string]bool{"restored": false, "continued": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startReleaseCluster(t)
