@@ -72,10 +72,17 @@ func (n *node) checkReaderFormat(next http.HandlerFunc) http.HandlerFunc {
 }
 
 // donorTransport adopts a donor's format version before its data is read.
-type donorTransport struct{ node *node }
+type donorTransport struct {
+	node *node
+	next http.RoundTripper
+}
+
+func (n *node) newDonorClient() *http.Client {
+	return &http.Client{Transport: donorTransport{n, n.Network.NewBulkHTTPClient(n.isInOtherRegion).Transport}}
+}
 
 func (t donorTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.node.Network.HTTPClient().Transport.RoundTrip(request)
+	response, err := t.next.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -43,7 +42,7 @@ func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, ch
 	defer func() { _ = report(nil) }()
 	for {
 		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
-			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: &http.Client{Transport: donorTransport{n}}, DonorURLs: listDonorURLs,
+			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: n.newDonorClient(), DonorURLs: listDonorURLs,
 			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger,
 			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})
