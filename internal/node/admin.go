@@ -31,6 +31,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux.HandleFunc("/v1/log", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)
 	mux.Handle("POST "+nodeapi.RecordPath, jsonhttp.Handle(n.serveRecord))
+	mux.Handle("POST "+nodeapi.BackupPath, jsonhttp.Handle(n.handleBackupReport))
 	mux.Handle("GET /metrics", n.metrics.newHandler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", n.serveReadiness)
@@ -74,7 +75,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
 		Status: shard.Status{Role: n.spec.Role, State: shard.StateStarting, Detail: errOpening.Error()},
 		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
-		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(),
+		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(), Backup: n.backup.progress.Load(),
 		Counters: nodeapi.Counters{
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},

@@ -91,6 +91,10 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	counter("snapshots_total", "Rebuilds from a snapshot.", float64(status.Counters.Snapshots))
 	counter("stream_opens_total", "Streams opened to a parent.", float64(status.Counters.StreamOpens))
 	counter("replication_sent_bytes_total", "Replication bytes sent to other nodes.", float64(status.Counters.BytesSent))
+	if progress := status.Backup; progress != nil && !progress.IsZero() {
+		gauge("backup_timestamp_seconds", "Time up to which the shard can be restored.", float64(progress.CurrentAt.Unix()))
+		gauge("backup_snapshot_timestamp_seconds", "Time of the backup's newest snapshot.", float64(progress.SnapshotAt.Unix()))
+	}
 	if expiry, hasTLS := m.node.Network.GetExpiry(); hasTLS {
 		gauge("certificate_expiry_timestamp_seconds", "End of the validity of the node's certificate.", float64(expiry.Certificate.Unix()))
 		gauge("authority_expiry_timestamp_seconds", "End of the validity of the authority that issued it.", float64(expiry.Authority.Unix()))

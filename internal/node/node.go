@@ -62,6 +62,7 @@ type node struct {
 	events        eventLog
 	counters      peer.Counters
 	snapshotCount atomic.Uint64
+	backup        backupState
 	diskReport    diskReport
 	diskMetrics   diskMetrics
 
@@ -117,6 +118,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	n.Network.ExpectServers(n.findServer)
 	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
+	goroutines.Go(func() { n.loadBackupProgress(background) })
 	goroutines.Go(func() { n.routes.Run(background) })
 	goroutines.Go(func() { n.watchContact(background) })
 	return n.runInstances(ctx)

@@ -6,6 +6,7 @@
 //	POST /v1/checksum               ChecksumFrame
 //	GET  /v1/checksum?sequence=N    Checksum
 //	POST /v1/adopt-store            AdoptStoreRequest -> NodeStatus
+//	POST /v1/backup                 BackupReport
 package nodeapi
 
 import (
@@ -57,6 +58,8 @@ type NodeStatus struct {
 	// Addresses holds the client, peer and admin address in the node's cluster file.
 	Addresses []string   `json:"addresses,omitempty"`
 	Disk      DiskStatus `json:"disk"`
+	// Backup is nil while the node does not know whether its shard is backed up.
+	Backup *BackupProgress `json:"backup,omitempty"`
 	// Events holds the most recent events, oldest first. The controller polls
 	// every node each second, so a node keeps at most MaxEventCount.
 	Events []shard.Event `json:"events,omitempty"`

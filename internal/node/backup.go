@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	// backupSaveInterval is by how much the saved progress may trail the reported one.
+	backupSaveInterval = time.Minute
+	backupQueryTimeout = time.Second
+)
+
+// backupState is what the node knows about its shard's backup.
+type backupState struct {
+	// progress is nil while it is unknown whether the shard is backed up.
+	progress atomic.Pointer[nodeapi.BackupProgress]
+	// mutex serializes changes, and guards saved.
+	mutex sync.Mutex
+	saved nodeapi.BackupProgress
+}
+
+// getArchivedSequence returns the last sequence that needs no further backup:
+// the highest possible one if the shard is not backed up, and 0 in case of doubt.
+func (i *instance) getArchivedSequence() gtid.Sequence {
+	switch progress := i.backup.progress.Load(); {
+	case progress == nil || !i.log.History().MayContain(progress.Archived):
+		return 0
+	case progress.IsZero():
+		return math.MaxUint64
+	default:
+		return progress.Archived.Sequence
+	}
+}
+
+func (n *node) handleBackupReport(request *http.Request) (struct{}, error) {
+	report, err := jsonhttp.Decode[nodeapi.BackupReport](request)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if report.ClusterID != n.Cluster.ID || report.Shard != n.spec.Shard {
+		return struct{}{}, jsonhttp.Errorf(http.StatusMisdirectedRequest, "report has cluster_id=%.64q shard=%d, but the node has cluster_id=%q shard=%d",
+			report.ClusterID, report.Shard, n.Cluster.ID, n.spec.Shard)
+	}
+	n.backup.progress.Store(&report.Progress)
+	return struct{}{}, n.saveBackupProgress()
+}
+
+// saveBackupProgress skips the write if progress has only advanced a little.
+func (n *node) saveBackupProgress() error {
+	n.backup.mutex.Lock()
+	defer n.backup.mutex.Unlock()
+	progress, saved := *n.backup.progress.Load(), n.backup.saved
+	if progress.CurrentAt.Sub(saved.CurrentAt).Abs() < backupSaveInterval && progress.SnapshotAt.Equal(saved.SnapshotAt) &&
+		progress.Archived.Sequence >= saved.Archived.Sequence {
+		return nil
+	}
+	err := n.directory.WriteMetadata(datadir.BackupFile, nodeapi.BackupReport{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Progress: progress})
+	if err == nil {
+		n.backup.saved = progress
+	}
+	return err
+}
+
+// loadBackupProgress reads the saved progress. A node without any asks the
+// voters, since it may have been added or wiped while the backup was stopped.
+func (n *node) loadBackupProgress(ctx context.Context) {
+	var saved nodeapi.BackupReport
+	if err := n.directory.ReadMetadata(datadir.BackupFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.Logger.Warn("cannot read the backup's progress; asking the voters", "error", err)
+	}
+	if saved.ClusterID == n.Cluster.ID && saved.Shard == n.spec.Shard && !saved.Progress.IsZero() {
+		n.backup.progress.CompareAndSwap(nil, &saved.Progress)
+	}
+	for n.backup.progress.Load() == nil && wakeup.Sleep(ctx, backupQueryTimeout) {
+		if progress, isKnown := n.queryBackupProgress(ctx); isKnown && n.backup.progress.CompareAndSwap(nil, &progress) {
+			if err := n.saveBackupProgress(); err != nil {
+				n.Logger.Warn("cannot save the backup's progress", "error", err)
+			}
+		}
+	}
+}
+
+// queryBackupProgress returns the latest progress that a voter knows, and
+// whether more than half of the voters answered.
+func (n *node) queryBackupProgress(ctx context.Context) (latest nodeapi.BackupProgress, isKnown bool) {
+	client := nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
+	voterCount, failureCount := 0, 0
+	for id, member := range n.getMembers() {
+		if member.Role != shard.RoleVoter {
+			continue
+		}
+		if voterCount++; id == n.NodeID {
+			continue
+		}
+		queryCtx, cancel := context.WithTimeout(ctx, backupQueryTimeout)
+		status, err := client.PollStatus(queryCtx, member.AdminAddress, time.Now())
+		cancel()
+		if err != nil {
+			failureCount++
+		} else if status.Backup != nil && status.Backup.CurrentAt.After(latest.CurrentAt) {
+			latest = *status.Backup
+		}
+	}
+	return latest, 2*failureCount < voterCount
+}
