@@ -12,7 +12,6 @@ import (
 	"github.com/gomodule/redigo/redis"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/testing/bench"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
@@ -77,7 +76,8 @@ func measureIsolation(b *testing.B, connectionCount int, pipeline string) {
 				switch err := sendPipeline(connection, requests); {
 				case err == nil:
 					completedCount.Add(1)
-				case errorcode.Parse(err.Error()).Outcome() == errorcode.OutcomeRetryable:
+				case isFailover(err):
+					connection = dialPrimary(b, cluster)
 					refusedCount.Add(1)
 				default:
 					return err

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
@@ -43,14 +44,28 @@ func connectClient(t testing.TB, cluster *devcluster.Cluster) *client.Client {
 	return connected
 }
 
+func isFailover(err error) bool {
+	reply, _ := errors.AsType[redis.Error](err)
+	outcome := errorcode.Parse(string(reply)).Outcome()
+	return outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown
+}
+
 // runScript sends each line "request -> text", and expects a reply that contains text.
+// After a failover it repeats the request, or its whole transaction.
 func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 	t.Helper()
-	connection := dialPrimary(t, cluster)
-	for line := range strings.Lines(strings.TrimSpace(script)) {
-		request, expected, _ := strings.Cut(strings.TrimSpace(line), " -> ")
+	connection, lines := dialPrimary(t, cluster), strings.Split(strings.TrimSpace(script), "\n")
+	for index, retryIndex, retryCount := 0, 0, 0; index < len(lines); index++ {
+		request, expected, _ := strings.Cut(strings.TrimSpace(lines[index]), " -> ")
 		words := strings.Fields(request)
 		reply, err := connection.Do(words[0], redis.Args{}.AddFlat(words[1:])...)
+		if isFailover(err) && retryCount < 100 {
+			connection, index, retryCount = dialPrimary(t, cluster), retryIndex-1, retryCount+1
+			continue
+		}
+		if request != "MULTI" && reply != "QUEUED" {
+			retryIndex = index + 1
+		}
 		if err != nil {
 			reply = err
 		}

@@ -84,6 +84,7 @@ func TestDeposedPrimaryRedirectsDeferredRequests(t *testing.T) {
 		c := f.newClient()
 		large, pipelined := c.submit(largeWrite), c.submit("SET {a} 2")
 		f.Follow(2, "other")
+		f.Apply()
 		large.expectReplies(movedToOther)
 		pipelined.expectReplies(movedToOther)
 	})

@@ -51,6 +51,9 @@ type Replicator interface {
 	ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) error
 	// RequestConfirmation starts a round that confirms epoch (C5).
 	RequestConfirmation(epoch gtid.Epoch) (round uint64, err error)
+	// ReadPayloads returns the payloads of the log's transaction frames in (after, last].
+	// It fails if the frames exceed maxSize bytes.
+	ReadPayloads(after, last gtid.Sequence, maxSize int) ([][]byte, error)
 }
 
 // Engine is the part of storage.Engine that the serving path reads.
@@ -89,6 +92,8 @@ type limits struct {
 	deferredTimeout time.Duration
 	// commitTimeout is how long an executed request waits for its commit or confirmation.
 	commitTimeout time.Duration
+	// resolveTimeout is how long a deposed primary waits to learn whether its last frames survived.
+	resolveTimeout time.Duration
 	// overlaySize bounds the overlay, and so the frames that storage has yet to apply.
 	overlaySize int
 	// uncommittedSize bounds the payload that is ahead of heartbeats on a link.
@@ -102,6 +107,7 @@ var defaultLimits = limits{
 	holdTimeout:     time.Second,
 	deferredTimeout: 10 * time.Second,
 	commitTimeout:   5 * time.Second,
+	resolveTimeout:  100 * time.Millisecond,
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
@@ -123,11 +129,12 @@ type Executor struct {
 	logLimiter rate.Sometimes
 	monitor    monitor
 
-	// servingEpoch is the epoch that this node leads with every inherited frame applied, or 0.
-	servingEpoch     atomic.Uint64
-	requestedHorizon atomic.Uint64
-	checksumRequests chan chan<- checksumResult
-	prefetchHelpers  *semaphore.Weighted
+	// servingEpoch is the epoch that this node executes requests in, or 0. An earlier
+	// primary may have acknowledged writes up to inheritedSequence.
+	servingEpoch, inheritedSequence atomic.Uint64
+	requestedHorizon                atomic.Uint64
+	checksumRequests                chan chan<- checksumResult
+	prefetchHelpers                 *semaphore.Weighted
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -213,7 +220,7 @@ func (e *Executor) Submit(group *Group) {
 	}
 }
 
-// IsServing reports whether the node is the primary and has applied every inherited frame.
+// IsServing reports whether the node is the primary and executes requests.
 func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
 
 // ProposeChecksum appends a checksum frame, and returns its GTID once it has

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -20,6 +21,7 @@ func TestDeposedPrimaryAcknowledgesNothing(t *testing.T) {
 		mixed := f.newClient().submit("GET {a}", "SETNX {a} 2", "DEL {a}")
 		read := f.newClient().submit("GET {a}")
 		f.Depose()
+		f.advanceClock(defaultLimits.resolveTimeout)
 		write.expectReplies("-UNCERTAIN")
 		read.expectNoReply()
 
@@ -31,12 +33,56 @@ func TestDeposedPrimaryAcknowledgesNothing(t *testing.T) {
 	})
 }
 
-func TestCommitOfLaterEpochReleasesNothing(t *testing.T) {
+func TestCommittedHistoryResolvesWritesInFlight(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
-		group := f.newClient().submit("INCR {a}", "GET {a}")
+		kept, unconfirmed := f.newClient().submit("INCR {a}", "GET {a}"), f.newClient().submit("GET {a}")
+		discarded := f.newClient().submit("INCR {a}")
+		f.Depose()
+		f.DiscardFrames(1)
+		f.Follow(2, "other") // Its first frame takes the sequence of the discarded one.
+		kept.expectNoReply()
+		f.Apply()
+		kept.expectReplies("1", "1")
+		unconfirmed.expectReplies(movedToOther)
+		discarded.expectReplies(movedToOther)
+	})
+}
+
+func TestReelectedPrimaryExecutesDiscardedWriteOnce(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		c := f.newClient()
+		kept, discarded := c.submit("APPEND {a} 1"), c.submit("APPEND {a} 2")
+		f.Depose()
+		queued := c.submit("APPEND {a} 3", "GET {a}")
+		f.DiscardFrames(1)
 		f.Promote(3)
+		discarded.expectNoReply()
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		group.expectReplies("-UNCERTAIN", "1")
+		kept.expectReplies("1")
+		discarded.expectReplies("2")
+		queued.expectReplies("3", "123")
+	})
+}
+
+func TestNewPrimaryExecutesOnUncommittedFrames(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.newClient().submit("MSET {a}from 10 {a}to 0", "TRANSFER {a}p1 {a}from {a}to 6", "HSET {a} f 1")
+		f.Depose()
+		f.advanceClock(defaultLimits.resolveTimeout)
+		f.StartLeading(2)
+		group := f.newClient().submit("TRANSFER {a}p1 {a}from {a}to 6", "TRANSFER {a}p2 {a}from {a}to 6")
+		if count := f.GetFrameCount(); count != 2 {
+			f.t.Fatalf("frame_count=%d before any commit, expected 2", count)
+		}
+		group.expectNoReply()
+
+		// The previous primary may have acknowledged the HSET, so storage is not current.
+		c := f.newClient()
+		if _, err := f.executor.AddCommittedRead(&c.newGroup().Group, c.prepareCall("HGETALL {a}")); !errors.Is(err, ErrNotServing) {
+			f.t.Errorf("AddCommittedRead: error=%v, expected %v", err, ErrNotServing)
+		}
+		f.Commit()
+		group.expectReplies("[duplicate 0:1:3]", "-INSUFFICIENT")
 	})
 }
 
@@ -44,6 +90,7 @@ func TestUnproposedWriteIsRedirected(t *testing.T) {
 	runWithPacing(t, func(f *fixture) {
 		proposed, unproposed := f.newClient().submit("INCR {a}"), f.newClient().submit("INCR {a}")
 		f.Follow(2, "other")
+		f.advanceClock(defaultLimits.resolveTimeout)
 		proposed.expectReplies("-UNCERTAIN")
 		unproposed.expectReplies(movedToOther)
 	})
@@ -54,6 +101,7 @@ func TestPartlyProposedGroupDoesNotRunTwice(t *testing.T) {
 		requests := f.listAmplifiedWrites()
 		group := f.newClient().submit(requests[0], requests[1], "INCR {a}count")
 		f.Follow(2, "other")
+		f.Apply()
 		group.expectReplies("-UNCERTAIN", "-UNCERTAIN", movedToOther)
 	})
 }
@@ -223,4 +271,30 @@ func TestReplicatorFailureEndsRun(t *testing.T) {
 			f.t.Errorf("Run() = %v, expected %v", err, failure)
 		}
 	})
+}
+
+// BenchmarkTakeover measures the time from a promotion to the first proposed frame,
+// with 5 ms of payments at 40,000/s inherited, and 20 ms of them held.
+func BenchmarkTakeover(b *testing.B) {
+	const inheritedCount, heldCount = 200, 800
+	for b.Loop() {
+		b.StopTimer()
+		f := &fixture{Node: new(executortest.Node), budget: memorybudget.NewBudget(1 << 30)}
+		f.executor = New(Options{Engine: &f.Engine, Replicator: f.Node})
+		f.Observer = f.executor
+		previous, payments := newPipeline(f.executor), listPayments(inheritedCount+heldCount)
+		f.Promote(1)
+		f.executor.Submit(&f.newClient().prefetch(append([]string{"MSET {a}from 9999 {a}to 0"}, payments[:inheritedCount]...)...).Group)
+		previous.step()
+		f.Depose()
+		for _, payment := range payments[inheritedCount:] {
+			f.executor.Submit(&f.newClient().prefetch(payment).Group)
+		}
+		successor := newPipeline(f.executor)
+		b.StartTimer()
+		f.StartLeading(2)
+		if successor.step(); f.GetFrameCount() != 2 {
+			b.Fatal("the new primary has proposed no frame")
+		}
+	}
 }

@@ -106,13 +106,15 @@ func TestOpenBatchIsNotConfirmedByEarlierRound(t *testing.T) {
 	})
 }
 
-func TestNewPrimaryWaitsUntilInheritedFramesAreApplied(t *testing.T) {
-	runOnPrimary(t, func(f *fixture) {
+func TestNewPrimaryWaitsUntilLargeBacklogIsApplied(t *testing.T) {
+	smallBacklog := getUnpacedLimits()
+	smallBacklog.uncommittedSize = 1
+	runWithLimits(t, smallBacklog, func(f *fixture) {
 		f.newClient().submit("SET {a} inherited")
 		f.Depose()
 		read := f.newClient().submit("GET {a}")
+		f.advanceClock(defaultLimits.resolveTimeout)
 		f.Promote(2)
-		f.ApplySome(1)
 		synctest.Wait()
 		f.Confirm()
 		read.expectNoReply()
@@ -171,6 +173,8 @@ func TestCommittedReadRunsAgainInLaterEpoch(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		read := f.newClient().submitCommittedRead("HGETALL {a}")
 		f.newClient().submit("HSET {a} field new")
+		f.Depose()
+		f.advanceClock(defaultLimits.resolveTimeout)
 		f.Promote(3)
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 		read.expectReplies("[field new]")

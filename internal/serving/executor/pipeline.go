@@ -15,6 +15,8 @@ const (
 	// maxStepRequests is the number of requests after which the executor looks for
 	// commits again, which bounds the delay that execution adds to a reply.
 	maxStepRequests = 128
+	// maxReloadedCount bounds the applied transactions that a new overlay starts with.
+	maxReloadedCount = 2000
 	// maxPayloadBeforeTransaction leaves room in a frame for the largest transaction.
 	maxPayloadBeforeTransaction = frame.MaxPayloadSize - command.MaxWriteSetSize
 )
@@ -42,6 +44,8 @@ type pipeline struct {
 	background backgroundRequest
 	open       *batch
 	sealed     []*batch
+	// unresolved holds the sealed batches of epochs that have ended.
+	unresolved []unresolvedBatch
 	// uncommittedSize is the payload of sealed.
 	uncommittedSize int
 	unusedBatches   []*batch
@@ -75,6 +79,7 @@ func (p *pipeline) step() (hasMore bool) {
 	p.wasRefused = false
 	p.monitor.needsApplied.Store(true)
 	p.receive()
+	p.resolveBatches()
 	p.expireSealed()
 	p.updateOverlay()
 	p.refuseQueued()
@@ -90,7 +95,8 @@ func (p *pipeline) step() (hasMore bool) {
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
 	}
-	p.monitor.needsApplied.Store(p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
+	p.monitor.needsApplied.Store(len(p.unresolved) > 0 ||
+		p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
 	return hasMore && !p.wasRefused
 }
 
@@ -163,17 +169,45 @@ func (p *pipeline) updateOverlay() {
 		p.dropOverlay()
 		return
 	}
-	if p.overlay != nil {
+	// After a stall, the node's own frames must commit before it takes more writes.
+	// Unresolved requests precede the queued ones of their streams.
+	if p.overlay != nil || p.progress.Commit < p.proposed || len(p.unresolved) > 0 {
 		return
 	}
 	// C5: every frame of the log must be visible before anything is executed.
 	p.last = max(p.progress.Last, p.proposed)
-	if p.engine.AppliedSequence() < p.last {
+	if p.overlay = p.loadOverlay(); p.overlay == nil {
 		return
 	}
-	p.overlay, p.interpreter = newOverlay(p.last), command.NewInterpreter(p.shard)
+	p.interpreter = command.NewInterpreter(p.shard)
+	p.inheritedSequence.Store(uint64(p.last))
 	p.servingEpoch.Store(uint64(p.epoch))
-	p.refreshPrefetched(p.queue)
+}
+
+// loadOverlay returns an overlay of the frames that storage has not applied,
+// committed or not: no reply is released before what it saw has committed. If they
+// are too large or unreadable it returns nil, and the executor waits for storage.
+func (p *pipeline) loadOverlay() *overlay {
+	applied := min(p.engine.AppliedSequence(), p.last)
+	// A slightly lower floor keeps the prefetched values of the held groups valid.
+	floor := applied
+	for _, group := range p.queue {
+		if group.prefetchedAt+maxReloadedCount >= applied {
+			floor = min(floor, group.prefetchedAt)
+		}
+	}
+	payloads, err := p.replicator.ReadPayloads(floor, p.last, p.limits.uncommittedSize)
+	if err != nil && applied < p.last {
+		return nil
+	}
+	if err != nil {
+		return newOverlay(applied)
+	}
+	loaded := newOverlay(floor)
+	for _, payload := range payloads {
+		loaded.add(p.last, payload)
+	}
+	return loaded
 }
 
 // dropOverlay undoes the open batch, which no other node has seen, and queues it again.
@@ -203,7 +237,7 @@ func (p *pipeline) getTimeout() time.Duration {
 	switch {
 	case len(p.open.groups) > 0:
 		return max(p.getSealDelay(), 1)
-	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || p.progress.NeedsControlFrame:
+	case len(p.queue) > 0 || len(p.deferred.groups) > 0 || len(p.sealed) > 0 || len(p.unresolved) > 0 || p.progress.NeedsControlFrame:
 		return timeoutCheckInterval
 	default:
 		return 0

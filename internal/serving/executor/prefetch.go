@@ -3,13 +3,10 @@ package executor
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/serving/command"
@@ -41,7 +38,7 @@ type prefetchedValue struct {
 	balance [24]byte
 }
 
-// Add appends call to group and, on the primary, reads its keys from the engine
+// Add appends call to group and reads its keys from the engine
 // so that the executor's goroutine need not. The group takes call; Add returns
 // an unused Call in exchange. A call that MayBeLarge delays other clients unless
 // it is alone in its group.
@@ -54,7 +51,8 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	added := request{call: call}
 	requestSize := group.requestSize + getRequestSize(call)
 	group.Memory.Cover(requestSize + 2*group.valueSize)
-	if e.IsServing() {
+	// A write that a voter holds during an election is then ready when that voter wins.
+	if e.IsServing() || call.IsWrite() {
 		// A write goes ahead without its values: it may hold the memory that it would wait for.
 		if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
 			return call, err
@@ -193,25 +191,6 @@ func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 	}
 	loadRemaining()
 	helpers.Wait()
-}
-
-// refreshPrefetched prefetches again, in parallel, for the groups that were held
-// while the node had no overlay. Their values predate the new overlay's floor.
-func (e *Executor) refreshPrefetched(groups []*Group) {
-	var workers errgroup.Group
-	workers.SetLimit(4 * runtime.GOMAXPROCS(0))
-	for _, group := range groups {
-		workers.Go(func() error {
-			group.prefetchedAt = e.engine.AppliedSequence()
-			group.clearPrefetched()
-			for index := range group.requests {
-				_ = e.prefetch(group, &group.requests[index], group.requestSize) // Without memory, the executor reads the engine itself.
-			}
-			e.FinishPrefetch(group)
-			return nil
-		})
-	}
-	_ = workers.Wait() // No worker fails.
 }
 
 // prefetchedReader is the engine, with one request's prefetched values in front of it.

@@ -34,16 +34,17 @@ func (e *Executor) ReadCommitted(call *command.Call, replies *resp.Writer, reser
 // must be empty or IsCommittedRead. The error is ErrNotServing, one of package
 // memory, or the engine's.
 func (e *Executor) AddCommittedRead(group *Group, call *command.Call) (*command.Call, error) {
-	// Every reply sent before the call arrived saw at most progress.Commit.
 	progress := e.Progress()
 	epoch := gtid.Epoch(e.servingEpoch.Load())
 	if epoch == 0 || epoch != progress.LeaderEpoch || group.Len() > 0 && group.readEpoch != epoch {
 		return call, ErrNotServing
 	}
-	if e.engine.AppliedSequence() < progress.Commit {
+	// Every reply sent before the call arrived saw at most this sequence.
+	visible := max(progress.Commit, gtid.Sequence(e.inheritedSequence.Load()))
+	if e.engine.AppliedSequence() < visible {
 		ctx, cancel := context.WithTimeout(context.Background(), e.limits.holdTimeout)
 		defer cancel()
-		if !e.WaitUntilApplied(ctx, progress.Commit) {
+		if !e.WaitUntilApplied(ctx, visible) {
 			return call, ErrNotServing
 		}
 	}

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,7 +34,7 @@ func (p *pipeline) refuseQueued() {
 		reason = refusalOverload
 	}
 	hasOtherPrimary := p.epoch == 0 && !p.progress.PrimaryLost
-	for len(p.queue) > 0 {
+	for len(p.queue) > 0 && len(p.unresolved) == 0 {
 		group := p.queue[0]
 		canRedirect := hasOtherPrimary && group.Stream.FindAddress(p.progress.Primary) != ""
 		if !canRedirect && p.now.Sub(group.submittedAt) < p.limits.holdTimeout {
@@ -65,32 +66,36 @@ func (p *pipeline) expireSealed() {
 	}
 }
 
-// abandonEpoch queues every unanswered request again, in its original order.
-func (p *pipeline) abandonEpoch() {
-	p.servingEpoch.Store(0)
-	p.dropOverlay()
-	p.queue = slices.Concat(p.abandonSealed(len(p.sealed)), p.queue)
-	p.proposed = 0
-}
-
-// abandonSealed removes the oldest count sealed batches and returns their groups.
+// abandonSealed removes the oldest count sealed batches and returns their unanswered groups.
 func (p *pipeline) abandonSealed(count int) (groups []*Group) {
 	p.removeSealed(count, func(sealed *batch) {
-		for _, group := range sealed.groups {
-			if sealed.first <= p.proposed {
-				markUncertain(group.requests)
-			}
-			if slices.ContainsFunc(group.requests, func(r request) bool { return !r.isUncertain }) {
-				groups = append(groups, group)
-			} else {
-				p.refuse(group, p.progress, refusalUncertain)
-			}
-		}
-		if sealed.checksumResults != nil {
-			sealed.checksumResults <- checksumResult{err: errChecksumRefused}
+		sealed.refuseChecksum()
+		if sealed.first <= p.proposed {
+			groups = append(groups, p.answerUncertain(sealed.groups)...)
+		} else {
+			groups = append(groups, sealed.groups...)
 		}
 	})
 	return groups
+}
+
+func (b *batch) refuseChecksum() {
+	if b.checksumResults != nil {
+		b.checksumResults <- checksumResult{err: errChecksumRefused}
+	}
+}
+
+// answerUncertain marks the writes of groups, completes the groups that have no read, and returns the others.
+func (p *pipeline) answerUncertain(groups []*Group) (unanswered []*Group) {
+	for _, group := range groups {
+		markUncertain(group.requests)
+		if slices.ContainsFunc(group.requests, func(r request) bool { return !r.isUncertain }) {
+			unanswered = append(unanswered, group)
+		} else {
+			p.refuse(group, p.progress, refusalUncertain)
+		}
+	}
+	return unanswered
 }
 
 // markUncertain marks the write commands among requests, which are in or before a
@@ -109,6 +114,7 @@ func (p *pipeline) stop() {
 	p.inboxMutex.Unlock()
 	p.receive()
 	p.abandonEpoch()
+	p.abandonUnresolved(math.MaxUint64)
 	for _, group := range p.queue {
 		p.refuse(group, p.progress, refusalNoPrimary)
 	}

@@ -46,6 +46,8 @@ func (n *nullNode) Propose(_ gtid.Epoch, _ gtid.Sequence, count int, _ []byte) e
 
 func (n *nullNode) ProposeControlFrame(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
 
+func (n *nullNode) ReadPayloads(_, _ gtid.Sequence, _ int) ([][]byte, error) { return nil, nil }
+
 func (n *nullNode) ProposeChecksum(gtid.Epoch, gtid.Sequence) error { return shard.ErrNotPrimary }
 
 func (n *nullNode) RequestConfirmation(epoch gtid.Epoch) (uint64, error) {

@@ -3,6 +3,7 @@
 package executortest
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -28,11 +29,11 @@ type Node struct {
 
 	mutex    sync.Mutex
 	progress shard.Progress
-	// unapplied holds the frames after the engine's applied sequence.
-	unapplied  []logFrame
-	lastRound  uint64
-	frameCount int
-	behavior   Behavior
+	// unapplied holds the frames after the engine's applied sequence, and applied the others.
+	applied, unapplied []logFrame
+	lastRound          uint64
+	frameCount         int
+	behavior           Behavior
 }
 
 // Behavior selects how a Node answers the executor.
@@ -79,6 +80,15 @@ func (n *Node) Promote(epoch gtid.Epoch) {
 	})
 }
 
+// StartLeading is Promote, except that nothing more is known to be committed.
+func (n *Node) StartLeading(epoch gtid.Epoch) {
+	n.Update(func(progress *shard.Progress) {
+		commit := progress.Commit
+		n.startEpoch(epoch, NodeID)
+		progress.LeaderEpoch, progress.Accepting, progress.Commit = epoch, true, commit
+	})
+}
+
 // Follow makes the node a current replica of primary, whose history holds the node's whole log.
 func (n *Node) Follow(epoch gtid.Epoch, primary string) {
 	n.Update(func(*shard.Progress) { n.startEpoch(epoch, primary) })
@@ -122,6 +132,7 @@ func (n *Node) ApplySome(count int) {
 func (n *Node) applyFrames(count int) {
 	for ; count > 0 && len(n.unapplied) > 0 && n.unapplied[0].last.Sequence <= n.progress.Commit; count-- {
 		n.Engine.Apply(n.unapplied[0].last, n.unapplied[0].payload)
+		n.applied = append(n.applied, n.unapplied[0])
 		n.unapplied = slices.Delete(n.unapplied, 0, 1)
 	}
 	n.Observer.ObserveApplied()
@@ -172,6 +183,30 @@ func (n *Node) RequestConfirmation(epoch gtid.Epoch) (uint64, error) {
 	n.lastRound++
 	n.report()
 	return n.lastRound, nil
+}
+
+// ReadPayloads implements executor.Replicator.
+func (n *Node) ReadPayloads(after, last gtid.Sequence, maxSize int) (payloads [][]byte, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, logged := range slices.Concat(n.applied, n.unapplied) {
+		if logged.last.Sequence > after && logged.last.Sequence <= last {
+			payloads, maxSize = append(payloads, logged.payload), maxSize-len(logged.payload)
+		}
+	}
+	if maxSize < 0 {
+		return nil, errors.New("the frames exceed max_size")
+	}
+	return payloads, nil
+}
+
+// DiscardFrames removes the last count frames, as a successor that lacks them would.
+func (n *Node) DiscardFrames(count int) {
+	n.Update(func(progress *shard.Progress) {
+		n.unapplied = n.unapplied[:len(n.unapplied)-count]
+		frames := slices.Concat(n.applied, n.unapplied)
+		progress.Last = frames[len(frames)-1].last.Sequence
+	})
 }
 
 func (n *Node) checkEpoch(epoch gtid.Epoch) error {
