@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/network"
-	"example.com/cascade/internal/model/frame"
 )
 
 const (
@@ -15,26 +14,29 @@ const (
 	meterInterval = 2 * time.Second
 	// bottleneckShare is the share of the time that a stream waits for a link that limits it.
 	bottleneckShare = 0.75
+	// A shipment that took longer than maxTransitTime has been queued.
+	maxTransitTime = 500 * time.Millisecond
 )
 
 // linkMeter finds out whether a stream is limited by its link. A parent writes each
-// shipment at once, so a wait in the middle of one is the link's. A slow parent, its
-// catch-up budget and this node's own disk cause waits between shipments instead.
+// shipment at once, so a wait in the middle of one is the link's. A wait between
+// shipments may be the parent's, unless they have been queued on the way.
 type linkMeter struct {
 	isDistant bool
-	startedAt time.Time
-	waitTime  time.Duration
-	size      int
+	// isInShipment and isQueued describe the stream's next read.
+	isInShipment, isQueued bool
+	startedAt              time.Time
+	waitTime               time.Duration
+	size                   int
 	// verdict is nil unless the link was the bottleneck in the last interval.
 	verdict atomic.Pointer[string]
 }
 
-// observeShipment takes the frames that have been arriving since firstByteAt.
-func (m *linkMeter) observeShipment(socket net.Conn, firstByteAt time.Time, frames []frame.Frame) {
+// observeRead takes a read of size bytes that has waited since readStartedAt.
+func (m *linkMeter) observeRead(socket net.Conn, readStartedAt time.Time, size int) {
 	now := time.Now()
-	m.waitTime += now.Sub(firstByteAt)
-	for _, f := range frames {
-		m.size += len(f)
+	if m.size += size; m.isInShipment || m.isQueued {
+		m.waitTime += now.Sub(readStartedAt)
 	}
 	duration := now.Sub(m.startedAt)
 	if duration < meterInterval {

@@ -90,6 +90,11 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleStreamActivity(id) })
 		}
 	}
+	c.onRead = func(startedAt time.Time, size int) {
+		if s.meter.observeRead(c.socket, startedAt, size); s.meter.isInShipment {
+			reportActivity()
+		}
+	}
 	for {
 		var packet delivery
 		if err := c.readPacket(&packet); err != nil {
@@ -99,14 +104,13 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleRefusal(id, *packet.Refusal) })
 			continue
 		}
-		firstByteAt := time.Now()
-		reportedAt, c.onRead = firstByteAt, reportActivity
+		reportedAt, s.meter.isInShipment = time.Now(), true
 		frames, err := c.readFrames(packet.FrameCount)
-		if c.onRead = nil; err != nil {
+		if s.meter.isInShipment = false; err != nil {
 			return err
 		}
-		s.meter.observeShipment(c.socket, firstByteAt, frames)
 		t.options.Step(func(replica *protocol.Replica) {
+			s.meter.isQueued = replica.GetTransitTime(packet.State) > maxTransitTime
 			replica.HandleShipment(id, protocol.Shipment{FeedState: packet.State, Frames: frames})
 		})
 		// The parent is not at fault for this wait, so it must not seem silent.

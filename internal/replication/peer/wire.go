@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -77,7 +78,7 @@ type connection struct {
 	format          Format
 	receivedVersion shard.FormatVersion
 	// onRead, if set, is called after each read of the socket.
-	onRead func()
+	onRead func(startedAt time.Time, size int)
 }
 
 // newConnection closes socket when ctx ends, which interrupts reads and writes.
@@ -90,9 +91,10 @@ func newConnection(ctx context.Context, socket net.Conn, bytesSent *atomic.Uint6
 
 // Read reads the socket for c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
+	startedAt := time.Now()
 	count, err := c.socket.Read(buffer)
 	if count > 0 && c.onRead != nil {
-		c.onRead()
+		c.onRead(startedAt, count)
 	}
 	return count, err
 }

@@ -86,6 +86,14 @@ func (r *Replica) observeHistoryEnd(s *stream, shipment Shipment) {
 	}
 }
 
+// GetTransitTime returns about how long ago a shipment with state was sent, or 0 if it does not say.
+func (r *Replica) GetTransitTime(state FeedState) time.Duration {
+	if state.SentAt == 0 {
+		return 0
+	}
+	return r.readClock().subtract(state.SentAt)
+}
+
 // sampleClock takes a reading of the clock of f's child, which has just arrived.
 func (r *Replica) sampleClock(f *feed, childClock Instant) {
 	if childClock <= f.clock.Child {

@@ -29,9 +29,14 @@ type Shipper struct {
 // published before the call.
 func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipment, bool, error) {
 	shipment := Shipment{FeedState: state}
-	shipment.CurrentAt = s.translateCurrentAt(state)
 	if state.Marks == s.sent.Marks {
 		shipment.Marks = nil
+	}
+	shipment.CurrentAt, shipment.SentAt = 0, 0
+	for _, sample := range state.ClockSamples {
+		if sample.Feed == s.Feed {
+			shipment.CurrentAt, shipment.SentAt = sample.translate(state.CurrentAt), sample.translate(state.SentAt)
+		}
 	}
 	if s.hasSent {
 		var err error
@@ -44,15 +49,6 @@ func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipm
 		s.sent, s.hasSent = state, true
 	}
 	return shipment, isNeeded, nil
-}
-
-func (s *Shipper) translateCurrentAt(state FeedState) Instant {
-	for _, sample := range state.ClockSamples {
-		if sample.Feed == s.Feed {
-			return sample.translate(state.CurrentAt)
-		}
-	}
-	return 0
 }
 
 // GetLimit returns the last sequence that a feed in mode may ship (C4).

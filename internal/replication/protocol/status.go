@@ -26,7 +26,7 @@ func (r *Replica) publish() {
 	}
 	state := FeedState{
 		Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors,
-		CurrentAt: r.freshness.currentAt, HasClock: true, ClockSamples: r.clockSamples,
+		CurrentAt: r.freshness.currentAt, SentAt: r.tickClock, HasClock: true, ClockSamples: r.clockSamples,
 	}
 	if l := r.leadership; l != nil {
 		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover

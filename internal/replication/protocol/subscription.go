@@ -76,6 +76,8 @@ type FeedState struct {
 	// CurrentAt is when the log up to Commit held the whole committed history
 	// (T7). A Shipper translates it from the parent's clock to its child's.
 	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
+	// SentAt is shortly before the shipment left. It is translated too.
+	SentAt Instant `cbor:"20,keyasint,omitempty"`
 	// HasClock is false from a build of format version 1, which lacks CurrentAt and Ack.Clock.
 	HasClock     bool          `cbor:"8,keyasint,omitempty"`
 	ClockSamples []ClockSample `cbor:"-"`

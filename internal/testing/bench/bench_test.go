@@ -77,7 +77,7 @@ func TestAttributeGaps(t *testing.T) {
 func TestMonitorCountsAcrossRestartsAndBlamesOnlyNeedlessReconnects(t *testing.T) {
 	m := &monitor{shards: []int{0}, observations: map[string]observation{}, failedAt: map[string]time.Time{}}
 	newNode := func(id string, role shard.Role, parent string, pid int, counters nodeapi.Counters) adminapi.NodeStatus {
-		return adminapi.NodeStatus{ID: id, Role: role, Parent: parent, PID: pid, Counters: counters}
+		return adminapi.NodeStatus{ID: id, Role: role, Parent: parent, PlannedParent: parent, PID: pid, Counters: counters}
 	}
 	observe := func(second int64, nodes ...adminapi.NodeStatus) {
 		m.observe(time.Unix(second, 0), adminapi.Status{Shards: []adminapi.ShardStatus{{Nodes: nodes}}})
