@@ -15,6 +15,7 @@ import (
 func TestRestoreFromEachFormatVersion(t *testing.T) {
 	for location, expectedHash := range map[string]string{
 		"testdata/version1": "e795268de39370a7721a77dcd9d70076",
+		"testdata/version2": "32d9ce594d54f8efbd8abd89cc84a55b",
 	} {
 		store, err := objectstore.Open(location)
 		require(t, err)
