@@ -32,8 +32,8 @@ const (
 type Conn struct {
 	id                          connectionID
 	localAddress, remoteAddress net.Addr
-	// send transmits one datagram, or loses it.
-	send    func([]byte)
+	// send transmits packets, or loses them.
+	send    func(batch)
 	hasWork wakeup.Signal
 	// writeMutex keeps the bytes of one Write contiguous.
 	writeMutex sync.Mutex
@@ -50,7 +50,7 @@ type Conn struct {
 	failure error
 }
 
-func newConn(id connectionID, localAddress, remoteAddress net.Addr, send func([]byte)) *Conn {
+func newConn(id connectionID, localAddress, remoteAddress net.Addr, send func(batch)) *Conn {
 	now := time.Now()
 	c := &Conn{id: id, localAddress: localAddress, remoteAddress: remoteAddress, send: send, hasWork: wakeup.New(), sender: newSender(now), heardAt: now}
 	c.readable.L, c.writable.L = &c.mutex, &c.mutex
@@ -60,16 +60,22 @@ func newConn(id connectionID, localAddress, remoteAddress net.Addr, send func([]
 // run sends packets until the connection ends.
 func (c *Conn) run() {
 	buffer := make([]byte, 0, maxPacketSize)
+	var pending batch
+	defer pending.flush(c.send)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		p, retryAt := c.nextPacket(time.Now())
 		if retryAt.IsZero() {
-			if c.send(p.encode(buffer)); p.kind == kindReset {
+			for buffer = p.encode(buffer); !pending.add(buffer); {
+				pending.flush(c.send)
+			}
+			if p.kind == kindReset {
 				return
 			}
 			continue
 		}
+		pending.flush(c.send)
 		timer.Reset(time.Until(retryAt))
 		select {
 		case <-timer.C:

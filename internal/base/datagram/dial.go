@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,10 +24,11 @@ const (
 func DialUDP(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	socket, err := dialer.DialContext(ctx, "udp", address)
-	if err == nil {
-		enlargeBuffers(socket.(*net.UDPConn))
+	if err != nil {
+		return nil, err
 	}
-	return socket, err
+	enlargeBuffers(socket.(*net.UDPConn))
+	return coalesceReads(socket.(*net.UDPConn)), nil
 }
 
 func enlargeBuffers(socket *net.UDPConn) {
@@ -49,9 +51,11 @@ func Connect(ctx context.Context, socket net.Conn) (*Conn, error) {
 			c.fail(err)
 		}
 	}
-	c = newConn(id, socket.LocalAddr(), socket.RemoteAddr(), func(data []byte) {
-		_, err := socket.Write(data)
-		handleError(err)
+	c = newConn(id, socket.LocalAddr(), socket.RemoteAddr(), func(b batch) {
+		for data := range slices.Chunk(b.contents, b.packetSize) {
+			_, err := socket.Write(data)
+			handleError(err)
+		}
 	})
 	c.isOpening = true
 	go func() {

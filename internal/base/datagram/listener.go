@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -98,7 +99,7 @@ func (l *Listener) isIssued(id connectionID, source netip.AddrPort) bool {
 
 func (l *Listener) startConnection(id connectionID, source path) *Conn {
 	source.control = bytes.Clone(source.control)
-	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source.remote), func(data []byte) { l.send(data, source) })
+	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source.remote), func(b batch) { l.sendBatch(b, source) })
 	l.connections[id] = c
 	l.accepted <- c
 	l.senders.Go(func() {
@@ -111,6 +112,14 @@ func (l *Listener) startConnection(id connectionID, source path) *Conn {
 		})
 	})
 	return c
+}
+
+func (l *Listener) sendBatch(b batch, destination path) {
+	if len(b.contents) == b.packetSize || sendSegmented(l.socket, b, destination) != nil {
+		for data := range slices.Chunk(b.contents, b.packetSize) {
+			l.send(data, destination)
+		}
+	}
 }
 
 // send treats an error as the loss of the packet.

@@ -2,6 +2,13 @@
 
 package datagram
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 func requestLocalAddresses(*net.UDPConn) {}
+
+func sendSegmented(*net.UDPConn, batch, path) error { return errors.ErrUnsupported }
+
+func coalesceReads(socket *net.UDPConn) net.Conn { return socket }
