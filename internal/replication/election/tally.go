@@ -106,15 +106,21 @@ func (t Tally) FindWinningLog() (Ballot, bool) {
 	return Ballot{}, false
 }
 
-// maxCheapCopy is the number of transactions that a candidate may lack without losing rank.
+// maxCheapCopy is the number of transactions that a voter copies in about a round trip.
 const maxCheapCopy = 2000
+
+// IsCloseTo reports whether a brief copy, and no truncation, makes b's log equal to best's.
+func (b Ballot) IsCloseTo(best Ballot) bool {
+	last := b.Log.History.Last()
+	return best.Log.History.Contains(last) && last.Sequence+maxCheapCopy >= best.Log.History.Last().Sequence
+}
 
 // RankCandidates returns the tally's nodes, the best successor first. Among
 // equally fit ones it follows order, which also selects the eligible nodes (E9).
 func (t Tally) RankCandidates(order []string) []string {
-	best := t.FindMostAdvanced().Log.History
+	best := t.FindMostAdvanced()
 	getCost := func(ballot Ballot) (cost int) {
-		if last := ballot.Log.History.Last(); !best.Contains(last) || last.Sequence+maxCheapCopy < best.Last().Sequence {
+		if !ballot.IsCloseTo(best) {
 			cost += 2
 		}
 		if ballot.IsRestarted {

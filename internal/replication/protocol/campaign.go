@@ -19,8 +19,6 @@ const (
 	// raise that up to maxCampaignTimeout, so that slow disks and links can finish.
 	campaignTimeout    = 150 * time.Millisecond
 	maxCampaignTimeout = 4 * time.Second
-	// memberVoteWait is the wait for a member that a rule other than Majority would otherwise drop.
-	memberVoteWait = 100 * time.Millisecond
 	// unverifiedVoteWait is the wait for more votes when only those of restarted voters win (F3).
 	unverifiedVoteWait = 200 * time.Millisecond
 )
@@ -144,42 +142,6 @@ func (e *elector) chooseLog() (election.Ballot, bool) {
 		e.requestLogComparison(&c.comparison, best, c.votes)
 	}
 	return best, c.comparison.IsAccepted(best)
-}
-
-// shouldAwaitMembers reports whether the epoch would start without members of
-// current whose votes may still be on the way.
-func (e *elector) shouldAwaitMembers(current durability.Configuration) bool {
-	c, wait := e.campaign, memberVoteWait
-	if current.Rule == durability.Majority {
-		if wait = rankDelay; current.IsSatisfied(c.votes.Includes) {
-			return false
-		}
-	}
-	return e.now < c.lackedVotesAt+wait && slices.ContainsFunc(current.AckSet, func(member durability.Member) bool {
-		return !c.votes.Includes(member) && (c.isSwitchover || member.ID != current.Primary)
-	})
-}
-
-// chooseConfiguration returns the one with which the epoch starts (E8). Under
-// Majority a silent member delays nothing, and a later election may need it.
-func (e *elector) chooseConfiguration() durability.Configuration {
-	votes := e.campaign.votes
-	// A voter that is fetching a snapshot cannot acknowledge.
-	able := votes.Filter(func(vote election.Ballot) bool { return vote.Penalty != election.PenaltyRebuilding })
-	members := able.Filter(func(vote election.Ballot) bool {
-		return vote.Member.ID == e.options.ID || slices.ContainsFunc(e.membership.Current.AckSet, vote.AnswersFor)
-	})
-	// newConfiguration keeps the first incarnation given for each ID.
-	kept := e.newConfiguration(e.options.ID, append(members.ListMembers(), e.membership.Current.AckSet...))
-	if kept.Rule == durability.Majority && kept.IsSatisfied(members.Includes) && e.isViable(kept) {
-		return kept
-	}
-	for _, selected := range []election.Tally{members, able} {
-		if configuration := e.newConfiguration(e.options.ID, selected.ListMembers()); e.isViable(configuration) {
-			return configuration
-		}
-	}
-	return e.newConfiguration(e.options.ID, votes.ListMembers())
 }
 
 func (e *elector) abandonCandidacy(reason string) {

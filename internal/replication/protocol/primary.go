@@ -39,7 +39,7 @@ type primaryState struct {
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
 func (e *elector) becomePrimary() {
 	previous, _ := e.membership.Current.FindMember(e.membership.Current.Primary)
-	next := e.membership.Change(e.state.PromisedEpoch, e.chooseConfiguration())
+	next := e.membership.Change(e.state.PromisedEpoch, e.chooseConfiguration(e.membership.Current))
 	e.primary, e.campaign = primaryState{previous: previous, isSwitchover: e.campaign.isSwitchover}, nil
 	e.startEpoch(frame.KindConfiguration, next.Encode(e.options.Identity))
 	e.expectFollowers(next.Current)

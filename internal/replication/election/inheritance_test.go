@@ -1,0 +1,99 @@
+package election
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+func newMark(incarnation string, epoch gtid.Epoch, sequence gtid.Sequence) shard.Mark {
+	return shard.Mark{Node: "a", Incarnation: incarnation, Reached: gtid.GTID{Epoch: epoch, Sequence: sequence}}
+}
+
+func TestCountDisproved(t *testing.T) {
+	self := durability.Member{ID: "a", Incarnation: "third"}
+	predecessors := []shard.Predecessor{
+		{Incarnation: "first", PromisedEpoch: 5, Last: gtid.GTID{Epoch: 5, Sequence: 50}},
+		{Incarnation: "second", PromisedEpoch: 7, Last: gtid.GTID{Epoch: 6, Sequence: 60}},
+	}
+	committed, otherNode := newMark("second", 6, 70), newMark("first", 9, 0)
+	committed.Committed, otherNode.Node = committed.Reached, "b"
+	testCases := []struct {
+		name     string
+		mark     shard.Mark
+		expected int
+	}{
+		{"last acknowledgement", newMark("first", 5, 50), 0},
+		{"lost acknowledgement", newMark("first", 5, 51), 1},
+		{"last vote", newMark("second", 7, 0), 0},
+		{"lost vote", newMark("second", 8, 0), 2},
+		{"discarded acknowledgement", newMark("second", 6, 70), 0},
+		{"lost committed acknowledgement", committed, 2},
+		{"present process", newMark("third", 9, 90), 0},
+		{"unknown earlier process", newMark("unknown", 4, 40), 0},
+		{"unknown later process", newMark("unknown", 6, 55), 1},
+		{"other node", otherNode, 0},
+	}
+	for _, testCase := range testCases {
+		if actual := CountDisproved(self, predecessors, shard.Marks{testCase.mark}); actual != testCase.expected {
+			t.Errorf("%s: CountDisproved = %d, expected %d", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestDroppedMarksCountAsUnknown(t *testing.T) {
+	predecessors := []shard.Predecessor{{Incarnation: "oldest", PromisedEpoch: 1}}
+	marks := shard.Marks{newMark("oldest", 2, 0)}
+	for epoch := gtid.Epoch(10); epoch < 10+shard.MaxMarksPerNode; epoch++ {
+		predecessors = append(predecessors, shard.Predecessor{Incarnation: fmt.Sprint(epoch), PromisedEpoch: epoch})
+		marks = marks.Merge(shard.Marks{newMark(fmt.Sprint(epoch), epoch, 0)})
+	}
+	if actual := CountDisproved(newMember("a"), predecessors, marks); actual != 1 {
+		t.Errorf("CountDisproved = %d, expected 1", actual)
+	}
+}
+
+func TestCrashLoopKeepsTheMember(t *testing.T) {
+	var predecessors []shard.Predecessor
+	for index := range 100 {
+		predecessors = AddPredecessor(predecessors, shard.Predecessor{Incarnation: fmt.Sprint(index)}, []durability.Member{newMember("a")})
+	}
+	if len(predecessors) != maxPredecessorCount || predecessors[0].Incarnation != "1" || predecessors[maxPredecessorCount-1].Incarnation != "99" {
+		t.Errorf("predecessors=%v, expected incarnation=1 and then the newest", predecessors)
+	}
+}
+
+func TestInquiryIsComplete(t *testing.T) {
+	peers := []shard.Peer{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "reader", Region: "distant"}}
+	testCases := []struct {
+		name             string
+		answered         []string
+		hasStoreAnswered bool
+		expectedWait     time.Duration
+	}{
+		{"everyone", []string{"b", "c", "reader"}, true, 0},
+		{"all but a member", []string{"b", "reader"}, true, shortWitnessWait},
+		{"all but the store", []string{"b", "c", "reader"}, false, storeWait},
+		{"all but a region", []string{"b", "c"}, true, witnessWait},
+		{"only the store", nil, true, witnessWait},
+		{"only the members", []string{"b", "c"}, false, witnessWait},
+		{"neither the store nor every member", []string{"b", "reader"}, false, time.Minute},
+	}
+	for _, testCase := range testCases {
+		inquiry := Inquiry{Self: peers[0], hasStoreAnswered: testCase.hasStoreAnswered}
+		for _, id := range testCase.answered {
+			inquiry.RecordAnswer(id)
+		}
+		var wait time.Duration
+		for wait < time.Minute && !inquiry.IsComplete(wait, peers, newMembership("a", "b", "c").ListMembers()) {
+			wait += 100 * time.Millisecond
+		}
+		if wait != testCase.expectedWait {
+			t.Errorf("%s: wait=%s, expected %s", testCase.name, wait, testCase.expectedWait)
+		}
+	}
+}
