@@ -9,7 +9,6 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
-	"example.com/cascade/internal/replication/snapshot"
 )
 
 // effects implements protocol.Effects. Its methods run under the instance's
@@ -40,27 +39,7 @@ func (e effects) TruncateLog(sequence gtid.Sequence) {
 }
 
 func (e effects) Rebuild(donors []string) {
-	i := e.i
-	listDonorURLs := func() (urls []string) {
-		for _, id := range donors {
-			if spec, found := i.view.Load().Nodes[id]; found {
-				urls = append(urls, i.Network.URL(spec.AdminAddress))
-			}
-		}
-		return urls
-	}
-	i.spawn(func(ctx context.Context) error {
-		client := i.Network.NewBulkHTTPClient(i.isInOtherRegion)
-		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
-			FS: i.FS, Directory: i.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs,
-			ClusterID: i.Cluster.ID, Shard: i.spec.Shard, Logger: i.Logger,
-		})
-		if err != nil {
-			return fmt.Errorf("fetch a snapshot: %w", err)
-		}
-		i.snapshotCount.Add(1)
-		return lifecycle.RestartWithSnapshot()
-	})
+	e.i.spawn(func(ctx context.Context) error { return e.i.rebuild(ctx, donors) })
 }
 
 func (e effects) CancelRebuild() { e.i.stop(lifecycle.RestartUnchanged("cancel the rebuild")) }

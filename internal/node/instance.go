@@ -117,7 +117,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		MaxTailBacklog:  maxTailBacklog,
 	})
 	i.executor = executor.New(executor.Options{
-		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
+		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, CheckSpace: i.checkSpace,
+		BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Routes: n.routes.Load,

@@ -14,10 +14,9 @@ import (
 // An expired key is known only by a digest of 128 bits: its hash, and a
 // fingerprint that is cryptographic, so that nobody can make another's key look
 // expired. A digest decodes to a write of digestKind whose Key is the fingerprint.
-const (
-	digestKind      writeset.Kind = 0xfe
-	fingerprintSize               = 8
-)
+const digestKind writeset.Kind = 0xfe
+
+const fingerprintSize = 8
 
 type fingerprint [fingerprintSize]byte
 

@@ -110,13 +110,13 @@ func TestFindHorizonNeverPassesAYoungRecord(t *testing.T) {
 	options, load, now := newPaymentOptions(vfs.NewMem()), newWorkload(0, 0), time.Now()
 	engine := openEngine(t, options)
 	// The second primary's clock is far ahead, and the fifth's far behind.
-	for index, ageHours := range []time.Duration{9, -1000, 7, 5, 1000, 3} {
+	for index, ageHours := range []int{9, -1000, 7, 5, 1000, 3} {
 		requireNoError(t, engine.Close())
 		engine = openEngine(t, options)
-		load.applyPayments(t, engine, 10*index, 10*index+10, now.Add(-ageHours*time.Hour))
+		load.applyPayments(t, engine, 10*index, 10*index+10, now.Add(-time.Duration(ageHours)*time.Hour))
 	}
-	for retentionHours, expected := range map[time.Duration]gtid.Sequence{10: 0, 8: 10, 6: 30, 4: 50, 2: 60} {
-		if actual, err := engine.FindHorizon(now.Add(-retentionHours * time.Hour)); actual != expected || err != nil {
+	for retentionHours, expected := range map[int]gtid.Sequence{10: 0, 8: 10, 6: 30, 4: 50, 2: 60} {
+		if actual, err := engine.FindHorizon(now.Add(-time.Duration(retentionHours) * time.Hour)); actual != expected || err != nil {
 			t.Errorf("FindHorizon(%d hours ago) = %d, %v; expected %d", retentionHours, actual, err, expected)
 		}
 	}
