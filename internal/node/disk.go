@@ -49,7 +49,10 @@ func (n *node) openDisk() (disk, error) {
 	}
 	budget := int64(n.Cluster.Settings.MemoryBudget)
 	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
-	engine, err := storage.Open(storage.Options{FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger})
+	engine, err := storage.Open(storage.Options{
+		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger,
+		GetAvailableSize: func() int64 { return int64(n.diskReport.get().AvailableBytes) },
+	})
 	if err != nil {
 		return disk{}, err
 	}

@@ -47,13 +47,13 @@ func (r *diskReport) update(edit func(*nodeapi.DiskStatus)) {
 
 func getReserveSize(diskSize uint64) uint64 { return min(diskSize/reserveShare, maxReserveSize) }
 
-// classifySpace counts unflushedSize, which storage has yet to write, as used.
+// classifySpace counts pendingSize, which storage has yet to write, as used.
 // Like df, it ignores the blocks that the file system keeps for others.
-func classifySpace(usage vfs.DiskUsage, unflushedSize uint64) nodeapi.SpaceState {
+func classifySpace(usage vfs.DiskUsage, pendingSize uint64) nodeapi.SpaceState {
 	switch size := usage.UsedBytes + usage.AvailBytes; {
-	case usage.AvailBytes <= unflushedSize+getReserveSize(size):
+	case usage.AvailBytes <= pendingSize+getReserveSize(size):
 		return nodeapi.SpaceFull
-	case usage.AvailBytes <= unflushedSize+size/lowSpaceShare:
+	case usage.AvailBytes <= pendingSize+size/lowSpaceShare:
 		return nodeapi.SpaceLow
 	}
 	return nodeapi.SpaceOK
@@ -66,7 +66,7 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("measure the space of data_directory=%s: %w", i.directory.Path, err)
 		}
-		space := classifySpace(usage, i.engine.UnflushedSize())
+		space := classifySpace(usage, i.engine.PendingSize())
 		i.isDiskFull.Store(space == nodeapi.SpaceFull)
 		i.diskReport.update(func(status *nodeapi.DiskStatus) {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes

@@ -45,16 +45,18 @@ func flipStoredBit(r *faulttest.Run, path string, percent int) {
 	r.Require(file.Close())
 }
 
-// expectSameIncarnations returns a function that fails the test if any of ids has lost its vote since.
+// expectSameIncarnations returns a function that fails the test if any of ids
+// has since started as a disk that does not count.
 func expectSameIncarnations(t *testing.T, r *faulttest.Run, ids ...string) func() {
-	incarnations := map[string]string{}
+	const message = "msg=new_incarnation"
+	counts := map[string]int{}
 	for _, id := range ids {
-		incarnations[id] = r.GetStatus(id).Durable.Incarnation
+		counts[id] = len(r.SearchLog(id, message))
 	}
 	return func() {
-		for id, expected := range incarnations {
-			if actual := r.GetStatus(id).Durable.Incarnation; actual != expected {
-				t.Errorf("node=%s has incarnation=%s, expected it to keep %s", id, actual, expected)
+		for id, count := range counts {
+			if lines := r.SearchLog(id, message); count == 0 || len(lines) > count {
+				t.Errorf("node=%s logged %q, expected it to keep its incarnation after the first %d", id, lines, count)
 			}
 		}
 	}

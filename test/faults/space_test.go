@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -54,6 +55,7 @@ func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string) smallDisk {
 	r.DestroyDisk(id)
 	r.Require(os.Symlink(disk, r.GetNode(id).DataDirectory))
 	r.Recover()
+	r.WaitUntil(id+" is current", func() bool { return r.GetStatus(id).State == shard.StateStreaming })
 	return smallDisk(disk)
 }
 

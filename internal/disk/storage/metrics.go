@@ -29,10 +29,10 @@ type Metrics struct {
 	RepairCount uint64
 }
 
-// UnflushedSize returns an upper bound on the bytes that the next flushes will write.
-func (e *Engine) UnflushedSize() uint64 {
+// PendingSize returns the disk space that the next flushes and one compaction may need.
+func (e *Engine) PendingSize() uint64 {
 	current := e.current.Load()
-	return uint64(current.active.memorySize + current.frozen.memorySize)
+	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.tree.maxNodeSize)
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.

@@ -24,7 +24,7 @@ func (e *Engine) runReclaims() error {
 	return e.repeatOnChange(func() (hasPacked bool, err error) {
 		disk := e.acquireDisk()
 		defer disk.release()
-		file, err := disk.chooseFileToPack(e.options.tuning.recordFileSize / minReclaimShare)
+		file, err := e.chooseFileToPack(disk)
 		if err == nil && file != nil {
 			if err = e.packFile(disk, file); err != nil {
 				err = fmt.Errorf("pack storage file=%s: %w", file.file.name, err)
@@ -37,12 +37,14 @@ func (e *Engine) runReclaims() error {
 	})
 }
 
-// chooseFileToPack returns the oldest file that is worth packing, or nil.
-func (d *diskState) chooseFileToPack(minSize int64) (*recordFile, error) {
+// chooseFileToPack returns the oldest file that is worth packing, and whose
+// copy takes at most half of the free space, or nil.
+func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
 	if !d.hasExpiry {
 		return nil, nil // The first release cannot read a packed file.
 	}
 	expiredAddress, err := d.findExpiredAddress()
+	minSize, availableSize := e.options.tuning.recordFileSize/minReclaimShare, e.options.GetAvailableSize()
 	var totalSize int64
 	for _, file := range d.recordFiles {
 		totalSize += file.getFileSize()
@@ -52,7 +54,9 @@ func (d *diskState) chooseFileToPack(minSize int64) (*recordFile, error) {
 		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize ||
 			expiredSize*expiredShare >= totalSize || expiredSize > 0 && expiredAddress >= file.Address+file.Size
 		freedSize, isLast := file.Garbage.Size+expiredSize, index == len(d.recordFiles)-1
-		if isDue && freedSize > 0 && (!isLast || freedSize > minSize) && file.file.getDamage() == nil {
+		// A fingerprint takes about a tenth of a typical record.
+		copySize := file.getFileSize() - file.Garbage.Size - expiredSize*9/10
+		if isDue && copySize <= availableSize/2 && freedSize > 0 && (!isLast || freedSize > minSize) && file.file.getDamage() == nil {
 			return &d.recordFiles[index], err
 		}
 	}

@@ -40,7 +40,7 @@ func waitUntilCompacted(t *testing.T, engine *Engine) {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
 	requireNoError(t, engine.waitUntil(func(current *view) bool {
-		file, err := current.disk.chooseFileToPack(engine.options.tuning.recordFileSize / minReclaimShare)
+		file, err := engine.chooseFileToPack(current.disk)
 		requireNoError(t, err)
 		return current.disk.tree.getMaxRunCount() < fanOut && current.disk.tree.deletionNode == nil && file == nil
 	}))

@@ -60,6 +60,8 @@ type Options struct {
 	// MemoryBudget bounds the engine's tables and caches, in bytes. Memory is
 	// allocated as the data grows.
 	MemoryBudget int64
+	// GetAvailableSize returns the free bytes of the disk. The default is no limit.
+	GetAvailableSize func() int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 
@@ -89,6 +91,9 @@ func (o Options) withDefaults() Options {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.MemoryBudget = cmp.Or(o.MemoryBudget, DefaultMemoryBudget)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.GetAvailableSize == nil {
+		o.GetAvailableSize = func() int64 { return math.MaxInt64 }
+	}
 	o.tuning = tuning{
 		// The cap bounds the log that a restart replays.
 		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(o.MemoryBudget/8, 256<<20))),

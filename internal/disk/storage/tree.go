@@ -49,6 +49,8 @@ type tree struct {
 	deletionNode *node
 	// debtSize is the size of the runs that are due for compaction.
 	debtSize int64
+	// maxNodeSize bounds what one compaction writes.
+	maxNodeSize int64
 }
 
 type node struct {
@@ -88,12 +90,13 @@ func (t *tree) measureNode(current *node, blockedNodes []hashPrefix) (entryCount
 			entryCount += t.measureNode(child, blockedNodes)
 		}
 	}
-	deletionCount := 0
+	deletionCount, size := 0, int64(0)
 	for _, member := range current.runs {
 		entryCount, deletionCount = entryCount+member.EntryCount, deletionCount+member.DeletionCount
-		if len(current.runs) >= fanOut {
-			t.debtSize += member.getFileSize()
-		}
+		size += member.getFileSize()
+	}
+	if t.maxNodeSize = max(t.maxNodeSize, size); len(current.runs) >= fanOut {
+		t.debtSize += size
 	}
 	current.hasManyDeletions = deletionCount*deletionShare > entryCount
 	if current.hasManyDeletions && !slices.Contains(blockedNodes, current.hashPrefix) {
