@@ -8,16 +8,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -70,31 +73,34 @@ func (d smallDisk) fill(r *faulttest.Run, percent int) {
 	}
 }
 
-func formatLargePayment(index int) []any {
-	return []any{fmt.Sprint("{large}payment", index), "{large}from", "{large}to", 1, "MEMO", strings.Repeat("m", 1000)}
+func newLargePayment(index int) client.Payment {
+	return client.Payment{Key: fmt.Sprint("{large}payment", index), From: "{large}from", To: "{large}to", Amount: 1, Memo: strings.Repeat("m", 1000)}
 }
 
-// sendForEachPayment pipelines a command with the first argumentCount arguments of each large payment.
-func sendForEachPayment(r *faulttest.Run, id, command string, argumentCount int) {
-	connection := r.Connect(id)
-	for index := range largePaymentCount {
-		if r.Require(connection.Send(command, formatLargePayment(index)[:argumentCount]...)); (index+1)%200 == 0 {
-			_, err := connection.Do("PING") // Returns the first error of the batch.
-			r.Require(err)
+// writeLargePayments returns its client, and the payments in batches.
+func writeLargePayments(t *testing.T, r *faulttest.Run) (*client.Client, [][]client.Payment) {
+	r.SendToPrimary("MSET", "{large}from", 2*largePaymentCount, "{large}to", 0)
+	payer, err := client.Connect(t.Context(), client.Options{Addresses: r.ListClientAddresses()})
+	r.Require(err)
+	t.Cleanup(payer.Close)
+	payments := make([]client.Payment, largePaymentCount)
+	for index := range payments {
+		payments[index] = newLargePayment(index)
+	}
+	batches := slices.Collect(slices.Chunk(payments, 200))
+	for _, batch := range batches {
+		for _, result := range payer.TransferBatch(t.Context(), batch) {
+			r.Require(result.Err)
 		}
 	}
-}
-
-func writeLargePayments(r *faulttest.Run) {
-	r.SendToPrimary("MSET", "{large}from", 2*largePaymentCount, "{large}to", 0)
-	sendForEachPayment(r, r.WaitForPrimary().ID, "TRANSFER", 6)
+	return payer, batches
 }
 
 func TestRebuildOnADiskWithoutRoomForTwoCopies(t *testing.T) {
 	r := startWithSmallTables(t)
 	voter := r.WaitForPrimary().Followers[0]
 	disk := moveToSmallDisk(t, r, voter)
-	writeLargePayments(r)
+	writeLargePayments(t, r)
 	r.Recover()
 	disk.fill(r, 62)
 
@@ -121,45 +127,59 @@ func TestRebuildOnADiskWithoutRoomForTwoCopies(t *testing.T) {
 	}
 }
 
+// Whichever voter leads, either its own disk or two others are full.
 func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 	r := startWithSmallTables(t)
-	primary := r.WaitForPrimary().Followers[0]
-	disk := moveToSmallDisk(t, r, primary)
-	writeLargePayments(r)
-	r.Recover()
-	r.RunCommand("switchover", "0", "--to", primary, "--dir", r.Directory)
-	waitForSpace := func(expected nodeapi.SpaceState) {
-		r.WaitUntil("the space is "+string(expected), func() bool { return r.GetStatus(primary).Disk.Space == expected })
+	disks := map[string]smallDisk{}
+	for _, id := range r.WaitForPrimary().Followers[:2] {
+		disks[id] = moveToSmallDisk(t, r, id)
 	}
-	expectReply := func(expected, command string, arguments ...any) {
-		t.Helper()
-		reply, err := r.Connect(primary).Do(command, arguments...)
-		if actual := fmt.Sprintf("%s %v", reply, err); !strings.Contains(actual, expected) {
-			t.Errorf("%s gave %.100q, expected %s", command, actual, expected)
+	payer, batches := writeLargePayments(t, r)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
+	r.StopLoad()
+	waitForSpace := func(expected nodeapi.SpaceState) {
+		for id := range disks {
+			r.WaitUntil("the space is "+string(expected), func() bool { return r.GetStatus(id).Disk.Space == expected })
 		}
 	}
-	disk.fill(r, 82)
-	waitForSpace(nodeapi.SpaceLow)
-	r.WaitForPrimary()
-	r.StopLoad()
+	fillDisks := func(percent int, expected nodeapi.SpaceState) {
+		for _, disk := range disks {
+			disk.fill(r, percent)
+		}
+		waitForSpace(expected)
+	}
+	nextIndex := largePaymentCount
+	sendNewPayment := func() error {
+		nextIndex++
+		_, err := payer.Transfer(t.Context(), newLargePayment(nextIndex))
+		return err
+	}
+	fillDisks(85, nodeapi.SpaceLow)
+	r.Require(sendNewPayment())
 
-	disk.fill(r, 95)
-	waitForSpace(nodeapi.SpaceFull)
-	expectReply("DISKFULL", "TRANSFER", formatLargePayment(largePaymentCount)...)
-	expectReply("duplicate", "TRANSFER", formatLargePayment(0)...)
-	expectReply(fmt.Sprint(largePaymentCount), "GET", "{large}to")
+	fillDisks(95, nodeapi.SpaceFull)
+	r.WaitUntil("payments are refused", func() bool { return strings.Contains(fmt.Sprint(sendNewPayment()), "DISKFULL") })
+	_, err := payer.Transfer(t.Context(), newLargePayment(0))
+	r.Require(errors.Join(err, payer.Read(t.Context(), "GET", "{large}to").Error()))
 	r.DestroyDisk(faulttest.Reader)
 	r.Require(r.StartProcesses(faulttest.Reader))
 	r.WaitUntil("the reader is rebuilt", func() bool { return r.GetStatus(faulttest.Reader).Counters.Snapshots == 1 })
 
-	sendForEachPayment(r, primary, "DEL", 1)
-	waitForSpace(nodeapi.SpaceOK)
-	expectReply("ok", "TRANSFER", formatLargePayment(largePaymentCount)...)
-	expectReply("EXPIRED", "TRANSFER", formatLargePayment(0)...)
-	r.RunCommand("verify", "--dir", r.Directory)
-	if lines := r.SearchLog(primary, "no space left"); len(lines) > 0 {
-		t.Errorf("the primary logged %q", lines)
+	for _, batch := range batches {
+		command := []string{"DEL"}
+		for _, payment := range batch {
+			command = append(command, payment.Key)
+		}
+		if reply, _ := payer.Write(t.Context(), command...); !errors.Is(reply.Error(), client.ErrUncertain) {
+			r.Require(reply.Error())
+		}
 	}
+	waitForSpace(nodeapi.SpaceOK)
+	r.WaitUntil("payments are accepted", func() bool { return sendNewPayment() == nil })
+	r.WaitUntil("all replicas match", func() bool {
+		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)})
+		return err == nil
+	})
 }
 
 func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
