@@ -197,11 +197,11 @@ func (p *pipeline) loadOverlay() *overlay {
 		}
 	}
 	payloads, err := p.replicator.ReadPayloads(floor, p.last, p.limits.uncommittedSize)
-	if err != nil && applied < p.last {
-		return nil
+	if err != nil && applied == p.last {
+		return newOverlay(applied)
 	}
 	if err != nil {
-		return newOverlay(applied)
+		return nil
 	}
 	loaded := newOverlay(floor)
 	for _, payload := range payloads {

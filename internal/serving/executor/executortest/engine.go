@@ -47,6 +47,13 @@ func (e *Engine) Apply(last gtid.GTID, payload []byte) {
 			next.keys[key] = value
 		case writeset.ExpireRecord:
 			next.keys[key] = writeset.ExpiredValue
+		case writeset.AdvanceHorizon:
+			horizon, _ := writes.Horizon() // An invalid one expires nothing.
+			for key, value := range next.keys {
+				if writeset.DecodeRecordSequence([]byte(value)) <= horizon {
+					next.keys[key] = writeset.ExpiredValue
+				}
+			}
 		case writeset.Delete:
 			delete(next.keys, key)
 		case writeset.PutElement:
