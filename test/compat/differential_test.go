@@ -35,6 +35,7 @@ func TestInterpreterMatchesValkey(t *testing.T) {
 	connectToValkey := startValkey(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		store := commandtest.NewStore()
+		store.IsPrecomputing = seed%2 == 0
 		compareWithValkey(t, seed, connectToValkey, func(_ *testing.T, version resp.Version) executeFunc {
 			return (&commandtest.Connection{Store: store, Version: version}).Execute
 		})

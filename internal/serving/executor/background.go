@@ -59,7 +59,7 @@ func (b *backgroundRequest) stop() {
 		b.cancel()
 	}
 	if b.result != nil {
-		<-b.result
+		b.err = <-b.result
 	}
 	*b = backgroundRequest{generation: b.generation}
 }

@@ -80,11 +80,12 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	}
 	store.predicted = c.call.ListElementKeys(func(keyIndex int) []byte { return store.Keys[string(c.call.Keys()[keyIndex])] })
 	var err error
-	if store.IsPrecomputing {
+	switch {
+	case store.IsPrecomputing:
 		err = store.executePrecomputed(&c.call, &reply)
-	} else if c.call.RequiresPrimary() {
+	case c.call.RequiresPrimary():
 		err = store.interpreter.Execute(&c.call, nil, store, &reply)
-	} else {
+	default:
 		err = command.ExecuteRead(&c.call, store, &reply)
 	}
 	if store.Writes.Size() > 0 {
@@ -271,6 +272,7 @@ func (s *Store) Delete(key []byte) {
 // PutElement implements command.Transaction.
 func (s *Store) PutElement(key, value []byte) {
 	s.Writes.PutElement(key, value)
+	saveEntry(s, s.tombstones, string(key))
 	delete(s.tombstones, string(key))
 	s.put(s.Elements, key, value)
 }
@@ -278,6 +280,7 @@ func (s *Store) PutElement(key, value []byte) {
 // DeleteElement implements command.Transaction.
 func (s *Store) DeleteElement(key []byte) {
 	s.Writes.DeleteElement(key)
+	saveEntry(s, s.tombstones, string(key))
 	s.tombstones[string(key)] = true
 	saveEntry(s, s.Elements, string(key))
 	delete(s.Elements, string(key))
