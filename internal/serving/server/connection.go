@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -43,7 +42,7 @@ func newConnection(ctx context.Context, server *Server, socket net.Conn) *connec
 	c := &connection{server: server, socket: socket}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.quota.initialize(server.memory)
-	c.output.initialize(socket, c.quota.account, server.clock)
+	c.output.initialize(server, socket, c.quota.account, c.abort)
 	c.input = input{socket: socket}
 	c.session = session{server: server, socket: socket, account: c.quota.account, replies: &c.replies}
 	c.session.reset()
@@ -64,8 +63,6 @@ func (c *connection) run() {
 		_ = c.socket.SetWriteDeadline(writeDeadline)
 	})
 	defer stop()
-	var writer sync.WaitGroup
-	writer.Go(func() { c.output.writeReplies(c.abort) })
 
 	err := c.readRequests()
 	if protocolErr, ok := errors.AsType[*resp.ProtocolError](err); ok {
@@ -75,8 +72,7 @@ func (c *connection) run() {
 	c.pipeline.close()
 	c.session.reset()
 	c.releaseInput()
-	c.output.close()
-	writer.Wait()
+	c.output.waitUntilIdle()
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.input.discard()
 	}

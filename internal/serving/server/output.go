@@ -35,11 +35,14 @@ func (o *output) newExchange(stream *executor.Stream, version resp.Version) *exc
 	x, ok := exchangePool.Get().(*exchange)
 	if !ok {
 		x = new(exchange)
-		x.OnComplete = func() { x.output.completeExchange(x) }
+		x.OnComplete = func() { x.output.dispatcher.dispatch(x) }
 	}
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = o, stream, o.account, version
 	return x
 }
+
+// run implements task.
+func (x *exchange) run() { x.output.completeExchange(x) }
 
 func (x *exchange) recycle() {
 	x.Memory.Resize(0)
@@ -55,31 +58,34 @@ func recycleChunk(chunk []byte) []byte {
 	return chunk[:0]
 }
 
-// output puts a connection's replies in order. The reader goroutine and the
-// executor add to it, and the writer goroutine takes from it.
+// output puts a connection's replies in order, and writes them. It has no goroutine
+// of its own: whichever task finds replies ready and nobody writing becomes the writer.
 type output struct {
-	socket  io.Writer
-	account *memorybudget.Account
-	clock   clock
+	socket     io.Writer
+	account    *memorybudget.Account
+	clock      clock
+	dispatcher *dispatcher
+	// abort is called if a write fails. hasFailed belongs to the writer.
+	abort     func()
+	hasFailed bool
 	// writingSince is when the current write began, on clock, or 0.
 	writingSince atomic.Int64
 
 	mutex sync.Mutex
-	// The writer waits for hasChunks, and the reader for hasShrunk.
-	hasChunks, hasShrunk sync.Cond
+	// The reader goroutine waits for hasShrunk.
+	hasShrunk sync.Cond
 	// head to tail are the exchanges whose replies are not yet in chunks.
 	head, tail                *exchange
 	pendingSize, overlayCount int
-	// chunks are ready to be written, and spareChunk is a buffer for the next one.
-	chunks     [][]byte
-	spareChunk []byte
-	// isClosed means that no more requests come.
-	isClosed bool
+	// chunks are ready to be written. spareChunks and spareChunk are for reuse.
+	chunks, spareChunks [][]byte
+	spareChunk          []byte
+	hasWriter           bool
 }
 
-func (o *output) initialize(socket io.Writer, account *memorybudget.Account, clock clock) {
-	o.socket, o.account, o.clock = socket, account, clock
-	o.hasChunks.L, o.hasShrunk.L = &o.mutex, &o.mutex
+func (o *output) initialize(server *Server, socket io.Writer, account *memorybudget.Account, abort func()) {
+	o.socket, o.account, o.clock, o.dispatcher, o.abort = socket, account, server.clock, server.dispatcher, abort
+	o.hasShrunk.L = &o.mutex
 }
 
 // addExchange reserves the position of x's replies. Call it before submitting x.
@@ -109,14 +115,18 @@ func (o *output) addReplies(replies []byte) []byte {
 		o.tail.trailer = append(o.tail.trailer, replies...)
 		return recycleChunk(replies)
 	}
-	o.hasChunks.Signal()
+	if !o.hasWriter {
+		o.hasWriter = true
+		o.dispatcher.dispatch(o)
+	}
 	return o.appendChunk(replies)
 }
 
-// completeExchange moves the replies that are now in order to chunks.
+// completeExchange writes the replies that are now in order.
 func (o *output) completeExchange(completed *exchange) {
 	completed.queue.addPending(-completed.submittedSize)
 	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	completed.isComplete = true
 	for o.head != nil && o.head.isComplete {
 		x := o.head
@@ -132,9 +142,10 @@ func (o *output) completeExchange(completed *exchange) {
 		x.trailer = o.appendChunk(x.trailer)
 		x.recycle()
 	}
-	o.mutex.Unlock()
-	o.hasChunks.Signal()
 	o.hasShrunk.Signal()
+	if !o.hasWriter {
+		o.writeChunksLocked()
+	}
 }
 
 // appendChunk makes replies ready to be written, and returns an empty buffer for reuse.
@@ -156,21 +167,42 @@ func (o *output) appendChunk(replies []byte) []byte {
 	return recycleChunk(replies)
 }
 
-// takeChunks recycles written, waits for more chunks and returns them. It returns
-// none once the connection is closed and every exchange is complete.
-func (o *output) takeChunks(written [][]byte) [][]byte {
+// run implements task.
+func (o *output) run() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(written) > 0 {
-		o.spareChunk = recycleChunk(written[len(written)-1])
-		clear(written)
+	o.writeChunksLocked()
+}
+
+// writeChunksLocked is the writer until no chunk is left. It unlocks the mutex while it writes.
+func (o *output) writeChunksLocked() {
+	for o.hasWriter = true; len(o.chunks) > 0; {
+		ready := o.chunks
+		o.chunks = o.spareChunks
+		o.mutex.Unlock()
+		spareChunk := recycleChunk(ready[len(ready)-1])
+		o.writeToSocket(ready)
+		o.mutex.Lock()
+		o.spareChunks, o.spareChunk = ready[:0], spareChunk
 	}
-	for len(o.chunks) == 0 && (!o.isClosed || o.head != nil) {
-		o.hasChunks.Wait()
+	o.hasWriter = false
+	o.hasShrunk.Signal()
+}
+
+// writeToSocket releases the memory of chunks even after a failure.
+func (o *output) writeToSocket(chunks [][]byte) {
+	o.writingSince.Store(int64(o.clock.getUptime()))
+	for index, chunk := range chunks {
+		if !o.hasFailed {
+			if _, err := o.socket.Write(chunk); err != nil {
+				o.hasFailed = true
+				o.abort()
+			}
+		}
+		o.account.Add(-len(chunk))
+		chunks[index] = nil
 	}
-	ready := o.chunks
-	o.chunks = written[:0]
-	return ready
+	o.writingSince.Store(0)
 }
 
 func (o *output) hasPending() bool {
@@ -196,30 +228,11 @@ func (o *output) waitForPendingSize(size int) {
 	}
 }
 
-func (o *output) close() {
+// waitUntilIdle blocks until every request is answered and every reply is written or dropped.
+func (o *output) waitUntilIdle() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.isClosed = true
-	o.hasChunks.Signal()
-}
-
-// writeReplies is the writer goroutine. After a failed write it calls onFailure,
-// and goes on releasing memory.
-func (o *output) writeReplies(onFailure func()) {
-	var err error
-	for chunks := o.takeChunks(nil); len(chunks) > 0; chunks = o.takeChunks(chunks) {
-		o.writingSince.Store(int64(o.clock.getUptime()))
-		for index, chunk := range chunks {
-			if err == nil {
-				if _, err = o.socket.Write(chunk); err != nil {
-					onFailure()
-				}
-			}
-			o.account.Add(-len(chunk))
-			if index < len(chunks)-1 {
-				chunks[index] = nil
-			}
-		}
-		o.writingSince.Store(0)
+	for o.head != nil || o.hasWriter {
+		o.hasShrunk.Wait()
 	}
 }

@@ -1,9 +1,9 @@
 // Package server speaks the Redis Cluster protocol to the clients of one node.
 //
-// Each connection has two goroutines. The reader parses requests, answers those
-// that need no primary, and submits the others to the executor in groups. The
-// writer sends the replies in the order of the requests. Neither waits for the
-// other, so a client may pipeline as deeply as the memory budget allows.
+// Each connection has a reader goroutine, which parses requests, answers those that
+// need no primary, and submits the others to the executor in groups. The dispatcher
+// sends the replies in the order of the requests. Neither waits for the other, so a
+// client may pipeline as deeply as the memory budget allows.
 package server
 
 import (
@@ -77,6 +77,7 @@ type Server struct {
 	topology    *topology
 	memory      *memoryPool
 	scheduler   *scheduler
+	dispatcher  *dispatcher
 	connections registry
 }
 
@@ -100,6 +101,7 @@ func New(options Options) *Server {
 		clock:       clock{time.Now()},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
+		dispatcher:  new(dispatcher),
 		connections: registry{members: make(map[*connection]struct{})},
 	}
 	s.connections.limit.Store(int64(options.MaxConnections))
