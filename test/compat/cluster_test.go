@@ -94,7 +94,7 @@ func TestGatewayOnSecureCluster(t *testing.T) {
 	}
 
 	output, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "gateway", "--listen", ":0", "--address", listSeeds(cluster)[0]).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), "expected a loopback") {
+	if err == nil || !strings.Contains(string(output), "needs --cert-file") {
 		t.Errorf("gateway on all interfaces: error=%v output=%q, expected a refusal", err, output)
 	}
 }
