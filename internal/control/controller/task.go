@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// firstCheckDelay lets a node act on a change. A poll that arrives with it costs another round trip.
+	firstCheckDelay = 15 * time.Millisecond
 	// A stage is checked at intervals that grow from the first to the second.
 	minCheckInterval = 4 * time.Millisecond
 	maxCheckInterval = 250 * time.Millisecond
@@ -128,6 +130,7 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 		return err
 	}
 	t.phase = phaseChecking
+	wakeup.Sleep(ctx, firstCheckDelay)
 	hasSwitched := false
 	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 		progress, err := stage.Check(shard)

@@ -38,9 +38,9 @@ type interval struct {
 	lagMs      float64
 	// increase holds the growth of each counter, and the RSS at the end.
 	increase nodeapi.Counters
-	// keptLiveParent is true if the node has the same parent at both ends,
-	// is not being re-parented, and neither of the two has failed lately.
-	keptLiveParent bool
+	// hadLiveParent is true if the node had no reason to open a stream: it started
+	// under the parent that is still planned, and neither of the two has failed lately.
+	hadLiveParent bool
 }
 
 func (i interval) getSeconds() float64 {
@@ -126,10 +126,10 @@ func (m *monitor) observeNode(now time.Time, shard int, node adminapi.NodeStatus
 		before = nodeapi.Counters{} // The process has restarted.
 	}
 	hasFailed := func(id string) bool { return now.Sub(m.failedAt[id]) < postFailoverWindow }
-	isMoving := node.PlannedParent != previous.PlannedParent || node.PlannedParent != node.Parent && !hasFailed(node.PlannedParent)
+	wasOnPlan := previous.Parent == previous.PlannedParent && previous.Parent == node.PlannedParent
 	m.intervals = append(m.intervals, interval{
 		start: previous.time, end: now, shard: shard, role: node.Role, lagMs: node.LagMs,
-		keptLiveParent: node.Parent == previous.Parent && !isMoving && !hasFailed(node.Parent) && !hasFailed(node.ID),
+		hadLiveParent: wasOnPlan && !hasFailed(previous.Parent) && !hasFailed(node.ID),
 		increase: nodeapi.Counters{
 			Snapshots:   after.Snapshots - before.Snapshots,
 			StreamOpens: after.StreamOpens - before.StreamOpens,
@@ -181,7 +181,7 @@ func (m *monitor) describeAftermath(event *Event) {
 				peakRate = max(peakRate, rate)
 			}
 		case shard.RoleRelay, shard.RoleReader:
-			if isAftermath && interval.keptLiveParent && interval.increase.StreamOpens > 0 {
+			if isAftermath && interval.hadLiveParent && interval.increase.StreamOpens > 0 {
 				event.ReconnectCount++
 			}
 		}
