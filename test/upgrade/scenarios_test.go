@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,8 @@ import (
 )
 
 const versionConflict = "runs version=" + releaseVersion + ", which supports format_version=1 but not format_version=2"
+
+var peerRefusalPattern = regexp.MustCompile(`refused peer connection.*Version:2.*Version:1`)
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c := startReleaseCluster(t)
@@ -115,8 +118,7 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 	expected := "node=" + nodeID + " " + versionConflict
 	c.waitForShard(func(status adminapi.ShardStatus) bool {
 		node, _ := status.FindNode(nodeID)
-		primary, _ := c.GetProcess(status.Primary)
-		return strings.Contains(strings.Join(status.Warnings, "\n"), expected) && strings.Contains(primary.ReadLogTail(100), expected) &&
+		return strings.Contains(strings.Join(status.Warnings, "\n"), expected) && peerRefusalPattern.MatchString(process.ReadLogTail(100)) &&
 			node.GTIDSet.Last().Sequence == 0 && !slices.Contains(status.AckSet, nodeID)
 	})
 	t.Log(c.runCommand(c.current, "status"))
