@@ -43,3 +43,10 @@ The first idea for an unknown fork point was to truncate to the proven common pr
 start without one committing, and the node may then still be needed as a holder. It now truncates to its commit
 sequence, and only for a leader that has committed in its epoch. Declaring it errant would also be safe, but would cost
 a snapshot and a critical alert for each primary that returns after a day.
+
+## What the upgrade test showed
+
+With eight nodes and three controllers on one busy machine, a rolling restart took 7 to 8 s and no payment failed.
+
+The test first expected a refused old node in the primary's log. Once voters elected by themselves, that node could no
+longer read the shard record, so it never dialed. The conflict is then in its own log and in status.
