@@ -15,7 +15,7 @@ const maxBodySize = 4 << 10
 // endpoint returns the value to send as JSON.
 type endpoint func(request *http.Request) (any, error)
 
-func newHandler(l *ledger) http.Handler {
+func newHandler(l *ledger, declines *declineCounter) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("PUT /accounts/{book}/{name}", endpoint(func(request *http.Request) (any, error) {
 		var body struct{ Balance int64 }
@@ -34,6 +34,9 @@ func newHandler(l *ledger) http.Handler {
 	}))
 	mux.Handle("GET /accounts/{book}/{name}/balance", newReadEndpoint(l.getBalance))
 	mux.Handle("GET /accounts/{book}/{name}/statement", newReadEndpoint(l.getStatement))
+	mux.Handle("GET /accounts/{book}/{name}/declines", endpoint(func(request *http.Request) (any, error) {
+		return declines.getCount(parseAccount(request)), nil
+	}))
 	return http.MaxBytesHandler(mux, maxBodySize)
 }
 

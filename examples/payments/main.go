@@ -37,7 +37,11 @@ func main() {
 			}
 		}
 	}()
+	declines := newDeclineCounter()
+	for shard := range cascade.ShardCount() {
+		go func() { log.Fatal(declines.followShard(ctx, cascade, shard)) }()
+	}
 	log.Printf("serving address=%s", *listenAddress)
-	server := &http.Server{Addr: *listenAddress, Handler: newHandler(l), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Addr: *listenAddress, Handler: newHandler(l, declines), ReadTimeout: 10 * time.Second}
 	log.Fatal(server.ListenAndServe())
 }

@@ -46,7 +46,7 @@ func (d *crashingDatabase) Write(ctx context.Context, command ...string) (client
 type service struct{ http.Handler }
 
 func newService(database database) service {
-	return service{newHandler(&ledger{database: database, books: books})}
+	return service{newHandler(&ledger{database: database, books: books}, newDeclineCounter())}
 }
 
 func (s service) send(t *testing.T, method, path, body string, expectedStatus int) string {
@@ -99,7 +99,22 @@ func TestPaymentsService(t *testing.T) {
 	if cascade.ShardIndex(books[0]) == cascade.ShardIndex(books[1]) {
 		t.Fatalf("books=%v are on one shard", books)
 	}
-	api := newService(cascade)
+	declines, feedErrors := newDeclineCounter(), make(chan error, 1)
+	go func() { feedErrors <- declines.followShard(t.Context(), cascade, cascade.ShardIndex("eu")) }()
+	api := service{newHandler(&ledger{database: cascade, books: books}, declines)}
+
+	t.Run("a decline reaches the fraud check through the change feed", func(t *testing.T) {
+		api.sendPayment(t, payment{"d1", api.openAccount(t, "eu", "dan"), api.openAccount(t, "eu", "fay"), 101}, http.StatusPaymentRequired)
+		for timeout := time.After(time.Minute); api.send(t, http.MethodGet, "/accounts/eu/dan/declines", "", http.StatusOK) != "1"; {
+			select {
+			case err := <-feedErrors:
+				t.Fatal(err)
+			case <-timeout:
+				t.Fatal("the decline was not counted")
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+	})
 
 	t.Run("a repeated payment is applied once and can be read at once", func(t *testing.T) {
 		ann, bob, eve := api.openAccount(t, "eu", "ann"), api.openAccount(t, "eu", "bob"), api.openAccount(t, "us", "eve")

@@ -56,6 +56,7 @@ func NewRootCommand() *cobra.Command {
 	addGroup(root, "Operate:",
 		newStatusCommand(),
 		newEventsCommand(),
+		newChangesCommand(),
 		newVerifyCommand(),
 		newReparentCommand(),
 		newSwitchoverCommand(),

@@ -121,7 +121,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
 	})
 	i.server = server.New(server.Options{
-		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Routes: n.routes.Load,
+		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
 		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,

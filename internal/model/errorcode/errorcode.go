@@ -13,6 +13,7 @@ type Code string
 
 // docs/commands.md describes each code.
 const (
+	BadToken      Code = "BADTOKEN"
 	ClusterDown   Code = "CLUSTERDOWN"
 	Conflict      Code = "CONFLICT"
 	CrossSlot     Code = "CROSSSLOT"
@@ -32,6 +33,7 @@ const (
 	NoProtocol    Code = "NOPROTO"
 	OutOfMemory   Code = "OOM"
 	Overflow      Code = "OVERFLOW"
+	Purged        Code = "PURGED"
 	Stale         Code = "STALE"
 	TryAgain      Code = "TRYAGAIN"
 	Uncertain     Code = "UNCERTAIN"
@@ -57,6 +59,7 @@ const (
 )
 
 var outcomes = map[Code]Outcome{
+	BadToken: OutcomeRejected, Purged: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
 	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected,
 

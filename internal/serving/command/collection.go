@@ -48,7 +48,7 @@ type collection struct {
 	storedCount int64
 	isModified  bool
 
-	bounds, storedBounds scoreBounds
+	bounds scoreBounds
 	// isFirstRemoved and isLastRemoved mark the bounds that saveCollection must narrow.
 	isFirstRemoved, isLastRemoved bool
 }
@@ -72,7 +72,7 @@ func openCollection(key []byte, value storedValue, kind valueKind) (*collection,
 	if bounds := value.payload[collectionHeaderSize:]; kind == kindSortedSet {
 		c.bounds = scoreBounds{bound(bounds), bound(bounds[boundSize:])}
 	}
-	c.storedCount, c.storedBounds = c.count, c.bounds
+	c.storedCount = c.count
 	return c, nil
 }
 
@@ -135,10 +135,7 @@ func (e *execution) saveCollection(c *collection) error {
 	if err := e.narrowBounds(c); err != nil {
 		return err
 	}
-	if c.count == c.storedCount && c.bounds == c.storedBounds {
-		e.markModified(c.key)
-		return nil
-	}
+	// Even an unchanged header is written: only it tells the change feed the members' key.
 	header := binary.BigEndian.AppendUint64(append(e.startValue(c.kind), c.id[:]...), uint64(c.count))
 	if c.kind == kindSortedSet {
 		header = append(append(header, c.bounds.first[:]...), c.bounds.last[:]...)

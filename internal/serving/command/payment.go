@@ -95,22 +95,27 @@ func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) 
 	if err != nil {
 		return nil, err
 	}
-	input := decoder{remaining: record.terms}
-	amount := input.readUvarint()
-	from := input.readAccount(paymentKey)
-	to := input.readAccount(paymentKey)
+	terms, err := decodePaymentTerms(record.terms, paymentKey)
 	fields := []Field{
-		{"from", from},
-		{"to", to},
-		{"amount", strconv.AppendUint(nil, amount, 10)},
-		{"memo", slices.Clone(input.remaining)},
+		{"from", terms.from},
+		{"to", terms.to},
+		{"amount", strconv.AppendInt(nil, terms.amount, 10)},
+		{"memo", slices.Clone(terms.memo)},
 		{"status", []byte(record.status.String())},
 		{"gtid", []byte(record.gtid.String())},
 	}
 	if record.hasTime {
 		fields = append(fields, Field{"time", strconv.AppendInt(nil, record.timeMs, 10)})
 	}
-	return fields, input.err
+	return fields, err
+}
+
+// decodePaymentTerms returns terms whose memo refers to encoded.
+func decodePaymentTerms(encoded, paymentKey []byte) (paymentTerms, error) {
+	input := decoder{remaining: encoded}
+	terms := paymentTerms{amount: int64(input.readUvarint()), from: input.readAccount(paymentKey), to: input.readAccount(paymentKey)}
+	terms.memo = input.remaining
+	return terms, input.err
 }
 
 var errMalformedRecord = errors.New("decode stored record: a field is truncated or out of range")

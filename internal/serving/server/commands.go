@@ -20,6 +20,7 @@ type localCommand struct {
 
 var localCommands = []localCommand{
 	{name: "auth", arity: -2, run: bindSession((*session).runAuth), isAllowedBeforeAuthentication: true},
+	{name: "cascade.changes", arity: -2, run: runChanges},
 	{name: "cascade.route", arity: 2, run: runRoute},
 	{name: "cascade.waitprimary", arity: 3, run: runWaitPrimary},
 	{name: "client", arity: -2, run: bindSession((*session).runClient)},

@@ -17,6 +17,7 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
@@ -41,6 +42,8 @@ type Options struct {
 	Shard     int
 	Executor  *executor.Executor
 	Engine    executor.Engine
+	// Log holds the transactions of the change feed.
+	Log *wal.Log
 	// Routes returns the current routes, or nil until they are known.
 	Routes func() *metadata.Routes
 	// VerifyRoutes is called when a client is told of another shard's primary. It

@@ -33,6 +33,8 @@ const (
 	PromiseIdempotence Promise = "idempotence"
 	// PromiseTransaction says that a transaction is atomic, and aborts if a watched key changed.
 	PromiseTransaction Promise = "transaction"
+	// PromiseFeed says that the change feed has exactly the committed transactions, in order.
+	PromiseFeed Promise = "feed"
 )
 
 // Limits holds the bounds on time that Check enforces. Zero turns one off.
@@ -70,6 +72,8 @@ type Report struct {
 	CommittedCount        int `json:"committed_payments"`
 	UnknownCommittedCount int `json:"unknown_committed_payments"`
 	UnknownDiscardedCount int `json:"unknown_discarded_payments"`
+	// FeedChangeCount counts the transactions that all consumers of the change feed received.
+	FeedChangeCount int `json:"feed_changes"`
 	// LongestGaps holds the longest times without an acknowledged write, longest first.
 	LongestGaps        []Interval    `json:"longest_gaps"`
 	LongestReparentGap time.Duration `json:"longest_reparent_gap_ns"`
@@ -96,6 +100,7 @@ func Check(record *Record, limits Limits) *Report {
 	c.checkEpochs()
 	c.checkOrder()
 	c.checkRegisters()
+	c.checkFeeds()
 	c.checkGaps()
 	return c.Report
 }
@@ -164,6 +169,7 @@ func (r *Report) String() string {
 		countOutcome(OutcomeOK, KindReplicaRead), countOutcome(OutcomeOK, KindTokenRead), countOutcome(OutcomeRefused, KindTokenRead))
 	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
 		countOutcome(OutcomeAborted, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
+	fmt.Fprintf(&text, "  change feed: %d transactions received\n", r.FeedChangeCount)
 	fmt.Fprintf(&text, "  primaries by epoch: %s\n  longest write gaps:", strings.TrimPrefix(fmt.Sprint(r.Primaries), "map"))
 	for _, gap := range r.LongestGaps {
 		fmt.Fprintf(&text, " %v (at %.1fs)", gap.Duration().Round(time.Millisecond), gap.Start.Seconds())

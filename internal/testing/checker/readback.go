@@ -52,6 +52,7 @@ func (r *Recorder) readFromEveryNode(ctx context.Context, timeout time.Duration)
 			}
 		})
 	}
+	r.finishFeeds(ctx)
 	group.Wait()
 	for index, node := range r.options.Nodes {
 		if !isVerified[index] {

@@ -7,7 +7,8 @@
 // the load ends it reads back every payment that it ever sent. Their GTIDs give
 // the committed history, and a replay of that gives the balances after every
 // prefix. Check then finds, for each reply, the prefix that explains it. The
-// registers are checked by porcupine, without trusting any GTID.
+// registers are checked by porcupine, without trusting any GTID. What each node
+// serves as the change feed must be exactly that history.
 package checker
 
 import (
@@ -176,6 +177,7 @@ type Record struct {
 	Operations    []Operation `json:"operations"`
 	Payments      []Payment   `json:"payments"`
 	FinalBalances Balances    `json:"final_balances"`
+	Feeds         []FeedRun   `json:"feeds,omitempty"`
 	// UnverifiedNodes did not serve the last acknowledged write after the load.
 	UnverifiedNodes []string `json:"unverified_nodes,omitempty"`
 }

@@ -57,6 +57,7 @@ type Recorder struct {
 	workload        *workload
 	stopClients     context.CancelFunc
 	clients         sync.WaitGroup
+	consumers       []*consumer
 	connectionCount atomic.Int64
 
 	mutex  sync.Mutex
@@ -85,6 +86,10 @@ func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	ctx, r.stopClients = context.WithCancel(context.WithoutCancel(ctx))
 	for _, client := range r.newClients() {
 		r.clients.Go(func() { client.run(ctx) })
+	}
+	r.consumers = r.newConsumers()
+	for _, consumer := range r.consumers {
+		r.clients.Go(func() { consumer.run(ctx, maxSequence) })
 	}
 	return r, nil
 }

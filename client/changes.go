@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/segmentio/encoding/json"
+)
+
+// ChangeOptions selects a part of a shard's change feed.
+type ChangeOptions struct {
+	// After is the last transaction that the caller has. If it is nil, the feed
+	// starts at the oldest transaction that the primary retains.
+	After *Token
+	// Follow waits for new transactions. Otherwise the feed ends once it has all
+	// that were committed when it started.
+	Follow bool
+}
+
+// Change is a committed transaction.
+type Change struct {
+	// Token resumes the feed after this transaction.
+	Token Token
+	// Time is the primary's clock. It may step back; tokens give the order.
+	Time     time.Time
+	Payments []PaymentChange
+	Writes   []WriteChange
+}
+
+// PaymentChange is a payment that was executed or declined.
+type PaymentChange struct {
+	Key    string `json:"key"`
+	From   string `json:"from"`
+	To     string `json:"to"`
+	Amount int64  `json:"amount"`
+	Memo   string `json:"memo"`
+	// Status is "ok", or "insufficient" if no money moved.
+	Status string `json:"status"`
+}
+
+// WriteChange is one effect of a transaction, such as a payment's new balance.
+type WriteChange struct {
+	// Operation is "set", "del", "hset", "hdel", "zadd", "zrem", or another one
+	// of docs/change-feed.md.
+	Operation string `json:"op"`
+	Key       string `json:"key"`
+	// Member is a hash's field or a sorted set's member.
+	Member string `json:"member"`
+	// Value is the new value or score.
+	Value string `json:"value"`
+}
+
+// Changes yields the committed transactions of a shard in order, without a gap
+// or a repeat. It reads from a replica, as ReadAfter does, and moves to another
+// one when that fails. An error ends the feed: ErrPurged if the replicas no
+// longer have the next transaction, ErrForeignToken if options.After is not in
+// the shard's history, or the last failure once RetryTimeout has passed.
+func (c *Client) Changes(ctx context.Context, shard int, options ChangeOptions) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		for lines, err := range c.ChangeLines(ctx, shard, options) {
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			for _, line := range lines {
+				if change, err := parseChange(line); !yield(change, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// encodedChange is a line of the feed. Of a string and its base64 form, at most one is set.
+type encodedChange struct {
+	Token    string    `json:"token"`
+	Time     time.Time `json:"time"`
+	Payments []struct {
+		PaymentChange
+		KeyBytes  []byte `json:"key_base64"`
+		FromBytes []byte `json:"from_base64"`
+		ToBytes   []byte `json:"to_base64"`
+		MemoBytes []byte `json:"memo_base64"`
+	} `json:"payments"`
+	Writes []struct {
+		WriteChange
+		KeyBytes    []byte `json:"key_base64"`
+		MemberBytes []byte `json:"member_base64"`
+		ValueBytes  []byte `json:"value_base64"`
+	} `json:"writes"`
+}
+
+func parseChange(line string) (change Change, err error) {
+	var encoded encodedChange
+	if err := json.Unmarshal([]byte(line), &encoded); err != nil {
+		return Change{}, fmt.Errorf("parse change: %w", err)
+	}
+	change = Change{Time: encoded.Time, Payments: make([]PaymentChange, len(encoded.Payments)), Writes: make([]WriteChange, len(encoded.Writes))}
+	for index, p := range encoded.Payments {
+		change.Payments[index] = PaymentChange{
+			p.Key + string(p.KeyBytes), p.From + string(p.FromBytes), p.To + string(p.ToBytes), p.Amount, p.Memo + string(p.MemoBytes), p.Status,
+		}
+	}
+	for index, w := range encoded.Writes {
+		change.Writes[index] = WriteChange{w.Operation, w.Key + string(w.KeyBytes), w.Member + string(w.MemberBytes), w.Value + string(w.ValueBytes)}
+	}
+	change.Token, err = ParseToken(encoded.Token)
+	return change, err
+}

@@ -1,0 +1,227 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/errorcode"
+)
+
+const (
+	// feedBlockMs is how long a replica holds a request while there is no new transaction.
+	feedBlockMs    = 500
+	feedRetryDelay = 20 * time.Millisecond
+	// feedScale gives a feed's connection a read buffer of 64 KiB.
+	feedScale = 12
+)
+
+var (
+	// ErrPurged means that a change feed's next transaction has left the
+	// replicas' logs, so the feed cannot continue without a gap.
+	ErrPurged = errors.New("the changes are no longer retained")
+	// ErrForeignToken means that a token is from another shard or history.
+	ErrForeignToken = errors.New("token is refused")
+)
+
+// ChangeLines is Changes for a caller that forwards the feed: it yields batches
+// of JSON objects, one for each transaction, without decoding them.
+func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptions) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		if shard < 0 || shard >= len(c.shards) {
+			yield(nil, fmt.Errorf("read changes of shard=%d: the cluster has shard_count=%d", shard, len(c.shards)))
+			return
+		}
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })()
+		// The next batch is fetched while the caller handles this one.
+		batches := make(chan []string)
+		var err error
+		go func() {
+			defer close(batches)
+			err = (&feed{shard: c.shards[shard], ChangeOptions: options}).run(ctx, batches)
+		}()
+		for lines := range batches {
+			if !yield(lines, nil) {
+				return
+			}
+		}
+		if err != nil {
+			yield(nil, fmt.Errorf("read changes of shard=%d: %w", shard, cmp.Or(context.Cause(ctx), err)))
+		}
+	}
+}
+
+// feed reads one shard's changes. After is its position.
+type feed struct {
+	ChangeOptions
+	shard *shard
+	// address is the replica that answered last.
+	address string
+	// connection is the feed's own, because BLOCK would delay other requests on it.
+	connection *connection
+}
+
+// changeBatch is a reply to CASCADE.CHANGES.
+type changeBatch struct {
+	next, committed Token
+	lines           []string
+}
+
+func (f *feed) run(ctx context.Context, batches chan<- []string) error {
+	if f.After != nil && f.After.Shard != f.shard.index {
+		return fmt.Errorf("%w: token=%s is from another shard", ErrForeignToken, f.After)
+	}
+	if err := f.shard.waitForMembers(ctx); err != nil {
+		return err
+	}
+	defer f.disconnect()
+	isAtOldest := f.After == nil
+	start, err := f.findStart(ctx)
+	if err != nil {
+		return err
+	}
+	for f.After, f.address = &start.next, ""; f.Follow || f.After.Sequence < start.committed.Sequence; {
+		batch, err := f.fetch(ctx, "BLOCK", strconv.Itoa(feedBlockMs))
+		if errors.Is(err, ErrPurged) && isAtOldest {
+			// The oldest segment went before it was read, and nothing is owed yet.
+			f.After, f.address = nil, f.shard.route.Load().getAddress()
+			batch, err = f.fetch(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		if f.After, isAtOldest = &batch.next, false; len(batch.lines) > 0 {
+			select {
+			case batches <- batch.lines:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// findStart asks the primary where the feed starts and ends, or any replica if that fails.
+func (f *feed) findStart(ctx context.Context) (changeBatch, error) {
+	start, err := f.request(ctx, f.shard.route.Load().getAddress(), "COUNT", "0")
+	if getErrorCode(err) == errorcode.Stale && f.confirmPrimary(ctx) {
+		if start, err = f.request(ctx, f.shard.route.Load().getAddress(), "COUNT", "0"); getErrorCode(err) == errorcode.Stale {
+			return changeBatch{}, fmt.Errorf("%w by the primary: %w", ErrForeignToken, err)
+		}
+	}
+	if err != nil {
+		return f.fetch(ctx, "COUNT", "0")
+	}
+	return start, nil
+}
+
+// confirmPrimary makes a linearizable read, after which the known primary has
+// every transaction that was committed before the call.
+func (f *feed) confirmPrimary(ctx context.Context) bool {
+	client := f.shard.client
+	for index := 0; ; index++ {
+		if key := strconv.Itoa(index); client.ShardIndex(key) == f.shard.index {
+			return client.Read(ctx, "EXISTS", key).Error() == nil
+		}
+	}
+}
+
+// fetch repeats a request on one replica after another.
+func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, error) {
+	retryTimeout := f.shard.client.options.RetryTimeout
+	failures := map[string]error{}
+	for startedAt := time.Now(); ; f.address = "" {
+		if f.address == "" {
+			f.address = f.shard.chooseReplica().address
+		}
+		batch, err := f.request(ctx, f.address, arguments...)
+		switch code := getErrorCode(err); {
+		case err == nil, code == errorcode.NoAuth, code == errorcode.NoPermission:
+			return batch, err
+		case code == errorcode.BadToken:
+			return batch, fmt.Errorf("%w: %w", ErrForeignToken, err)
+		}
+		failures[f.address] = err
+		f.shard.recordFailure(f.address)
+		f.shard.requestRefresh()
+		if err := f.checkRetained(failures); err != nil {
+			return changeBatch{}, err
+		}
+		if time.Since(startedAt) > retryTimeout || !wakeup.Sleep(ctx, feedRetryDelay) {
+			return changeBatch{}, fmt.Errorf("no replica answered within RetryTimeout=%s; address=%s: %w", retryTimeout, f.address, err)
+		}
+	}
+}
+
+// checkRetained returns ErrPurged once every member has failed, most of them
+// because they have purged the next transaction.
+func (f *feed) checkRetained(failures map[string]error) error {
+	f.shard.mutex.Lock()
+	memberCount := len(f.shard.members)
+	f.shard.mutex.Unlock()
+	var refusals []error
+	for _, err := range failures {
+		if getErrorCode(err) == errorcode.Purged {
+			refusals = append(refusals, err)
+		}
+	}
+	if len(failures) < memberCount || 2*len(refusals) <= memberCount {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrPurged, refusals[0])
+}
+
+func (f *feed) request(ctx context.Context, address string, arguments ...string) (batch changeBatch, err error) {
+	if address == "" {
+		return changeBatch{}, errors.New("no primary is known")
+	}
+	client, command := f.shard.client, []string{"CASCADE.CHANGES", strconv.Itoa(f.shard.index)}
+	if f.After != nil {
+		command = append(command, "AFTER", f.After.String())
+	}
+	ctx, cancel := context.WithTimeout(ctx, client.options.ResponseTimeout+feedBlockMs*time.Millisecond)
+	defer cancel()
+	fields, err := parseArray(f.connect(address).send(ctx, append(command, arguments...))[0], 3)
+	if err != nil {
+		return changeBatch{}, err
+	}
+	for index, token := range []*Token{&batch.next, &batch.committed} {
+		text, _ := fields[index].ToString() // ParseToken refuses an empty string.
+		if *token, err = ParseToken(text); err != nil {
+			return changeBatch{}, err
+		}
+	}
+	batch.lines, err = fields[2].AsStrSlice()
+	return batch, err
+}
+
+func (f *feed) connect(address string) *connection {
+	if f.connection == nil || f.connection.address != address {
+		f.disconnect()
+		f.connection = f.shard.client.openConnection(address, feedScale)
+	}
+	return f.connection
+}
+
+func (f *feed) disconnect() {
+	if f.connection != nil {
+		f.connection.close()
+	}
+}
+
+// getErrorCode returns "" unless err is a node's error reply.
+func getErrorCode(err error) errorcode.Code {
+	if reply, isReply := errors.AsType[*valkey.ValkeyError](err); isReply {
+		return errorcode.Parse(reply.Error())
+	}
+	return ""
+}

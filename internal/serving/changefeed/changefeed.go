@@ -1,0 +1,154 @@
+// Package changefeed reads committed transactions from a replica's log as JSON.
+//
+// Consumers pull one batch at a time, and a token is their whole state. A node
+// keeps nothing between two requests, so a slow consumer holds no memory and no
+// log, and any replica can continue where another one stopped.
+package changefeed
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// readSize is the size of the frames that are read from the log at once.
+const readSize = 256 << 10
+
+var (
+	// ErrPurged means that this replica no longer has the transactions after a token.
+	ErrPurged = errors.New("is older than the retained log")
+	// ErrForeignToken means that the shard's history excludes a token.
+	ErrForeignToken = errors.New("is not in this shard's history")
+	// ErrBehind means that this replica does not know a token to be committed.
+	ErrBehind = errors.New("is ahead of this replica")
+)
+
+// Request selects a batch.
+type Request struct {
+	Shard int
+	// After is the last transaction to skip, or nil to start at the oldest one retained.
+	After *gtid.GTID
+	// MaxCount bounds the transactions. The last one may exceed MaxSize, in bytes.
+	MaxCount, MaxSize int
+}
+
+// Batch is a run of transactions without a gap.
+type Batch struct {
+	// Last is the After of the next request. Frames without transactions advance it too.
+	Last gtid.GTID
+	// Committed is the end of the history, as far as this replica knows.
+	Committed gtid.GTID
+	Count     int
+	// Lines holds one JSON object for each transaction, each followed by a newline.
+	Lines []byte
+}
+
+// Read returns the transactions that request selects from log, up to the
+// committed sequence commit.
+func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
+	history := log.History().Prefix(commit)
+	r := reader{request: request, batch: Batch{Committed: history.Last()}}
+	if request.After != nil {
+		r.batch.Last = *request.After
+	}
+	err := r.checkStart(history)
+	if err == nil {
+		err = r.readLog(log)
+	}
+	token := gtid.Token{Shard: request.Shard, GTID: r.batch.Last}
+	switch {
+	case errors.Is(err, wal.ErrPurged):
+		return Batch{}, fmt.Errorf("token=%s %w, which starts after sequence=%d on this replica", token, ErrPurged, log.Base())
+	case err != nil:
+		return Batch{}, fmt.Errorf("token=%s %w; committed_gtid=%s", token, err, r.batch.Committed)
+	}
+	return r.batch, nil
+}
+
+type reader struct {
+	request Request
+	batch   Batch
+	encoder encoder
+	writes  []writeset.Write
+}
+
+func (r *reader) checkStart(history gtid.Set) error {
+	after, committed := r.batch.Last, r.batch.Committed
+	if after.Sequence > committed.Sequence && after.Epoch >= committed.Epoch {
+		return ErrBehind
+	}
+	if !history.MayContain(after) {
+		return ErrForeignToken
+	}
+	return nil
+}
+
+func (r *reader) readLog(log *wal.Log) error {
+	start := r.batch.Last.Sequence
+	if r.request.After == nil {
+		start = log.Base()
+	}
+	cursor, err := log.NewCursorNear(start)
+	if err != nil {
+		return fmt.Errorf("cannot be located: %w", err)
+	}
+	defer cursor.Close()
+	if boundary := cursor.Position().GTID; r.request.After == nil {
+		r.batch.Last = boundary
+	} else if boundary.Sequence == start && boundary != r.batch.Last {
+		return ErrForeignToken // The history may hold an old epoch only in a summary.
+	}
+	for !r.isFull() {
+		frames, err := cursor.Next(r.batch.Committed.Sequence, readSize)
+		if err != nil {
+			return fmt.Errorf("has no readable successor: %w", err)
+		}
+		if len(frames) == 0 {
+			break
+		}
+		for ; len(frames) > 0 && !r.isFull(); frames = frames[1:] {
+			if err := r.addFrame(frames[0]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) isFull() bool {
+	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize
+}
+
+// addFrame adds the frame's transactions after Last until the batch is full.
+func (r *reader) addFrame(f frame.Frame) (err error) {
+	if f.Kind() != frame.KindTransactions {
+		r.batch.Last = f.Position().GTID
+		return nil
+	}
+	token := gtid.Token{Shard: r.request.Shard, GTID: gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}}
+	if token.Sequence <= r.batch.Last.Sequence && token.Epoch != r.batch.Last.Epoch {
+		return ErrForeignToken
+	}
+	r.encoder.setTime(f.Time())
+	writes := writeset.NewIterator(f.Payload())
+	for err == nil && !r.isFull() && writes.Next() {
+		if writes.Kind != writeset.EndTransaction {
+			r.writes = append(r.writes, writes.Write)
+			continue
+		}
+		if token.Sequence > r.batch.Last.Sequence {
+			r.batch.Lines, err = r.encoder.appendLine(r.batch.Lines, token, r.writes)
+			r.batch.Last, r.batch.Count = token.GTID, r.batch.Count+1
+		}
+		r.writes = r.writes[:0]
+		token.Sequence++
+	}
+	if err := errors.Join(err, writes.Err()); err != nil {
+		return fmt.Errorf("is at a frame that cannot be decoded: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package command
+
+import (
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/writeset"
+)
+
+// ChangeOperation names a write in the change feed.
+type ChangeOperation string
+
+// docs/change-feed.md describes each operation.
+const (
+	ChangeSet            ChangeOperation = "set"
+	ChangeDelete         ChangeOperation = "del"
+	ChangeHashSet        ChangeOperation = "hset"
+	ChangeHashDelete     ChangeOperation = "hdel"
+	ChangeSortedAdd      ChangeOperation = "zadd"
+	ChangeSortedRemove   ChangeOperation = "zrem"
+	ChangeExpirePayments ChangeOperation = "expire_payments"
+	// ChangeUnknownKey is a member that the first release overwrote without logging its key.
+	ChangeUnknownKey ChangeOperation = "set_member"
+)
+
+// PaymentChange is the outcome of one TRANSFER.
+type PaymentChange struct {
+	Key, From, To, Memo []byte
+	Amount              int64
+	Status              string
+}
+
+// WriteChange is one effect of a transaction on what clients can read.
+type WriteChange struct {
+	Operation ChangeOperation
+	Key       []byte
+	// Member, the field of a hash or member of a sorted set, and Value are nil
+	// if the operation has none.
+	Member, Value []byte
+}
+
+// Changes is a transaction's write set in the terms of the commands.
+type Changes struct {
+	Payments []PaymentChange
+	Writes   []WriteChange
+	// collections holds the headers that the transaction writes, by id.
+	collections map[[collectionIDSize]byte]*collection
+}
+
+// Decode replaces c with the effects of writes, to whose bytes it then refers.
+func (c *Changes) Decode(writes []writeset.Write) (err error) {
+	c.Payments, c.Writes, c.collections = c.Payments[:0], c.Writes[:0], nil
+	for _, write := range writes {
+		switch write.Kind {
+		case writeset.Put, writeset.PutRecord:
+			err = c.addValue(write.Key, write.Value)
+		case writeset.Delete, writeset.ExpireRecord:
+			c.Writes = append(c.Writes, WriteChange{Operation: ChangeDelete, Key: write.Key})
+		case writeset.AdvanceHorizon:
+			c.Writes = append(c.Writes, WriteChange{Operation: ChangeExpirePayments, Value: write.Key})
+		case writeset.PutElement, writeset.DeleteElement:
+			c.addElement(write, writes)
+		case writeset.DeleteElementRange, writeset.EndTransaction: // The write of its key implies a collection's end.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Changes) addValue(key, encoded []byte) error {
+	value, err := decodeValue(encoded)
+	if value.kind == kindString {
+		c.Writes = append(c.Writes, WriteChange{Operation: ChangeSet, Key: key, Value: value.payload})
+	}
+	if value.kind != kindPayment {
+		return err
+	}
+	record, err := decodePaymentRecord(value)
+	if err != nil {
+		return err
+	}
+	terms, err := decodePaymentTerms(record.terms, key)
+	c.Payments = append(c.Payments, PaymentChange{key, terms.from, terms.to, terms.memo, terms.amount, record.status.String()})
+	return err
+}
+
+// addElement skips the elements that clients cannot read: the index by score,
+// and the records of IDEMPOTENT.
+func (c *Changes) addElement(write writeset.Write, transaction []writeset.Write) {
+	const memberOffset = indexPrefixSize + memberHashSize
+	if len(write.Key) < memberOffset || write.Key[0] != prefixCollection || write.Key[indexPrefixSize-1] != indexByMember {
+		return
+	}
+	if c.collections == nil {
+		c.collections = mapCollections(transaction)
+	}
+	owner, isPut := c.collections[[collectionIDSize]byte(write.Key[1:])], write.Kind == writeset.PutElement
+	change := WriteChange{Member: write.Key[memberOffset:]}
+	switch {
+	case owner == nil && !isPut:
+		return // The transaction deletes the key too.
+	case owner == nil:
+		change.Operation, change.Value = ChangeUnknownKey, write.Value
+	case owner.kind == kindHash && isPut:
+		change.Operation, change.Key, change.Value = ChangeHashSet, owner.key, write.Value
+	case owner.kind == kindHash:
+		change.Operation, change.Key = ChangeHashDelete, owner.key
+	case isPut:
+		change.Operation, change.Key, change.Value = ChangeSortedAdd, owner.key, resp.AppendDouble(nil, decodeScore(write.Value))
+	default:
+		change.Operation, change.Key = ChangeSortedRemove, owner.key
+	}
+	c.Writes = append(c.Writes, change)
+}
+
+func mapCollections(writes []writeset.Write) map[[collectionIDSize]byte]*collection {
+	collections := map[[collectionIDSize]byte]*collection{}
+	for _, write := range writes {
+		if write.Kind != writeset.Put {
+			continue
+		}
+		if value, err := decodeValue(write.Value); err == nil && value.kind.isCollection() {
+			if header, err := openCollection(write.Key, value, value.kind); err == nil {
+				collections[header.id] = header
+			}
+		}
+	}
+	return collections
+}

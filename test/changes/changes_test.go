@@ -1,0 +1,157 @@
+// Package changes_test reads the change feed of clusters of real processes.
+package changes_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os/exec"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gomodule/redigo/redis"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+const fromKey, toKey = "{bank}:from", "{bank}:to"
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fixture is a cluster with two accounts, which opened is the token of.
+type fixture struct {
+	*devcluster.Cluster
+	t      testing.TB
+	client *client.Client
+	opened client.Token
+}
+
+func startFixture(t testing.TB, options devcluster.Options) *fixture {
+	options.HasNoDelay = true
+	f := &fixture{Cluster: devtest.Start(t, options), t: t}
+	clientOptions := client.Options{Addresses: f.ListClientAddresses(), TLS: f.NewClientTLS(), Region: "east"}
+	if options.IsSecure {
+		clientOptions.Username, clientOptions.Password = config.DefaultUser, f.ReadPassword(config.DefaultUser)
+	}
+	var err error
+	f.client, err = client.Connect(t.Context(), clientOptions)
+	requireNoError(t, err)
+	t.Cleanup(f.client.Close)
+	f.opened = f.write("MSETNX", fromKey, "1000000000", toKey, "0")
+	return f
+}
+
+func (f *fixture) write(command ...string) client.Token {
+	reply, token := f.client.Write(f.t.Context(), command...)
+	requireNoError(f.t, reply.Error())
+	return token
+}
+
+// sendPayments sends the payments with indexes in [first, end), and returns their tokens.
+func (f *fixture) sendPayments(first, end int, memo string) (tokens []client.Token) {
+	var payments []client.Payment
+	for index := first; index < end; index++ {
+		payments = append(payments, client.Payment{Key: fmt.Sprintf("{bank}:payment:%016x", index), From: fromKey, To: toKey, Amount: 1, Memo: memo})
+	}
+	for _, result := range f.client.TransferBatch(f.t.Context(), payments) {
+		requireNoError(f.t, result.Err)
+		tokens = append(tokens, result.Token)
+	}
+	return tokens
+}
+
+func (f *fixture) readChanges(after *client.Token) (changes []client.Change, err error) {
+	for change, err := range f.client.Changes(f.t.Context(), 0, client.ChangeOptions{After: after}) {
+		if err != nil {
+			return changes, err
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+func (f *fixture) newCommand(arguments ...string) *exec.Cmd {
+	return exec.CommandContext(f.t.Context(), devtest.BuildBinary(f.t), append([]string{"changes", "0", "--dir", f.Directory}, arguments...)...)
+}
+
+func TestFeedDescribesEachWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	testCases := [][2]string{
+		{"SET s \xff\"", "set s  \xff\""},
+		{"HSET h a 1 b 2", "hset h a 1, hset h b 2"},
+		{"HSET h a <\n>", "hset h a <\n>"},
+		{"HDEL h a", "hdel h a "},
+		{"HDEL h b", "del h  "},
+		{"ZADD z 1.5 m 2 n", "zadd z m 1.5, zadd z n 2"},
+		{"ZREM z m", "zrem z m "},
+		{"DEL z", "del z  "},
+	}
+	after := f.opened
+	for _, testCase := range testCases {
+		token := f.write(strings.Split(testCase[0], " ")...)
+		changes, err := f.readChanges(&after)
+		if err != nil || len(changes) != 1 || changes[0].Token != token || time.Since(changes[0].Time).Abs() > time.Hour {
+			t.Fatalf("%q with token=%s gave changes=%+v, %v", testCase[0], token, changes, err)
+		}
+		var writes []string
+		for _, write := range changes[0].Writes {
+			writes = append(writes, strings.Join([]string{write.Operation, write.Key, write.Member, write.Value}, " "))
+		}
+		if after = token; strings.Join(writes, ", ") != testCase[1] {
+			t.Errorf("%q gave writes=%q, expected %q", testCase[0], writes, testCase[1])
+		}
+	}
+}
+
+func TestPaymentsAndTokensWithAccounts(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{IsSecure: true})
+	paid := f.sendPayments(0, 1, "café \"1\"")[0]
+	declined := client.Payment{Key: "{bank}:\xfe", From: toKey, To: fromKey, Amount: 5, Memo: "\x00\xff"}
+	if _, err := f.client.Transfer(t.Context(), declined); !errors.Is(err, client.ErrInsufficientFunds) {
+		t.Fatalf("Transfer returned %v, expected a decline", err)
+	}
+	changes, err := f.readChanges(&paid)
+	expected := []client.PaymentChange{{Key: declined.Key, From: toKey, To: fromKey, Amount: 5, Memo: declined.Memo, Status: "insufficient"}}
+	if err != nil || len(changes) != 1 || !reflect.DeepEqual(changes[0].Payments, expected) || len(changes[0].Writes) > 0 {
+		t.Fatalf("the decline gave changes=%+v, %v", changes, err)
+	}
+
+	output, err := f.newCommand().Output()
+	requireNoError(t, err)
+	lines := strings.Split(string(output), "\n")
+	if len(lines) != 4 || !strings.HasPrefix(lines[1], `{"token":"`+paid.String()+`","time":"20`) || !strings.HasSuffix(lines[1],
+		`"payments":[{"key":"{bank}:payment:0000000000000000","from":"{bank}:from","to":"{bank}:to","amount":1,"memo":"café \"1\"","status":"ok"}],`+
+			`"writes":[{"op":"set","key":"{bank}:from","value":"999999999"},{"op":"set","key":"{bank}:to","value":"1"}]}`) {
+		t.Errorf("cascade changes printed:\n%s", output)
+	}
+
+	otherEpoch, future, laterEpoch, otherShard := paid, paid, paid, paid
+	otherEpoch.Epoch++
+	future.Sequence += 1000
+	laterEpoch.Epoch, laterEpoch.Sequence = paid.Epoch+1<<50, future.Sequence
+	otherShard.Shard++
+	for _, token := range []client.Token{otherEpoch, future, laterEpoch, otherShard} {
+		if output, err := f.newCommand("--after", token.String()).CombinedOutput(); err == nil || !bytes.Contains(output, []byte(client.ErrForeignToken.Error())) {
+			t.Errorf("--after %s gave %v: %s", token, err, output)
+		}
+	}
+
+	anonymous, err := redis.Dial("tcp", f.ListClientAddresses()[0], redis.DialUseTLS(true), redis.DialTLSConfig(f.NewClientTLS()))
+	requireNoError(t, err)
+	defer anonymous.Close()
+	if _, err := anonymous.Do("CASCADE.CHANGES", 0); err == nil || !strings.HasPrefix(err.Error(), "NOAUTH") {
+		t.Errorf("CASCADE.CHANGES without an account returned %v", err)
+	}
+}
