@@ -2,16 +2,22 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 )
 
-const authenticationTimeout = 30 * time.Second
+const (
+	authenticationTimeout = 30 * time.Second
+	// handshakeTurnDuration covers the computation of a handshake, but not the wait for a distant client.
+	handshakeTurnDuration = 2 * time.Millisecond
+)
 
 var errAborted = errors.New("connection aborted")
 
@@ -85,6 +91,9 @@ func (c *connection) readRequests() error {
 	reader := resp.NewReader(c)
 	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)
 	defer authenticationTimer.Stop()
+	if err := c.shakeHands(); err != nil {
+		return err
+	}
 	for isTimerSet := true; !c.session.isQuitting; {
 		if c.session.isAuthenticated() && isTimerSet {
 			authenticationTimer.Stop()
@@ -103,6 +112,19 @@ func (c *connection) readRequests() error {
 		}
 	}
 	return nil
+}
+
+// shakeHands completes the TLS handshake, if there is one, in a turn.
+func (c *connection) shakeHands() error {
+	session, isTLS := c.socket.(*tls.Conn)
+	if !isTLS {
+		return nil
+	}
+	c.pipeline.turn.acquire(classHandshake)
+	release := sync.OnceFunc(c.pipeline.turn.release)
+	defer release()
+	defer time.AfterFunc(handshakeTurnDuration, release).Stop()
+	return session.Handshake()
 }
 
 // Read feeds the parser. It is called only when the buffered requests are used

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,7 +9,7 @@ import (
 
 const (
 	// maxBatchLength tasks take about a quarter of a millisecond.
-	maxBatchLength = 32
+	maxBatchLength = 16
 	// batchRescueDelay is how long a client that does not read can delay the others of its batch.
 	batchRescueDelay = 2 * time.Millisecond
 )
@@ -16,50 +17,83 @@ const (
 // task sends replies to one client. It blocks while that client does not read.
 type task interface{ run() }
 
-// dispatcher runs tasks in batches, one goroutine for each. A commit answers hundreds
-// of connections at once, and waking a goroutine for each would cost the executor's
-// goroutine half as much as executing their payments (journal/unpipelined-requests.md).
+// dispatcher runs tasks on a few workers. A commit answers hundreds of connections at
+// once. A goroutine for each would cost the executor half as much as their payments,
+// and heartbeats would queue behind them all (journal/unpipelined-requests.md).
 type dispatcher struct {
 	mutex sync.Mutex
-	// open is a batch whose goroutine has not started yet.
-	open *batch
+	queue []task
+	// spareWorkerCount is how many more workers may start.
+	spareWorkerCount int
+	// isStartingWorker is set until the newest worker takes its first batch.
+	isStartingWorker bool
 }
 
-type batch struct {
-	tasks      [maxBatchLength]task
-	length     int32
-	takenCount atomic.Int32
+func newDispatcher() *dispatcher {
+	return &dispatcher{spareWorkerCount: max(1, runtime.GOMAXPROCS(0)*3/4)}
 }
 
 // dispatch never blocks. Tasks may run in any order, and concurrently.
 func (d *dispatcher) dispatch(added task) {
 	d.mutex.Lock()
-	b := d.open
-	isNew := b == nil || b.length == maxBatchLength
-	if isNew {
-		b = new(batch)
-		d.open = b
+	d.queue = append(d.queue, added)
+	d.startWorkerAndUnlock()
+}
+
+// startWorkerAndUnlock starts workers one at a time, each from the one before.
+func (d *dispatcher) startWorkerAndUnlock() {
+	shouldStart := len(d.queue) > 0 && d.spareWorkerCount > 0 && !d.isStartingWorker
+	if shouldStart {
+		d.spareWorkerCount, d.isStartingWorker = d.spareWorkerCount-1, true
 	}
-	b.tasks[b.length] = added
-	b.length++
 	d.mutex.Unlock()
-	if isNew {
-		go d.runBatch(b)
+	if shouldStart {
+		go d.runWorker(true)
 	}
 }
 
-func (d *dispatcher) runBatch(b *batch) {
+// runWorker ends when the queue is empty, or when another has replaced it because a task blocked.
+func (d *dispatcher) runWorker(isNew bool) {
+	for b := d.takeBatch(isNew); b != nil; b = d.takeBatch(false) {
+		rescue := time.AfterFunc(batchRescueDelay, func() {
+			b.startRemaining()
+			d.runWorker(false)
+		})
+		for next := b.take(); next != nil; next = b.take() {
+			next.run()
+		}
+		if !rescue.Stop() {
+			return
+		}
+		if b.length == maxBatchLength {
+			runtime.Gosched()
+		}
+	}
+}
+
+// takeBatch returns nil, and retires the calling worker, if the queue is empty.
+func (d *dispatcher) takeBatch(isNewWorker bool) *batch {
 	d.mutex.Lock()
-	if d.open == b {
-		d.open = nil
+	defer d.startWorkerAndUnlock()
+	if isNewWorker {
+		d.isStartingWorker = false
 	}
-	d.mutex.Unlock()
-	if b.length > 1 {
-		defer time.AfterFunc(batchRescueDelay, b.startRemaining).Stop()
+	if len(d.queue) == 0 {
+		d.spareWorkerCount++
+		return nil
 	}
-	for next := b.take(); next != nil; next = b.take() {
-		next.run()
-	}
+	b := new(batch)
+	b.length = int32(copy(b.tasks[:], d.queue))
+	clear(d.queue[:b.length])
+	d.queue = d.queue[b.length:]
+	return b
+}
+
+// batch is the tasks that one worker has taken.
+type batch struct {
+	tasks      [maxBatchLength]task
+	length     int32
+	takenCount atomic.Int32
 }
 
 func (b *batch) startRemaining() {

@@ -11,10 +11,10 @@ type taskFunc func()
 
 func (f taskFunc) run() { f() }
 
-func TestBlockedTasksDelayOthersOnce(t *testing.T) {
+func TestBlockedTasksDelayOthersOncePerBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const taskCount = 10 * maxBatchLength
-		var d dispatcher
+		d := dispatcher{spareWorkerCount: 2}
 		var startedCount atomic.Int64
 		for range taskCount {
 			d.dispatch(taskFunc(func() {
@@ -22,7 +22,7 @@ func TestBlockedTasksDelayOthersOnce(t *testing.T) {
 				<-t.Context().Done()
 			}))
 		}
-		time.Sleep(batchRescueDelay)
+		time.Sleep(6 * batchRescueDelay) // The first two batches may be short.
 		if synctest.Wait(); startedCount.Load() != taskCount {
 			t.Errorf("started_count=%d, expected %d", startedCount.Load(), taskCount)
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,7 @@ type boundedListener struct {
 
 func (l boundedListener) Accept() (net.Conn, error) {
 	for {
+		runtime.Gosched() // The previous connection starts first, so that new ones do not pile up in the run queue.
 		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err

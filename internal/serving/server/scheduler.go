@@ -21,6 +21,8 @@ const (
 	// classSinglePayment is a payment that arrived alone. Its turn takes
 	// microseconds of processor time, and is limited only for the disk's sake.
 	classSinglePayment
+	// classHandshake is a TLS handshake. A failover brings thousands at once.
+	classHandshake
 	classCount
 )
 
@@ -49,6 +51,7 @@ func newScheduler() *scheduler {
 	share := max(1, processorCount/2)
 	countIdleProcessors := func() int { return max(2, processorCount) - countOtherActiveGoroutines() }
 	return &scheduler{
+		classHandshake:        newTurnQueue(1, share, math.MaxInt, countIdleProcessors),
 		classLocal:            newTurnQueue(1, share, math.MaxInt, countIdleProcessors),
 		classData:             newTurnQueue(1, share, maxPendingDataSize, countIdleProcessors),
 		classPipelinedPayment: newTurnQueue(share, share, maxPendingPaymentSize, countIdleProcessors),

@@ -104,7 +104,7 @@ func New(options Options) *Server {
 		clock:       clock{time.Now()},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
-		dispatcher:  new(dispatcher),
+		dispatcher:  newDispatcher(),
 		connections: registry{members: make(map[*connection]struct{})},
 	}
 	s.connections.limit.Store(int64(options.MaxConnections))
