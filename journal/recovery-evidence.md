@@ -31,3 +31,19 @@ then killed a second controller and stopped the store. It now updates its addres
 An old voter that kept running has applied the lost writes and keeps them as errant. One that restarted may not have applied
 them, and truncates them as discarded. One that lagged has only a prefix. No single directory or source is complete, so
 `inspect --shard` merges both sources from all members, and fails while one is missing.
+
+## Rebuilding the store under elections among the voters
+
+A shard with a working primary is no longer fenced: its record is copied from that primary. The command then says that no log
+changes, and not that nothing is lost, because voters that were all rolled back can elect a primary by themselves.
+
+The simulator found two faults in the first version within 400 seeds. It stored the primary's ack set while a change of it was
+uncommitted. And it left the new store without marks, so if the primary died within a second, a restarted voter waited for ever
+for a witness. The rebuild now waits for the change, and copies the primary's marks.
+
+A node that was down must be told of the new store, and a lost store that returns must not take nodes back. "The store that most
+voters have" fails when those voters die. The layout now names the store that it replaced.
+
+With all survivors in one zone, a forced failover could have switched to a rule that commits in one zone. It was not built: every
+later acknowledgement would mean less than documented, and the proof above depends on two zones. An empty node in another zone
+gives the same way out, at the cost of one copy.

@@ -12,9 +12,9 @@ func newRecoverStoreCommand() *cobra.Command {
 		Use:   "recover-store [SHARD]",
 		Short: "Rebuild a lost or restored store from the nodes",
 		Long: `Rebuild the record of each shard that the store lacks, or that its voters refuse.
-It fences every node and continues from the most advanced log, which pauses the
-shard's writes for about one failover. It is refused unless the voters prove that
-nothing is lost: all must answer, and those that have restarted must be in one zone.`,
+A shard with a working primary keeps serving. Any other is fenced and continues from
+its most advanced log. That is refused unless the voters prove that nothing is lost:
+all must answer, and those that have restarted must be in one zone.`,
 		Args: cobra.MaximumNArgs(1),
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without that proof, although acknowledged writes may be lost")
@@ -31,8 +31,8 @@ left for a safe failover. Acknowledged writes that only the lost voters hold are
 lost: --dry-run says which. Survivors are promoted to voters as needed, and the
 lost voters are fenced and become readers when they return.
 
-Until then nothing can stop them. If they may be running behind a partition, keep
-clients away from them first.`,
+--dry-run also says whether those voters could still acknowledge writes behind a
+partition. If so, keep clients away from them first.`,
 		Args: cobra.ExactArgs(1),
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "consent to the loss of acknowledged writes")

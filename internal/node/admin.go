@@ -127,16 +127,20 @@ func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi
 	return i.waitForChecksum(ctx, sequence)
 }
 
-// AdoptStore implements nodeapi.Node. The restart ends any primary role (C6),
+// AdoptStore implements nodeapi.Node. A restart ends any primary role (C6),
 // and the new replica takes part in nothing until it has booted from that store.
-func (n *node) AdoptStore(ctx context.Context, storeID string) (nodeapi.NodeStatus, error) {
+func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
 	i := n.instance.Load()
 	if i == nil {
 		return nodeapi.NodeStatus{}, errOpening
 	}
-	if n.directory.State().StoreID != storeID {
+	storeID := request.StoreID
+	if request.NeedsRestart(n.directory.State()) {
 		n.currentAtFence.Store(new(n.GetStatus().CurrentAt))
 		i.stop(lifecycle.RestartWithStore(storeID))
+	} else {
+		i.step(func(replica *protocol.Replica) { replica.AdoptStore(storeID) })
+		i.viewChanged.Notify() // The replica has ignored that store's record until now.
 	}
 	for ticker := time.Tick(pollInterval); ; {
 		if status := n.GetStatus(); status.Durable.StoreID == storeID {

@@ -182,7 +182,7 @@ func (h *harness) checkHTTPPermissions(voter config.Node) {
 		{"c1", http.MethodGet, node + "/v1/log", http.StatusForbidden},
 		{"s0-voter2", http.MethodPost, node + "/v1/switchover", http.StatusForbidden},
 		{"s1-voter1", http.MethodGet, node + "/v1/log", http.StatusForbidden},
-		{network.BackupIdentity, http.MethodGet, node + "/v1/log", http.StatusMisdirectedRequest},
+		{network.BackupIdentity, http.MethodGet, node + "/v1/log", http.StatusUpgradeRequired},
 		{network.BackupIdentity, http.MethodGet, node + "/debug/pprof/heap", http.StatusForbidden},
 		{network.AdminIdentity, http.MethodGet, node + "/debug/pprof/heap", http.StatusOK},
 		{network.AdminIdentity, http.MethodPost, node + "/v1/adopt-store", http.StatusForbidden},

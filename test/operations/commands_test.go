@@ -70,9 +70,10 @@ func switchOver(h *harness) {
 	before := h.getShard(0)
 	var operation adminapi.Operation
 	h.runJSON("switchover 0 --id repeated", &operation)
+	switched := h.getShard(0)
 	h.run("switchover 0 --id repeated")
 	h.run("operations wait repeated", "switch over from "+before.Primary)
-	if after := h.getShard(0); after.Primary != operation.Steps[0].Successor || after.Epoch != before.Epoch+1 {
+	if after := h.getShard(0); after.Primary != operation.Steps[0].Successor || after.Epoch != switched.Epoch {
 		h.Errorf("primary=%s epoch=%d; expected one switchover, to %s", after.Primary, after.Epoch, operation.Steps[0].Successor)
 	}
 	h.expectRefusal("switchover 0 --to s0-reader1", "only a voter")

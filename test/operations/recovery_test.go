@@ -56,16 +56,15 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 
 	h.run("status", "cascade recover-store")
 	h.expectRefusal("bootstrap", "the shard is not new")
-	h.expectRefusal("recover-store", "s1-voter5 cannot be fenced")
-	h.check(h.StartProcesses("s1-voter5")) // It cannot finish starting, but it can be fenced.
-	h.waitForShard(1, func(shardStatus adminapi.ShardStatus) bool {
-		node, _ := shardStatus.FindNode("s1-voter5")
-		return node.State == shard.StateStarting && node.GTIDSet.Last().Sequence > 0
-	})
-	h.run("recover-store", "no acknowledged write is lost")
+	h.expectRefusal("force-failover 0 --accept-data-loss", "is working")
+	streamOpens := h.getNode(0, "s0-reader2").Counters.StreamOpens
+	h.run("recover-store", "no log changes, and writes continue")
+	if after := h.getShard(0); after.Epoch.Generation() != 0 || h.getNode(0, "s0-reader2").Counters.StreamOpens != streamOpens {
+		t.Errorf("the recovery reopened a stream, or started a generation: epoch=%d", after.Epoch)
+	}
 	h.run("recover-store", "nothing to change")
 
-	h.check(h.StartProcesses("s0-reader1"))
+	h.check(h.StartProcesses("s0-reader1", "s1-voter5"))
 	h.check(h.WaitUntilHealthy(h.ctx))
 	h.expectFailover()
 	finishPayments()
@@ -91,7 +90,7 @@ func TestStoreFromOldBackupIsRefusedAndRecovered(t *testing.T) {
 		h.check(os.CopyFS(controller.DataDirectory, os.DirFS(filepath.Join(backup, controller.ID))))
 	}
 	h.startControllers()
-	h.run("recover-store", "no acknowledged write is lost")
+	h.run("recover-store", "no log changes, and writes continue")
 	h.check(h.WaitUntilHealthy(h.ctx))
 	h.expectFailover()
 	finishPayments()
@@ -146,7 +145,7 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
 	h.expectRefusal("force-failover 0", "--accept-data-loss")
-	h.run("force-failover 0 --dry-run", "s0-voter1, s0-voter2, s0-voter3 cannot be fenced", "may be lost")
+	h.run("force-failover 0 --dry-run", "s0-voter1, s0-voter2, s0-voter3 cannot be fenced", "may be lost", "do not revoke the old primary")
 	h.run("force-failover 0 --accept-data-loss --to s0-reader2", "every write acknowledged before")
 	if shard := h.getShard(0); shard.Primary != "s0-reader2" {
 		t.Fatalf("primary=%s; expected s0-reader2", shard.Primary)
@@ -209,6 +208,31 @@ func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
 			t.Errorf("write %d is listed %d times; expected once", index, count)
 		}
 	}
+}
+
+// The survivors are no quorum and share a zone, so they need an empty node in another.
+func TestForcedFailoverWithSurvivorsInOneZone(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{})
+	h.run("remove-node s0-reader1")
+	h.run("switchover 0 --to s0-voter1")
+	reply, _ := h.connect().Write(h.ctx, "SET", "key", "value")
+	h.check(reply.Error())
+	h.destroy("s0-voter3", "s0-voter4", "s0-voter5", "s0-relay1", "s0-reader1", "s0-reader2")
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
+	h.expectRefusal("force-failover 0 --accept-data-loss", "start an empty node in another zone")
+
+	h.check(h.StartProcesses("s0-reader1"))
+	h.run("add-node s0-reader1 --no-wait")
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		_, err := h.try("force-failover 0 --dry-run")
+		return err == nil
+	})
+	h.run("force-failover 0 --accept-data-loss", "change s0-reader1 to voter", "the survivors revoke the old primary")
+	if value, err := h.connect().Read(h.ctx, "GET", "key").ToString(); value != "value" || err != nil || h.getShard(0).Epoch.Generation() != 1 {
+		t.Errorf("GET key = %q, %v in epoch=%d; expected the value, in a new generation", value, err, h.getShard(0).Epoch)
+	}
+	h.startPayments()()
 }
 
 func TestForcedFailoverWithoutStore(t *testing.T) {

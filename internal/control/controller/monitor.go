@@ -140,10 +140,9 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 		if !planner.MissedRecovery(shard, node.ID) {
 			continue
 		}
-		status, err := c.adoptStore(ctx, node, shard.Record.StoreID)
+		status, err := c.adoptStore(ctx, node, newAdoption(shard))
 		if errs = errors.Join(errs, err); err == nil {
-			c.report(shard, adminapi.EventNodeFenced, fmt.Sprintf("%s was fenced with gtid_set=%s", node.ID, status.History),
-				fmt.Sprintf("it missed the recovery at epoch=%d", shard.Layout.RecoveryEpoch))
+			c.report(shard, adminapi.EventNodeFenced, fmt.Sprintf("%s adopted the store with gtid_set=%s", node.ID, status.History), "it missed the last recovery")
 		}
 	}
 	return errs

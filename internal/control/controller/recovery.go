@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/shard"
 )
 
 // adoptTimeout allows for a node to sync its log and its state.
@@ -19,12 +20,16 @@ const adoptTimeout = 10 * time.Second
 
 func (c *controller) planRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
 	isForced := request.Kind == adminapi.KindForceFailover
+	primary, isElected := shard.FindElectedPrimary()
 	switch {
 	case !isForced && !planner.NeedsRecovery(shard):
 		step.State = adminapi.StateSucceeded
 		return nil
-	case isForced && shard.IsWritable():
-		return fmt.Errorf("primary=%s is working; use `cascade switchover`", shard.Record.Primary)
+	case !isForced && isElected:
+		_, err := buildRebuild(step, shard, primary)
+		return err
+	case isForced && (isElected || shard.IsWritable()):
+		return fmt.Errorf("primary=%s is working; use `cascade switchover`", cmp.Or(primary, shard.Record.Primary))
 	case isForced && !request.AcceptDataLoss && !request.DryRun:
 		return fmt.Errorf("acknowledged writes may be lost, which --dry-run previews: %w", planner.ErrConsentRequired)
 	}
@@ -32,24 +37,76 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	return err
 }
 
-// buildRecovery plans a recovery and describes it in step.
+// buildRebuild plans the recovery of a working shard's record, and describes it in step.
+func buildRebuild(step *adminapi.Step, shard planner.Shard, primary string) (planner.RecoveryPlan, error) {
+	plan, err := planner.PlanRebuild(shard, primary)
+	if err == nil {
+		step.Recovery, step.Changes = nil, planner.DescribeRebuild(shard, plan)
+	}
+	return plan, err
+}
+
+// buildRecovery plans a recovery that fences the nodes, and describes it in step.
 func (c *controller) buildRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) (planner.RecoveryPlan, error) {
-	// Watermarks only sharpen the report, so a failed read is no reason to stop.
-	watermarks, _ := c.store.ReadWatermarks(ctx, shard.ID)
-	plan, err := planner.PlanRecovery(request, shard, watermarks)
+	// Marks only sharpen the report, so a failed read is no reason to stop.
+	marks, _ := c.store.ReadMarks(ctx, shard.ID)
+	plan, err := planner.PlanRecovery(request, shard, marks)
 	if err == nil {
 		step.Recovery, step.Changes, step.Successor = &plan.Report, planner.DescribeRecovery(shard, plan), request.To
 	}
 	return plan, err
 }
 
-// recoverShard fences every reachable node, and then writes a record whose
-// epoch is above all their promises (S3). An ordinary failover does the rest.
+// recoverShard leaves a shard running if its voters have a primary, or had one
+// when the step was planned. It fences any other.
 func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, error) {
 	storeID, err := t.allocateStoreID(ctx)
 	if err != nil {
 		return describeError(err), nil
 	}
+	_, isElected := shard.FindElectedPrimary()
+	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && shard.Record.StoreID != storeID {
+		return t.rebuildRecord(ctx, shard, storeID)
+	}
+	return t.forceRecovery(ctx, shard, storeID)
+}
+
+// rebuildRecord stores what the voters have decided, and then makes every
+// reachable node adopt the store (E13).
+func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
+	if shard.Record.StoreID == storeID {
+		adopted := t.adoptOnAllNodes(ctx, shard, newAdoption(shard))
+		for id, health := range shard.Health {
+			if health.Reachable && !adopted.Health[id].Reachable {
+				return id + " has not adopted the store", nil
+			}
+		}
+		return shard.DescribeOutage(), nil
+	}
+	primary, isElected := shard.FindElectedPrimary()
+	if !isElected || shard.IsChangingAckSet(primary) {
+		return "the voters have not settled on a primary and an ack set", nil
+	}
+	plan, err := buildRebuild(&t.step, shard, primary)
+	if err != nil {
+		return "", err
+	}
+	return t.storePlan(ctx, plan, storeID), nil
+}
+
+func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID string) (pending string) {
+	t.publish()
+	plan.Record.StoreID = storeID
+	err := t.store.ReplaceShard(ctx, t.step.Shard, plan.Record, plan.Layout)
+	if err == nil && plan.Marks != nil {
+		err = t.store.RaiseMarks(ctx, t.step.Shard, shard.StoredMarks{StoreID: storeID, Marks: plan.Marks})
+	}
+	return cmp.Or(describeError(err), "the shard has its new record")
+}
+
+// forceRecovery fences every reachable node, and then writes a record whose
+// epoch is above all their promises (S3). An ordinary election does the rest.
+func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
 	if shard.Record.StoreID == storeID {
 		return t.awaitFailover(ctx, shard), nil
 	}
@@ -57,13 +114,11 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 	if _, err := t.buildRecovery(ctx, t.request, &t.step, shard); err != nil {
 		return "", err
 	}
-	plan, err := t.buildRecovery(ctx, t.request, &t.step, t.fenceNodes(ctx, shard, storeID))
+	plan, err := t.buildRecovery(ctx, t.request, &t.step, t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID}))
 	if err != nil {
 		return "", fmt.Errorf("the other nodes are fenced, and stay so until a recovery succeeds: %w", err)
 	}
-	t.publish()
-	plan.Record.StoreID = storeID
-	return cmp.Or(describeError(t.store.ReplaceShard(ctx, shard.ID, plan.Record, plan.Layout)), "the nodes are fenced"), nil
+	return t.storePlan(ctx, plan, storeID), nil
 }
 
 // awaitFailover returns what keeps a recovered shard from having a working primary.
@@ -76,9 +131,14 @@ func (t *task) awaitFailover(ctx context.Context, shard planner.Shard) string {
 	return shard.DescribeOutage()
 }
 
-// fenceNodes returns shard with only the nodes that adopted storeID as
+// newAdoption returns the request to adopt the store that holds shard's record.
+func newAdoption(shard planner.Shard) nodeapi.AdoptStoreRequest {
+	return nodeapi.AdoptStoreRequest{StoreID: shard.Record.StoreID, Origin: shard.Record.Origin}
+}
+
+// adoptOnAllNodes returns shard with only the nodes that adopted the store as
 // reachable, each with the log that it had afterwards.
-func (t *task) fenceNodes(ctx context.Context, shard planner.Shard, storeID string) planner.Shard {
+func (t *task) adoptOnAllNodes(ctx context.Context, shard planner.Shard, request nodeapi.AdoptStoreRequest) planner.Shard {
 	fenced := maps.Clone(shard.Health)
 	var mutex sync.Mutex
 	var group sync.WaitGroup
@@ -87,10 +147,9 @@ func (t *task) fenceNodes(ctx context.Context, shard planner.Shard, storeID stri
 			continue
 		}
 		group.Go(func() {
-			status, err := t.adoptStore(ctx, shard.Layout.Nodes[id], storeID)
+			status, err := t.adoptStore(ctx, shard.Layout.Nodes[id], request)
 			if health.Reachable = err == nil; health.Reachable {
-				// Adoption restarts the replica, which forgets how current it was.
-				status.CurrentAt, status.Commit = health.Status.CurrentAt, max(status.Commit, health.Status.Commit)
+				status.Status = planner.KeepEvidence(status.Status, health.Status.Status)
 				health.Status = status
 			}
 			mutex.Lock()
@@ -103,15 +162,15 @@ func (t *task) fenceNodes(ctx context.Context, shard planner.Shard, storeID stri
 	return shard
 }
 
-func (c *controller) adoptStore(ctx context.Context, node metadata.NodeSpec, storeID string) (nodeapi.NodeStatus, error) {
+func (c *controller) adoptStore(ctx context.Context, node metadata.NodeSpec, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
-	status, err := c.nodes.AdoptStore(ctx, node.AdminAddress, storeID)
+	status, err := c.nodes.AdoptStore(ctx, node.AdminAddress, request)
 	if err == nil {
 		err = checkIdentity(node, status)
 	}
 	if err != nil {
-		return status, fmt.Errorf("fence node=%s: %w", node.ID, err)
+		return status, fmt.Errorf("make node=%s adopt the store: %w", node.ID, err)
 	}
 	return status, nil
 }

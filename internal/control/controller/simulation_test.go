@@ -347,6 +347,6 @@ func (n simulatedNode) GetChecksum(context.Context, gtid.Sequence) (nodeapi.Chec
 	return nodeapi.Checksum{GTID: simulatedChecksumGTID, Hash: fmt.Sprint(n.isDivergent[n.nodeID])}, nil
 }
 
-func (n simulatedNode) AdoptStore(context.Context, string) (nodeapi.NodeStatus, error) {
+func (n simulatedNode) AdoptStore(context.Context, nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
 	return nodeapi.NodeStatus{}, errors.ErrUnsupported // test/operations recovers real nodes.
 }

@@ -2,11 +2,13 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
-	"example.com/cascade/internal/model/shard"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 // marksName is the key of a shard's marks, below watermarksPrefix.
@@ -36,4 +38,16 @@ func (s *Store) RaiseMarks(ctx context.Context, shardID int, marks shard.StoredM
 		return fmt.Errorf("raise marks of shard=%d: %w", shardID, err)
 	}
 	return nil
+}
+
+// ReadMarks returns the shard's marks, and its watermarks as marks.
+func (s *Store) ReadMarks(ctx context.Context, shardID int) (shard.Marks, error) {
+	response, err := s.run(ctx, clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, marksName)))
+	if err != nil {
+		return nil, fmt.Errorf("read marks of shard=%d: %w", shardID, err)
+	}
+	var stored shard.StoredMarks
+	watermarks, err := s.ReadWatermarks(ctx, shardID)
+	err = errors.Join(err, decode(getEntry(response, 0), &stored))
+	return append(watermarks.ConvertToMarks(), stored.Marks...), err
 }

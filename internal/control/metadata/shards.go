@@ -132,18 +132,19 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 }
 
 // ReplaceShard gives a shard a new identity, record and layout, and deletes
-// its boot records and watermarks. It returns ErrConflict unless the stored
+// its boot records and marks. It returns ErrConflict unless the stored
 // record is at record.Revision, where 0 creates the shard.
 //
 // Only an operator's command may call it (S4). If the shard has ever had a
-// primary, its voters must have adopted record.StoreID first (S3).
+// primary, its voters must have adopted record.StoreID first (S3), unless
+// record has their origin (E13).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout Layout) error {
 	value := encodeShardRecord(record)
 	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value,
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, layoutName), encode(layout)),
 		clientv3.OpDelete(s.formatKey(bootPrefix, shard, ""), clientv3.WithPrefix()),
-		clientv3.OpDelete(s.formatKey(watermarksPrefix, shard, "")),
+		clientv3.OpDelete(s.formatKey(watermarksPrefix, shard, ""), clientv3.WithPrefix()),
 		s.buildPrimaryRoute(shard, record),
 		s.buildNodesRoute(shard, layout))
 	if _, err := s.commitSwap(ctx, swap, value); err != nil {

@@ -53,7 +53,7 @@ func (c *Client) GetChecksum(ctx context.Context, address string, sequence gtid.
 }
 
 // AdoptStore calls Node.AdoptStore.
-func (c *Client) AdoptStore(ctx context.Context, address, storeID string) (NodeStatus, error) {
+func (c *Client) AdoptStore(ctx context.Context, address string, request AdoptStoreRequest) (NodeStatus, error) {
 	url := c.formatURL(address) + "/v1/adopt-store"
-	return jsonhttp.Call[NodeStatus](ctx, c.httpClient, http.MethodPost, url, AdoptStoreRequest{StoreID: storeID})
+	return jsonhttp.Call[NodeStatus](ctx, c.httpClient, http.MethodPost, url, request)
 }

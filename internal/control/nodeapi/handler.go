@@ -49,7 +49,7 @@ func Register(mux *http.ServeMux, node Node) {
 		if body.StoreID == "" {
 			return NodeStatus{}, jsonhttp.Errorf(http.StatusBadRequest, "adopt store: store_id is empty")
 		}
-		return markRefusal(node.AdoptStore(request.Context(), body.StoreID))
+		return markRefusal(node.AdoptStore(request.Context(), body))
 	}))
 }
 

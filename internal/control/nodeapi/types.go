@@ -28,10 +28,10 @@ type Node interface {
 	ProposeChecksum(ctx context.Context) (gtid.GTID, error)
 	// GetChecksum waits for the checksum at the frame that ends at sequence.
 	GetChecksum(ctx context.Context, sequence gtid.Sequence) (Checksum, error)
-	// AdoptStore durably accepts storeID in place of the node's store identity
-	// (S3). The node stops being the primary, and acknowledges nothing until
-	// it reads a shard record with that identity.
-	AdoptStore(ctx context.Context, storeID string) (NodeStatus, error)
+	// AdoptStore durably accepts another store identity (S3). Unless the node has
+	// the request's origin, it stops being the primary, and acknowledges nothing
+	// until it reads a shard record with that identity.
+	AdoptStore(ctx context.Context, request AdoptStoreRequest) (NodeStatus, error)
 }
 
 // NodeStatus is a node's report on itself.
@@ -110,4 +110,11 @@ type Checksum struct {
 // AdoptStoreRequest names the store identity to adopt.
 type AdoptStoreRequest struct {
 	StoreID string `json:"store_id"`
+	// Origin is that of the shard's record in that store, if it has one (E13).
+	Origin *shard.Origin `json:"origin,omitempty"`
+}
+
+// NeedsRestart reports whether a node with state must be fenced to adopt the store.
+func (r AdoptStoreRequest) NeedsRestart(state shard.DurableState) bool {
+	return state.StoreID != r.StoreID && (state.Election == nil || !state.Election.Origin.IsSame(r.Origin))
 }

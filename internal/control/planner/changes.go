@@ -47,14 +47,23 @@ func DescribeChanges(before, after Shard) []string {
 	return lines
 }
 
+// describeLayoutChanges leaves out the new tree, which would hide what matters.
+func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
+	recovered := shard
+	recovered.Layout = plan.Layout
+	recovered.Layout.Parents = shard.Layout.Parents
+	return DescribeChanges(shard, recovered)
+}
+
 // DescribeRecovery lists what plan does to shard, and what it may lose.
 func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
-	report, recovered := plan.Report, shard
+	report := plan.Report
 	lines := []string{fmt.Sprintf("fence the reachable nodes and continue from %s, which has %s",
 		report.Source, cmp.Or(report.History.String(), "no transactions"))}
-	recovered.Layout = plan.Layout
-	recovered.Layout.Parents = shard.Layout.Parents // The new tree would hide what matters.
-	lines = append(lines, DescribeChanges(shard, recovered)...)
+	lines = append(lines, describeLayoutChanges(shard, plan)...)
+	if len(report.MissingVoters) > 0 {
+		lines = append(lines, shard.describeRevocation())
+	}
 	if risk := describeRisk(report); risk != "" {
 		return append(lines, "warning: "+risk)
 	}

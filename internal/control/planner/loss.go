@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
 // assessLoss says what may be lost if the shard continues from the log of sourceID.
-func (s Shard) assessLoss(sourceID string, watermarks shard.Watermarks) adminapi.Recovery {
+func (s Shard) assessLoss(sourceID string, marks shard.Marks) adminapi.Recovery {
 	source := s.Health[sourceID].Status
 	report := adminapi.Recovery{Source: sourceID, History: source.History, CurrentAt: source.CurrentAt}
 	var committed gtid.Sequence
@@ -19,9 +20,14 @@ func (s Shard) assessLoss(sourceID string, watermarks shard.Watermarks) adminapi
 		if !health.Status.Durable.Errant {
 			committed = max(committed, health.Status.Commit)
 		}
+		if election := health.Status.Durable.Election; election != nil {
+			marks = slices.Concat(marks, election.Marks)
+		}
 	}
-	for _, watermark := range watermarks {
-		committed = max(committed, watermark.Sequence)
+	for _, mark := range marks {
+		if mark.Committed.Compare(source.History.Last()) > 0 { // An earlier recovery may have lost a lower one.
+			committed = max(committed, mark.Committed.Sequence)
+		}
 	}
 	report.KnownLostCount = uint64(committed - min(committed, source.History.Last().Sequence))
 	report.MissingVoters, report.RestartedVoters = s.listUnprovenVoters()
@@ -60,6 +66,7 @@ func (s Shard) listPossibleVoters() []string {
 		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter {
 			ids = append(ids, id)
 		}
+		ids = append(ids, durability.ListIDs(health.Status.Membership.ListMembers())...)
 		if !health.Reachable || health.Status.Primary == "" {
 			continue
 		}
@@ -72,6 +79,31 @@ func (s Shard) listPossibleVoters() []string {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// describeRevocation says whether the voters that cannot be fenced are still
+// able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
+func (s Shard) describeRevocation() string {
+	var newest shard.Status
+	for id, health := range s.Health {
+		if status := health.Status; s.hasUsableLog(id) && len(status.Membership.Current.AckSet) > 0 && status.History.Last().Compare(newest.History.Last()) > 0 {
+			newest = status.Status
+		}
+	}
+	isFenced := func(member durability.Member) bool {
+		status := s.Health[member.ID].Status
+		return s.hasUsableLog(member.ID) && (member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
+	}
+	const consequence = "; if they are running, keep clients away from them, because what they acknowledge is lost"
+	current := newest.Membership.Current
+	switch primary, found := current.FindMember(current.Primary); {
+	case !found || !isFenced(primary) && !current.IsRevoked(isFenced):
+		return "warning: the survivors do not revoke the old primary, so the other voters can go on" + consequence
+	case !newest.Membership.IsWonBy(isFenced):
+		return fmt.Sprintf("warning: the survivors revoke the old primary %s, but the other voters are enough to elect another", current.Primary) + consequence
+	default:
+		return fmt.Sprintf("the survivors revoke the old primary %s, and the other voters cannot elect another", current.Primary)
+	}
 }
 
 // describeRisk says why a recovery may lose acknowledged writes. It returns ""

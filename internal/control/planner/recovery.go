@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// unfencedEpochMargin is skipped when some voters' promises are unknown, so
-	// that the epochs that they may have used are not used again.
-	unfencedEpochMargin = 1000
+	// unfencedEpochMargin is skipped, at format version 1, when some voters' promises
+	// are unknown, so that the epochs that they may have used are not used again.
+	unfencedEpochMargin = gtid.RecoveryEpochGap
 	// recoveredVoterCount is how many voters a forced failover aims for.
 	recoveredVoterCount = 5
 )
@@ -29,13 +29,15 @@ type RecoveryPlan struct {
 	// Record lacks a StoreID, and has the Revision of the record that it replaces.
 	Record shard.Record
 	Layout metadata.Layout
+	// Marks are the primary's, with which a rebuilt store is a witness at once (E13).
+	Marks  shard.Marks
 	Report adminapi.Recovery
 }
 
 // NeedsRecovery reports whether the shard has no usable record, a voter has seen
 // a later one, or the last recovery has not produced a primary.
 func NeedsRecovery(shard Shard) bool {
-	isUnfinished := shard.Record.RecoverySource != nil && shard.Record.Primary == ""
+	isUnfinished := shard.Record.PrimaryEpoch > 0 && shard.Record.Primary == ""
 	return shard.CheckRecord() != nil || isUnfinished || slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord)
 }
 
@@ -44,7 +46,8 @@ func NeedsRecovery(shard Shard) bool {
 func (s Shard) contradictsRecord(node metadata.NodeSpec) bool {
 	health := s.Health[node.ID]
 	seen := health.Status.Durable
-	isOtherState := seen.StoreID != s.Record.StoreID || seen.PromisedEpoch > s.Record.Epoch || seen.StoreRevision > s.Record.Revision
+	isUnallocated := s.Record.Origin == nil && seen.PromisedEpoch > s.Record.Epoch
+	isOtherState := seen.StoreID != s.Record.StoreID || isUnallocated || seen.StoreRevision > s.Record.Revision
 	return health.Reachable && node.Role == shard.RoleVoter && seen.StoreID != "" && isOtherState && !MissedRecovery(s, node.ID)
 }
 
@@ -72,14 +75,22 @@ func MissedRecovery(shard Shard, id string) bool {
 	health := shard.Health[id]
 	seen := health.Status.Durable
 	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
-		max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch
+		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.missedRebuild(id))
+}
+
+// KeepEvidence returns the status of a fenced node, with what it knew before
+// about the writes that may be lost. Fencing restarts the replica, which forgets that.
+func KeepEvidence(fenced, before shard.Status) shard.Status {
+	fenced.CurrentAt, fenced.Commit = before.CurrentAt, max(fenced.Commit, before.Commit)
+	fenced.Membership, fenced.Inherited, fenced.Durable.Election = before.Membership, before.Inherited, before.Durable.Election
+	return fenced
 }
 
 // PlanRecovery returns a record that makes an ordinary failover continue from
 // the most advanced reachable node. The plan may be stored only if Health holds
 // the replies of nodes that have adopted the new store identity; from ordinary
-// reports it is a preview. watermarks may be nil.
-func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Watermarks) (RecoveryPlan, error) {
+// reports it is a preview. marks, which may be nil, are those in the store.
+func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) (RecoveryPlan, error) {
 	if err := shardView.checkRestoreTargets(); err != nil {
 		return RecoveryPlan{}, err
 	}
@@ -88,10 +99,11 @@ func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Wa
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
 	}
 	status := shardView.Health[source.ID].Status
-	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, watermarks)}
-	epoch := shardView.Record.Epoch
+	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, marks)}
+	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
 		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch)
+		format = max(format, health.Status.Durable.FormatVersion)
 	}
 	if risk := describeRisk(plan.Report); risk != "" {
 		epoch += unfencedEpochMargin
@@ -99,9 +111,12 @@ func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Wa
 			return plan, fmt.Errorf("%s: %w", risk, ErrConsentRequired)
 		}
 	}
+	if epoch++; format >= shard.FormatVersion2 {
+		epoch = epoch.NextGeneration()
+	}
 
 	plan.Record = shard.Record{
-		Revision: shardView.Record.Revision, Epoch: epoch + 1, PrimaryEpoch: epoch + 1,
+		Revision: shardView.Record.Revision, Epoch: epoch, PrimaryEpoch: epoch,
 		Configuration:  durability.Configuration{Rule: shardView.Layout.Rule},
 		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
 	}
@@ -109,10 +124,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, watermarks shard.Wa
 	if err := shardView.replaceVoters(source, request.To); err != nil {
 		return plan, err
 	}
-	for _, health := range shardView.Health {
-		shardView.Layout.FormatVersion = max(shardView.Layout.FormatVersion, health.Status.Durable.FormatVersion)
-	}
-	shardView.Layout.RecoveryEpoch, shardView.Layout.Paused = epoch+1, false
+	shardView.Layout.RecoveryEpoch, shardView.Layout.FormatVersion, shardView.Layout.Paused = epoch, format, false
 	plan.Layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })
 	return plan, nil
 }
@@ -170,7 +182,7 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 		})
 		isSufficient := s.canMeetRule(voters)
 		if len(candidates) == 0 && !isSufficient {
-			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; add a node in another zone", listIDs(voters), s.Layout.Rule)
+			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; start an empty node in another zone, with `cascade add-node NODE --no-wait` if it is new", listIDs(voters), s.Layout.Rule)
 		}
 		if isSufficient {
 			candidates = slices.DeleteFunc(candidates, func(node metadata.NodeSpec) bool { return node.Region != anchor.Region })

@@ -27,6 +27,7 @@ func TestStoreRecoveryOutranksEveryPromise(t *testing.T) {
 	shard := extendLog(extendLog(newShard(0), "v2", gtid.GTID{Epoch: 1, Sequence: 500}), "v4", gtid.GTID{Epoch: 3, Sequence: 101})
 	shard = changeHealth(shard, "v5", func(health *Health) { health.Status.Durable.PromisedEpoch = 7 })
 	shard = loseStore(setCondition(shard, Down, "west-reader0"))
+	shard.Layout.FormatVersion = 1
 	plan, err := PlanRecovery(adminapi.Request{}, shard, nil)
 	if record := plan.Record; err != nil || record.Epoch != 8 || record.PrimaryEpoch != 8 || record.RecoverySource.ID != "v4" || record.Primary != "" {
 		t.Errorf("PlanRecovery() = %+v, %v; expected epoch 8 and the log of v4, whose last epoch is the highest", record, err)
@@ -57,22 +58,23 @@ func TestRecoveryClaimsSafetyOnlyWithProof(t *testing.T) {
 	for _, testCase := range []struct {
 		name          string
 		restartedIDs  []string
-		watermarks    shard.Watermarks
+		marks         shard.Marks
 		expectedError error
 	}{
 		{"the voters of one zone restarted", []string{"v1", "v2"}, nil, nil},
 		{"voters of two zones restarted", []string{"v1", "v3"}, nil, ErrConsentRequired},
 		{"every voter restarted", voterIDs, nil, ErrConsentRequired},
-		{"a removed member acknowledged more", nil, shard.Watermarks{"v6": {Sequence: 101}}, ErrConsentRequired},
+		{"a removed member acknowledged more", nil, shard.Marks{{Node: "v6", Committed: gtid.GTID{Epoch: 1, Sequence: 101}}}, ErrConsentRequired},
 	} {
 		shardView := loseStore(newShard(0))
+		shardView.Layout.FormatVersion = shard.FormatVersion1
 		for _, id := range testCase.restartedIDs {
 			shardView = changeHealth(shardView, id, func(health *Health) { health.Status.CurrentAt = time.Time{} })
 		}
-		if _, err := PlanRecovery(adminapi.Request{}, shardView, testCase.watermarks); !errors.Is(err, testCase.expectedError) {
+		if _, err := PlanRecovery(adminapi.Request{}, shardView, testCase.marks); !errors.Is(err, testCase.expectedError) {
 			t.Errorf("%s: PlanRecovery() = %v; expected %v", testCase.name, err, testCase.expectedError)
 		}
-		plan, err := PlanRecovery(adminapi.Request{DryRun: true}, shardView, testCase.watermarks)
+		plan, err := PlanRecovery(adminapi.Request{DryRun: true}, shardView, testCase.marks)
 		lines, isSafe := DescribeRecovery(shardView, plan), testCase.expectedError == nil
 		if err != nil || slices.Contains(lines, "no acknowledged write is lost") != isSafe || (plan.Record.Epoch < unfencedEpochMargin) != isSafe {
 			t.Errorf("%s: the preview has epoch=%d, error=%v and lines=%q", testCase.name, plan.Record.Epoch, err, lines)
@@ -83,7 +85,7 @@ func TestRecoveryClaimsSafetyOnlyWithProof(t *testing.T) {
 func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
 	shardView := extendLog(setCondition(newShard(0), Down, voterIDs...), "east-relay2", gtid.GTID{Epoch: 1, Sequence: 120})
 	request := adminapi.Request{Kind: adminapi.KindForceFailover, AcceptDataLoss: true, To: "west-relay1"}
-	plan, err := PlanRecovery(request, shardView, shard.Watermarks{"v2": {Sequence: 150}})
+	plan, err := PlanRecovery(request, shardView, shard.Marks{{Node: "v2", Committed: gtid.GTID{Epoch: 1, Sequence: 150}}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -62,3 +62,12 @@ type StoredMarks struct {
 	StoreID string `json:"store_id"`
 	Marks   Marks  `json:"marks"`
 }
+
+// ConvertToMarks returns what the watermarks prove, in no particular order.
+func (w Watermarks) ConvertToMarks() (marks Marks) {
+	for id, watermark := range w {
+		committed := gtid.GTID{Epoch: watermark.Epoch, Sequence: watermark.Sequence}
+		marks = append(marks, Mark{Node: id, Incarnation: watermark.Incarnation, Reached: committed, Committed: committed})
+	}
+	return marks
+}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"example.com/cascade/internal/model/config"
 )
 
 func writeTopology(t *testing.T, contents string) string {
@@ -42,7 +44,7 @@ func TestPrepareBuildsTopologies(t *testing.T) {
 		if difference := cmp.Diff(testCase.expected, actual); difference != "" {
 			t.Errorf("topology=%q: %s", testCase.options.Topology, difference)
 		}
-		if reloaded, err := Prepare(testCase.options); err != nil || !cmp.Equal(cluster, reloaded) {
+		if reloaded, err := Prepare(testCase.options); err != nil || !cmp.Equal(cluster, reloaded, cmp.AllowUnexported(config.Node{})) {
 			t.Errorf("topology=%q: a second Prepare changed the cluster or failed with %v", testCase.options.Topology, err)
 		}
 	}

@@ -47,11 +47,56 @@ func (s *store) restore(backup storeContents) {
 }
 
 // recover does the controller's I/O for `cascade recover-store`, and leaves the
-// decisions to package planner. It fences every node by making it adopt the store (S3).
+// decisions to package planner.
 func (s *store) recover() {
 	s.isRecordAbsent = true
 	s.record.StoreID += "r"
-	s.fenceNodes(map[string]shard.Status{})
+	s.chooseRecovery()
+}
+
+func (s *store) chooseRecovery() {
+	view := s.pollShard()
+	switch primary, isElected := view.FindElectedPrimary(); {
+	case !isElected:
+		s.fenceNodes(map[string]shard.Status{})
+	case view.IsChangingAckSet(primary):
+		s.schedule(retransmitInterval, s.chooseRecovery)
+	default:
+		s.rebuildRecord(view, primary)
+	}
+}
+
+// rebuildRecord recovers the store without stopping the shard (E13).
+func (s *store) rebuildRecord(view planner.Shard, primary string) {
+	rebuild, err := planner.PlanRebuild(view, primary)
+	if err != nil {
+		panic(err) // The plan has every node.
+	}
+	s.statistics["store_rebuild"]++
+	s.storeRecovery(rebuild)
+	if rebuild.Marks != nil {
+		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: rebuild.Marks}
+	}
+	s.adoptStore(nodeapi.AdoptStoreRequest{StoreID: s.record.StoreID, Origin: s.record.Origin}, func(planner.Shard, string) bool { return true })
+}
+
+// adoptStore sends request to the selected nodes, and later to those that have missed it.
+func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(planner.Shard, string) bool) {
+	if request.StoreID != s.record.StoreID {
+		return
+	}
+	view := s.pollShard()
+	for _, n := range s.nodes {
+		switch p := n.getRunningProcess(); {
+		case p == nil || !isSelected(view, n.id):
+		case request.NeedsRestart(p.directory.State()):
+			p.step(func() { p.stop(lifecycle.RestartWithStore(request.StoreID)) })
+		default:
+			p.step(func() { p.replica.AdoptStore(request.StoreID) })
+			p.watchStore()
+		}
+	}
+	s.schedule(time.Second, func() { s.adoptStore(request, planner.MissedRecovery) })
 }
 
 // fenceNodes repeats until the shard is replaced. beforeFence holds each node's status before it adopted the store.
@@ -85,20 +130,27 @@ func (s *simulation) areDisksIntact() bool {
 func (s *store) replaceShard(beforeFence map[string]shard.Status) bool {
 	view := s.pollShard()
 	for id, health := range view.Health {
-		health.Status.CurrentAt, health.Status.Commit = beforeFence[id].CurrentAt, max(health.Status.Commit, beforeFence[id].Commit)
+		health.Status.Status = planner.KeepEvidence(health.Status.Status, beforeFence[id])
 		view.Health[id] = health
 	}
 	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}
-	recovery, err := planner.PlanRecovery(request, view, s.watermarks)
+	recovery, err := planner.PlanRecovery(request, view, append(s.watermarks.ConvertToMarks(), s.marks.Marks...))
 	if err != nil {
 		s.tracef("operator", "recover the store: %v", err)
 		return false
 	}
+	s.statistics["store_recovery"]++
+	s.storeRecovery(recovery)
+	s.awaitFailover(recovery.Report.History)
+	return true
+}
+
+func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 	for _, n := range s.nodes {
 		n.image = nil // The evidence against an older disk is gone.
 	}
 	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
-	s.statistics["store_recovery"]++
+	s.marks = shard.StoredMarks{}
 	s.updatePlan(func(plan *shard.Plan) {
 		plan.PreferredPrimary, plan.FailoverPaused = recovery.Layout.PreferredPrimary, recovery.Layout.Paused
 		for _, peer := range recovery.Layout.BuildPlan().Peers {
@@ -107,8 +159,6 @@ func (s *store) replaceShard(beforeFence map[string]shard.Status) bool {
 	})
 	recovery.Record.StoreID = s.record.StoreID
 	s.writeRecord(recovery.Record)
-	s.awaitFailover(recovery.Report.History)
-	return true
 }
 
 // awaitFailover follows the recovery source's incarnation until there is a primary.

@@ -1,0 +1,86 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// FindElectedPrimary returns the node that reports itself as the working primary
+// of the newest origin, whatever the store says.
+func (s Shard) FindElectedPrimary() (id string, found bool) {
+	for nodeID, health := range s.Health {
+		status := health.Status
+		if health.Reachable && status.State == shard.StateLeading && status.Durable.Election != nil && status.PrimaryEpoch > s.Health[id].Status.PrimaryEpoch {
+			id = nodeID
+		}
+	}
+	for _, health := range s.Health {
+		if health.Status.Durable.PromisedEpoch.Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
+			return "", false // It has missed a forced failover.
+		}
+	}
+	return id, id != ""
+}
+
+// IsChangingAckSet reports whether the primary's ack set may not be committed yet (E4).
+func (s Shard) IsChangingAckSet(primaryID string) bool {
+	return len(s.Health[primaryID].Status.Membership.Previous) > 0
+}
+
+// PlanRebuild returns a record and a layout that describe what the voters of a
+// working shard have decided (E13). Nothing stops, and no log changes. The plan
+// has no Report. It must not be stored while IsChangingAckSet, and the nodes adopt the store afterwards.
+func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
+	primary := shardView.Health[primaryID].Status
+	// The store's layout is what permits a node to take part.
+	for _, id := range slices.Concat(durability.ListIDs(primary.Membership.Current.AckSet), primary.Children) {
+		if _, isMember := shardView.Layout.Nodes[id]; !isMember {
+			return RecoveryPlan{}, fmt.Errorf("primary=%s replicates to the unknown node=%s; start the controllers with empty data directories and a cluster file that lists it", primaryID, id)
+		}
+	}
+	origin := primary.Durable.Election.Origin
+	shardView.Record = shard.Record{
+		Revision: shardView.Record.Revision, Epoch: primary.PrimaryEpoch, PrimaryEpoch: primary.PrimaryEpoch,
+		Configuration: primary.Membership.Current, Origin: &origin,
+	}
+	layout := shardView.Layout.Clone()
+	layout.Rule, layout.FormatVersion, layout.RecoveryEpoch = shardView.Record.Rule, primary.Durable.FormatVersion, origin.Epoch
+	layout.ReplacedStoreID = primary.Durable.StoreID
+	for _, node := range layout.ListNodes() {
+		if role := shardView.getReportedRole(node); role != node.Role {
+			setRole(layout, node, role)
+		}
+	}
+	shardView.Layout = layout
+	layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })
+	return RecoveryPlan{Record: shardView.Record, Layout: layout, Marks: primary.Durable.Election.Marks}, nil
+}
+
+// getReportedRole returns the role in which node runs. Its Role may be out of date.
+func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
+	switch health := s.Health[node.ID]; {
+	case s.isInAckSet(node.ID):
+		return shard.RoleVoter
+	case health.Reachable && health.Status.State == shard.StateStreaming:
+		return health.Status.Role
+	}
+	return node.Role
+}
+
+// missedRebuild reports whether node id has the store that this one replaced, or
+// another store than the working primary. A lost store that returns matches neither.
+func (s Shard) missedRebuild(id string) bool {
+	primary, found := s.FindElectedPrimary()
+	isCurrentStore := found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID
+	return s.Record.Origin != nil && (isCurrentStore || s.Health[id].Status.Durable.StoreID == s.Layout.ReplacedStoreID)
+}
+
+// DescribeRebuild lists what a plan from PlanRebuild does to shard.
+func DescribeRebuild(shard Shard, plan RecoveryPlan) []string {
+	summary := fmt.Sprintf("rebuild the record from %s, which stays the primary; no log changes, and writes continue", plan.Record.Primary)
+	return append([]string{summary}, describeLayoutChanges(shard, plan)...)
+}

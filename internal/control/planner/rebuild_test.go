@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// newElectingShard returns a shard whose voters elect among themselves.
+func newElectingShard() Shard {
+	shardView := newShard(0)
+	for index := range shardView.Record.AckSet {
+		shardView.Record.AckSet[index].Incarnation = "first"
+	}
+	shardView.Record.Origin = &shard.Origin{StoreID: "store"}
+	for id := range shardView.Health {
+		shardView = changeHealth(shardView, id, func(health *Health) {
+			health.Status.Durable.FormatVersion, health.Status.Durable.Election = shard.FormatVersion2, &shard.ElectionState{Origin: *shardView.Record.Origin}
+			if shardView.isInAckSet(id) {
+				health.Status.Membership.Current = shardView.Record.Configuration
+			}
+		})
+	}
+	return shardView
+}
+
+func TestRebuildFollowsTheVotersAndNotTheClusterFile(t *testing.T) {
+	shardView := loseStore(newElectingShard())
+	shardView.Layout.Rule = durability.All
+	setRole(shardView.Layout, shardView.Layout.Nodes["v5"], shard.RoleReader)
+	setRole(shardView.Layout, shardView.Layout.Nodes["east-reader0"], shard.RoleVoter)
+	plan, err := PlanRebuild(shardView, "v1")
+	if expected := newElectingShard(); err != nil || !maps.Equal(plan.Layout.Nodes, expected.Layout.Nodes) || plan.Layout.Rule != durability.Majority ||
+		!plan.Record.Equal(expected.Record.Configuration) || !expected.Record.Origin.IsSame(plan.Record.Origin) {
+		t.Errorf("PlanRebuild() = %+v, %v; expected the running shard's roles, rule, ack set and origin", plan, err)
+	}
+	delete(shardView.Layout.Nodes, "v5")
+	if _, err := PlanRebuild(shardView, "v1"); err == nil {
+		t.Error("PlanRebuild would revoke a member of the ack set")
+	}
+}
+
+func TestPrimaryOfOlderGenerationIsIgnored(t *testing.T) {
+	shardView := changeHealth(newElectingShard(), "east-reader0", func(health *Health) {
+		health.Status.Durable.PromisedEpoch = gtid.Epoch(1).NextGeneration()
+	})
+	if id, found := shardView.FindElectedPrimary(); found {
+		t.Errorf("FindElectedPrimary() = %s; expected none", id)
+	}
+}
+
+func TestOnlyTheRebuiltStoreClaimsNodes(t *testing.T) {
+	lost := changeHealth(newElectingShard(), "v1", func(health *Health) { health.Status.Durable.StoreID = "rebuilt" })
+	if MissedRecovery(lost, "v1") {
+		t.Error("the lost store would take back the primary")
+	}
+	plan, err := PlanRebuild(loseStore(newElectingShard()), "v1")
+	rebuilt := setCondition(lost, Down, "v1")
+	rebuilt.Record, rebuilt.Layout, rebuilt.Record.StoreID = plan.Record, plan.Layout, "rebuilt"
+	if err != nil || !MissedRecovery(rebuilt, "v2") {
+		t.Errorf("a voter that missed the rebuild would not be told without a primary; error=%v", err)
+	}
+}
+
+func TestForcedFailoverSaysWhetherTheOldPrimaryIsRevoked(t *testing.T) {
+	for expected, lostIDs := range map[string][]string{
+		"do not revoke the old primary":                        {"v1", "v2", "v3"},
+		"v1, but the other voters are enough to elect another": {"v3", "v4", "v5"},
+		"v1, and the other voters cannot elect another":        {"v1", "v2"},
+	} {
+		shardView := setCondition(newElectingShard(), Down, lostIDs...)
+		plan, err := PlanRecovery(adminapi.Request{DryRun: true}, shardView, nil)
+		if text := strings.Join(DescribeRecovery(shardView, plan), "\n"); err != nil || !strings.Contains(text, expected) || plan.Record.Epoch.Generation() != 1 {
+			t.Errorf("without %v: epoch=%d, error=%v, text=%q; expected a new generation and %q", lostIDs, plan.Record.Epoch, err, text, expected)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+//go:build faults
+
+package deployment_test
+
+import (
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/model/config"
+)
+
+const twoRegions = "--voter home/a/db1=@11,home/b/db2=@12,home/c/db3=@13 --reader east/d/read1=@31,east/e/read2=@32 "
+
+// The runbook for a lost region is followed, and then that region's power returns:
+// its controller and voters start with their old disks and the old cluster file.
+func TestReturningHomeRegionDoesNotElect(t *testing.T) {
+	t.Parallel()
+	const observedDuration = 12 * time.Second // Twice a restarted voter's wait for witnesses, and more.
+	subnet := chooseSubnet()
+	d := deployMachines(t, subnet, twoRegions+"--controller home/a/k1=@21")
+	d.createKey(t, "before")
+	d.waitUntilHealthy(t)
+	d.run(t, "verify", "all 5 replicas match")
+	d.killMatching(t, "")
+	oldPath := filepath.Join(d.directory, "old.yaml")
+	contents, err := os.ReadFile(d.getConfigPath())
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(oldPath, contents, 0o600))
+
+	d.editFile(t, "id: c1\n    host: k1\n    zone: a\n    region: home", "id: c2\n    host: k2\n    zone: d\n    region: east", subnet+"21", subnet+"22")
+	d.startMatching(t, "east")
+	waitUntil(t, "the survivors answer", func() bool {
+		output, _ := runCascade(t, "recover-store", "--dry-run", "--dir", d.directory)
+		return strings.Contains(output, "change s0-reader1, s0-reader2 to voter")
+	})
+	d.run(t, "recover-store --accept-data-loss", "may be lost")
+	d.createKey(t, "during", "before")
+
+	startCascade(t, "controller", "--config", oldPath, "--id", "c1")
+	for _, id := range d.listMatching([]string{"db"}) {
+		d.processes[id] = startCascade(t, "node", "--config", oldPath, "--id", id)
+	}
+	authorities, err := network.LoadAuthorities(network.NewFiles(d.cluster.Security.TLSDirectory, "").Authority)
+	requireNoError(t, err)
+	d.anonymousTLS = &tls.Config{RootCAs: authorities}
+	for _, node := range d.cluster.Nodes[:3] {
+		waitUntil(t, node.ID+" has opened its log", func() bool { return strings.Contains(d.readURL(t, node.Admin.Address+"/v1/status"), ":1-") })
+	}
+	for deadline := time.Now().Add(observedDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		for _, node := range d.cluster.Nodes[:3] {
+			if reply := d.sendCommands(t, node.Client.Address, "AUTH application "+d.readPassword(t, config.DefaultUser), "SET lost 1 NX"); !strings.HasPrefix(reply, "-") || strings.HasPrefix(reply, "-NO") {
+				t.Fatalf("old voter=%s replied %q to a write", node.ID, reply)
+			}
+		}
+	}
+
+	d.killMatching(t, "db")
+	d.startMatching(t, "db")
+	d.run(t, "set-role s0-voter1 s0-voter2 s0-voter3 voter", "")
+	d.run(t, "switchover 0 --to s0-voter1", "")
+	d.createKey(t, "after", "before", "during")
+}
+
+func TestNodesRestartWithoutControllers(t *testing.T) {
+	t.Parallel()
+	d := deployMachines(t, chooseSubnet(), twoRegions+"--shards 2 --controller home/a/k1=@21")
+	d.createKey(t, "a")
+	d.createKey(t, "b")
+	waitUntil(t, "every replica is current", func() bool {
+		output, _ := runCascade(t, "verify", "--dir", d.directory)
+		return strings.Contains(output, "all 10 replicas match")
+	})
+	d.killMatching(t, "")
+	d.startMatching(t, "s0-", "s1-")
+	for _, node := range d.cluster.Nodes {
+		waitUntil(t, node.ID+" serves", func() bool {
+			state := d.readURL(t, node.Admin.Address+"/readyz")
+			return state == "streaming\n" || state == "leading\n"
+		})
+	}
+	d.createKey(t, "c", "a", "b")
+}
