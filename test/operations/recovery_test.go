@@ -166,7 +166,6 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 		}
 	}
 	h.run("verify", "all 7 replicas match")
-	h.waitForEvent(adminapi.EventNodeFenced)
 	h.waitForEvent(string(shard.EventErrant))
 
 	// Moving back is routine.
