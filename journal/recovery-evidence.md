@@ -42,7 +42,8 @@ uncommitted. And it left the new store without marks, so if the primary died wit
 for a witness. The rebuild now waits for the change, and copies the primary's marks.
 
 A node that was down must be told of the new store, and a lost store that returns must not take nodes back. "The store that most
-voters have" fails when those voters die. The layout now names the store that it replaced.
+voters have" fails when those voters die. Naming the replaced store in the layout failed in 4 of 2,000 seeds, where a node had
+missed two rebuilds or had an old disk. A rebuilt store's identity now ends in a number above all that the nodes know.
 
 With all survivors in one zone, a forced failover could have switched to a rule that commits in one zone. It was not built: every
 later acknowledgement would mean less than documented, and the proof above depends on two zones. An empty node in another zone

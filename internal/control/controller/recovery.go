@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,16 +66,21 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 		return describeError(err), nil
 	}
 	_, isElected := shard.FindElectedPrimary()
-	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && shard.Record.StoreID != storeID {
+	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && !hasRecordOf(shard, storeID) {
 		return t.rebuildRecord(ctx, shard, storeID)
 	}
 	return t.forceRecovery(ctx, shard, storeID)
 }
 
+// hasRecordOf reports whether the operation that allocated storeID has stored shard's record.
+func hasRecordOf(shard planner.Shard, storeID string) bool {
+	return strings.HasPrefix(shard.Record.StoreID, storeID)
+}
+
 // rebuildRecord stores what the voters have decided, and then makes every
 // reachable node adopt the store (E13).
 func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
-	if shard.Record.StoreID == storeID {
+	if hasRecordOf(shard, storeID) {
 		adopted := t.adoptOnAllNodes(ctx, shard, newAdoption(shard))
 		for id, health := range shard.Health {
 			if health.Reachable && !adopted.Health[id].Reachable {
@@ -91,7 +97,7 @@ func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil {
 		return "", err
 	}
-	return t.storePlan(ctx, plan, storeID), nil
+	return t.storePlan(ctx, plan, shard.NumberRebuild(storeID)), nil
 }
 
 func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID string) (pending string) {
@@ -107,7 +113,7 @@ func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID
 // forceRecovery fences every reachable node, and then writes a record whose
 // epoch is above all their promises (S3). An ordinary election does the rest.
 func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
-	if shard.Record.StoreID == storeID {
+	if hasRecordOf(shard, storeID) {
 		return t.awaitFailover(ctx, shard), nil
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.

@@ -72,8 +72,6 @@ type Layout struct {
 	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
 	// or 0. A node that has seen only lower epochs missed it, and is fenced.
 	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
-	// ReplacedStoreID is the identity that nodes had before the last rebuild of the store (E13).
-	ReplacedStoreID string `json:"replaced_store_id,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }

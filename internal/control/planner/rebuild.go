@@ -3,11 +3,16 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
+
+// rebuildSeparator precedes the number of rebuilds at the end of a store identity.
+const rebuildSeparator = "."
 
 // FindElectedPrimary returns the node that reports itself as the working primary
 // of the newest origin, whatever the store says.
@@ -49,7 +54,6 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 	}
 	layout := shardView.Layout.Clone()
 	layout.Rule, layout.FormatVersion, layout.RecoveryEpoch = shardView.Record.Rule, primary.Durable.FormatVersion, origin.Epoch
-	layout.ReplacedStoreID = primary.Durable.StoreID
 	for _, node := range layout.ListNodes() {
 		if role := shardView.getReportedRole(node); role != node.Role {
 			setRole(layout, node, role)
@@ -71,12 +75,30 @@ func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
 	return node.Role
 }
 
-// missedRebuild reports whether node id has the store that this one replaced, or
-// another store than the working primary. A lost store that returns matches neither.
+// NumberRebuild returns storeID with a number above that of every store that the
+// nodes know. It lets a rebuilt store tell older stores from newer ones.
+func (s Shard) NumberRebuild(storeID string) string {
+	highest := 0
+	for _, health := range s.Health {
+		highest = max(highest, getRebuildNumber(health.Status.Durable.StoreID))
+	}
+	return storeID + rebuildSeparator + strconv.Itoa(highest+1)
+}
+
+func getRebuildNumber(storeID string) int {
+	number, _ := strconv.Atoi(storeID[strings.LastIndex(storeID, rebuildSeparator)+1:]) // 0 if it has none.
+	return number
+}
+
+// missedRebuild reports whether node id has an older store than this one, or
+// another than the working primary. A lost store that returns matches neither.
 func (s Shard) missedRebuild(id string) bool {
-	primary, found := s.FindElectedPrimary()
-	isCurrentStore := found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID
-	return s.Record.Origin != nil && (isCurrentStore || s.Health[id].Status.Durable.StoreID == s.Layout.ReplacedStoreID)
+	seen, origin := s.Health[id].Status.Durable, s.Record.Origin
+	if primary, found := s.FindElectedPrimary(); found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID {
+		return getRebuildNumber(seen.StoreID) <= getRebuildNumber(s.Record.StoreID)
+	}
+	// A node without the origin may be taking part in a forced failover.
+	return seen.Election != nil && seen.Election.Origin.IsSame(origin) && getRebuildNumber(seen.StoreID) < getRebuildNumber(s.Record.StoreID)
 }
 
 // DescribeRebuild lists what a plan from PlanRebuild does to shard.

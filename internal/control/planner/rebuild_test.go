@@ -55,15 +55,15 @@ func TestPrimaryOfOlderGenerationIsIgnored(t *testing.T) {
 }
 
 func TestOnlyTheRebuiltStoreClaimsNodes(t *testing.T) {
-	lost := changeHealth(newElectingShard(), "v1", func(health *Health) { health.Status.Durable.StoreID = "rebuilt" })
+	lost := changeHealth(newElectingShard(), "v1", func(health *Health) { health.Status.Durable.StoreID = "rebuilt.1" })
 	if MissedRecovery(lost, "v1") {
 		t.Error("the lost store would take back the primary")
 	}
 	plan, err := PlanRebuild(loseStore(newElectingShard()), "v1")
 	rebuilt := setCondition(lost, Down, "v1")
-	rebuilt.Record, rebuilt.Layout, rebuilt.Record.StoreID = plan.Record, plan.Layout, "rebuilt"
+	rebuilt.Record, rebuilt.Layout, rebuilt.Record.StoreID = plan.Record, plan.Layout, lost.NumberRebuild("again")
 	if err != nil || !MissedRecovery(rebuilt, "v2") {
-		t.Errorf("a voter that missed the rebuild would not be told without a primary; error=%v", err)
+		t.Errorf("a voter that missed two rebuilds would not be told without a primary; error=%v", err)
 	}
 }
 

@@ -73,6 +73,7 @@ func (s *store) rebuildRecord(view planner.Shard, primary string) {
 		panic(err) // The plan has every node.
 	}
 	s.statistics["store_rebuild"]++
+	s.record.StoreID = view.NumberRebuild(s.record.StoreID)
 	s.storeRecovery(rebuild)
 	if rebuild.Marks != nil {
 		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: rebuild.Marks}

@@ -76,7 +76,7 @@ func TestSeeds(t *testing.T) {
 // requireCoverage fails if the seeds passed without reaching the hard cases.
 func requireCoverage(t *testing.T, totals Statistics) {
 	names := []string{
-		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "reparenting_run", "resumed_with_dead_nodes",
+		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "store_rebuild", "reparenting_run", "resumed_with_dead_nodes",
 		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
 	}
 	for _, f := range faults {
