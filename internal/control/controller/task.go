@@ -131,24 +131,28 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 	}
 	t.phase = phaseChecking
 	wakeup.Sleep(ctx, firstCheckDelay)
-	hasSwitched := false
+	// switched is the result of the last switchover. The record learns of it later.
+	var switched nodeapi.SwitchoverResult
 	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 		progress, err := stage.Check(shard)
 		if err != nil || progress.Successor == "" {
 			return progress.Pending, err
 		}
-		if hasSwitched && t.isSuccessorFixed() {
+		if shard.Record.PrimaryEpoch < switched.Epoch {
+			return progress.Pending, nil
+		}
+		if switched.Primary == progress.Successor && t.isSuccessorFixed() {
 			return "", fmt.Errorf("%s was the primary, and %s has replaced it: %w", progress.Successor, shard.Record.Primary, planner.ErrSuperseded)
 		}
 		t.setDetail(progress.Pending)
 		result, err := t.switchOver(ctx, shard.Shard, progress.Successor)
-		hasSwitched = hasSwitched || err == nil && result.Primary == progress.Successor
 		switch {
 		case jsonhttp.IsRefusal(err):
 			return "", fmt.Errorf("primary=%s refused the switchover: %w", shard.Record.Primary, err)
 		case err != nil:
 			return describeError(err), nil
 		}
+		switched = result
 		t.adoptSuccessor(result.Primary)
 		return progress.Pending, nil
 	})
