@@ -1,6 +1,10 @@
 package storage
 
-import "context"
+import (
+	"context"
+
+	"example.com/cascade/internal/disk/storage/offheap"
+)
 
 // runMaintenance flushes old writes and grows the cache until the engine stops.
 func (e *Engine) runMaintenance() error {
@@ -9,7 +13,9 @@ func (e *Engine) runMaintenance() error {
 		case <-e.ctx.Done():
 			return context.Cause(e.ctx)
 		case <-e.flushTimer.C:
-			e.memtables.replaceSpare(nil) // The load is low.
+			if e.current.Load().active.memorySize < offheap.HugePageSize {
+				e.memtables.replaceSpare(nil) // The load is low.
+			}
 			e.expireMemtable()
 		case <-e.cacheUndersized:
 			e.growCache()

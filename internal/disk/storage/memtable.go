@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -44,6 +48,10 @@ type memtable struct {
 	// indexMemory includes outgrown indexes, which readers may still be using.
 	indexMemory [][]byte
 	indexSize   int
+	// nextIndex, unless nil, mirrors the first copiedSlotCount slots of index.
+	nextIndex       *slotTable
+	copiedSlotCount int
+	populators      sync.WaitGroup
 }
 
 // slotTable is a hash table with linear probing. A slot holds a tag and the
@@ -65,14 +73,6 @@ func newMemtable(arenaCapacity int) *memtable {
 	return m
 }
 
-func (m *memtable) allocateIndex(slotCount int) *slotTable {
-	memory := offheap.Allocate(slotCount * slotSize)
-	m.indexMemory = append(m.indexMemory, memory)
-	m.indexSize += len(memory)
-	slots := slotTable(unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), slotCount))
-	return &slots
-}
-
 // recycle returns an empty memtable that takes over the arena and the index.
 // No reader may be using m.
 func (m *memtable) recycle() *memtable {
@@ -80,9 +80,12 @@ func (m *memtable) recycle() *memtable {
 	for _, outgrown := range m.indexMemory[:last] {
 		offheap.Free(outgrown)
 	}
-	clear(m.indexMemory[last])
+	for chunk := range slices.Chunk(m.indexMemory[last], offheap.HugePageSize) {
+		clear(chunk) // A garbage collection cannot interrupt it.
+		runtime.Gosched()
+	}
 	recycled := &memtable{arena: m.arena, populatedSize: m.populatedSize, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
-	recycled.index.Store(m.index.Load())
+	recycled.index.Store(cmp.Or(m.nextIndex, m.index.Load()))
 	return recycled
 }
 
@@ -95,13 +98,6 @@ func (m *memtable) freeMemory() {
 // canHold reports whether the arena has room for the writes of any payload of payloadSize.
 func (m *memtable) canHold(payloadSize int) bool {
 	return m.arenaSize+maxArenaExpansion*payloadSize <= len(m.arena)
-}
-
-// populateArena maps the pages for the next payloadSize bytes.
-func (m *memtable) populateArena(payloadSize int) {
-	for ; m.populatedSize < m.arenaSize+payloadSize; m.populatedSize += offheap.HugePageSize {
-		offheap.Populate(m.arena[m.populatedSize:min(m.populatedSize+offheap.HugePageSize, len(m.arena))])
-	}
 }
 
 // prefetchSlot starts loading the slot for hash into the CPU cache.
@@ -118,19 +114,19 @@ func (m *memtable) prefetchWrite(hash uint64) {
 	}
 }
 
-// findSlot returns the slot of key and the offset of its newest write, or an
-// empty slot and zero.
-func (m *memtable) findSlot(hash uint64, key []byte) (*atomic.Uint64, int) {
+// findSlot returns the index of the slot of key and the offset of its newest write,
+// or those of an empty slot, whose offset is zero.
+func (m *memtable) findSlot(hash uint64, key []byte) (slotIndex, offset int) {
 	slots := *m.index.Load()
 	for index := slots.getHomeIndex(hash); ; index = slots.getNextIndex(index) {
 		slot := slots[index].Load()
 		if slot == 0 {
-			return &slots[index], 0
+			return index, 0
 		}
 		if slot&tagMask == hash&tagMask {
 			var write writeset.Write
 			if write.Decode(m.arena[uint32(slot):]); string(write.Key) == string(key) {
-				return &slots[index], int(uint32(slot))
+				return index, int(uint32(slot))
 			}
 		}
 	}
@@ -138,34 +134,22 @@ func (m *memtable) findSlot(hash uint64, key []byte) (*atomic.Uint64, int) {
 
 // insert adds the encoded write of key.
 func (m *memtable) insert(hash uint64, key, encoded []byte) {
-	slot, previous := m.findSlot(hash, key)
+	slotIndex, previous := m.findSlot(hash, key)
 	binary.LittleEndian.PutUint32(m.arena[m.arenaSize:], uint32(previous))
 	offset := m.arenaSize + linkSize
 	m.arenaSize = offset + copy(m.arena[offset:], encoded)
-	slot.Store(hash&tagMask | uint64(offset))
+	slots, slot := *m.index.Load(), hash&tagMask|uint64(offset)
+	if slotIndex < m.copiedSlotCount {
+		m.nextIndex.replaceSlot(slots[slotIndex].Load(), slot)
+	}
+	slots[slotIndex].Store(slot)
 	if previous == 0 {
 		if encoded[0] != byte(writeset.PutRecord) {
 			m.inlineSize += int64(len(encoded))
 		}
-		if m.keyCount++; m.keyCount > len(*m.index.Load())*3/4 {
-			m.growIndex()
-		}
+		m.keyCount++
+		m.growIndex()
 	}
-}
-
-func (m *memtable) growIndex() {
-	previous := *m.index.Load()
-	slots := m.allocateIndex(2 * len(previous))
-	for previousIndex := range previous {
-		if slot := previous[previousIndex].Load(); slot != 0 {
-			index := slots.getHomeIndex(slot)
-			for (*slots)[index].Load() != 0 {
-				index = slots.getNextIndex(index)
-			}
-			(*slots)[index].Store(slot)
-		}
-	}
-	m.index.Store(slots)
 }
 
 // memtableView is a memtable, and the writes to elements that accompany it,

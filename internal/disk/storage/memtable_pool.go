@@ -21,6 +21,7 @@ func (p *memtablePool) acquire(payloadSize int) *memtable {
 		table = newMemtable(arenaCapacity)
 	}
 	table.initialize(func() {
+		table.populators.Wait()
 		if len(table.arena) == p.arenaCapacity && table.indexSize <= p.arenaCapacity/2 {
 			p.replaceSpare(table.recycle())
 		} else {
