@@ -7,6 +7,7 @@ import (
 	"io"
 	"sort"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -171,6 +172,8 @@ func (w *recordWriter) sync() (*recordFile, error) {
 	if err := w.output.sync(); err != nil {
 		return nil, err
 	}
+	// Records are rarely read again, and would displace the runs, which hold the balances.
+	fsutil.DropPageCache(w.output.handle)
 	w.output.buffer = nil // An idle engine holds no buffer.
 	file, err := w.store.openFile(w.output.number, recordSuffix, w.output.size)
 	if err != nil {
