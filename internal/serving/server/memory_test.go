@@ -58,6 +58,7 @@ func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 				if !f.server.memory.IsUnderPressure() {
 					f.t.Fatalf("buffer_bytes=%d, expected pressure", f.server.memory.Used())
 				}
+				time.Sleep(3 * batchRescueDelay) // The dispatcher replaces the workers that these clients block.
 				healthy.send("EXISTS {a}small").expectReplies("0")
 
 				healthy.send("GET {a}")
