@@ -126,7 +126,7 @@ func (m *monitor) observeNode(now time.Time, shard int, node adminapi.NodeStatus
 		before = nodeapi.Counters{} // The process has restarted.
 	}
 	hasFailed := func(id string) bool { return now.Sub(m.failedAt[id]) < postFailoverWindow }
-	wasOnPlan := previous.Parent == previous.PlannedParent && previous.Parent == node.PlannedParent
+	wasOnPlan := previous.Parent == previous.PlannedParent && node.PlannedParent == previous.PlannedParent
 	m.intervals = append(m.intervals, interval{
 		start: previous.time, end: now, shard: shard, role: node.Role, lagMs: node.LagMs,
 		hadLiveParent: wasOnPlan && !hasFailed(previous.Parent) && !hasFailed(node.ID),
