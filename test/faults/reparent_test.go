@@ -5,6 +5,7 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,9 +55,12 @@ func TestReparentsCompleteDuringFailover(t *testing.T) {
 func TestOnlyOneOfConcurrentVoterMovesIsAccepted(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	followers := r.WaitForPrimary().Followers
-	errs := startReparents(r, map[string]string{followers[1]: followers[0], followers[2]: followers[0], followers[3]: followers[0]})()
-	if message := fmt.Sprint(errs); len(errs) != 2 || strings.Count(message, "must leave 4") != 2 {
-		t.Errorf("errors=%s; expected two refusals", message)
+	r.Require(r.Reparent(faulttest.Relay, followers[0]))
+	errs := startReparents(r, map[string]string{followers[1]: faulttest.Relay, followers[2]: faulttest.Relay, followers[3]: faulttest.Relay})()
+	// The move of a voter that is elected meanwhile succeeds too, and has no effect.
+	moved := slices.DeleteFunc(followers, func(id string) bool { return r.GetStatus(id).Parent != faulttest.Relay })
+	if len(moved) > 1 || !strings.Contains(fmt.Sprint(errs), "must leave 4") {
+		t.Errorf("moved_voters=%v and errors=%v; expected one move at most, and refusals", moved, errs)
 	}
 	r.Finish()
 }

@@ -40,7 +40,7 @@ type Progress struct {
 	Verified bool
 	// Readable is true once the node has caught up after its start (D4),
 	// unless it is errant (T4). Reads must also wait until storage has applied
-	// ReadableFrom, the commit sequence at that moment.
+	// ReadableFrom, the commit sequence at that moment or when the node was last deposed.
 	Readable     bool
 	ReadableFrom gtid.Sequence
 	// CanDonate is true if the node's data is fit for a snapshot (T6): it is

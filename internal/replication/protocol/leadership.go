@@ -155,7 +155,8 @@ func (r *Replica) stepDown(reason string) {
 	}
 	r.authority.recordProgress()
 	if r.isPrimary() {
-		r.publish() // Frames that committed in this step still get their replies.
+		r.publish()               // Frames that committed in this step still get their replies.
+		r.readableFrom = r.commit // Its clients have seen those frames, which storage may still lack (P3).
 		r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
 		r.primaryHeardAt = r.readClock()
 	}

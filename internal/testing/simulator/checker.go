@@ -197,6 +197,9 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 		}
 	}
 	isNewlyReadable := progress.Readable && !p.progress.Readable
+	if p.progress.LeaderEpoch != 0 && progress.LeaderEpoch == 0 && progress.Readable && progress.ReadableFrom < p.progress.Commit {
+		c.failf("P3", "node=%s serves reads from sequence=%d, after it showed sequence=%d as the primary", p.id, progress.ReadableFrom, p.progress.Commit)
+	}
 	if isNewlyReadable && progress.LeaderEpoch == 0 && progress.ReadableFrom < p.lowestParentCommit {
 		c.failf("D4", "node=%s serves reads from sequence=%d, before it has caught up with any parent", p.id, progress.ReadableFrom)
 	}
