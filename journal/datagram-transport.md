@@ -1,0 +1,62 @@
+# A transport for long links that lose packets
+
+**Problem.** On hosts with CUBIC, 1,500-byte packets, 70 ms and 0.1% loss, a relay applied 3,260 of 40,000 payments/s. Every
+earlier figure had hidden that: the emulator has no congestion window, and the test machines defaulted to BBR and 60,000-byte packets.
+The first step was therefore `emulation/packetlink`, which carries real packets between two network namespaces.
+
+## Options
+
+One TLS stream over that link: 140 ms, 50 MB/s, a queue of 50 ms. "Live" writes 38 kB every 4 ms (9.5 MB/s), and its lag is
+beyond the one-way delay. Each cell is one run of 12 s on a machine busy with other work, so processor times are rough.
+
+| option | live lag p99 at 0.1% | at 1% | bulk MB/s | live bytes | live cores, sender / receiver |
+|---|---|---|---|---|---|
+| TCP, CUBIC | carries 1.1 MB/s | | | 1.06x | |
+| TCP, BBR on the socket | 147 ms | 1,118 ms | 12.9 | 1.06x | 0.06 / 0.03 |
+| quic-go 0.66, which has only Reno | carries 0.8 MB/s | | 0.9 | 1.06x | |
+| kcp-go with its congestion control | carries 0.08 MB/s | | | 1.32x | |
+| kcp-go without it, 20+3 parity, window 8,192 | 18 ms | 157 ms | 17.2 | 1.34x | 0.31 / 0.20 |
+| **`base/datagram`** | 8.6 ms | 16 ms | 44.9 | 1.09x; 1.14x at 1% | 0.18 / 0.16 |
+
+Beside one CUBIC transfer on a full link of 10 MB/s and 70 ms without random loss, for 30 s:
+
+| option | MB/s left to CUBIC, queue of 20 ms | queue of 70 ms | bytes sent for each one delivered |
+|---|---|---|---|
+| TCP, BBR | 0.30 | 0.98 | 1.07 |
+| kcp-go without congestion control | 0.02 | 0.02 | 5.0 to 7.4 |
+| `base/datagram` | 0.63 | 2.27 | 1.07 |
+
+None is fair to CUBIC, but the chosen one takes less than BBR does.
+
+BBR is cheapest, but stock Linux does not let an unprivileged process select it, every loss still stalls the stream, and the
+default 4 MB send buffer caps catch-up. On separate machines it gave readers a median lag of 80 ms and caught up at 56,000/s.
+It stays as the fallback where UDP is blocked. Neither library has a congestion control that is usable here, or lets one be
+plugged in. So the stream layer is our own, and the parts that must not be home-made come from `crypto/tls` and `klauspost/reedsolomon`.
+
+Parity below quic-go, which would hide random loss from Reno, was considered and not built. Reno regains one packet a round trip,
+so one burst of loss would cost most of a minute.
+
+## Congestion control
+
+Each step was judged in the simulated link of `link_test.go`.
+
+| step | result |
+|---|---|
+| Like BBR: pace at the highest recent delivery rate | 96% of the link alone. A second stream got a tenth of the first one's share, and a live stream beside them fell 14 s behind. |
+| The same with an additive increase | Worse: 22% of the packets overflowed the queue. |
+| A window that is cut on losses beyond the learned random rate | Shares of 0.7 to 1. Reordering counted as loss, and a live stream fell 4 s behind, until acks reported the reordering distance. |
+| Pacing at 1.1 windows a round trip, not 1.5 | From 60% to 80% of a link with a 3 ms queue. |
+| Fast growth only while there is no queue | CUBIC's share rose from 0.27 MB/s (queue of 50 ms) to 0.6 to 2.3. |
+| A live stream keeps 1.5 times its use | Its p99 beside three bulk streams fell from 3.6 s to 0.7 s. |
+| Behind a queue, learn only from rounds with few losses | A mistake. The estimate sank to zero, random loss became congestion, and one stream got a twelfth of the other's share. |
+
+Two bulk streams still converge slowly: 1 to 4.5 between the 10th and 30th second. A snapshot uses 3 streams here, not TCP's 32.
+
+Batching with UDP segmentation offload took the sender from 0.22 to 0.18 core and bulk from 39.6 to 44.9 MB/s, in one run each.
+A TUN device splits the batches in software, so that understates a real device's gain.
+
+## Readers that crossed the link
+
+The planner took a relay that was 5 s behind for a sick one, and moved its readers under voters, over the same full link. The
+relay now reports whether it waits for its link. The first measure, time blocked in the middle of a shipment, cannot see a link
+whose shipments fit one packet, so shipments also carry the time at which they left.
