@@ -45,4 +45,21 @@ It adds about 0.1 ms to a lone payment and 6 µs of CPU to a pipelined one. Unpi
 on 8 cores shared with the whole cluster it cut 23,000-25,000 payments/s to 12,000-17,000. `IDEMPOTENT` halves the rate of plain
 writes in two runs of three. That CPU is spent on application hosts, so the gateway ships, as an option.
 
-It listens only on loopback. A shared gateway would be one more process that can pause, with the same untuned clients in front of it.
+## Shared links
+
+Once an election took 25 ms, the gateway's own steps exceeded it: 20 ms of grace for the old primary, a retry delay of 4 ms, and
+then a TCP, TLS and `AUTH` handshake for each client. Warm connections for each client, shard and voter would be 320,000
+sockets for 1,000 clients. So clients with the same credentials now share pipelined links, still with raw replies, and those are
+open to every voter. Only requests that are unsafe to re-send wait out the grace.
+
+Sharing also batches the system calls towards the primary. With 1,000 unpipelined connections and the gateway on 4 cores, three alternating runs:
+
+| Design | Payments a second | Gateway's processor time for each (µs) |
+|---|---|---|
+| A connection for each client and shard | 69,900; 72,600; 69,100 | 50, 48, 51 |
+| Shared links | 110,900; 116,200; 122,000 | 32, 32, 30 |
+
+The cost is head-of-line blocking between clients. Writes and reads have separate links, and slow or stateful requests use the client's own.
+
+It first listened only on loopback, because a shared gateway is one more process that can pause. That advice stands, but some
+platforms cannot run a process beside the application, so it may now listen elsewhere if both sides use TLS and accounts.

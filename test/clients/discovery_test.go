@@ -27,13 +27,12 @@ func findListedPrimary(t *testing.T, r *faulttest.Run, id string) string {
 
 func TestTopologyFollowsFailoverWithoutStore(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{ShardCount: 2}})
-	observers := []string{"s1-voter2", "s1-reader1"}
-	r.Require(r.Partition(observers, []string{devcluster.TargetControllers}))
+	r.Require(r.Kill(devcluster.TargetControllers))
 	primary := r.WaitForPrimary()
 	r.Isolate(primary.ID)
 	r.WaitForSuccessor(primary)
 	r.WaitUntil("the isolated primary stops naming itself", func() bool { return findListedPrimary(t, r, primary.ID) == "" })
-	for _, id := range append(observers, faulttest.Reader) {
+	for _, id := range []string{"s1-voter2", "s1-reader1", faulttest.Reader} {
 		r.WaitUntil(id+" names the successor", func() bool {
 			return findListedPrimary(t, r, id) == r.GetNode(r.WaitForPrimary().ID).Client.Address
 		})

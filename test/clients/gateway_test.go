@@ -112,6 +112,7 @@ func TestPaymentsPassSilentPrimaryOverTLS(t *testing.T) {
 	waitForPayments()
 	primary, err := cluster.WaitForPrimary(ctx, 0)
 	requireNoError(t, err)
+	requireNoError(t, cluster.Kill(devcluster.TargetControllers))
 	isMeasuring.Store(true)
 	requireNoError(t, cluster.Pause(primary.ID))
 	waitForPayments()
