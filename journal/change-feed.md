@@ -28,3 +28,10 @@ header is now always written, which older builds apply as any other write.
 
 The promise checker follows the feed on every node, deposed primaries included, and with one consumer that changes
 nodes after every four requests. It compares each with the history that it reads back at the end.
+
+## Speed
+
+The first version met the target, so nothing was tuned. In three runs of `BenchmarkFeed`, every interface followed
+120,000 payments/s, and read a backlog at 267,000 to 312,000 a second undecoded and 183,000 to 199,000 decoded. JSON
+decoding on one goroutine bounds the iterator. All of that is on loopback: one reply for each round trip would allow
+only about 30,000 a second over 70 ms, by calculation.
