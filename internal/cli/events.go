@@ -23,9 +23,15 @@ func newEventsCommand() *cobra.Command {
 	var filter adminapi.EventFilter
 	command.Flags().StringSliceVar(&filter.Kinds, "kind", nil, "print only events of these `kinds`")
 	command.Flags().IntVar(&filter.Limit, "limit", 100, "print at most this many of the newest events")
+	maxAge := command.Flags().Duration("since", 0, "print only the events of the last `duration`, such as 1h")
 	command.RunE = flags.runWithClient(func(command *cobra.Command, arguments []string, client *adminapi.Client) (err error) {
 		if filter.Limit < 1 {
 			return fmt.Errorf("--limit=%d: expected at least 1", filter.Limit)
+		}
+		if *maxAge < 0 {
+			return fmt.Errorf("--since=%v: expected a positive duration", *maxAge)
+		} else if *maxAge > 0 {
+			filter.Since = time.Now().Add(-*maxAge)
 		}
 		if filter.Shard, err = parseOptionalShard(arguments); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/testing/devcluster"
 )
 
@@ -68,6 +69,7 @@ func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) erro
 	table := newTable(output)
 	fmt.Fprintf(table, "cluster %s, leading controller %s\n", status.ClusterID, cmp.Or(status.Leader, "unknown"))
 	printVersions(table, status)
+	printStore(table, status)
 	printWarnings(table, status.Warnings)
 	if showsTrees {
 		for _, shard := range status.Shards {
@@ -77,6 +79,41 @@ func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) erro
 		printSummary(table, status.Shards)
 	}
 	return table.Flush()
+}
+
+func printStore(output io.Writer, status adminapi.Status) {
+	switch store := status.Store; {
+	case store == nil:
+	case !store.Reachable:
+		fmt.Fprintln(output, "store: UNAVAILABLE")
+	case store.Tolerance == nil:
+		fmt.Fprintln(output, "store: available, external")
+	default:
+		fmt.Fprintln(output, "store: available, survives", describeTolerance(store.Tolerance, "controller"))
+	}
+}
+
+// describeTolerance returns the object of "survives", such as "2 voters or a zone".
+func describeTolerance(tolerance *adminapi.Tolerance, memberNoun string) string {
+	switch {
+	case tolerance == nil:
+		return "unknown failures"
+	case tolerance.NodeCount == 0:
+		return "NO FURTHER FAILURE"
+	case tolerance.NodeCount > 1:
+		memberNoun += "s"
+	}
+	if tolerance.Zone {
+		return fmt.Sprintf("%d %s or a zone", tolerance.NodeCount, memberNoun)
+	}
+	return fmt.Sprintf("%d %s but not zone %s", tolerance.NodeCount, memberNoun, strings.Join(tolerance.CriticalZones, " or "))
+}
+
+func describeBackup(shard adminapi.ShardStatus) string {
+	if shard.Backup == nil {
+		return "none known"
+	}
+	return formatMilliseconds(float64(shard.Backup.AgeMs)) + " old"
 }
 
 func printWarnings(output io.Writer, warnings []string) {
@@ -99,7 +136,7 @@ func describeHealth(shard adminapi.ShardStatus) string {
 }
 
 func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
-	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tHEALTH")
+	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tBACKUP\tSURVIVES\tHEALTH")
 	for _, shard := range shards {
 		reachableCount, maxLag := 0, 0.0
 		for _, node := range shard.Nodes {
@@ -108,12 +145,18 @@ func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
 			}
 		}
 		primary, _ := shard.FindNode(shard.Primary)
-		health := describeHealth(shard)
+		health, lag := describeHealth(shard), "-"
+		if reachableCount > 0 {
+			lag = formatMilliseconds(maxLag)
+		}
 		if len(shard.Warnings) > 0 {
 			health += ": " + replaceControlCharacters(shard.Warnings[0])
 		}
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
-			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), formatMilliseconds(maxLag), health)
+		if len(shard.Warnings) > 1 {
+			health += fmt.Sprintf(" (and %d more)", len(shard.Warnings)-1)
+		}
+		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
+			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), lag, describeBackup(shard), describeTolerance(shard.Tolerance, "voter"), health)
 	}
 }
 
@@ -128,6 +171,8 @@ type treePrinter struct {
 func printTree(table io.Writer, shard adminapi.ShardStatus) {
 	fmt.Fprintf(table, "\nshard %d: %s, epoch %d, rule %s, ack set [%s]\n",
 		shard.ID, describeHealth(shard), shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
+	fmt.Fprintf(table, "survives %s; backup: %s\n", describeTolerance(shard.Tolerance, "voter"), describeBackup(shard))
+	printWarnings(table, shard.Warnings)
 	fmt.Fprintln(table, "NODE\tROLE\tZONE\tSTATE\tAPPLIED\tLAG\tADDRESS\tNOTES")
 	printer := treePrinter{table, shard, make(map[string]bool)}
 	if primary, found := shard.FindNode(shard.Primary); found {
@@ -140,7 +185,6 @@ func printTree(table io.Writer, shard adminapi.ShardStatus) {
 			}
 		}
 	}
-	printWarnings(table, shard.Warnings)
 }
 
 // printSubtree prints node after branch, and its descendants after indent.
@@ -177,6 +221,9 @@ func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
 	}
 	if primary, _ := p.shard.FindNode(p.shard.Primary); node.Version != primary.Version && node.Version != "" {
 		notes = append(notes, replaceControlCharacters(node.Version))
+	}
+	if node.Disk.Space == nodeapi.SpaceLow || node.Disk.Space == nodeapi.SpaceFull {
+		notes = append(notes, fmt.Sprintf("disk %s (%d MiB left)", node.Disk.Space, node.Disk.AvailableBytes>>20))
 	}
 	if node.Pinned {
 		notes = append(notes, "pinned")

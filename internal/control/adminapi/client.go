@@ -83,6 +83,9 @@ func (c *Client) ListEvents(ctx context.Context, filter EventFilter) ([]Event, e
 	if filter.Shard != nil {
 		query.Set("shard", strconv.Itoa(*filter.Shard))
 	}
+	if !filter.Since.IsZero() {
+		query.Set("since", filter.Since.Format(time.RFC3339Nano))
+	}
 	if filter.Limit > 0 {
 		query.Set("limit", strconv.Itoa(filter.Limit))
 	}

@@ -52,6 +52,8 @@ type Request struct {
 	Kind Kind   `json:"kind"`
 	// DryRun returns the steps in StatePlanned and changes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	// ExpectedPlan, unless empty, is the Plan of a dry run. The request is refused if it would now make other changes.
+	ExpectedPlan string `json:"expected_plan,omitempty"`
 	// Reason is recorded in the audit log.
 	Reason string `json:"reason,omitempty"`
 	// TimeoutMs limits how long the operation runs, or is 0 for the default.
@@ -95,6 +97,8 @@ type Operation struct {
 	// Summary says what was asked, and Result how it ended.
 	Summary string `json:"summary"`
 	Result  string `json:"result,omitempty"`
+	// Plan is a digest of a dry run's changes.
+	Plan string `json:"plan,omitempty"`
 	// Steps has one entry for each shard concerned.
 	Steps      []Step    `json:"steps"`
 	StartedAt  time.Time `json:"started_at"`

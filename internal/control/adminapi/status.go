@@ -2,12 +2,14 @@
 // client that works while any one controller answers.
 //
 //	GET  /v1/status[?shard=N]             Status
-//	GET  /v1/events[?shard=&kind=&limit=] EventList, oldest first
+//	GET  /v1/events[?FILTER]              EventList, oldest first; see EventFilter
 //	POST /v1/operations                   Request -> Operation, without waiting
 //	GET  /v1/operations                   OperationList, the unfinished ones
 //	GET  /v1/operations/ID[?after=R]      Operation, waiting briefly for a revision after R
 //	POST /v1/operations/ID/cancel         Operation
 //	POST /v1/format-hold                  FormatHold -> FormatHold
+//	POST /v1/session                      Session, whose token then replaces the password
+//	DELETE /v1/session                    ends the session of the request's token
 //	GET  /v1/identity                     Identity
 //	GET  /healthz, /readyz, /metrics
 //
@@ -37,6 +39,8 @@ type Status struct {
 	Leader     string `json:"leader"`
 	// Controllers is as Controller last saw them.
 	Controllers []ControllerStatus `json:"controllers,omitempty"`
+	// Store is nil if a controller of the first release answered.
+	Store *StoreStatus `json:"store,omitempty"`
 	// FormatHeld is true while an operator keeps the shards at their format versions.
 	FormatHeld bool `json:"format_held,omitempty"`
 	// Warnings holds problems that concern no single shard.
@@ -46,7 +50,7 @@ type Status struct {
 // ShardStatus describes one shard.
 type ShardStatus struct {
 	ID int `json:"id"`
-	// Epoch is the epoch of the published Primary.
+	// Epoch is that of Primary. Both, and AckSet, are as the voters report them.
 	Epoch   gtid.Epoch      `json:"epoch"`
 	Primary string          `json:"primary"`
 	AckSet  []string        `json:"ack_set"`
@@ -54,8 +58,10 @@ type ShardStatus struct {
 	// Writable is true if the primary answers and can meet the rule.
 	Writable bool `json:"writable"`
 	// Healthy is true if the shard is writable, every node that is not drained
-	// is current under its planned parent, and the ack set is complete.
+	// is current under its planned parent, the ack set is complete, and a failover is possible.
 	Healthy bool `json:"healthy"`
+	// Tolerance is nil if a controller of the first release answered.
+	Tolerance *Tolerance `json:"tolerance,omitempty"`
 	// Paused is true while an operator has paused the shard's automation.
 	Paused bool `json:"paused,omitempty"`
 	// Warnings says why the shard is not healthy, and names missing nodes.
@@ -63,6 +69,8 @@ type ShardStatus struct {
 	// FormatVersion is the active version, and FormatDetail says why it is not the latest.
 	FormatVersion shard.FormatVersion `json:"format_version"`
 	FormatDetail  string              `json:"format_detail,omitempty"`
+	// Backup is nil if no node knows of a backup.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }
@@ -98,7 +106,12 @@ type NodeStatus struct {
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_directory"`
 
-	AdminAddress string `json:"admin_address"`
+	Health NodeHealth `json:"health"`
+	// Disk is zero for an unreachable node.
+	Disk nodeapi.DiskStatus `json:"disk,omitzero"`
+	// ElectionTimeoutMs is the silence after which a voter now suspects a busy primary.
+	ElectionTimeoutMs int64  `json:"election_timeout_ms,omitempty"`
+	AdminAddress      string `json:"admin_address"`
 	// PlannedParent is where the tree puts the node.
 	PlannedParent string `json:"planned_parent"`
 	// Pinned is true if an operator chose the node's parent.
@@ -141,6 +154,7 @@ const (
 	EventNodeUnreachable = "node_unreachable"
 	EventNodeReachable   = "node_reachable"
 	EventNodeFenced      = "node_fenced"
+	EventElectionSummary = "election_summary"
 )
 
 // EventList is a part of the audit log, oldest first.
@@ -153,8 +167,15 @@ type EventFilter struct {
 	// Shard, unless nil, and Kinds, unless empty, restrict the events.
 	Shard *int
 	Kinds []string
+	// Since, unless zero, is the time of the oldest event.
+	Since time.Time
 	// Limit is the maximum number of events, or 0 for the server's default.
 	Limit int
+}
+
+// Session holds a bearer token that one controller accepts in place of an account's password.
+type Session struct {
+	Token string `json:"token"`
 }
 
 // Identity is the authenticated caller.

@@ -24,15 +24,19 @@ func (c *controller) buildHandler() http.Handler {
 	protected.Handle("GET /v1/identity", jsonhttp.Handle(func(request *http.Request) (adminapi.Identity, error) {
 		return getIdentity(request), nil
 	}))
+	protected.Handle("POST /v1/session", jsonhttp.Handle(c.handleSignIn))
+	protected.Handle("DELETE /v1/session", jsonhttp.Handle(c.handleSignOut))
 	protected.Handle("GET /metrics", c.metrics.handler)
-	if c.Page != nil {
-		protected.Handle("GET /", c.Page)
-	}
 
 	public, startedAt := http.NewServeMux(), time.Now()
 	public.Handle("GET /healthz", describeProcess(jsonhttp.Handle(func(*http.Request) (string, error) { return "ok", nil }), startedAt))
 	public.Handle("GET /readyz", describeProcess(jsonhttp.Handle(c.handleReadiness), startedAt))
-	public.Handle("/", http.NewCrossOriginProtection().Handler(c.authenticate(protected)))
+	for _, pattern := range []string{"/v1/", "/metrics"} {
+		public.Handle(pattern, http.NewCrossOriginProtection().Handler(c.authenticate(protected)))
+	}
+	if c.Page != nil { // Its files hold no data, and include the sign-in form.
+		public.Handle("/", c.Page)
+	}
 	return public
 }
 
@@ -61,6 +65,11 @@ func (c *controller) handleEvents(request *http.Request) (list adminapi.EventLis
 	filter := adminapi.EventFilter{Kinds: request.URL.Query()["kind"], Limit: defaultEventLimit}
 	if filter.Shard, err = parseInteger(request, "shard"); err != nil {
 		return list, err
+	}
+	if since := request.URL.Query().Get("since"); since != "" {
+		if filter.Since, err = time.Parse(time.RFC3339Nano, since); err != nil {
+			return list, jsonhttp.Errorf(http.StatusBadRequest, "parameter since=%.64q: expected a time in RFC 3339 format", since)
+		}
 	}
 	limit, err := parseInteger(request, "limit")
 	if err != nil {

@@ -35,6 +35,7 @@ const (
 
 var electionEventKinds = []shard.EventKind{
 	shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventDiscarded,
+	shard.EventSlowPrimary, adminapi.EventElectionSummary,
 }
 
 // auditLog keeps events in the store, the newest first in key order.
@@ -119,6 +120,7 @@ func (l *auditLog) list(ctx context.Context, filter adminapi.EventFilter) ([]adm
 
 func (l *auditLog) listBelow(ctx context.Context, prefix string, filter adminapi.EventFilter) ([]adminapi.Event, error) {
 	var events []adminapi.Event
+scan:
 	for afterKey := ""; len(events) < filter.Limit; {
 		documents, err := l.store.ListDocuments(ctx, prefix, afterKey, eventPageSize)
 		if err != nil {
@@ -128,6 +130,9 @@ func (l *auditLog) listBelow(ctx context.Context, prefix string, filter adminapi
 			var event adminapi.Event
 			if err := json.Unmarshal(document.Value, &event); err != nil {
 				return nil, fmt.Errorf("decode store key=%s: %w", document.Key, err)
+			}
+			if event.Time.Before(filter.Since) {
+				break scan
 			}
 			matchesShard := filter.Shard == nil || slices.Contains(event.Shards, *filter.Shard)
 			matchesKind := len(filter.Kinds) == 0 || slices.Contains(filter.Kinds, event.Kind)
@@ -147,7 +152,7 @@ func (l *auditLog) listBelow(ctx context.Context, prefix string, filter adminapi
 // them stay in the node's own log.
 func isAudited(event shard.Event) bool {
 	switch event.Kind {
-	case shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged,
+	case shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventSlowPrimary,
 		shard.EventDiscarded, shard.EventDivergence, shard.EventErrant, shard.EventRebuild:
 		return true
 	}

@@ -37,6 +37,9 @@ func (c *controller) identify(request *http.Request) (adminapi.Identity, error) 
 		}
 		return adminapi.Identity{Name: "anonymous", Operator: true}, nil
 	}
+	if token, hasToken := getToken(request); hasToken {
+		return c.sessions.findIdentity(token)
+	}
 	name, password, _ := request.BasicAuth()
 	account, isValid := operators.Authenticate(name, password)
 	if !isValid {

@@ -31,7 +31,7 @@ type Options struct {
 	Cluster      *config.Cluster
 	ControllerID string
 	Network      *network.Network
-	// Page, unless nil, serves the paths outside the API to viewers.
+	// Page, unless nil, serves the paths outside the API, without authentication.
 	Page   http.Handler
 	Logger *slog.Logger
 }
@@ -48,6 +48,7 @@ type controller struct {
 	operations *operationStore
 	audit      *auditLog
 	metrics    *metrics
+	sessions   *sessionStore
 
 	controlPlane atomic.Pointer[controlPlane]
 }
@@ -115,6 +116,7 @@ func newController(options Options, self config.Controller, store *metadata.Stor
 		election:   &election{store: store, id: self.ID, logger: options.Logger},
 		operations: newOperationStore(store),
 		audit:      &auditLog{store: store},
+		sessions:   newSessionStore(),
 	}
 	c.metrics = newMetrics(c)
 	return c

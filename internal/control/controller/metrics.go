@@ -11,37 +11,43 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/release"
-	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/control/adminapi"
 )
 
 // shardMetric is a gauge with one value for each shard, set after each poll of the fleet.
 type shardMetric struct {
 	name, help string
-	getValue   func(planner.Shard) float64
+	getValue   func(adminapi.ShardStatus) float64
 }
 
 var shardMetrics = []shardMetric{
-	{"writable", "1 if the primary answers and can meet the rule.", func(shard planner.Shard) float64 {
-		return convertToGauge(shard.IsWritable())
+	{"writable", "1 if the primary answers and can meet the rule.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.Writable)
 	}},
-	{"healthy", "1 if the shard's status has no warning.", func(shard planner.Shard) float64 {
-		return convertToGauge(len(planner.ListWarnings(shard)) == 0)
+	{"healthy", "1 if the shard's status has no warning.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.Healthy)
 	}},
-	{"paused", "1 while an operator has paused failover and tree repair.", func(shard planner.Shard) float64 {
-		return convertToGauge(shard.Layout.Paused)
+	{"tolerated_node_failures", "Further voters that may fail at once without stopping writes.", func(shard adminapi.ShardStatus) float64 {
+		return float64(shard.Tolerance.NodeCount)
 	}},
-	{"epoch", "Epoch of the published primary.", func(shard planner.Shard) float64 {
-		return float64(shard.Record.PrimaryEpoch)
+	{"tolerates_zone_failure", "1 if any one zone may fail without stopping writes.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.Tolerance.Zone)
 	}},
-	{"format_version", "Active format version.", func(shard planner.Shard) float64 {
-		return float64(shard.GetFormatVersion())
+	{"paused", "1 while an operator has paused failover and tree repair.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.Paused)
 	}},
-	{"ack_set_size", "Members of the published ack set.", func(shard planner.Shard) float64 {
-		return float64(len(shard.Record.AckSet))
+	{"epoch", "Epoch of the primary.", func(shard adminapi.ShardStatus) float64 {
+		return float64(shard.Epoch)
 	}},
-	{"unreachable_nodes", "Nodes that are not drained and do not answer.", func(shard planner.Shard) (count float64) {
-		for id, node := range shard.Layout.Nodes {
-			count += convertToGauge(!node.Drained && !shard.Health[id].Reachable)
+	{"format_version", "Active format version.", func(shard adminapi.ShardStatus) float64 {
+		return float64(shard.FormatVersion)
+	}},
+	{"ack_set_size", "Members of the ack set. It is current only while the shard is writable.", func(shard adminapi.ShardStatus) float64 {
+		return float64(len(shard.AckSet))
+	}},
+	{"unreachable_nodes", "Nodes that are not drained and do not answer.", func(shard adminapi.ShardStatus) (count float64) {
+		for _, node := range shard.Nodes {
+			count += convertToGauge(!node.Drained && node.State == adminapi.StateUnreachable)
 		}
 		return count
 	}},
@@ -51,9 +57,11 @@ type metrics struct {
 	handler        http.Handler
 	shardGauges    []*prometheus.GaugeVec
 	storeReachable prometheus.Gauge
-	pollDuration   prometheus.Histogram
-	treeRepairs    prometheus.Counter
-	operations     *prometheus.CounterVec
+	// These two have no labels, and no value with an external store.
+	storeNodeTolerance, storeZoneTolerance *prometheus.GaugeVec
+	pollDuration                           prometheus.Histogram
+	treeRepairs                            prometheus.Counter
+	operations                             *prometheus.CounterVec
 }
 
 func newMetrics(c *controller) *metrics {
@@ -65,6 +73,12 @@ func newMetrics(c *controller) *metrics {
 		storeReachable: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "store_reachable", Help: "1 if the last read of the store succeeded.",
 		}),
+		storeNodeTolerance: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "store_tolerated_node_failures", Help: "Further controllers that may fail without the store losing its quorum.",
+		}, nil),
+		storeZoneTolerance: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "store_tolerates_zone_failure", Help: "1 if any one zone may fail without the store losing its quorum.",
+		}, nil),
 		pollDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "poll_duration_seconds", Help: "Time to read the store and poll every node.",
 		}),
@@ -98,14 +112,15 @@ func newMetrics(c *controller) *metrics {
 	return m
 }
 
-func (m *metrics) recordStoreRead(err error) {
-	m.storeReachable.Set(convertToGauge(err == nil))
-}
-
-func (m *metrics) recordPoll(shards []planner.Shard, duration time.Duration) {
+func (m *metrics) recordPoll(status adminapi.Status, duration time.Duration) {
 	m.pollDuration.Observe(duration.Seconds())
+	m.storeReachable.Set(convertToGauge(status.Store.Reachable))
+	if tolerance := status.Store.Tolerance; tolerance != nil {
+		m.storeNodeTolerance.WithLabelValues().Set(float64(tolerance.NodeCount))
+		m.storeZoneTolerance.WithLabelValues().Set(convertToGauge(tolerance.Zone))
+	}
 	for index, metric := range shardMetrics {
-		for _, shard := range shards {
+		for _, shard := range status.Shards {
 			m.shardGauges[index].WithLabelValues(strconv.Itoa(shard.ID)).Set(metric.getValue(shard))
 		}
 	}

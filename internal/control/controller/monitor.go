@@ -36,6 +36,7 @@ type shardMemory struct {
 	// published is the stored ShardRoute.Unavailable, if isPublished.
 	published   []string
 	isPublished bool
+	events      *eventLimiter
 }
 
 // monitor polls the fleet until ctx ends, and maintains it while this controller leads.
@@ -53,13 +54,15 @@ func (c *controller) monitor(ctx context.Context) {
 		}
 		polledAt = time.Now()
 		stored, err := c.fleet.readAll(ctx)
-		c.metrics.recordStoreRead(err)
 		if err != nil {
 			stored = c.fleet.getLatest()
 		}
 		c.observer.forgetRemoved(stored)
 		shards := c.observer.observe(ctx, stored, monitorInterval/2)
-		c.metrics.recordPoll(shards, time.Since(polledAt))
+		if err != nil {
+			inferShards(shards)
+		}
+		c.metrics.recordPoll(c.buildStatus(shards, err == nil), time.Since(polledAt))
 		if err != nil || !c.election.isLeader() {
 			continue
 		}
@@ -83,11 +86,11 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 			continue
 		}
 		if memories[shard.ID] == nil {
-			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool)}
+			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool), events: newEventLimiter()}
 		}
 		memory := memories[shard.ID]
 		group.Go(func() error {
-			c.auditNodes(shard, memory.isReportedDown)
+			c.auditNodes(shard, memory.isReportedDown, memory.events)
 			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.activateFormat(ctx, shard))
 		})
 	}
@@ -150,11 +153,13 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 
 // auditNodes records the events that shard's nodes report, and changes in
 // whether they answer.
-func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]bool) {
+func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]bool, limiter *eventLimiter) {
 	var lost, returned []string
 	for _, node := range shard.Layout.ListNodes() {
 		for _, event := range c.observer.takeEvents(node) {
-			c.audit.enqueue(convertNodeEvent(node, event))
+			if limiter.admitEvent(event, time.Now()) {
+				c.audit.enqueue(convertNodeEvent(node, event))
+			}
 		}
 		switch health := shard.Health[node.ID]; {
 		case health.Reachable && isReportedDown[node.ID]:
@@ -164,6 +169,9 @@ func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]b
 			isReportedDown[node.ID] = true
 			lost = append(lost, node.ID)
 		}
+	}
+	if summary := limiter.takeSummary(time.Now()); summary != "" {
+		c.report(shard, adminapi.EventElectionSummary, summary, "")
 	}
 	if len(lost) > 0 {
 		c.report(shard, adminapi.EventNodeUnreachable, strings.Join(lost, ", "), "")

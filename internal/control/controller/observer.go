@@ -197,6 +197,9 @@ func (o *observer) assess(id int, stored metadata.Shard) planner.Shard {
 	for _, spec := range stored.Layout.Nodes {
 		shard.Health[spec.ID] = o.getNode(spec).health
 	}
+	if reported := shard.ApplyReports(); reported.IsWritable() && reported.Record.PrimaryEpoch > shard.Record.PrimaryEpoch {
+		shard = reported // The new primary has not told the store yet.
+	}
 	for _, spec := range stored.Layout.Nodes {
 		node, health := o.getNode(spec), shard.Health[spec.ID]
 		health.Condition, node.trend = planner.Assess(shard, spec.ID, node.trend, now)

@@ -88,9 +88,13 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 			e.saveProgress(ctx)
 		}
 	}
+	var failure error
+	if e.request.Kind == adminapi.KindDrain { // A controller may have failed meanwhile.
+		failure = c.checkStoreQuorum(ctx, e.request.Target)
+	}
 	for ctx.Err() == nil {
 		// The final write must not be cut short by the cancellation that it causes.
-		operation, err = c.operations.update(context.WithoutCancel(ctx), id, e.finish)
+		operation, err = c.operations.update(context.WithoutCancel(ctx), id, func(operation *adminapi.Operation) { e.finish(operation, failure) })
 		if err == nil {
 			c.recordOperation(operation)
 			return
@@ -153,8 +157,8 @@ func (e *execution) saveProgress(ctx context.Context) {
 	}
 }
 
-// finish sets operation's outcome from the finished steps.
-func (e *execution) finish(operation *adminapi.Operation) {
+// finish sets operation's outcome from the finished steps and from failure, which concerns no shard.
+func (e *execution) finish(operation *adminapi.Operation, failure error) {
 	var failures []error
 	var changed []adminapi.Step
 	for _, step := range e.steps {
@@ -169,8 +173,10 @@ func (e *execution) finish(operation *adminapi.Operation) {
 	switch {
 	case len(failures) > 0:
 		operation.State, operation.Result = adminapi.StateFailed, planner.JoinErrors(failures).Error()
+	case failure != nil:
+		operation.State, operation.Result = adminapi.StateFailed, failure.Error()
 	case e.request.Kind == adminapi.KindDrain:
-		operation.Result = e.describeDrained()
+		operation.Result = e.describeDrained(e.request.Target, e.steps)
 	case e.request.Kind == adminapi.KindVerify:
 		operation.Result = describeVerified(e.steps)
 	case len(changed) == 0:
@@ -180,14 +186,4 @@ func (e *execution) finish(operation *adminapi.Operation) {
 	default:
 		operation.Result = fmt.Sprintf("changed %d shards", len(changed))
 	}
-}
-
-func (e *execution) describeDrained() string {
-	result := e.request.Target + " is drained and can be switched off"
-	for _, peer := range e.Cluster.Controllers {
-		if len(e.Cluster.ExternalStore) == 0 && slices.Contains([]string{peer.Host, peer.Zone, peer.Region}, e.request.Target) {
-			result += fmt.Sprintf("; it also runs controller %s, and failover needs a majority of the controllers", peer.ID)
-		}
-	}
-	return result
 }

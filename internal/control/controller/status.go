@@ -7,77 +7,58 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/health"
 	"example.com/cascade/internal/control/planner"
-	"example.com/cascade/internal/model/shard"
 )
 
-// statusReadTimeout outlasts an etcd election. It also exceeds the delay after
-// which a client asks another controller, which may still reach the store.
-const statusReadTimeout = 1500 * time.Millisecond
+const (
+	// statusReadTimeout outlasts an etcd election. It also exceeds the delay after
+	// which a client asks another controller, which may still reach the store.
+	statusReadTimeout = 1500 * time.Millisecond
+	// outageReadTimeout replaces it once the store is known to be unreachable. It still exceeds that delay.
+	outageReadTimeout = 700 * time.Millisecond
+)
 
-// getStatus polls the nodes of one shard, or of all if shardID is nil. Without
-// the store it describes the shards as they were last read (S2).
+// getStatus polls the nodes of one shard, or of all if shardID is nil. It needs no store.
 func (c *controller) getStatus(ctx context.Context, shardID *int) (adminapi.Status, error) {
-	status := adminapi.Status{ClusterID: c.Cluster.ID, Controller: c.self.ID, Leader: c.election.getLeader()}
-	readContext, cancel := context.WithTimeout(ctx, statusReadTimeout)
+	timeout := statusReadTimeout
+	if c.getControlPlane().isStoreUnreachable {
+		timeout = outageReadTimeout
+	}
+	readContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stored, err := c.fleet.readAll(readContext)
-	if err != nil {
-		if c.fleet.latest.Load() == nil {
-			return status, err
-		}
+	stored, storeErr := c.fleet.readAll(readContext)
+	hasReadStore := c.fleet.latest.Load() != nil
+	if storeErr != nil {
 		stored = c.fleet.getLatest()
-		status.Warnings = append(status.Warnings, "the store is unreachable from "+c.self.ID+
-			": failovers and operations wait, and primaries and ack sets are as last read")
 	}
 	if shardID != nil {
 		if stored = selectShards(stored, *shardID); len(stored) == 0 {
-			return status, jsonhttp.Errorf(http.StatusNotFound, "the cluster has no shard=%d", *shardID)
+			return adminapi.Status{}, jsonhttp.Errorf(http.StatusNotFound, "the cluster has no shard=%d", *shardID)
 		}
 	}
 	shards := c.observer.observe(ctx, stored, 0)
-	for _, shard := range shards {
-		status.Shards = append(status.Shards, buildShardStatus(shard))
+	if !hasReadStore && !inferShards(shards) {
+		return adminapi.Status{}, storeErr
 	}
-	c.addVersions(&status, shards)
-	return status, ctx.Err()
+	return c.buildStatus(shards, storeErr == nil), ctx.Err()
 }
 
-func buildShardStatus(shard planner.Shard) adminapi.ShardStatus {
-	status := adminapi.ShardStatus{
-		ID: shard.ID, Epoch: shard.Record.PrimaryEpoch, Primary: shard.Record.Primary, AckSet: []string{}, Rule: shard.Record.Rule,
-		Writable: shard.IsWritable(), Paused: shard.Layout.Paused, Warnings: planner.ListWarnings(shard),
+// inferShards completes the shards of the cluster file from their nodes' reports.
+// It returns false if no voter reports a primary.
+func inferShards(shards []planner.Shard) (isAnyKnown bool) {
+	for index, shard := range shards {
+		if inferred, found := shard.InferFromReports(); found && !shard.Exists() {
+			shards[index], isAnyKnown = inferred, true
+		}
 	}
-	status.Healthy = len(status.Warnings) == 0
-	for _, member := range shard.Record.AckSet {
-		status.AckSet = append(status.AckSet, member.ID)
-	}
-	for _, node := range shard.Layout.ListNodes() {
-		status.Nodes = append(status.Nodes, buildNodeStatus(shard, node))
-	}
-	return status
+	return isAnyKnown
 }
 
-func buildNodeStatus(shardView planner.Shard, node metadata.NodeSpec) adminapi.NodeStatus {
-	health := shardView.Health[node.ID]
-	report := health.Status
-	status := adminapi.NodeStatus{
-		ID: node.ID, Role: node.Role, Host: node.Host, Zone: node.Zone, Region: node.Region,
-		Address: node.ClientAddress, AdminAddress: node.AdminAddress, Drained: node.Drained, Promotable: node.Promotable,
-		State: report.State, Parent: report.Parent, PlannedParent: shardView.GetPlannedParent(node.ID),
-		GTIDSet: report.History, AppliedGTID: report.AppliedGTID.String(), LagMs: report.LagMs,
-		PID: report.PID, DataDirectory: report.DataDirectory, Counters: report.Counters, Detail: report.Detail,
-	}
-	_, status.Pinned = shardView.Layout.Pins[node.ID]
-	if status.Detail == "" {
-		status.Detail = report.ParentError
-	}
-	if node.ID == shardView.Record.Primary {
-		status.Role = shard.RolePrimary
-	}
-	if !health.Reachable {
-		status.State, status.Parent, status.Detail = adminapi.StateUnreachable, status.PlannedParent, health.Error
-	}
-	return status
+func (c *controller) buildStatus(shards []planner.Shard, hasStore bool) adminapi.Status {
+	plane := c.getControlPlane()
+	return health.Observation{
+		Cluster: c.Cluster, ControllerID: c.self.ID, LeaderID: c.election.getLeader(), Controllers: plane.controllers,
+		HasStore: hasStore, IsFormatHeld: plane.isFormatHeld(), Shards: shards, Time: time.Now(),
+	}.BuildStatus()
 }

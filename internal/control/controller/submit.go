@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
@@ -33,7 +35,11 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		return operation, ctx.Err()
 	case err != nil:
 		operation.State, operation.Result = adminapi.StateRefused, err.Error()
-	case !request.DryRun:
+	case request.ExpectedPlan != "" && request.ExpectedPlan != hashPlan(operation.Steps):
+		operation.State, operation.Result = adminapi.StateRefused, "the cluster has changed since the preview, and the request would now make other changes"
+	case request.DryRun:
+		operation.Plan = hashPlan(operation.Steps)
+	default:
 		operation.State = adminapi.StateRunning
 	}
 
@@ -53,6 +59,14 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		return operation, jsonhttp.Errorf(http.StatusConflict, "%s: refused: %s", operation.Summary, operation.Result)
 	}
 	return operation, nil
+}
+
+func hashPlan(steps []adminapi.Step) string {
+	hash := xxh3.New()
+	for _, step := range steps {
+		fmt.Fprintf(hash, "%d %q\n", step.Shard, step.Changes)
+	}
+	return fmt.Sprintf("%016x", hash.Sum64())
 }
 
 // planSteps returns the steps of request, or the reason for refusing it. With
@@ -81,6 +95,9 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, st
 		planStep = func(step *adminapi.Step, shard planner.Shard) error { return c.planRecovery(ctx, request, step, shard) }
 	default:
 		planned, err := planner.PlanSteps(request, shards, stored)
+		if err == nil && request.Kind == adminapi.KindDrain {
+			err = c.checkStoreQuorum(ctx, request.Target)
+		}
 		if err != nil {
 			return steps, err
 		}

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
 )
+
+// NoToleranceWarning starts the entry of Step.Changes that names the voters which a shard can no longer spare.
+const NoToleranceWarning = "warning: writes will stop on the failure of "
 
 // SelectShards returns the shards of fleet that a valid request concerns, in order.
 func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int, error) {
@@ -86,9 +90,11 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.
 			load.add(shard.Layout.Nodes[step.Successor], 1)
 		}
 		step.Changes = DescribeChanges(shard, result)
-		if shard.survivesPrimaryLoss() && !result.survivesPrimaryLoss() {
-			step.Changes = append(step.Changes, "warning: too few voters remain to fail over")
-		} else if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), result.getReparentFloor()) {
+		if tolerance := result.predictTolerance(true); tolerance.NodeCount == 0 && len(tolerance.CriticalNodes) > 0 &&
+			(request.Kind == adminapi.KindDrain && len(step.Changes) > 0 || shard.predictTolerance(true).NodeCount > 0) {
+			step.Changes = append(step.Changes, NoToleranceWarning+strings.Join(tolerance.CriticalNodes, " or "))
+		}
+		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), result.getReparentFloor()) {
 			step.Changes = append(step.Changes, fmt.Sprintf("warning: only %d voters remain in the ack set, so each write has fewer copies", count))
 		}
 		steps = append(steps, step)

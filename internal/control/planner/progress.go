@@ -10,7 +10,6 @@ import (
 )
 
 // ListWarnings returns the ways in which the shard falls short of its layout.
-// A shard with none is healthy.
 func ListWarnings(shard Shard) []string {
 	if err := shard.CheckRecord(); err != nil {
 		return []string{err.Error()}
@@ -54,11 +53,16 @@ func (s Shard) DescribeOutage() string {
 	return reason
 }
 
+// IsFarBehind reports whether node id lags too far to serve.
+func (s Shard) IsFarBehind(id string) bool { return isFarBehind(s.Health[id]) }
+
 func (s Shard) describeState(id string) string {
 	health := s.Health[id]
 	switch {
 	case !health.Reachable:
 		return id + " is unreachable"
+	case health.Status.Detail != "" && isFarBehind(health):
+		return fmt.Sprintf("%s is %s (%s) with lag_ms=%.0f", id, health.Status.State, health.Status.Detail, health.Status.LagMs)
 	case health.Status.Detail != "":
 		return fmt.Sprintf("%s is %s (%s)", id, health.Status.State, health.Status.Detail)
 	case isFarBehind(health):
@@ -119,6 +123,8 @@ func (s Shard) describePendingDrain(node metadata.NodeSpec) string {
 		return node.ID + " is still the primary"
 	case s.isInAckSet(node.ID):
 		return node.ID + " has not left the ack set"
+	case s.isInQuorum(node.ID):
+		return node.ID + " still counts in an election's quorum"
 	case len(children) > 0:
 		return node.ID + " still feeds " + strings.Join(listIDs(children), ", ")
 	}

@@ -48,10 +48,3 @@ func checkAvailability(before, after Shard) error {
 	return fmt.Errorf("writes would stop: the working voters=%v cannot meet rule=%s with min_ack_set_size=%d and a promotable primary",
 		locations, after.Layout.Rule, after.MinAckSetSize)
 }
-
-// survivesPrimaryLoss reports whether the other available voters could commit.
-func (s Shard) survivesPrimaryLoss() bool {
-	return s.canMeetRule(slices.DeleteFunc(s.listAvailableVoters(), func(voter metadata.NodeSpec) bool {
-		return voter.ID == s.Record.Primary
-	}))
-}

@@ -5,6 +5,7 @@
  * @property {string} id
  * @property {"primary" | "voter" | "relay" | "reader"} role
  * @property {string} state
+ * @property {"current" | "degraded" | "failed"} health
  * @property {string} host
  * @property {string} zone
  * @property {string} region
@@ -14,9 +15,13 @@
  * @property {string} applied_gtid
  * @property {number} lag_ms
  * @property {string} version
+ * @property {{space: string, available_bytes: number, total_bytes: number, scrubbed_at?: string}} [disk]
+ * @property {number} [election_timeout_ms]
  * @property {boolean} [pinned]
  * @property {boolean} [drained]
  * @property {string} [detail]
+ *
+ * @typedef {{node_count: number, zone: boolean, critical_zones?: string[]}} Tolerance
  *
  * @typedef {object} ShardStatus
  * @property {number} id
@@ -28,6 +33,8 @@
  * @property {string} [format_detail]
  * @property {boolean} writable
  * @property {boolean} healthy
+ * @property {Tolerance} tolerance
+ * @property {{age_ms: number}} [backup]
  * @property {boolean} [paused]
  * @property {string[]} [warnings]
  * @property {NodeStatus[]} nodes
@@ -36,6 +43,8 @@
  * @property {string} cluster_id
  * @property {ShardStatus[] | null} shards
  * @property {string} controller
+ * @property {{id: string, error?: string}[]} controllers
+ * @property {{reachable: boolean, tolerance?: Tolerance}} store
  * @property {string[]} [warnings]
  *
  * @typedef {object} AuditEvent
@@ -51,33 +60,62 @@
  *
  * @typedef {{name: string, operator: boolean}} Identity
  * @typedef {{kind: string, id?: string, dry_run?: boolean, reason?: string, shard?: number,
- *   nodes?: string[], to?: string, target?: string}} OperationRequest
+ *   nodes?: string[], to?: string, target?: string, expected_plan?: string}} OperationRequest
  * @typedef {{shard: number, state: string, changes?: string[], detail?: string}} Step
  * @typedef {{revision: number, request: OperationRequest, state: string, summary: string,
- *   result?: string, steps: Step[] | null}} Operation
+ *   actor: string, plan?: string, result?: string, steps: Step[] | null}} Operation
  */
 
-const requestTimeoutMs = 15_000;
+const requestTimeoutMs = 10_000;
+const tokenKey = "cascade-session";
+
+/** A response with a status other than 200. */
+export class ResponseError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const hasSession = () => sessionStorage.getItem(tokenKey) !== null;
 
 /**
- * Throws an Error with the server's message unless the status is 200.
  * @param {string} path
- * @param {OperationRequest} [body] makes the request a POST
+ * @param {{method?: string, body?: OperationRequest, authorization?: string}} [options]
  * @returns {Promise<any>}
  */
-async function callAPI(path, body) {
+async function callAPI(path, { method, body, authorization = `Bearer ${sessionStorage.getItem(tokenKey) ?? ""}` } = {}) {
   // location.origin leaves out credentials typed into the address bar, which fetch refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), {
-    method: body ? "POST" : "GET",
-    headers: { "Content-Type": "application/json" },
+    method,
+    headers: { "Content-Type": "application/json", Authorization: authorization },
+    // The browser then neither prompts for a password nor sends one that it has cached.
+    credentials: "omit",
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
   if (!response.ok) {
     const failure = await response.json().catch(() => ({}));
-    throw new Error(failure.error ?? `${path} returned status ${response.status}`);
+    throw new ResponseError(response.status, failure.error ?? `${path} returned status ${response.status}`);
   }
   return response.json();
+}
+
+/** @type {(name: string, password: string) => Promise<void>} */
+export async function signIn(name, password) {
+  const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${name}:${password}`)));
+  sessionStorage.setItem(tokenKey, (await callAPI("v1/session", { method: "POST", authorization: `Basic ${credentials}` })).token);
+}
+
+/** Forgets the token at once, and revokes it if the controller answers. */
+export async function signOut() {
+  const revocation = callAPI("v1/session", { method: "DELETE" });
+  sessionStorage.removeItem(tokenKey);
+  await Promise.allSettled([revocation]);
 }
 
 /** @returns {Promise<Identity>} */
@@ -93,14 +131,19 @@ export const getStatus = () => callAPI("v1/status");
 export const listEvents = async (filter) => (await callAPI(`v1/events?${new URLSearchParams(filter)}`)).events ?? [];
 
 /** @type {(request: OperationRequest) => Promise<Operation>} */
-export const submitOperation = (request) => callAPI("v1/operations", request);
+export const submitOperation = (request) => callAPI("v1/operations", { method: "POST", body: request });
 
 /**
  * Returns the operation's next revision, or the same one after a short wait.
- * @type {(operation: Operation) => Promise<Operation>}
+ * @type {(id: string, revision: number) => Promise<Operation>}
  */
-export const pollOperation = ({ request, revision }) =>
-  callAPI(`v1/operations/${encodeURIComponent(request.id ?? "")}?after=${revision}`);
+export const pollOperation = (id, revision) => callAPI(`v1/operations/${encodeURIComponent(id)}?after=${revision}`);
+
+/** @type {(id: string) => Promise<Operation>} */
+export const cancelOperation = (id) => callAPI(`v1/operations/${encodeURIComponent(id)}/cancel`, { method: "POST" });
+
+/** @returns {Promise<Operation[]>} the running ones */
+export const listOperations = async () => (await callAPI("v1/operations")).operations;
 
 /** @type {(error: unknown) => string} */
-export const describeError = (error) => (error instanceof Error ? error.message : String(error));
+export const describeError = (error) => (error instanceof ResponseError ? error.message : "the controller does not answer");

@@ -1,73 +1,99 @@
-/** Polls the controller and renders the page. The URL fragment holds the selected shard and node. */
+/** Polls the controller and renders the page. */
 
-/** @import { AuditEvent, Identity, NodeStatus, ShardStatus, Status } from "./api.js" */
+/** @import { Identity, NodeStatus, Operation, ShardStatus, Status } from "./api.js" */
 /** @import { Proposal } from "./operation.js" */
-import { describeError, getIdentity, getStatus, listEvents } from "./api.js";
+import { describeError, getIdentity, getStatus, listOperations, ResponseError } from "./api.js";
+import { listUnhealthy, renderAttention } from "./attention.js";
 import { findElement, html, patchChildren } from "./dom.js";
-import { renderFleet, renderZones } from "./fleet.js";
+import { EventLog } from "./eventlog.js";
+import { renderFleet, renderHosts, renderZones } from "./fleet.js";
 import { formatTime, groupByZone, renderWarnings } from "./format.js";
-import { openOperation } from "./operation.js";
+import { readParameters, replaceParameter } from "./fragment.js";
+import { followOperation, openOperation } from "./operation.js";
+import { renderSession, showSignIn } from "./session.js";
 import { renderShard } from "./shard.js";
-import { renderEvents, renderTimeline } from "./timeline.js";
+import { maxEventLimit, renderEvents, renderTimeline } from "./timeline.js";
 
 const refreshIntervalMs = 1000;
+/** Older data is marked as outdated, even while its refresh is still in flight. */
+const maxSnapshotAgeMs = 3500;
+const firstEventLimit = 25;
 const page = findElement("#page", HTMLElement);
-const session = findElement("#session", HTMLElement);
 
 /**
- * The last complete answer of the controller. It stays on screen, dimmed, while refreshes fail.
- * @type {{identity: Identity, status: Status, changes: AuditEvent[], events: AuditEvent[], eventsShard: number, time: number} | undefined}
+ * The last answer of the controller. It stays on screen, dimmed, once it is outdated.
+ * @type {{identity: Identity, status: Status, time: number} | undefined}
  */
 let snapshot;
 let refreshError = "";
+/** @type {Operation[]} */
+let operations = [];
+const primaryChanges = new EventLog([["kind", "failover"], ["kind", "switchover"]], 500);
+/** @type {Map<number, EventLog>} */
+const eventLogs = new Map();
 
-function readSelection() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+/** @param {number} shardID */
+function getEventLog(shardID) {
+  const log = eventLogs.get(shardID) ?? new EventLog([["shard", String(shardID)]], firstEventLimit);
+  eventLogs.set(shardID, log);
+  return log;
+}
+
+/** Returns the shard in the URL. Without one it selects the worst, once, so that the selection never changes by itself. */
+function selectShard() {
   const shards = snapshot?.status.shards ?? [];
-  const shard = shards.find(({ id }) => String(id) === parameters.get("shard")) ?? shards.at(0);
-  return { shards, shard, nodeID: parameters.get("node") ?? "" };
+  const selectedID = readParameters().get("shard");
+  const shard = shards.find(({ id }) => String(id) === selectedID) ?? listUnhealthy(shards).at(0) ?? shards.at(0);
+  if (shard && String(shard.id) !== selectedID) replaceParameter("shard", String(shard.id));
+  return shard;
 }
 
 function renderPage() {
-  const { shards, shard, nodeID } = readSelection();
+  const shard = selectShard();
   const sections = [];
   if (snapshot && shard) {
-    sections.push(renderFleet(shards, shard.id), renderZones(shards), renderTimeline(snapshot.changes),
-      renderShard(shard, nodeID), renderEvents(shard.id, snapshot.eventsShard === shard.id ? snapshot.events : []));
-  } else if (snapshot) {
-    sections.push(html("section", {}, "This cluster has no shards yet. Run ", html("code", {}, "cascade bootstrap"), " to create them."));
+    const { status } = snapshot;
+    const shards = status.shards ?? [];
+    sections.push(renderAttention(shards, operations),
+      html("div", { class: "columns" }, renderFleet(status, shard.id), renderZones(shards), renderTimeline(primaryChanges, status.store.reachable)),
+      renderShard(shard, readParameters().get("node") ?? ""),
+      html("div", { class: "columns" }, renderHosts(shards), renderEvents(shard.id, getEventLog(shard.id), status.store.reachable)));
   }
+  const error = refreshError || (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs ? "the controller has not answered yet" : "");
   const staleness = snapshot ? ` The data below is from ${formatTime(snapshot.time)}.` : "";
-  patchChildren(page, [
-    refreshError ? renderWarnings([`Cannot refresh: ${refreshError}.${staleness}`], "bad") : renderWarnings(snapshot?.status.warnings),
-    ...sections,
-  ]);
-  page.classList.toggle("stale", refreshError !== "");
+  patchChildren(page, [error ? renderWarnings([`Cannot refresh: ${error}.${staleness}`], "bad") : renderWarnings(snapshot?.status.warnings), ...sections]);
+  page.classList.toggle("stale", error !== "");
   if (!snapshot) return;
-  const { identity, status } = snapshot;
-  page.classList.toggle("operator", identity.operator);
-  patchChildren(session, [
-    html("span", {}, status.cluster_id),
-    html("span", {}, `controller ${status.controller} · ${identity.name} (${identity.operator ? "operator" : "viewer"})`),
-  ]);
+  document.body.classList.toggle("operator", snapshot.identity.operator);
+  renderSession(snapshot.identity, snapshot.status);
 }
 
 async function refreshSnapshot() {
-  const eventsShard = readSelection().shard?.id ?? 0;
   try {
-    const [identity, status, changes, events] = await Promise.all([
-      snapshot?.identity ?? getIdentity(),
-      getStatus(),
-      // The audit log is in the store. Status must still show while that is down.
-      listEvents([["kind", "failover"], ["kind", "switchover"], ["limit", "200"]]).catch(() => snapshot?.changes ?? []),
-      listEvents({ shard: String(eventsShard), limit: "25" }).catch(() => []),
-    ]);
-    snapshot = { identity, status, changes, events, eventsShard, time: Date.now() };
+    const [identity, status] = await Promise.all([snapshot?.identity ?? getIdentity(), getStatus()]);
+    const operationID = readParameters().get("operation");
+    if (!snapshot && operationID) followOperation(operationID);
+    snapshot = { identity, status, time: Date.now() };
     refreshError = "";
   } catch (error) {
     refreshError = describeError(error);
+    if (error instanceof ResponseError && error.status === 401) showSignIn(refreshError);
   }
-  renderPage();
+}
+
+/** Reads what only the store holds. It is apart from the status, which must not wait for the store. */
+async function refreshHistory() {
+  const shard = selectShard();
+  if (!shard || !snapshot?.status.store.reachable) return;
+  [operations] = await Promise.all([listOperations().catch(() => operations), primaryChanges.refreshEvents(), getEventLog(shard.id).refreshEvents()]);
+}
+
+/** @param {() => Promise<void>} refresh */
+async function pollUntilSignedOut(refresh) {
+  while (page.isConnected) {
+    if (!document.hidden) await refresh().then(renderPage);
+    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+  }
 }
 
 /** @type {(shard: ShardStatus, action: string, target: string) => Proposal} */
@@ -96,14 +122,23 @@ function buildProposal(shard, action, target) {
 }
 
 page.addEventListener("click", ({ target }) => {
-  const { shard } = readSelection();
-  if (shard && target instanceof HTMLButtonElement && target.dataset.action) {
+  const shard = selectShard();
+  if (!shard || !(target instanceof HTMLButtonElement)) return;
+  if (target.dataset.action) {
     openOperation(buildProposal(shard, target.dataset.action, target.dataset.target ?? ""));
+  } else if (target.dataset.operation) {
+    followOperation(target.dataset.operation);
+  } else if (target.id === "older-events") {
+    const log = getEventLog(shard.id);
+    log.limit = Math.min(4 * log.limit, maxEventLimit);
+    void log.refreshEvents().then(renderPage);
   }
 });
 addEventListener("hashchange", renderPage);
+document.addEventListener("visibilitychange", renderPage);
+setInterval(() => {
+  if (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs && !page.classList.contains("stale")) renderPage();
+}, refreshIntervalMs / 4);
 
-for (;;) {
-  if (!document.hidden || !snapshot) await refreshSnapshot();
-  await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
-}
+await refreshSnapshot().then(renderPage);
+await Promise.all([pollUntilSignedOut(refreshSnapshot), pollUntilSignedOut(refreshHistory)]);

@@ -1,50 +1,95 @@
-/** The fleet overview: totals, one tile per shard, and the zones. */
+/** The fleet overview: totals, one tile per shard, the zones and the hosts. */
 
-/** @import { NodeStatus, ShardStatus } from "./api.js" */
+/** @import { NodeStatus, ShardStatus, Status } from "./api.js" */
 import { html } from "./dom.js";
-import { classifyNode, classifyShard, findMaxLag, formatDuration, groupByZone, renderAction, renderBadge, renderDrainAction } from "./format.js";
+import {
+  classifyShard, compareNames, describeTolerance, formatMaxLag, groupByZone, renderAction, renderBadge, renderDrainAction,
+} from "./format.js";
 
 /** @type {(nodes: NodeStatus[]) => number} */
-const countCurrent = (nodes) => nodes.filter((node) => classifyNode(node) === "good").length;
+const countCurrent = (nodes) => nodes.filter((node) => node.health === "current").length;
 
 /** @type {(label: string, count: number, total: number, shortfallSeverity: string) => Element} */
 const renderRatio = (label, count, total, shortfallSeverity) =>
   html("div", { class: count < total && shortfallSeverity }, html("dt", {}, label), html("dd", {}, count, html("small", {}, ` / ${total}`)));
 
-/** @type {(shards: ShardStatus[], selectedShard: number) => Element} */
-export function renderFleet(shards, selectedShard) {
+/** @type {(status: Status, shards: ShardStatus[]) => Element} */
+function renderTolerances({ store, controllers }, shards) {
+  const weakest = describeTolerance({
+    node_count: Math.min(...shards.map(({ tolerance }) => tolerance.node_count)), zone: shards.every(({ tolerance }) => tolerance.zone),
+  }, "voter");
+  let storeBadge = store.reachable ? renderBadge("available, external", "good") : renderBadge("unavailable", "bad");
+  if (store.reachable && store.tolerance) {
+    const { label, severity } = describeTolerance(store.tolerance, "controller");
+    storeBadge = renderBadge(label, severity);
+  }
+  return html("dl", { class: "tolerances" },
+    html("dt", {}, "Weakest shard"),
+    html("dd", { id: "weakest" }, shards.every((shard) => shard.writable) ? renderBadge(weakest.label, weakest.severity) : renderBadge("not writable", "bad")),
+    html("dt", {}, "Store"),
+    html("dd", { id: "store" }, storeBadge),
+    html("dt", {}, "Controllers"),
+    html("dd", { id: "controllers" }, controllers.map(({ id, error }) => (error ? renderBadge(`${id} not ready`, "bad") : renderBadge(id, "good")))));
+}
+
+/** @type {(status: Status, selectedShard: number) => Element} */
+export function renderFleet(status, selectedShard) {
+  const shards = status.shards ?? [];
   const nodes = shards.flatMap((shard) => shard.nodes);
   return html("section", { id: "fleet" },
     html("div", { class: "heading" }, html("h2", {}, "Fleet"), renderAction("Rebalance", "rebalance")),
     html("dl", { class: "totals" },
       renderRatio("Shards writable", shards.filter((shard) => shard.writable).length, shards.length, "bad"),
-      renderRatio("Shards healthy", shards.filter((shard) => shard.healthy).length, shards.length, "warning"),
+      renderRatio("Healthy", shards.filter((shard) => shard.healthy).length, shards.length, "warning"),
       renderRatio("Nodes current", countCurrent(nodes), nodes.length, "warning"),
-      html("div", {}, html("dt", {}, "Largest lag"), html("dd", {}, formatDuration(findMaxLag(nodes))))),
+      html("div", {}, html("dt", {}, "Largest lag"), html("dd", {}, formatMaxLag(nodes)))),
+    renderTolerances(status, shards),
     html("nav", { class: "shards", "aria-label": "Shards" }, shards.map((shard) => {
       const { severity, label } = classifyShard(shard);
-      const description = `Shard ${shard.id}: ${label}, primary ${shard.primary || "none"}, lag ${formatDuration(findMaxLag(shard.nodes))}`;
+      const description = `Shard ${shard.id}: ${label}, primary ${shard.primary || "none"}, lag ${formatMaxLag(shard.nodes)}`;
       return html("a", {
         href: `#shard=${shard.id}`, class: severity, title: description, "aria-label": description, "aria-current": shard.id === selectedShard,
       }, shard.id);
     })));
 }
 
-/** @type {(shards: ShardStatus[]) => Element} */
-export function renderZones(shards) {
-  const rows = groupByZone(shards.flatMap((shard) => shard.nodes)).map((nodes) => {
+/**
+ * Returns a table with a row for each group of nodes.
+ * @type {(key: "zone" | "host", parentKey: "region" | "zone", groups: NodeStatus[][]) => Element}
+ */
+function renderGroups(key, parentKey, groups) {
+  const rows = groups.map((nodes) => {
+    const name = nodes[0][key];
     const drainedCount = nodes.filter((node) => node.drained).length;
     const currentCount = countCurrent(nodes);
-    return html("tr", {},
-      html("th", { scope: "row" }, nodes[0].zone, " ", drainedCount > 0 && renderBadge(`${drainedCount} drained`)),
-      html("td", {}, nodes[0].region),
+    const space = ["full", "low"].find((state) => nodes.some((node) => node.disk?.space === state));
+    return html("tr", { "data-name": name },
+      html("th", { scope: "row" }, name, " ",
+        drainedCount > 0 && renderBadge(drainedCount === nodes.length ? "drained" : `${drainedCount} drained`),
+        space && renderBadge(`disk ${space}`, space === "full" ? "bad" : "warning")),
+      html("td", {}, nodes[0][parentKey]),
       html("td", { class: "number" }, nodes.filter((node) => node.role === "primary").length),
-      html("td", { class: `number ${currentCount < nodes.length ? "warning" : ""}` }, `${currentCount} / ${nodes.length}`),
-      html("td", { class: "number" }, formatDuration(findMaxLag(nodes))),
-      html("td", { class: "number" }, renderDrainAction("", nodes[0].zone, nodes)));
+      html("td", { class: `number ${currentCount === 0 ? "bad" : currentCount < nodes.length ? "warning" : ""}` }, `${currentCount} / ${nodes.length}`),
+      html("td", { class: "number" }, formatMaxLag(nodes)),
+      html("td", { class: "number" }, renderDrainAction("", name, nodes)));
   });
-  const headings = ["Zone", "Region", "Primaries", "Current", "Lag", ""];
-  return html("section", { id: "zones" }, html("table", {},
+  const headings = [key, parentKey, "primaries", "current", "lag", ""];
+  return html("table", {},
     html("thead", {}, html("tr", {}, headings.map((heading, index) => html("th", { class: index > 1 && "number" }, heading)))),
-    html("tbody", {}, rows)));
+    html("tbody", {}, rows));
+}
+
+/** @type {(shards: ShardStatus[]) => Element} */
+export const renderZones = (shards) => html("section", { id: "zones" }, renderGroups("zone", "region", groupByZone(shards.flatMap((shard) => shard.nodes))));
+
+/**
+ * Lists the hosts, first those that are drained or not current.
+ * @type {(shards: ShardStatus[]) => Element}
+ */
+export function renderHosts(shards) {
+  const isNormal = (/** @type {NodeStatus[]} */ nodes) => nodes.every((node) => node.health === "current" && !node.drained && node.disk?.space !== "low");
+  const hosts = [...Map.groupBy(shards.flatMap((shard) => shard.nodes), (node) => node.host).values()]
+    .sort((left, right) => Number(isNormal(left)) - Number(isNormal(right)) || compareNames(left[0].host, right[0].host));
+  return html("section", { id: "hosts" }, html("h2", {}, `${hosts.length} hosts`),
+    html("div", { class: "scrolling", tabindex: 0 }, renderGroups("host", "zone", hosts)));
 }

@@ -1,6 +1,6 @@
 /** The wording and classification that all views share. */
 
-/** @import { NodeStatus, ShardStatus } from "./api.js" */
+/** @import { NodeStatus, ShardStatus, Tolerance } from "./api.js" */
 import { html } from "./dom.js";
 
 /** @typedef {"good" | "warning" | "bad"} Severity */
@@ -23,9 +23,14 @@ export function formatTime(time) {
 }
 
 /** @type {(node: NodeStatus) => Severity} */
-export function classifyNode({ state }) {
-  if (state === "leading" || state === "streaming") return "good";
-  return ["unreachable", "errant", "blocked"].includes(state) ? "bad" : "warning";
+export const classifyNode = ({ health }) => (health === "current" ? "good" : health === "degraded" ? "warning" : "bad");
+
+/** @type {(tolerance: Tolerance, memberNoun: string) => {severity: Severity, label: string}} */
+export function describeTolerance({ node_count: count, zone, critical_zones: zones }, memberNoun) {
+  if (count === 0) return { severity: "bad", label: "survives no further failure" };
+  const label = `survives ${count} ${memberNoun}${count > 1 ? "s" : ""}`;
+  if (zone) return { severity: "good", label: `${label} or a zone` };
+  return { severity: "warning", label: `${label} but not ${zones ? `zone ${zones.join(" or ")}` : "a zone"}` };
 }
 
 /** @type {(shard: ShardStatus) => {severity: Severity, label: string}} */
@@ -34,8 +39,11 @@ export function classifyShard(shard) {
   return shard.healthy ? { severity: "good", label: "healthy" } : { severity: "warning", label: "degraded" };
 }
 
-/** @type {(nodes: NodeStatus[]) => number} */
-export const findMaxLag = (nodes) => Math.max(0, ...nodes.filter((node) => node.state !== "unreachable").map((node) => node.lag_ms));
+/** @type {(nodes: NodeStatus[]) => string} */
+export function formatMaxLag(nodes) {
+  const lags = nodes.filter((node) => node.state !== "unreachable").map((node) => node.lag_ms);
+  return lags.length > 0 ? formatDuration(Math.max(...lags)) : "unknown";
+}
 
 /** Orders names with their numbers by value, so that reader2 precedes reader10. */
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;

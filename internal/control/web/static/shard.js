@@ -2,13 +2,19 @@
 
 /** @import { NodeStatus, ShardStatus } from "./api.js" */
 import { html } from "./dom.js";
-import { classifyNode, classifyShard, formatIdentifier, renderAction, renderBadge, renderDrainAction, renderWarnings } from "./format.js";
+import {
+  classifyNode, classifyShard, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, renderAction, renderBadge,
+  renderDrainAction, renderWarnings,
+} from "./format.js";
 import { renderTree } from "./tree.js";
 
 /** @type {(facts: Record<string, string | number | undefined>) => Element} */
 const renderFacts = (facts) => html("dl", { class: "facts" }, Object.entries(facts)
   .filter(([, value]) => value !== undefined && value !== "")
   .map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
+
+/** @type {(bytes: number) => string} */
+const formatSize = (bytes) => `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 
 /** @type {(node: NodeStatus) => Element} */
 function renderNode(node) {
@@ -20,6 +26,10 @@ function renderNode(node) {
       address: node.address,
       parent: node.parent && node.parent + (node.pinned ? " (pinned)" : ""),
       applied: node.applied_gtid,
+      lag: formatMaxLag([node]),
+      disk: node.disk?.space && `${formatSize(node.disk.available_bytes)} free of ${formatSize(node.disk.total_bytes)}`,
+      scrubbed: node.disk?.scrubbed_at && formatTime(node.disk.scrubbed_at),
+      "election timeout": node.election_timeout_ms && formatDuration(node.election_timeout_ms),
       version: node.version,
       detail: node.detail,
     }),
@@ -31,16 +41,24 @@ function renderNode(node) {
 /** @type {(shard: ShardStatus, selectedID: string) => Element} */
 export function renderShard(shard, selectedID) {
   const { severity, label } = classifyShard(shard);
+  const tolerance = describeTolerance(shard.tolerance, "voter");
   const selected = shard.nodes.find((node) => node.id === selectedID);
   return html("section", { id: "shard" },
     html("div", { class: "heading" },
       html("h2", {}, `Shard ${shard.id}`),
       renderBadge(label, severity),
-      shard.paused && renderBadge("automation paused", "warning"),
-      renderFacts({ epoch: shard.epoch, primary: shard.primary || "none", rule: shard.rule, "ack set": `${shard.ack_set?.length ?? 0} voters` }),
-      renderFacts({ format: shard.format_version, upgrade: shard.format_detail }),
+      shard.writable && renderBadge(tolerance.label, tolerance.severity),
+      renderFacts({
+        epoch: shard.epoch,
+        primary: shard.primary || "none",
+        rule: shard.rule,
+        "ack set": `${shard.ack_set?.length ?? 0} voters`,
+        backup: shard.backup ? `${formatDuration(shard.backup.age_ms)} old` : "none known",
+        format: shard.format_version,
+        upgrade: shard.format_detail,
+      }),
       renderAction("Switch over", "switchover")),
+    renderWarnings(shard.warnings, severity),
     html("div", { class: "tree" }, renderTree(shard, selectedID)),
-    selected ? renderNode(selected) : html("p", { class: "hint" }, "Lines lead from parents to children. ACK marks the ack set. Select a node to inspect or move it."),
-    renderWarnings(shard.warnings));
+    selected ? renderNode(selected) : html("p", { class: "hint" }, "Lines lead from parents to children. ACK marks the ack set. Select a node to inspect or move it."));
 }

@@ -1,10 +1,13 @@
 /** The fleet's changes of primary over time, and one shard's recent events. */
 
 /** @import { AuditEvent } from "./api.js" */
+/** @import { EventLog } from "./eventlog.js" */
 import { html, svg } from "./dom.js";
 import { formatDuration, formatIdentifier, formatTime, renderBadge } from "./format.js";
 
 const chart = { width: 440, height: 170, left: 50, right: 12, top: 10, bottom: 24 };
+const unreadLogText = "The audit log has not been read, so recent events may be missing.";
+export const maxEventLimit = 10_000;
 const minSpanMs = 60_000;
 /** The duration axis is logarithmic, with a line at each of these values. */
 const durationTicksMs = [1, 10, 100, 1000, 10_000];
@@ -14,13 +17,14 @@ const describeChange = (event) =>
   `${event.kind} of shard ${event.shards?.join(", ")} to epoch ${event.epoch} at ${formatTime(event.time)}, in ${formatDuration(event.duration_ms ?? 0)}`;
 
 /**
- * @param {AuditEvent[]} events failovers and switchovers, oldest first
+ * @param {EventLog} log failovers and switchovers
+ * @param {boolean} hasStore
  * @returns {Element}
  */
-export function renderTimeline(events) {
+export function renderTimeline({ events, error, isTruncated }, hasStore) {
+  const isKnown = events !== undefined && hasStore && !error;
   // An operator's request has the same kind as the change that it causes, and an outcome.
-  // A shard's first primary replaces none, so its event has no duration.
-  const changes = events.filter((event) => !event.outcome && event.duration_ms);
+  const changes = (events ?? []).filter((event) => !event.outcome);
   const times = changes.map((event) => Date.parse(event.time));
   const endTime = Math.max(Date.now(), ...times);
   const spanMs = Math.max(minSpanMs, 1.05 * (endTime - Math.min(endTime, ...times)));
@@ -38,8 +42,10 @@ export function renderTimeline(events) {
       svg("title", {}, describeChange(event)), svg("path", { d: `M${x},${baseline} V${y}` }), svg("circle", { cx: x, cy: y, r: 4 }));
   });
   const renderLegend = (/** @type {string} */ kind) =>
-    html("span", { class: `badge mark ${kind}` }, `${kind}s: ${changes.filter((event) => event.kind === kind).length}`);
+    html("span", { class: `badge mark ${kind}` },
+      `${kind}s: ${isKnown ? changes.filter((event) => event.kind === kind).length + (isTruncated ? "+" : "") : "unknown"}`);
   const latest = changes.at(-1);
+  const summary = latest ? `Latest: ${describeChange(latest)}.` : "None recorded.";
   return html("section", { id: "timeline" },
     html("div", { class: "heading" }, html("h2", {}, "Changes of primary"), renderLegend("failover"), renderLegend("switchover")),
     svg("svg", { viewBox: `0 0 ${chart.width} ${chart.height}`, role: "group", "aria-label": "Duration of each change of primary over time" },
@@ -47,12 +53,15 @@ export function renderTimeline(events) {
       svg("text", { x: chart.left, y: chart.height - 4, class: "summary" }, formatTime(endTime - spanMs)),
       svg("text", { x: chart.width - chart.right, y: chart.height - 4, class: "summary end" }, "now"),
       marks),
-    html("p", { class: "hint" }, latest ? `Latest: ${describeChange(latest)}.` : "None recorded."));
+    html("p", { class: "hint" }, isKnown ? summary : unreadLogText));
 }
 
-/** @type {(shardID: number, events: AuditEvent[]) => Element} */
-export function renderEvents(shardID, events) {
-  const rows = events.toReversed().map((event) => html("tr", {},
+/** @type {(shardID: number, log: EventLog, hasStore: boolean) => Element} */
+export function renderEvents(shardID, { events, error, isTruncated, limit }, hasStore) {
+  let footer = html("p", { class: "hint" }, "There are no older events.");
+  if (isTruncated && limit < maxEventLimit) footer = html("button", { id: "older-events" }, "Show older events");
+  else if (isTruncated) footer = html("p", { class: "hint" }, `Only the newest ${maxEventLimit} events can be listed.`);
+  const rows = (events ?? []).toReversed().map((event) => html("tr", {},
     html("td", {}, html("time", { datetime: event.time }, formatTime(event.time))),
     html("th", { scope: "row" }, formatIdentifier(event.kind)),
     html("td", {}, event.actor),
@@ -61,5 +70,7 @@ export function renderEvents(shardID, events) {
     html("td", { class: "number" }, event.duration_ms ? formatDuration(event.duration_ms) : "")));
   return html("section", { id: "events" },
     html("div", { class: "heading" }, html("h2", {}, `Events of shard ${shardID}`)),
-    html("table", {}, html("tbody", {}, rows)));
+    html("p", { class: "hint", hidden: events !== undefined && hasStore && !error }, unreadLogText),
+    html("table", {}, html("tbody", {}, rows)),
+    events && footer);
 }

@@ -76,8 +76,9 @@ const truncateStart = (text, maxLength) => (text.length > maxLength ? `…${text
 function renderCard(shard, { node, columnX, y }, selectedID) {
   const severity = classifyNode(node);
   const isInAckSet = shard.ack_set?.includes(node.id) ?? false;
-  let summary = formatIdentifier(node.state);
-  if (severity === "good") summary = node.role === "primary" ? "primary" : `${node.drained ? "drained" : node.role} · ${formatDuration(node.lag_ms)}`;
+  let summary = node.state === "streaming" ? (node.drained ? "drained" : node.role) : formatIdentifier(node.state);
+  if (node.state === "leading") summary = "primary";
+  else if (node.health !== "failed") summary += ` · ${formatDuration(node.lag_ms)}`;
   return svg("a", {
     href: `#${new URLSearchParams({ shard: String(shard.id), node: node.id })}`,
     class: `node ${node.role} ${severity} ${node.drained ? "drained" : ""}`,
@@ -90,7 +91,7 @@ function renderCard(shard, { node, columnX, y }, selectedID) {
   svg("circle", { cx: 13, cy: 13.5, r: 3.5 }),
   svg("text", { x: 23, y: 17, class: "name" }, truncateStart(node.id, card.maxLabelLength)),
   svg("text", { x: 23, y: 32, class: "summary" }, summary),
-  isInAckSet && svg("text", { x: card.width - 8, y: 32, class: "ack" }, "ACK"));
+  isInAckSet && svg("text", { x: card.width - 6, y: 32, class: "ack" }, "ACK"));
 }
 
 /** @type {(shard: ShardStatus, selectedID: string) => Element} */

@@ -1,0 +1,72 @@
+// Package health turns what a controller has observed into the status. The command
+// line, the web page and the metrics show its verdicts and compute none of their own.
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+)
+
+// Observation is one controller's view of the cluster.
+type Observation struct {
+	Cluster *config.Cluster
+	// ControllerID is the observer, and LeaderID the leading controller, if any.
+	ControllerID, LeaderID string
+	Controllers            []adminapi.ControllerStatus
+	// HasStore is false if the stored part of Shards is from an earlier read.
+	HasStore     bool
+	IsFormatHeld bool
+	Shards       []planner.Shard
+	Time         time.Time
+}
+
+// BuildStatus returns the status of the observed shards and of the store.
+func (o Observation) BuildStatus() adminapi.Status {
+	status := adminapi.Status{
+		ClusterID: o.Cluster.ID, Controller: o.ControllerID, Leader: o.LeaderID,
+		Controllers: o.Controllers, FormatHeld: o.IsFormatHeld,
+	}
+	highestVersion := shard.FormatVersion1
+	for _, view := range o.Shards {
+		shardStatus := o.describeShard(view.ApplyReports())
+		status.Shards, highestVersion = append(status.Shards, shardStatus), max(highestVersion, shardStatus.FormatVersion)
+	}
+	status.Store, status.Warnings = o.describeStore()
+	status.Warnings = slices.Concat(status.Warnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
+		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards))
+	return status
+}
+
+// listSpaceWarnings names hosts and not nodes, since the nodes of many shards share a disk.
+func listSpaceWarnings(shards []adminapi.ShardStatus) []string {
+	hosts := make(map[string]bool)
+	for _, shardStatus := range shards {
+		for _, node := range shardStatus.Nodes {
+			if node.Disk.Space == nodeapi.SpaceLow {
+				hosts[node.Host] = true
+			}
+		}
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	return []string{"disk space is low on " + joinNames(slices.Sorted(maps.Keys(hosts)))}
+}
+
+// joinNames keeps a warning about a whole fleet on one line.
+func joinNames(names []string) string {
+	const maxNameCount = 8
+	if len(names) > maxNameCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+	}
+	return strings.Join(names, ", ")
+}

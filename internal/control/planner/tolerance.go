@@ -1,0 +1,117 @@
+package planner
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// MeasureTolerance returns how many of the working members may fail at once, given
+// whether a service continues with a set of survivors. getLocation names a member and its zone.
+func MeasureTolerance[T any](working []T, getLocation func(T) (id, zone string), canContinue func(survivors []T) bool) adminapi.Tolerance {
+	if !canContinue(working) {
+		return adminapi.Tolerance{}
+	}
+	var tolerance adminapi.Tolerance
+	for index, member := range working {
+		id, zone := getLocation(member)
+		if !canContinue(slices.Concat(working[:index], working[index+1:])) {
+			tolerance.CriticalNodes = append(tolerance.CriticalNodes, id)
+		}
+		isInZone := func(other T) bool { _, otherZone := getLocation(other); return otherZone == zone }
+		if !slices.Contains(tolerance.CriticalZones, zone) && !canContinue(slices.DeleteFunc(slices.Clone(working), isInZone)) {
+			tolerance.CriticalZones = append(tolerance.CriticalZones, zone)
+		}
+	}
+	tolerance.Zone = len(tolerance.CriticalZones) == 0
+	for tolerance.NodeCount < min(len(working), adminapi.MaxToleranceCount) && survivesFailures(working, 0, tolerance.NodeCount+1, canContinue) {
+		tolerance.NodeCount++
+	}
+	return tolerance
+}
+
+// survivesFailures reports whether canContinue holds without any failureCount of members[firstIndex:].
+func survivesFailures[T any](members []T, firstIndex, failureCount int, canContinue func([]T) bool) bool {
+	if failureCount == 0 {
+		return canContinue(members)
+	}
+	for index := firstIndex; index < len(members); index++ {
+		if !survivesFailures(slices.Concat(members[:index], members[index+1:]), index, failureCount-1, canContinue) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetTolerance returns the further failures after which the shard commits again without
+// an operator. Drained voters count as failed, since they may be switched off at any time.
+func (s Shard) GetTolerance(hasStore bool) adminapi.Tolerance {
+	if report, found := s.findNewestReport(); found {
+		return s.measureTolerance(quorums{membership: report.Membership, areVotersElecting: true})
+	}
+	return s.predictTolerance(hasStore)
+}
+
+// predictTolerance is GetTolerance once the voters have settled on the record's ack set.
+func (s Shard) predictTolerance(hasStore bool) adminapi.Tolerance {
+	membership := durability.Membership{Current: s.Record.Configuration}
+	membership.Current.Rule = s.Layout.Rule
+	return s.measureTolerance(quorums{membership, s.Record.Origin != nil, hasStore})
+}
+
+// quorums says whose consent a failover or a change of the ack set needs.
+type quorums struct {
+	membership durability.Membership
+	// Unless areVotersElecting, as at format version 1, both need the store.
+	areVotersElecting, hasStore bool
+}
+
+func (q quorums) canElect(isPresent func(durability.Member) bool) bool {
+	if q.areVotersElecting {
+		return q.membership.IsWonBy(isPresent)
+	}
+	return q.hasStore && q.membership.Current.IsRevoked(isPresent)
+}
+
+func (q quorums) canChangeTo(next durability.Configuration, isPresent func(durability.Member) bool) bool {
+	if q.areVotersElecting {
+		return q.membership.Change(q.membership.Epoch, next).IsSatisfied(isPresent)
+	}
+	return q.hasStore && next.IsSatisfiable()
+}
+
+func (s Shard) measureTolerance(q quorums) adminapi.Tolerance {
+	working := s.selectNodes(func(node metadata.NodeSpec) bool {
+		return node.Role == shard.RoleVoter && !node.Drained && s.Health[node.ID].Reachable && findOutcome(s, node.ID) != Down
+	})
+	getLocation := func(voter metadata.NodeSpec) (string, string) { return voter.ID, voter.Zone }
+	return MeasureTolerance(working, getLocation, func(survivors []metadata.NodeSpec) bool {
+		isPresent := func(member durability.Member) bool {
+			return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
+		}
+		if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
+			return !s.Layout.Paused && q.canElect(isPresent) && s.canMeetRule(survivors)
+		}
+		next := durability.Configuration{Primary: s.Record.Primary, AckSet: convertToMembers(survivors), Rule: s.Layout.Rule}
+		return q.membership.IsSatisfied(isPresent) || len(survivors) >= s.MinAckSetSize && q.canChangeTo(next, isPresent)
+	})
+}
+
+// answersFor reports whether the running process counts as member (E10, E12).
+// A member that is only planned has no incarnation.
+func (s Shard) answersFor(member durability.Member) bool {
+	status := s.Health[member.ID].Status
+	return member.Incarnation == "" || member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation)
+}
+
+// isInQuorum reports whether the log of a member of the ack set still counts id.
+// It does so until the change that removes id is final (E4).
+func (s Shard) isInQuorum(id string) bool {
+	return slices.ContainsFunc(s.Record.AckSet, func(member durability.Member) bool {
+		health := s.Health[member.ID]
+		return health.Reachable && findOutcome(s, member.ID) == Stable && slices.Contains(durability.ListIDs(health.Status.Membership.ListMembers()), id)
+	})
+}
