@@ -1,7 +1,18 @@
 # Critical: writes are stopped or at risk. Warning: act within working hours.
+#
+# A partitioned controller underrates what it polls, so rules take the maximum of that. It also
+# repeats old values of what it cannot read, so rules ignore those.
 groups:
   - name: cascade
     rules:
+      # The controllers that reach the store, or all of them if none does.
+      - record: cascade:controller_informed
+        expr: cascade_controller_store_reachable == scalar(max(cascade_controller_store_reachable))
+
+      # The nodes of many shards share a disk, which should raise one alert.
+      - record: cascade:host_disk_space_level
+        expr: max by (host) (label_replace(cascade_node_disk_space_level, "host", "$1", "instance", "(.*):[0-9]+"))
+
       - alert: CascadeShardNotWritable
         expr: max by (shard) (cascade_controller_shard_writable) == 0
         for: 30s
@@ -14,14 +25,57 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No controller reaches the store. Writes continue, but no shard can fail over."
+          summary: "No controller reaches the store. Writes and failovers continue, but operations and tree repair wait."
 
       - alert: CascadeAckSetSmall
-        expr: max by (shard) (cascade_controller_shard_ack_set_size) < 3
+        expr: min by (shard) (cascade_controller_shard_ack_set_size and cascade_controller_shard_writable == 1) < 3
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "The ack set of shard {{ $labels.shard }} has {{ $value }} members. One more failure stops writes."
+
+      - alert: CascadeShardSurvivesNoFailure
+        expr: >-
+          max by (shard) (cascade_controller_shard_tolerated_node_failures
+          and cascade_controller_shard_writable == 1 and on (instance) cascade:controller_informed) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure can stop the writes of shard {{ $labels.shard }}. `cascade status {{ $labels.shard }}` says which."
+
+      - alert: CascadeShardsSurviveNoZoneFailure
+        expr: count(max by (shard) (cascade_controller_shard_tolerates_zone_failure and cascade_controller_shard_writable == 1) == 0)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The failure of a zone can stop the writes of {{ $value }} shards. See `cascade status`."
+
+      - alert: CascadeStoreSurvivesNoFailure
+        expr: max(cascade_controller_store_tolerated_node_failures and cascade_controller_store_reachable == 1) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store loses its quorum if one more controller fails."
+
+      - alert: CascadeDiskFull
+        expr: cascade:host_disk_space_level == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.host }} is full, so its primaries refuse writes. Free or add space."
+
+      - alert: CascadeDiskSpaceLow
+        expr: cascade:host_disk_space_level == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk space is low on {{ $labels.host }}. Free or add space."
+
+      - alert: CascadeDiskDamaged
+        expr: increase(cascade_node_storage_damage_total[1h]) > 0 or increase(cascade_node_log_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data. It repairs that from other replicas; check its disk."
 
       - alert: CascadeErrantNode
         # The second term covers a counter whose first sample is already positive.
@@ -33,20 +87,22 @@ groups:
           summary: "{{ $labels.instance }} held transactions outside the shard's history. It rebuilds itself; audit them with `cascade inspect`."
 
       - alert: CascadeShardDegraded
-        expr: max by (shard) (cascade_controller_shard_healthy) == 0
+        expr: max by (shard) (cascade_controller_shard_healthy and on (instance) cascade:controller_informed) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} has had warnings for 10 minutes. See `cascade status {{ $labels.shard }}`."
 
+      # A single failover is routine, and raises no alert.
       - alert: CascadeFrequentPrimaryChanges
-        expr: max by (shard) (changes(cascade_controller_shard_epoch[15m])) > 5
+        expr: max by (shard) (changes(cascade_controller_shard_epoch[15m])) > 15
+        keep_firing_for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Shard {{ $labels.shard }} changed its primary {{ $value }} times in 15 minutes. See `cascade events`."
+          summary: "Shard {{ $labels.shard }} changed its primary at least {{ $value }} times in 15 minutes. See `cascade events`."
 
       - alert: CascadeAutomationPaused
-        expr: max by (shard) (cascade_controller_shard_paused) == 1
+        expr: max by (shard) (cascade_controller_shard_paused and on (instance) cascade:controller_informed) == 1
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -62,3 +62,56 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeBackupStale", shard="1"}', value: 1}
           - {labels: '{alertname="CascadeBackupMissing", shard="2"}', value: 1}
+
+  - name: a partitioned controller neither hides a risk nor invents one
+    interval: 1m
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x10}
+      - {series: 'cascade_controller_store_reachable{instance="c2"}', values: 0x10}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="0"}', values: 1x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c1", shard="0"}', values: 2x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c1", shard="0"}', values: 0x10}
+      - {series: 'cascade_controller_shard_writable{instance="c2", shard="0"}', values: 0x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c2", shard="0"}', values: 5x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c2", shard="0"}', values: 0x10}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="1"}', values: 1x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c1", shard="1"}', values: 5x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c1", shard="1"}', values: 2x10}
+      - {series: 'cascade_controller_shard_writable{instance="c2", shard="1"}', values: 0x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c2", shard="1"}', values: 2x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c2", shard="1"}', values: 0x10}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="2"}', values: 1x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c1", shard="2"}', values: 5x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c1", shard="2"}', values: 0x10}
+      - {series: 'cascade_controller_shard_writable{instance="c2", shard="2"}', values: 1x10}
+      - {series: 'cascade_controller_shard_ack_set_size{instance="c2", shard="2"}', values: 5x10}
+      - {series: 'cascade_controller_shard_tolerated_node_failures{instance="c2", shard="2"}', values: 2x10}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CascadeAckSetSmall", shard="0"}', value: 1}
+          - {labels: '{alertname="CascadeShardSurvivesNoFailure", shard="0"}', value: 1}
+          - {labels: '{alertname="CascadeShardSurvivesNoFailure", shard="2"}', value: 1}
+
+  - name: a disk raises one alert for all its nodes, and only continuous failovers raise any
+    interval: 30s
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x40}
+      - {series: 'cascade_controller_store_tolerated_node_failures{instance="c1"}', values: 0x40}
+      - {series: 'cascade_node_disk_space_level{instance="db1:9000"}', values: 1x40}
+      - {series: 'cascade_node_disk_space_level{instance="db1:9001"}', values: 1x40}
+      - {series: 'cascade_node_disk_space_level{instance="db2:9000"}', values: 2x40}
+      - {series: 'cascade_node_disk_space_level{instance="db3:9000"}', values: 0x40}
+      - {series: 'cascade_node_storage_damage_total{instance="db3:9000"}', values: 0 1x39}
+      - {series: 'cascade_controller_shard_epoch{instance="c1", shard="0"}', values: 8+8x40}
+      - {series: 'cascade_controller_shard_epoch{instance="c1", shard="1"}', values: 8x20 16+8x8 80x10}
+    promql_expr_test:
+      - expr: count by (alertname, host, shard) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="CascadeDiskSpaceLow", host="db1"}', value: 1}
+          - {labels: '{alertname="CascadeDiskFull", host="db2"}', value: 1}
+          - {labels: '{alertname="CascadeDiskDamaged"}', value: 1}
+          - {labels: '{alertname="CascadeStoreSurvivesNoFailure"}', value: 1}
+          - {labels: '{alertname="CascadeFrequentPrimaryChanges", shard="0"}', value: 1}

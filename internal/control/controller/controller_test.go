@@ -15,8 +15,8 @@ import (
 )
 
 func (s *simulation) setSwitchoverHook(hook func(context.Context) error) {
-	for _, shard := range s.shards {
-		shard.change(s.ctx, func() { shard.onSwitchover = hook })
+	for _, shard := range s.Shards {
+		shard.Change(s.ctx, func() { shard.OnSwitchover = hook })
 	}
 }
 
@@ -131,8 +131,8 @@ func TestOperationFailsTimesOutOrIsCanceled(t *testing.T) {
 
 func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
-	shardView := s.shards[0]
-	shardView.change(s.ctx, func() { shardView.isDown["s0-east-relay1"], shardView.isDown["s0-v1"] = true, true })
+	shardView := s.Shards[0]
+	shardView.Change(s.ctx, func() { shardView.IsDown["s0-east-relay1"], shardView.IsDown["s0-v1"] = true, true })
 	s.waitForShards(func(shard adminapi.ShardStatus) bool {
 		first, _ := shard.FindNode("s0-east-reader1")
 		second, _ := shard.FindNode("s0-east-reader2")
@@ -151,14 +151,14 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 		events := s.waitForEvents(adminapi.EventFilter{Kinds: []string{string(shard.EventFailover)}, Limit: 1}, 1)
 		return events[0].Epoch == 2 && events[0].DurationMs == 250
 	})
-	shardView.change(s.ctx, func() { clear(shardView.isDown) })
+	shardView.Change(s.ctx, func() { clear(shardView.IsDown) })
 	s.waitUntil("routes with every node", func() bool { return len(routes.Load().Shards[0].Unavailable) == 0 })
 }
 
 func TestStatusNamesSilentNodes(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
-	shard := s.shards[0]
-	shard.change(s.ctx, func() { shard.isSilent["s0-v1"], shard.isSilent["s0-v3"] = true, true })
+	shard := s.Shards[0]
+	shard.Change(s.ctx, func() { shard.IsSilent["s0-v1"], shard.IsSilent["s0-v3"] = true, true })
 	status := s.waitForShards(func(shard adminapi.ShardStatus) bool { return !shard.Writable }).Shards[0]
 	if primary, _ := status.FindNode("s0-v1"); primary.State != adminapi.StateUnreachable || !strings.Contains(status.Warnings[0], "missing voters: s0-v1, s0-v3") {
 		t.Errorf("status=%+v; expected both silent voters to be named", status)
@@ -168,8 +168,8 @@ func TestStatusNamesSilentNodes(t *testing.T) {
 // A refusal would make verify fail whenever it meets an election, however short.
 func TestVerifyWaitsForPrimaryBeforeFailing(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
-	shard := s.shards[0]
-	shard.change(s.ctx, func() { shard.isSilent["s0-v1"] = true })
+	shard := s.Shards[0]
+	shard.Change(s.ctx, func() { shard.IsSilent["s0-v1"] = true })
 	s.waitForShards(func(shard adminapi.ShardStatus) bool { return !shard.Writable })
 	operation, err := s.client.Execute(s.ctx, adminapi.Request{Kind: adminapi.KindVerify}, nil)
 	if operation.State != adminapi.StateFailed || !strings.Contains(operation.Result, "no working primary") {
@@ -179,8 +179,8 @@ func TestVerifyWaitsForPrimaryBeforeFailing(t *testing.T) {
 
 func TestVerifyReportsDivergentAndMissingNodes(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 3), nil)
-	s.shards[1].change(s.ctx, func() { s.shards[1].isDivergent["s1-east-reader2"] = true })
-	s.shards[2].change(s.ctx, func() { s.shards[2].isSilent["s2-east-reader1"] = true })
+	s.Shards[1].Change(s.ctx, func() { s.Shards[1].IsDivergent["s1-east-reader2"] = true })
+	s.Shards[2].Change(s.ctx, func() { s.Shards[2].IsSilent["s2-east-reader1"] = true })
 	operation, err := s.client.Execute(s.ctx, adminapi.Request{Kind: adminapi.KindVerify}, nil)
 	if err == nil || operation.State != adminapi.StateFailed {
 		t.Fatalf("verify returned %+v, %v; expected a failure", operation, err)

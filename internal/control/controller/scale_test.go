@@ -11,6 +11,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/control/nodeapi/nodetest"
 )
 
 const maxShardsPerCore = 32
@@ -30,7 +31,7 @@ func operateFleet(t *testing.T, shardCount int) {
 	cluster := storetest.NewCluster(t, 3)
 	cluster.ShardCount = shardCount
 	for shard := range shardCount {
-		addShard(cluster, shard, []string{"east", "west"}, 10)
+		nodetest.AddShard(cluster, shard, []string{"east", "west"}, 10)
 	}
 	var s *simulation
 	measure := func(name string, run func()) {
@@ -68,8 +69,8 @@ func operateFleet(t *testing.T, shardCount int) {
 
 	measure("lose zone b and the leading controller, until every tree is repaired", func() {
 		s.stops[s.waitForStatus(func(status adminapi.Status) bool { return status.Leader != "" }).Leader]()
-		for id, shard := range s.shards {
-			shard.change(s.ctx, func() { shard.isDown[fmt.Sprintf("s%d-v3", id)], shard.isDown[fmt.Sprintf("s%d-v4", id)] = true, true })
+		for id, shard := range s.Shards {
+			shard.Change(s.ctx, func() { shard.IsDown[fmt.Sprintf("s%d-v3", id)], shard.IsDown[fmt.Sprintf("s%d-v4", id)] = true, true })
 		}
 		s.waitForShards(func(shard adminapi.ShardStatus) bool {
 			return shard.Writable && !slices.ContainsFunc(shard.Nodes, func(node adminapi.NodeStatus) bool {
@@ -77,8 +78,8 @@ func operateFleet(t *testing.T, shardCount int) {
 			})
 		})
 	})
-	for id, shard := range s.shards {
-		shard.change(s.ctx, func() { shard.isSilent[fmt.Sprintf("s%d-west-reader1", id)] = true })
+	for id, shard := range s.Shards {
+		shard.Change(s.ctx, func() { shard.IsSilent[fmt.Sprintf("s%d-west-reader1", id)] = true })
 	}
 	t.Log("with a silent node in every shard:")
 	measureStatus()

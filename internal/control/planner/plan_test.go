@@ -74,7 +74,7 @@ func TestPreviewNamesEveryChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{
-		"drain v1, v2", "remove v1, v2 from the ack set", "switch over from v1 to " + steps[0].Successor, NoToleranceWarning + "v5",
+		"drain v1, v2", "remove v1, v2 from the ack set", "switch over from v1 to " + steps[0].Successor, NoToleranceWarning + "v3 or v5",
 	} {
 		if !slices.Contains(steps[0].Changes, expected) {
 			t.Errorf("changes=%q; expected %q among them", steps[0].Changes, expected)

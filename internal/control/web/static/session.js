@@ -12,7 +12,7 @@ const header = findElement("#session", HTMLElement);
 const signOutButton = findElement("#sign-out", HTMLButtonElement);
 
 // A reload leaves nothing of the previous account in the page, and keeps the URL's selection.
-form.onsubmit = async (event) => {
+form.addEventListener("submit", async (event) => {
   event.preventDefault();
   try {
     await signIn(nameInput.value, passwordInput.value);
@@ -20,7 +20,7 @@ form.onsubmit = async (event) => {
   } catch (error) {
     failure.textContent = describeError(error);
   }
-};
+});
 signOutButton.onclick = () => signOut().then(() => location.reload());
 
 /** @param {string} reason says why the last session ended, if there was one */

@@ -1,0 +1,135 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// scenario is a shard with the voters a1, a2, b1, b2 and c1, in the zones that their IDs
+// start with, and the reader r1. The primary is a1.
+type scenario struct {
+	// ackSet defaults to every voter. previous is an unfinished change's old electors.
+	ackSet, previous, down string
+	rule                   durability.Rule
+	isLegacy, isStoreDown  bool
+	edit                   func(id string, status *nodeapi.NodeStatus)
+}
+
+func parseMembers(ids string) (members []durability.Member) {
+	for id := range strings.FieldsSeq(ids) {
+		members = append(members, durability.Member{ID: id, Incarnation: "first", Zone: id[:1]})
+	}
+	return members
+}
+
+func (s scenario) buildStatus() adminapi.Status {
+	const voters = "a1 a2 b1 b2 c1"
+	configuration := durability.Configuration{Primary: "a1", AckSet: parseMembers(cmp.Or(s.ackSet, voters)), Rule: cmp.Or(s.rule, durability.Majority)}
+	view := planner.Shard{MinAckSetSize: 2, Health: map[string]planner.Health{}}
+	view.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 8, PrimaryEpoch: 8, Configuration: configuration}
+	view.Layout = metadata.NewLayout(nil, configuration.Rule)
+	var membership durability.Membership
+	if !s.isLegacy {
+		configuration.IsPrimaryOptional = configuration.Rule == durability.Majority
+		view.Record.Origin, view.Layout.FormatVersion = &shard.Origin{}, shard.FormatVersion2
+		membership = durability.Membership{Epoch: 8, Current: configuration}
+	}
+	if s.previous != "" {
+		membership.Previous = []durability.Electors{parseMembers(s.previous)}
+	}
+	for _, member := range parseMembers(voters + " r1") {
+		node := metadata.NodeSpec{ID: member.ID, Host: "host-" + member.ID, Zone: member.Zone, Role: shard.RoleVoter, Promotable: true}
+		if node.ID == "r1" {
+			node.Role, node.Promotable = shard.RoleReader, false
+		}
+		status := nodeapi.NodeStatus{ID: node.ID, Build: shard.CurrentBuild, Status: shard.Status{
+			Role: node.Role, State: shard.StateStreaming, Parent: "a1", Primary: "a1", PrimaryEpoch: 8, Membership: membership,
+			Durable: shard.DurableState{Incarnation: "first", StoreID: "store"},
+		}}
+		if node.ID == "a1" {
+			status.Role, status.State, status.Parent = shard.RolePrimary, shard.StateLeading, ""
+		}
+		if s.edit != nil {
+			s.edit(node.ID, &status)
+		}
+		view.Layout.Nodes[node.ID], view.Health[node.ID] = node, planner.Health{Reachable: !strings.Contains(s.down, node.ID), Status: status}
+	}
+	return Observation{Cluster: &config.Cluster{}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
+}
+
+func restartVoter(inherited ...string) func(string, *nodeapi.NodeStatus) {
+	return func(id string, status *nodeapi.NodeStatus) {
+		if id == "b1" {
+			status.Durable.Incarnation, status.Inherited = "second", inherited
+		}
+	}
+}
+
+func TestToleranceFollowsQuorums(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		scenario
+		expectedNodeCount int
+		isZoneExpected    bool
+	}{
+		"five voters":                    {scenario{}, 2, true},
+		"no store":                       {scenario{isStoreDown: true}, 2, true},
+		"one of five is down":            {scenario{down: "b2"}, 1, false},
+		"four members":                   {scenario{ackSet: "a1 a2 b1 c1", down: "b2"}, 1, true},
+		"two of five are down":           {scenario{down: "a2 b2"}, 0, false},
+		"three members":                  {scenario{ackSet: "a1 b1 c1", down: "a2 b2"}, 1, true},
+		"unfinished change to three":     {scenario{ackSet: "a1 b1 c1", previous: "a1 a2 b1 b2 c1", down: "a2 b2"}, 0, false},
+		"three members in two zones":     {scenario{ackSet: "a1 a2 c1", down: "b1 b2"}, 0, false},
+		"two members and spare voters":   {scenario{ackSet: "a1 b1"}, 0, false},
+		"rule all drops failed members":  {scenario{rule: durability.All}, 2, true},
+		"new incarnation":                {scenario{edit: restartVoter()}, 1, false},
+		"inherited incarnation":          {scenario{edit: restartVoter("first")}, 2, true},
+		"format version 1":               {scenario{isLegacy: true}, 2, true},
+		"format version 1 without store": {scenario{isLegacy: true, isStoreDown: true}, 0, false},
+	} {
+		status := testCase.buildStatus().Shards[0]
+		if status.Tolerance.NodeCount != testCase.expectedNodeCount || status.Tolerance.Zone != testCase.isZoneExpected {
+			t.Errorf("%s: tolerance=%+v; expected node_count=%d and zone=%t", name, status.Tolerance, testCase.expectedNodeCount, testCase.isZoneExpected)
+		}
+		if !status.Writable || status.Healthy && testCase.expectedNodeCount == 0 {
+			t.Errorf("%s: writable=%t healthy=%t warnings=%q", name, status.Writable, status.Healthy, status.Warnings)
+		}
+	}
+}
+
+func TestReaderFaultsAreReported(t *testing.T) {
+	for expectedWarning, testCase := range map[string]struct {
+		edit           func(*nodeapi.NodeStatus)
+		expectedHealth adminapi.NodeHealth
+	}{
+		"r1 is streaming with lag_ms=31000":      {func(s *nodeapi.NodeStatus) { s.LagMs = 31_000 }, adminapi.NodeDegraded},
+		"r1 is connecting":                       {func(s *nodeapi.NodeStatus) { s.State = shard.StateConnecting }, adminapi.NodeDegraded},
+		"r1 is errant":                           {func(s *nodeapi.NodeStatus) { s.State = shard.StateErrant }, adminapi.NodeFailed},
+		"the disk of r1 is full":                 {func(s *nodeapi.NodeStatus) { s.Disk.Space = nodeapi.SpaceFull }, adminapi.NodeDegraded},
+		"the storage of r1 is damaged: checksum": {func(s *nodeapi.NodeStatus) { s.Disk.Damage = "checksum" }, adminapi.NodeDegraded},
+		"disk space is low on host-r1":           {func(s *nodeapi.NodeStatus) { s.Disk.Space = nodeapi.SpaceLow }, adminapi.NodeCurrent},
+		"the backup is more than 5 minutes old for shard 0": {
+			func(s *nodeapi.NodeStatus) { s.Backup = &nodeapi.BackupProgress{CurrentAt: time.Unix(600, 0)} }, adminapi.NodeCurrent,
+		},
+	} {
+		status := scenario{edit: func(id string, status *nodeapi.NodeStatus) {
+			if id == "r1" {
+				testCase.edit(status)
+			}
+		}}.buildStatus()
+		reader, _ := status.Shards[0].FindNode("r1")
+		if warnings := slices.Concat(status.Warnings, status.Shards[0].Warnings); reader.Health != testCase.expectedHealth || !slices.Equal(warnings, []string{expectedWarning}) {
+			t.Errorf("health=%s and warnings=%q; expected %s and %q", reader.Health, warnings, testCase.expectedHealth, expectedWarning)
+		}
+	}
+}

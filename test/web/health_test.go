@@ -1,0 +1,44 @@
+//go:build browser
+
+package web_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+func TestFaultsAreNeverShownAsHealthy(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{})
+	page := openPage(t, cluster.Config)
+	page.waitForText("#weakest", "survives 2 voters or a zone")
+	page.waitForText("#store", "survives 1 controller or a zone")
+
+	t.Log("a disconnected reader shows its lag, and a dead zone shows none")
+	requireNoError(t, cluster.Partition([]string{"s0-reader1"}, []string{devcluster.TargetNodes}))
+	page.waitUntil(`/connecting · [0-9.]+ s/.test(document.querySelector('.node.warning[data-node="s0-reader1"]')?.textContent)`)
+	page.waitForText(`#zones [data-name="east-a"]`, "2 / 3")
+	requireNoError(t, cluster.Kill("east-a"))
+	page.waitForText(`#zones [data-name="east-a"]`, "0 / 3unknown")
+
+	t.Log("data is marked as outdated before its refresh times out")
+	requireNoError(t, cluster.Pause("c1"))
+	page.waitForText("main.stale > .notice", "has not answered yet")
+	page.saveScreenshot("outdated.png")
+	requireNoError(t, cluster.Resume("c1"))
+
+	t.Log("without the store, history is unknown and a failover still shows")
+	requireNoError(t, cluster.Kill("c2"))
+	page.waitForText("#store", "survives no further failure")
+	page.waitForText("#controllers .bad", "c2 not ready")
+	primary, err := cluster.WaitForPrimary(t.Context(), 0)
+	requireNoError(t, err)
+	requireNoError(t, cluster.Kill("c3"))
+	page.waitForText("#store", "unavailable")
+	page.waitForText("#timeline .badge.failover", "failovers: unknown")
+	requireNoError(t, cluster.Kill(primary.ID))
+	page.waitForCount(fmt.Sprintf("main:not(.stale) .node.primary.good:not([data-node=%q])", primary.ID), 1)
+	page.saveScreenshot("no-store.png")
+}

@@ -1,0 +1,58 @@
+//go:build browser
+
+package web_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/tools/provision"
+)
+
+func (p page) signIn(name, password string) {
+	p.t.Helper()
+	p.waitForCount("#sign-in:not([hidden])", 1)
+	p.run("enter the name", chromedp.SetValue(chromedp.CSS("#sign-in-name"), name))
+	p.run("enter the password", chromedp.SetValue(chromedp.CSS("#sign-in-password"), password))
+	p.click("#sign-in button")
+}
+
+func TestSigningInAndOut(t *testing.T) {
+	directory := t.TempDir()
+	security, err := provision.GenerateSecurity(directory)
+	requireNoError(t, err)
+	cluster := devtest.Start(t, devcluster.Options{Directory: directory, Configure: func(cluster *config.Cluster) {
+		cluster.Security.Operators = security.Operators
+	}})
+	page := openPage(t, cluster.Config)
+	page.signIn(config.DefaultOperator, "wrong pässword")
+	page.waitForText("#sign-in-error", "missing or wrong")
+	page.saveScreenshot("sign-in.png")
+	page.signIn(config.DefaultOperator, cluster.ReadPassword(config.DefaultOperator))
+	page.waitForText("#session", "admin (operator)")
+	page.reload()
+	page.click(`#zones [data-action="drain"][data-target="east-a"]`)
+	page.applyOperation()
+	page.waitForText("#events", "admin")
+
+	t.Log("signing out revokes the token, and outlasts a reload")
+	token, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](`sessionStorage.getItem("cascade-session")`))
+	requireNoError(t, err)
+	page.click("#sign-out")
+	page.waitForCount("#sign-in:not([hidden])", 1)
+	page.run("restore the token", chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`sessionStorage.setItem("cascade-session", %q)`, token)))
+	page.reload()
+	page.waitForText("#sign-in-error", "the session has ended")
+	page.waitForCount(".node", 0)
+
+	t.Log("a viewer sees no actions")
+	page.signIn(config.DefaultViewer, cluster.ReadPassword(config.DefaultViewer))
+	page.waitForText("#session", "viewer (viewer)")
+	page.waitForCount(".node.good", 8)
+	page.waitUntil(`[...document.querySelectorAll("main button:not(#older-events)")].every((button) => !button.checkVisibility())`)
+}
