@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -159,9 +161,10 @@ func isAudited(event shard.Event) bool {
 	return false
 }
 
-func convertNodeEvent(node metadata.NodeSpec, event shard.Event) adminapi.Event {
+// convertNodeEvent takes the node's history, whose first epoch replaced no primary.
+func convertNodeEvent(node metadata.NodeSpec, history gtid.Set, event shard.Event) adminapi.Event {
 	kind := string(event.Kind)
-	if event.Kind == shard.EventFailover && event.Epoch == 1 {
+	if event.Kind == shard.EventFailover && event.Epoch == cmp.Or(history.EpochAt(1), 1) {
 		kind = adminapi.EventFirstPrimary
 	}
 	return adminapi.Event{

@@ -158,7 +158,7 @@ func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]b
 	for _, node := range shard.Layout.ListNodes() {
 		for _, event := range c.observer.takeEvents(node) {
 			if limiter.admitEvent(event, time.Now()) {
-				c.audit.enqueue(convertNodeEvent(node, event))
+				c.audit.enqueue(convertNodeEvent(node, shard.Health[node.ID].Status.History, event))
 			}
 		}
 		switch health := shard.Health[node.ID]; {
