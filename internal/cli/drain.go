@@ -12,7 +12,8 @@ func newDrainCommand() *cobra.Command {
 		Short: "Move primaries, children and clients off a host or zone",
 		Long: `Move primaries, ack set membership, children and clients off the target's nodes,
 in every shard, and return when it can be switched off. It is refused if any
-shard could not commit without the target.`,
+shard could not commit without the target, or if the store would lose its quorum
+because other controllers are down or drained.`,
 		Args: cobra.ExactArgs(1),
 	}, &adminapi.Request{Kind: adminapi.KindDrain}, setTarget)
 }

@@ -1,7 +1,9 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +29,7 @@ const (
 // ControllerStatus describes one controller's process.
 type ControllerStatus struct {
 	ID string `json:"id"`
-	// Error says why the controller did not answer. The other fields are then zero.
+	// Error says why the controller is not ready. If it did not answer, the other fields are zero.
 	Error string `json:"error,omitempty"`
 	shard.Build
 	StartedAt time.Time `json:"started_at,omitzero"`
@@ -57,13 +59,15 @@ func ProbeController(ctx context.Context, client *http.Client, id, probeURL stri
 		return ControllerStatus{ID: id, Error: err.Error()}
 	}
 	defer response.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonLength)) // The status alone will do.
-	if response.StatusCode != http.StatusOK {
-		return ControllerStatus{ID: id, Error: fmt.Sprintf("%s: %s", response.Status, body)}
-	}
 	parameters, _ := url.ParseQuery(response.Header.Get(processHeader))
 	startedAt, _ := time.Parse(time.RFC3339Nano, parameters.Get("started_at"))
-	return ControllerStatus{ID: id, Build: shard.DecodeBuild(parameters), StartedAt: startedAt}
+	status := ControllerStatus{ID: id, Build: shard.DecodeBuild(parameters), StartedAt: startedAt}
+	if response.StatusCode != http.StatusOK {
+		var failure jsonhttp.Error
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxReasonLength)).Decode(&failure) // The status alone will do.
+		status.Error = cmp.Or(failure.Message, response.Status)
+	}
+	return status
 }
 
 // SetFormatHold sets or removes the hold through the first controller that can.

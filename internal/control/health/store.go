@@ -3,7 +3,6 @@ package health
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
@@ -35,7 +34,7 @@ func (o Observation) describeStore() (store *adminapi.StoreStatus, warnings []st
 	}
 	for _, controller := range o.Controllers {
 		if controller.Error != "" {
-			warnings = append(warnings, fmt.Sprintf("controller %s is not ready: %s", controller.ID, strings.TrimSpace(controller.Error)))
+			warnings = append(warnings, fmt.Sprintf("controller %s is not ready: %s", controller.ID, controller.Error))
 		}
 	}
 	return store, warnings

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/cascade/internal/control/metadata"
@@ -21,7 +22,7 @@ func ListWarnings(shard Shard) []string {
 		warnings = append(warnings, pending)
 	}
 	warnings = append(warnings, shard.listNodeConflicts(shard.GetFormatVersion())...)
-	for _, node := range shard.Layout.ListNodes() {
+	for _, node := range shard.listVotersFirst() {
 		if pending := shard.describePendingNode(node); pending != "" && !node.Drained {
 			warnings = append(warnings, pending)
 		}
@@ -30,6 +31,11 @@ func ListWarnings(shard Shard) []string {
 		}
 	}
 	return warnings
+}
+
+func (s Shard) listVotersFirst() []metadata.NodeSpec {
+	isVoter := func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter }
+	return append(s.selectNodes(isVoter), slices.DeleteFunc(s.Layout.ListNodes(), isVoter)...)
 }
 
 // DescribeOutage says why the shard is not writable, or returns "" if it is.

@@ -14,7 +14,8 @@ const durationTicksMs = [1, 10, 100, 1000, 10_000];
 
 /** @type {(event: AuditEvent) => string} */
 const describeChange = (event) =>
-  `${event.kind} of shard ${event.shards?.join(", ")} to epoch ${event.epoch} at ${formatTime(event.time)}, in ${formatDuration(event.duration_ms ?? 0)}`;
+  `${event.kind} of shard ${event.shards?.join(", ")} to epoch ${event.epoch} at ${formatTime(event.time)}` +
+  (event.duration_ms ? `, in ${formatDuration(event.duration_ms)}` : "");
 
 /**
  * @param {EventLog} log failovers and switchovers
