@@ -72,7 +72,7 @@ func (d deployment) startProcess(t *testing.T, kind, id string) {
 }
 
 func (d deployment) waitUntilHealthy(t *testing.T) {
-	waitUntil(t, "the shard is healthy", func() bool { return readShardStatus(t, d.directory).Healthy })
+	waitUntil(t, "the shard is healthy", func() bool { return readShardStatus(t, d.directory).Converged })
 }
 
 func (d deployment) readPassword(t *testing.T, account string) string {
@@ -153,7 +153,9 @@ func TestSecureDeployment(t *testing.T) {
 			expected     int
 		}{
 			{controller.Admin.Address + "/healthz", "", http.StatusOK},
-			{controller.Admin.Address + "/", "", http.StatusUnauthorized},
+			{controller.Admin.Address + "/", "", http.StatusOK}, // The sign-in form.
+			{controller.Admin.Address + "/v1/status", "", http.StatusUnauthorized},
+			{controller.Admin.Address + "/metrics", "", http.StatusUnauthorized},
 			{controller.Admin.Address + "/v1/status", config.DefaultUser, http.StatusUnauthorized},
 			{controller.Admin.Address + "/v1/status", config.DefaultViewer, http.StatusOK},
 			{controller.StoreClient.Address + "/version", "", 0},

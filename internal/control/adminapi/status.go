@@ -57,8 +57,10 @@ type ShardStatus struct {
 	Rule    durability.Rule `json:"rule"`
 	// Writable is true if the primary answers and can meet the rule.
 	Writable bool `json:"writable"`
-	// Healthy is true if the shard is writable, every node that is not drained
-	// is current under its planned parent, the ack set is complete, and a failover is possible.
+	// Converged is true if the shard is writable, every node that is not drained
+	// is current under its planned parent, and the ack set is complete.
+	Converged bool `json:"converged"`
+	// Healthy is true if the shard has converged and survives the failure of any voter.
 	Healthy bool `json:"healthy"`
 	// Tolerance is nil if a controller of the first release answered.
 	Tolerance *Tolerance `json:"tolerance,omitempty"`
@@ -74,6 +76,9 @@ type ShardStatus struct {
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }
+
+// HasConverged also serves for a controller of the first release, whose Healthy meant Converged.
+func (s ShardStatus) HasConverged() bool { return s.Converged || s.Healthy }
 
 // FindNode returns the node with the given ID.
 func (s ShardStatus) FindNode(id string) (NodeStatus, bool) {

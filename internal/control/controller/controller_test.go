@@ -46,7 +46,7 @@ func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 	if _, err := s.client.Wait(s.ctx, operation, nil); err != nil {
 		t.Fatal(err)
 	}
-	for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards {
+	for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Converged }).Shards {
 		primary, _ := shard.FindNode(shard.Primary)
 		if wasInZone := shard.ID%3 == 0; primary.Zone == "a" || len(shard.AckSet) != 3 || (shard.Epoch == 2) != wasInZone {
 			t.Errorf("shard=%d has primary=%s, epoch=%d and ack_set=%v; expected one switchover if its primary was in zone a, else none",

@@ -32,7 +32,8 @@ func (o Observation) describeShard(view planner.Shard) adminapi.ShardStatus {
 		*status.Tolerance = view.GetTolerance(o.HasStore)
 		status.Warnings = o.listRisks(status)
 	}
-	status.Warnings = slices.Concat(status.Warnings, planner.ListWarnings(view), diskFaults)
+	faults := append(planner.ListWarnings(view), diskFaults...)
+	status.Warnings, status.Converged = append(status.Warnings, faults...), len(faults) == 0
 	status.Healthy = len(status.Warnings) == 0
 	return status
 }
@@ -49,10 +50,8 @@ func (o Observation) listRisks(status adminapi.ShardStatus) []string {
 		return []string{"no failover is possible: format version 1 needs the store"}
 	case len(critical) == 0 || slices.Contains(critical, status.Primary):
 		return []string{"no failover is possible: too few voters work"}
-	case status.Rule != durability.CrossRegion:
-		return []string{"writes stop if " + strings.Join(critical, " or ") + " fails"}
 	}
-	return nil // The operator chose a rule that depends on the only distant voter.
+	return []string{"writes stop if " + strings.Join(critical, " or ") + " fails"}
 }
 
 func describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatus {

@@ -54,7 +54,7 @@ func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
 		}
 		// A drain may itself cause a warning. checkProcesses judges such a shard.
 		isDrained := slices.ContainsFunc(shardStatus.Nodes, func(node adminapi.NodeStatus) bool { return node.Drained })
-		if !shardStatus.Healthy && (!isDrained || !shardStatus.Writable) {
+		if !shardStatus.HasConverged() && (!isDrained || !shardStatus.Writable) {
 			return current, fmt.Errorf("shard=%d is not healthy: %s", shardStatus.ID, strings.Join(shardStatus.Warnings, "; "))
 		}
 	}
