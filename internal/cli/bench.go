@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,20 +29,27 @@ Scenarios:
   cold      100,000/s for an hour on 50 million accounts, with 1% declines and
             duplicates of payments of any age
   churn     40,000/s for 600 s with a re-parent every second, a switchover per
-            minute and, on a dev cluster, two primary failures per minute. Inject
-            faults into other clusters yourself; they are listed as unplanned.`
+            minute and two primary failures per minute
+  gray      the same load and re-parents, with two impairments of 10 s per minute,
+            on the primary and another voter in turn
+
+Faults need a dev cluster, or --start. With --start, run the same command on every
+machine, adding --host: it starts that machine's processes and injects their faults.`
 
 const benchExamples = `  cascade bench --dir D --rate 40000
   cascade bench churn --dir D --report churn.json
+  cascade bench gray --dir D --seed 1 --start 2030-01-01T12:00:00Z --host db1
   cascade bench capacity --dir D --operation set --value-size 100000 --accounts 1000
   cascade bench --dir D --connections 10000 --batch-size 1 --rate 40000`
 
 // benchCommand holds the flags of `cascade bench`.
 type benchCommand struct {
 	admin        *adminFlags
+	devCluster   *devcluster.Cluster // Nil unless one runs in --dir.
 	options      bench.Options
 	schedule     bench.Schedule
 	churn        bench.Churn
+	machine      devcluster.MachineOptions
 	faultKinds   []string
 	zone         string
 	passwordFile string
@@ -52,12 +59,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn]",
+		Use:       "bench [steady|capacity|search|cold|churn|gray]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -83,11 +90,18 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&c.schedule.TokenReadRate, "token-reads", 1000, "token reads per second over all readers")
 	flags.DurationVar(&c.churn.ReparentInterval, "reparent-interval", time.Second, "churn: time between re-parents, or 0 for none")
 	flags.IntVar(&c.churn.SwitchoverCount, "switchovers", 0, "churn: number of switchovers (default: one per 60 s)")
-	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn: number of primary failures (default: one per 30 s on a dev cluster)")
-	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("churn: `kinds` of failures (default: all of %v)", bench.FaultKinds))
+	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn, gray: number of faults (default: one per 30 s)")
+	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("`kinds` of faults (churn: %v; gray: %v)", bench.FaultKinds, bench.GrayKinds))
+	flags.BoolVar(&c.churn.StopsControllers, "without-controllers", false, "churn: kill all controllers for the run, so no re-parents or switchovers")
+	flags.TimeVar(&c.schedule.Start, "start", time.Time{}, []string{time.RFC3339}, "`time` at which measurement and faults start on separate machines")
+	flags.StringVar(&c.machine.Host, "host", "", "send no load, but run the processes of this `host` and inject their faults; needs root")
+	flags.TextVar(&c.machine.Subnet, "subnet", netip.Prefix{}, "IPv4 `prefix` of all machines, whose packets --host may delay or drop")
+	flags.StringVar(&c.machine.Binary, "binary", "", "`path` of the build that --host runs (default: this one)")
+	flags.StringVar(&c.options.GatewayAddress, "gateway", "", "send payments with an untuned valkey-go to the gateway at this loopback `address`")
 	flags.IntVar(&c.options.CheckInterval, "check-interval", 1, "read back every `N`th payment; balances always cover all")
 	flags.BoolVar(&c.options.AllowsExpiry, "allow-expiry", false, "accept payments that have expired, and do not check stored tokens")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report, with its time series, to `file`")
+	command.MarkFlagsRequiredTogether("host", "subnet")
 	return command
 }
 
@@ -99,6 +113,13 @@ func (c *benchCommand) run(command *cobra.Command, scenario string) error {
 		return err
 	}
 	c.applyScenario(command, scenario)
+	if hasStart := !c.schedule.Start.IsZero(); hasStart && (c.options.Seed == 0 || c.churn.Config == nil) || c.machine.Host != "" && !hasStart {
+		return errors.New("--host needs --start, and --start needs --seed and --dir")
+	}
+	if c.machine.Host != "" {
+		c.machine.Directory = c.admin.directory
+		return bench.RunMachine(ctx, c.options, c.machine, c.schedule)
+	}
 	environment, err := load.MeasureEnvironment(c.admin.directory)
 	if err != nil {
 		return err
@@ -142,15 +163,20 @@ func (c *benchCommand) resolveCluster() error {
 		if err != nil && !errors.Is(err, devcluster.ErrNotRunning) {
 			return err
 		}
-		c.churn.Cluster = cluster
+		if c.devCluster = cluster; cluster != nil {
+			c.churn.Injector = cluster
+		}
+		if c.churn.Config, err = c.admin.loadCluster(); err != nil {
+			return err
+		}
 	}
 	if c.zone == "" {
 		return nil
 	}
-	if c.churn.Cluster == nil {
+	if c.devCluster == nil {
 		return fmt.Errorf("--zone=%s needs the --dir of a running dev cluster", c.zone)
 	}
-	dial, err := c.churn.Cluster.NewZoneDialer(c.zone)
+	dial, err := c.devCluster.NewZoneDialer(c.zone)
 	c.options.Client.Dial = dial
 	return err
 }
@@ -166,7 +192,7 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 		if c.options.IsCold = true; !command.Flags().Changed("accounts") {
 			c.options.AccountCount = 50_000_000
 		}
-	case "churn":
+	case "churn", "gray":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 40_000)
 		c.schedule.Duration = cmp.Or(c.schedule.Duration, 600*time.Second)
 		c.schedule.Churn = &c.churn
@@ -174,17 +200,27 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 		c.schedule.Rate = 0
 	}
 	c.schedule.Duration = cmp.Or(c.schedule.Duration, 10*time.Second)
-	if !command.Flags().Changed("switchovers") {
+	c.applyChurnDefaults(command, scenario)
+}
+
+func (c *benchCommand) applyChurnDefaults(command *cobra.Command, scenario string) {
+	if c.churn.StopsControllers {
+		c.churn.ReparentInterval = 0
+	} else if !command.Flags().Changed("switchovers") && scenario == "churn" {
 		c.churn.SwitchoverCount = int(c.schedule.Duration / time.Minute)
 	}
-	if !command.Flags().Changed("faults") && c.churn.Cluster != nil {
+	if !command.Flags().Changed("faults") && (c.devCluster != nil || !c.schedule.Start.IsZero()) {
 		c.churn.FaultCount = int(2 * c.schedule.Duration / time.Minute)
 	}
 	for _, kind := range c.faultKinds {
 		c.churn.FaultKinds = append(c.churn.FaultKinds, bench.EventKind(kind))
 	}
-	if len(c.faultKinds) == 0 {
-		c.churn.FaultKinds = slices.Clone(bench.FaultKinds)
+	switch {
+	case len(c.faultKinds) > 0:
+	case scenario == "gray":
+		c.churn.FaultKinds = bench.GrayKinds
+	default:
+		c.churn.FaultKinds = bench.FaultKinds
 	}
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	// Client's Addresses default to those in the cluster's status, and its
 	// ConnectionCount to 8.
 	Client client.Options
+	// GatewayAddress, unless empty, is where a stock client sends the payments.
+	GatewayAddress string
 	// Admin enables token reads on every reader, resource figures, churn, and
 	// the comparison of replicas.
 	Admin *adminapi.Client
@@ -100,17 +102,18 @@ type stream struct {
 // Bench sends load to a cluster and remembers what was acknowledged. Its
 // methods must not be called concurrently.
 type Bench struct {
-	options    Options
-	client     *client.Client
-	streams    []stream
-	mismatches mismatchLog // Of token reads.
+	options     Options
+	client      *client.Client
+	stockClient *stockClient // Nil without Options.GatewayAddress.
+	streams     []stream
+	mismatches  mismatchLog // Of token reads.
 
 	logMutex sync.Mutex
 }
 
 // Open connects to the cluster and sets every account to its opening balance.
 func Open(ctx context.Context, options Options) (*Bench, error) {
-	if err := options.complete(ctx); err != nil {
+	if err := options.applyDefaults(ctx); err != nil {
 		return nil, err
 	}
 	clusterClient, err := client.Connect(ctx, options.Client)
@@ -118,15 +121,21 @@ func Open(ctx context.Context, options Options) (*Bench, error) {
 		return nil, err
 	}
 	b := &Bench{options: options, client: clusterClient}
-	if err := b.prepareStreams(ctx); err != nil {
+	if options.GatewayAddress != "" {
+		b.stockClient, err = connectStockClient(&options)
+	}
+	if err == nil {
+		err = b.prepareStreams(ctx)
+	}
+	if err != nil {
 		b.Close()
 		return nil, err
 	}
 	return b, nil
 }
 
-// complete fills in defaults and validates the options.
-func (o *Options) complete(ctx context.Context) error {
+// applyDefaults also validates the options.
+func (o *Options) applyDefaults(ctx context.Context) error {
 	const defaultBatchBytes = 256 << 10
 	o.Operation = cmp.Or(o.Operation, OperationPayment)
 	o.Seed = cmp.Or(o.Seed, rand.Uint64()>>11) // Exact in a JSON number.
@@ -153,13 +162,18 @@ func (o *Options) complete(ctx context.Context) error {
 	return err
 }
 
-func (b *Bench) prepareStreams(ctx context.Context) error {
-	shardCount := b.client.ShardCount()
+// selectShards applies the default of Options.Shards.
+func (b *Bench) selectShards() {
 	if len(b.options.Shards) == 0 {
-		for shard := range shardCount {
+		for shard := range b.client.ShardCount() {
 			b.options.Shards = append(b.options.Shards, shard)
 		}
 	}
+}
+
+func (b *Bench) prepareStreams(ctx context.Context) error {
+	shardCount := b.client.ShardCount()
+	b.selectShards()
 	for _, shard := range b.options.Shards {
 		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
 			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
@@ -208,7 +222,11 @@ func (b *Bench) newSource(ctx context.Context, shard int) (source, error) {
 	seed := load.Hash(b.options.Seed, uint64(shard))
 	switch b.options.Operation {
 	case OperationPayment:
-		return newLedger(b.client, hashTag, seed, &b.options), nil
+		payments := newLedger(b.client, hashTag, seed, &b.options)
+		if b.stockClient != nil {
+			payments.transferBatch = b.stockClient.transferBatch
+		}
+		return payments, nil
 	case OperationGet, OperationSet, OperationTokenRead:
 		return newKeyValues(b.client, hashTag, seed, &b.options), nil
 	default:
@@ -219,6 +237,9 @@ func (b *Bench) newSource(ctx context.Context, shard int) (source, error) {
 // Close closes the connections to the cluster.
 func (b *Bench) Close() {
 	b.client.Close()
+	if b.stockClient != nil {
+		b.stockClient.Close()
+	}
 }
 
 func (b *Bench) findStream(shard int) *stream {

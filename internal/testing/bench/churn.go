@@ -5,183 +5,156 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-const (
-	pauseDuration = 15 * time.Second
-	// outageDuration is how long every other fault lasts.
-	outageDuration = 8 * time.Second
-	// switchoverDuration is the time within which a gap is a switchover's.
-	switchoverDuration = time.Second
-	// minEventSpacing separates the end of one event from the next.
-	minEventSpacing = 3 * time.Second
-)
+// faultDelay separates the choice of a fault's target from the fault. Machines
+// whose clocks differ by less than that choose the same target.
+const faultDelay = 200 * time.Millisecond
+
+// Injector applies faults. It is a dev cluster, or one of several machines.
+type Injector interface {
+	Inject(fault devcluster.Fault) (targetIDs []string, err error)
+}
 
 // Churn describes the disruptions of a run. Events come one at a time, in
-// random order, at random times, each on a random shard's current primary.
+// random order, at random times, each on a random shard.
 type Churn struct {
 	// ReparentInterval is the time between re-parents, or 0 for none.
 	ReparentInterval time.Duration
 	SwitchoverCount  int
-	// FaultCount faults are divided evenly over FaultKinds. They need Cluster.
+	// FaultCount faults are divided evenly over FaultKinds.
 	FaultCount int
 	FaultKinds []EventKind
-	Cluster    *devcluster.Cluster
+	// StopsControllers keeps every controller down during the run.
+	StopsControllers bool
+	// Config is required for faults.
+	Config *config.Cluster
+	// Injector is nil if each machine injects its own faults, with RunMachine.
+	Injector Injector
 }
 
-// plannedEvent is an event's kind and its offset from the start of the run.
-type plannedEvent struct {
-	kind   EventKind
-	offset time.Duration
-}
-
-// churner disrupts the cluster during a run.
+// churner follows the plan that a seed determines.
 type churner struct {
-	bench      *Bench
-	monitor    *monitor
-	churn      Churn
-	random     *rand.Rand
-	plan       []plannedEvent
-	reparenter *reparenter
-
-	partitionCount int
-	events         []Event
+	bench  *Bench
+	churn  Churn
+	random *rand.Rand
+	plan   []plannedEvent
+	events []Event
 }
 
-func newChurner(bench *Bench, monitor *monitor, churn Churn, duration time.Duration) (*churner, error) {
-	if churn.FaultCount > 0 && churn.Cluster == nil {
-		return nil, errors.New("faults can be injected only into a running dev cluster")
+func newChurner(bench *Bench, churn Churn, duration time.Duration) (*churner, error) {
+	if churn.FaultCount > 0 && churn.Config == nil {
+		return nil, fmt.Errorf("faults=%d needs the cluster file", churn.FaultCount)
 	}
 	random := rand.New(rand.NewPCG(bench.options.Seed, 0))
 	plan, err := planEvents(churn, duration, random)
 	if err != nil {
 		return nil, err
 	}
-	return &churner{bench: bench, monitor: monitor, churn: churn, random: random, plan: plan, reparenter: newReparenter(bench, monitor)}, nil
-}
-
-func (k EventKind) getDuration() time.Duration {
-	switch k {
-	case EventSwitchover:
-		return switchoverDuration
-	case EventPause:
-		return pauseDuration
-	default:
-		return outageDuration
-	}
-}
-
-// planEvents spreads the events over duration so that they do not overlap.
-func planEvents(churn Churn, duration time.Duration, random *rand.Rand) ([]plannedEvent, error) {
-	isUnknown := func(kind EventKind) bool { return !slices.Contains(FaultKinds, kind) }
-	if churn.FaultCount > 0 && len(churn.FaultKinds) == 0 || slices.ContainsFunc(churn.FaultKinds, isUnknown) {
-		return nil, fmt.Errorf("fault_kinds=%v: expected some of %v", churn.FaultKinds, FaultKinds)
-	}
-	kinds := slices.Repeat([]EventKind{EventSwitchover}, max(0, churn.SwitchoverCount))
-	for index := range churn.FaultCount {
-		kinds = append(kinds, churn.FaultKinds[index%len(churn.FaultKinds)])
-	}
-	random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
-	var busyTime time.Duration
-	for _, kind := range kinds {
-		busyTime += minEventSpacing + kind.getDuration()
-	}
-	if busyTime > duration {
-		return nil, fmt.Errorf("duration=%s is too short for %d switchovers and %d faults, which need %s",
-			duration, churn.SwitchoverCount, churn.FaultCount, busyTime)
-	}
-	// Sorted uniform offsets divide the idle time at random between events.
-	idleTimes := make([]time.Duration, len(kinds))
-	for index := range idleTimes {
-		idleTimes[index] = time.Duration(random.Float64() * float64(duration-busyTime))
-	}
-	slices.Sort(idleTimes)
-	var plan []plannedEvent
-	var elapsed time.Duration
-	for index, kind := range kinds {
-		plan = append(plan, plannedEvent{kind, elapsed + minEventSpacing + idleTimes[index]})
-		elapsed += minEventSpacing + kind.getDuration()
-	}
-	return plan, nil
+	return &churner{bench: bench, churn: churn, random: random, plan: plan}, nil
 }
 
 // run follows the plan. Events are not delayed for the shard to recover.
-func (c *churner) run(ctx context.Context, recorder *load.Recorder) {
-	c.bench.logf("churn starts at %s (Unix time %.3f)",
-		recorder.Start().UTC().Format(time.RFC3339Nano), float64(recorder.Start().UnixMilli())/1000)
-	var group sync.WaitGroup
-	defer group.Wait()
-	if c.churn.ReparentInterval > 0 {
-		group.Go(func() { c.reparenter.run(ctx, recorder, c.churn.ReparentInterval) })
+func (c *churner) run(ctx context.Context, start, end time.Time) error {
+	c.bench.logf("churn starts at %s (Unix time %.3f)", start.UTC().Format(time.RFC3339Nano), float64(start.UnixMilli())/1000)
+	if err := c.applyToControllers(ctx, start, devcluster.ActionKill); err != nil {
+		return err
 	}
 	for _, planned := range c.plan {
-		if !sleepUntil(ctx, recorder.Start().Add(planned.offset)) {
-			return
+		if !sleepUntil(ctx, start.Add(planned.offset)) {
+			break
 		}
-		event := Event{Kind: planned.kind, Shard: pickRandom(c.random, c.bench.options.Shards), Time: time.Now()}
-		if err := c.cause(ctx, &event); err != nil {
+		event := Event{Kind: planned.kind, Shard: pickRandom(c.random, c.bench.options.Shards), Time: start.Add(planned.offset)}
+		if err := c.runEvent(ctx, &event, planned.occurrence); err != nil {
 			event.Err = err.Error()
 			c.bench.logf("%s failed: %v", event.Kind, err)
 		}
+		sleepUntil(ctx, event.Time.Add(faultDelay+event.Kind.getDuration()))
 		event.end = time.Now()
 		c.events = append(c.events, event)
 	}
+	return c.applyToControllers(ctx, end, devcluster.ActionStart)
 }
 
-// cause starts event, waits for its duration and undoes it.
-func (c *churner) cause(ctx context.Context, event *Event) error {
-	shard, err := c.bench.options.Admin.GetShardStatus(ctx, event.Shard)
+func (c *churner) applyToControllers(ctx context.Context, at time.Time, action devcluster.Action) error {
+	if !c.churn.StopsControllers {
+		return nil
+	}
+	return c.runSteps(ctx, at, []faultStep{{fault: devcluster.Fault{Action: action, Targets: []string{devcluster.TargetControllers}}}})
+}
+
+func (c *churner) runEvent(ctx context.Context, event *Event, occurrence int) error {
+	if event.Kind == EventSwitchover {
+		if c.bench.options.Admin == nil {
+			return nil // The load generator requests it.
+		}
+		c.bench.logf("switchover")
+		return c.bench.executeOperation(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &event.Shard})
+	}
+	if err := c.chooseTarget(ctx, event, occurrence%2 == 1); err != nil {
+		return err
+	}
+	c.bench.logf("%s of %s %s", event.Kind, event.Target, event.Detail)
+	return c.runSteps(ctx, event.Time.Add(faultDelay), event.listSteps())
+}
+
+// chooseTarget sets the event's Target and Detail. The alternate of a partition has
+// the other direction, and that of a gray fault hits a voter instead of the primary.
+func (c *churner) chooseTarget(ctx context.Context, event *Event, isAlternate bool) error {
+	voterNumber := c.random.Int() // Drawn before any failure, so that all machines draw the same numbers.
+	primary, voters, err := c.findVoters(ctx, event.Shard)
 	if err != nil {
 		return err
 	}
-	primary, found := shard.FindNode(shard.Primary)
-	if !found {
-		return fmt.Errorf("shard=%d has no primary", event.Shard)
+	switch event.Target = primary.ID; {
+	case event.Kind == EventZoneLoss:
+		event.Target = primary.Zone
+	case event.Kind == EventPartition && isAlternate:
+		event.Detail = detailCannotReceive
+	case event.Kind == EventPartition:
+		event.Detail = detailCannotSend
+	case event.Kind.isGray() && isAlternate:
+		event.Target, event.Detail = voters[voterNumber%len(voters)].ID, string(shard.RoleVoter)
+	case event.Kind.isGray():
+		event.Detail = string(shard.RolePrimary)
 	}
-	event.Time, event.Target, event.AckSetSize = time.Now(), primary.ID, len(shard.AckSet)
-	c.bench.logf("%s of primary %s (epoch %d, ack set of %d)", event.Kind, primary.ID, shard.Epoch, event.AckSetSize)
-	undo, err := c.inject(ctx, event, primary)
-	if err == nil {
-		sleepUntil(ctx, time.Now().Add(event.Kind.getDuration()))
-	}
-	if undo != nil {
-		err = errors.Join(err, undo(event.Target))
-	}
-	return err
+	return nil
 }
 
-// inject starts event and returns the function that ends it, if it needs one.
-func (c *churner) inject(ctx context.Context, event *Event, primary adminapi.NodeStatus) (undo func(...string) error, err error) {
-	cluster := c.churn.Cluster
-	switch event.Kind {
-	case EventKill:
-		return cluster.StartProcesses, cluster.Kill(event.Target)
-	case EventPowerLoss:
-		return cluster.StartProcesses, cluster.PowerLoss(event.Target)
-	case EventPause:
-		return cluster.Resume, cluster.Pause(event.Target)
-	case EventZoneLoss:
-		event.Target = primary.Zone
-		if leader, err := cluster.Config.FindController(c.monitor.getLatest().Leader); err == nil && leader.Zone == primary.Zone {
-			event.Detail = "with the leading controller"
-		}
-		return cluster.StartProcesses, cluster.PowerLoss(event.Target)
-	case EventPartition:
-		senders, receivers := []string{event.Target}, []string{devcluster.TargetAll}
-		event.Detail = "cannot send"
-		if c.partitionCount++; c.partitionCount%2 == 0 {
-			senders, receivers = receivers, senders
-			event.Detail = "cannot receive"
-		}
-		return cluster.Heal, cluster.PartitionOneWay(senders, receivers)
-	default:
-		return nil, c.bench.executeOperation(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &event.Shard})
+// findVoters returns the primary that clients know, and the other voters. It needs no controller.
+func (c *churner) findVoters(ctx context.Context, shardIndex int) (primary config.Node, others []config.Node, err error) {
+	route, err := c.bench.client.GetRoute(ctx, shardIndex)
+	if err != nil {
+		return primary, nil, err
 	}
+	for _, node := range c.churn.Config.Nodes {
+		if node.Client.Address == route.Primary {
+			primary = node
+		} else if node.Shard == shardIndex && node.Role == shard.RoleVoter {
+			others = append(others, node)
+		}
+	}
+	if primary.ID == "" || len(others) == 0 {
+		return primary, nil, fmt.Errorf("the cluster file lacks primary=%s of shard=%d, or a second voter", route.Primary, shardIndex)
+	}
+	return primary, others, nil
+}
+
+// runSteps runs the remaining steps at once if ctx ends, so that no fault stays.
+func (c *churner) runSteps(ctx context.Context, start time.Time, steps []faultStep) (err error) {
+	if c.churn.Injector == nil {
+		return nil
+	}
+	for _, step := range steps {
+		sleepUntil(ctx, start.Add(step.offset))
+		_, stepErr := c.churn.Injector.Inject(step.fault)
+		err = errors.Join(err, stepErr)
+	}
+	return err
 }

@@ -10,13 +10,18 @@ import (
 // EventKind says what disrupted a shard.
 type EventKind string
 
-// The kinds of events. Those from EventKill to EventZoneLoss are the faults.
+// The kinds of events.
 const (
 	EventKill       EventKind = "kill"
 	EventPowerLoss  EventKind = "power-loss"
 	EventPause      EventKind = "pause"
 	EventPartition  EventKind = "partition"
 	EventZoneLoss   EventKind = "zone-loss"
+	EventSlowFsync  EventKind = "slow-fsync"
+	EventSlowLink   EventKind = "slow-link"
+	EventCappedLink EventKind = "capped-link"
+	EventPacketLoss EventKind = "packet-loss"
+	EventStalls     EventKind = "stalls"
 	EventSwitchover EventKind = "switchover"
 	// EventUnplanned is a change of primary that the benchmark did not cause:
 	// a needless failover, unless faults are injected from outside.
@@ -26,6 +31,9 @@ const (
 // FaultKinds lists the faults of the churn run.
 var FaultKinds = []EventKind{EventKill, EventPowerLoss, EventPause, EventPartition, EventZoneLoss}
 
+// GrayKinds lists the faults of the gray run.
+var GrayKinds = []EventKind{EventSlowFsync, EventSlowLink, EventCappedLink, EventPacketLoss, EventStalls}
+
 // postFailoverWindow is the time after a gap in which its effects are counted.
 const postFailoverWindow = 3 * time.Second
 
@@ -34,11 +42,9 @@ type Event struct {
 	Kind  EventKind `json:"kind"`
 	Shard int       `json:"shard"`
 	Time  time.Time `json:"time"`
-	// Target is the primary, or its zone, and Detail any variant of the fault.
+	// Target is a node or a zone, and Detail any variant of the fault.
 	Target string `json:"target,omitempty"`
 	Detail string `json:"detail,omitempty"`
-	// AckSetSize is from the last status before the event.
-	AckSetSize int `json:"ack_set_size,omitempty"`
 	// Err is why the event could not be caused or undone.
 	Err string `json:"error,omitempty"`
 
@@ -46,6 +52,8 @@ type Event struct {
 	// first epoch after the event, or 0 if the primary stayed.
 	GapMs    float64 `json:"gap_ms"`
 	NewEpoch uint64  `json:"new_epoch"`
+	// LateCount counts the late requests of the seconds from the event to its end.
+	LateCount int64 `json:"late"`
 	// EgressRatio is the new primary's replication traffic just after the gap
 	// over a primary's median. ReconnectCount counts the relays and readers
 	// that reopened a stream to a parent that had not failed.
@@ -87,6 +95,16 @@ func attributeGaps(planned []Event, gaps []load.Gap) []Event {
 
 func (e *Event) addGap(gap load.Gap) {
 	e.GapMs, e.NewEpoch, e.recovered = max(e.GapMs, gap.DurationMs), gap.NewEpoch, gap.End()
+}
+
+// countLate sets LateCount from the series of result.
+func (e *Event) countLate(result load.Result) {
+	for index, second := range result.Series {
+		start := result.Start.Add(time.Duration(index) * time.Second)
+		if start.Add(time.Second).After(e.Time) && (start.Before(e.end) || start.Before(e.recovered)) {
+			e.LateCount += second.LateCount
+		}
+	}
 }
 
 // overlaps reports whether the event or its aftermath intersects [start, end].

@@ -28,6 +28,7 @@ type acknowledgement struct {
 // tokens are summed into a digest.
 type ledger struct {
 	client        *client.Client
+	transferBatch func(context.Context, []client.Payment) []client.TransferResult
 	hashTag       string
 	workload      *load.Workload
 	checkInterval uint64
@@ -47,6 +48,7 @@ func newLedger(clusterClient *client.Client, hashTag string, seed uint64, option
 	workload.IsCold = options.IsCold
 	return &ledger{
 		client:        clusterClient,
+		transferBatch: clusterClient.TransferBatch,
 		hashTag:       hashTag,
 		workload:      workload,
 		allowsExpiry:  options.AllowsExpiry,
@@ -100,7 +102,7 @@ func (l *ledger) sendIndexes(ctx context.Context, indexes []uint64) (outcome loa
 	}
 	var digest uint64
 	var latest acknowledgement
-	for offset, result := range l.client.TransferBatch(ctx, payments) {
+	for offset, result := range l.transferBatch(ctx, payments) {
 		index := indexes[offset]
 		if payments[offset].Amount == load.DeclinedAmount && errors.Is(result.Err, client.ErrInsufficientFunds) ||
 			l.allowsExpiry && errors.Is(result.Err, client.ErrExpired) {

@@ -91,12 +91,12 @@ func (r *Result) WriteText(output io.Writer) error {
 
 func (r *Result) printEvents(printf func(format string, arguments ...any)) {
 	if len(r.Events) > 0 {
-		printf("\nAT S\tSHARD\tEVENT\tTARGET\tGAP MS\tNEW EPOCH\tEGRESS\tRECONNECTS\tNOTE")
+		printf("\nAT S\tSHARD\tEVENT\tTARGET\tGAP MS\tLATE\tNEW EPOCH\tEGRESS\tRECONNECTS\tNOTE")
 	}
 	gapsByKind := map[EventKind][]float64{}
 	for _, event := range r.Events {
-		printf("%.1f\t%d\t%s\t%s\t%.1f\t%d\t%.2fx\t%d\t%s", event.Time.Sub(r.Start).Seconds(), event.Shard, event.Kind,
-			event.Target, event.GapMs, event.NewEpoch, event.EgressRatio, event.ReconnectCount, event.Detail+" "+event.Err)
+		printf("%.1f\t%d\t%s\t%s\t%.1f\t%d\t%d\t%.2fx\t%d\t%s", event.Time.Sub(r.Start).Seconds(), event.Shard, event.Kind,
+			event.Target, event.GapMs, event.LateCount, event.NewEpoch, event.EgressRatio, event.ReconnectCount, event.Detail+" "+event.Err)
 		if event.Err == "" {
 			gapsByKind[event.Kind] = append(gapsByKind[event.Kind], event.GapMs)
 		}
@@ -108,6 +108,7 @@ func (r *Result) printEvents(printf func(format string, arguments ...any)) {
 		gaps := gapsByKind[kind]
 		printf("%s\t%d\t%.1f\t%.1f", kind, len(gaps), computeMedian(gaps), slices.Max(gaps))
 	}
+	printf("changes of primary: %d, of which %d unplanned", r.PrimaryChangeCount, len(gapsByKind[EventUnplanned]))
 	r.printOtherGaps(printf)
 }
 

@@ -34,6 +34,8 @@ type Schedule struct {
 	// Warmup precedes Duration and is not measured. With Start, a Duration of
 	// 0 means until Stop.
 	Warmup, Duration time.Duration
+	// Start, unless it is zero, is when the warm-up ends.
+	Start time.Time
 	// TokenReadRate is the total rate of token reads on the readers.
 	TokenReadRate float64
 	// Churn, unless nil, rearranges and disrupts the cluster during the run.
@@ -45,9 +47,11 @@ type Result struct {
 	load.Result
 	TokenReads []RegionReads `json:"token_reads,omitempty"`
 	// Events holds the planned disruptions and every other change of primary.
-	Events    []Event    `json:"events,omitempty"`
-	Reparents *Reparents `json:"reparents,omitempty"`
-	Resources *Resources `json:"resources,omitempty"`
+	Events []Event `json:"events,omitempty"`
+	// PrimaryChangeCount counts the new epochs in which a request was acknowledged.
+	PrimaryChangeCount int        `json:"primary_changes"`
+	Reparents          *Reparents `json:"reparents,omitempty"`
+	Resources          *Resources `json:"resources,omitempty"`
 }
 
 // Run is a run in progress.
@@ -56,8 +60,11 @@ type Run struct {
 	schedule Schedule
 	recorder *load.Recorder
 	monitor  *monitor // Nil without Options.Admin.
-	churner  *churner // Nil without Schedule.Churn.
-	regions  []regionRun
+	// churner and reparenter are nil without Schedule.Churn.
+	churner    *churner
+	reparenter *reparenter
+	churnErr   error
+	regions    []regionRun
 
 	stop     context.CancelFunc
 	stopTime chan time.Time
@@ -81,7 +88,7 @@ func (b *Bench) Run(ctx context.Context, schedule Schedule) (Result, error) {
 		return Result{}, err
 	}
 	run.senders.Wait()
-	return run.Stop(), ctx.Err()
+	return run.Stop(), cmp.Or(ctx.Err(), run.churnErr)
 }
 
 // Start sends load in the background. The caller must call Stop.
@@ -95,11 +102,18 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if !schedule.Start.IsZero() {
+		if time.Now().After(schedule.Start) {
+			return nil, fmt.Errorf("start=%s passed before the keys were loaded", schedule.Start.Format(time.RFC3339))
+		}
+		sleepUntil(ctx, schedule.Start.Add(-schedule.Warmup))
+		r.schedule.Warmup = time.Until(schedule.Start)
+	}
 	// Stop cancels only scheduleCtx, so that requests in flight complete.
 	scheduleCtx, stop := context.WithCancel(ctx)
 	r.stop = stop
 	context.AfterFunc(scheduleCtx, func() { r.stopTime <- time.Now() })
-	r.recorder = load.NewRecorder(schedule.Warmup, schedule.Duration)
+	r.recorder = load.NewRecorder(r.schedule.Warmup, schedule.Duration)
 	for _, stream := range b.streams {
 		stream.generator.WorkerCount = r.countWorkers()
 		stream.generator.Send = func(_ context.Context, batch load.Batch) load.Outcome { return stream.source.send(ctx, batch) }
@@ -111,7 +125,10 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		r.startTokenReads(ctx, scheduleCtx)
 	}
 	if r.churner != nil {
-		r.senders.Go(func() { r.churner.run(scheduleCtx, r.recorder) })
+		r.senders.Go(func() { r.churnErr = r.churner.run(scheduleCtx, r.recorder.Start(), r.recorder.End()) })
+		if interval := schedule.Churn.ReparentInterval; interval > 0 {
+			r.senders.Go(func() { r.reparenter.run(scheduleCtx, r.recorder, interval) })
+		}
 	}
 	return r, nil
 }
@@ -127,8 +144,12 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 	if r.monitor, err = newMonitor(ctx, r.bench.options.Admin, r.bench.options.Shards); err != nil {
 		return err
 	}
-	if r.schedule.Churn != nil {
-		r.churner, err = newChurner(r.bench, r.monitor, *r.schedule.Churn, r.schedule.Duration)
+	if churn := r.schedule.Churn; churn != nil {
+		if (churn.FaultCount > 0 || churn.StopsControllers) && churn.Injector == nil && r.schedule.Start.IsZero() {
+			return errors.New("faults need a running dev cluster, or a start time that all machines share")
+		}
+		r.reparenter = newReparenter(r.bench, r.monitor)
+		r.churner, err = newChurner(r.bench, *r.schedule.Churn, r.schedule.Duration)
 	}
 	return err
 }
@@ -196,8 +217,13 @@ func (r *Run) Stop() Result {
 		planned = r.churner.events
 	}
 	result.Events = attributeGaps(planned, result.Gaps)
+	for index := range result.Events {
+		if result.Events[index].countLate(result.Result); result.Events[index].NewEpoch != 0 {
+			result.PrimaryChangeCount++
+		}
+	}
 	if r.churner != nil {
-		result.Reparents = r.churner.reparenter.summarize(r.recorder, result.Events)
+		result.Reparents = r.reparenter.summarize(r.recorder, result.Events)
 	}
 	if r.monitor != nil {
 		result.Resources = r.monitor.summarize()

@@ -63,7 +63,7 @@ type supervisor struct {
 	closeOnce sync.Once
 }
 
-func startSupervisor(options Options) (_ *supervisor, err error) {
+func newSupervisor(options Options) (_ *supervisor, err error) {
 	s := &supervisor{options: options}
 	s.options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s.firstCrash, s.reportCrash = context.WithCancelCause(context.Background())
@@ -72,7 +72,13 @@ func startSupervisor(options Options) (_ *supervisor, err error) {
 			return nil, err
 		}
 	}
-	if s.directory, err = filepath.Abs(options.Directory); err != nil {
+	s.directory, err = filepath.Abs(options.Directory)
+	return s, err
+}
+
+func startSupervisor(options Options) (*supervisor, error) {
+	s, err := newSupervisor(options)
+	if err != nil {
 		return nil, err
 	}
 	if s.cluster, err = Prepare(options); err != nil {
@@ -88,18 +94,23 @@ func startSupervisor(options Options) (_ *supervisor, err error) {
 	return s, nil
 }
 
-func (s *supervisor) start() (err error) {
+// prepareDirectory creates what the processes need, and publishes the first conditions.
+func (s *supervisor) prepareDirectory() (err error) {
 	if err := os.MkdirAll(filepath.Join(s.directory, logDirectoryName), 0o700); err != nil {
-		return err
-	}
-	if err := readJSON(filepath.Join(s.directory, geographyFileName), &s.conditions.Geography); err != nil {
 		return err
 	}
 	s.conditions.Disks = make(map[string]Disk)
 	if s.environment, err = emulation.Open(filepath.Join(s.directory, EmulationDirectoryName)); err != nil {
 		return err
 	}
-	if err := s.environment.Publish(s.conditions); err != nil {
+	return s.environment.Publish(s.conditions)
+}
+
+func (s *supervisor) start() error {
+	if err := readJSON(filepath.Join(s.directory, geographyFileName), &s.conditions.Geography); err != nil {
+		return err
+	}
+	if err := s.prepareDirectory(); err != nil {
 		return err
 	}
 	for _, controller := range s.cluster.Controllers {

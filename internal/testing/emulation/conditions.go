@@ -78,8 +78,10 @@ type Geography struct {
 
 // Conditions is the state of every link and disk.
 type Conditions struct {
-	Geography Geography `json:"geography"`
-	Links     []Rule    `json:"links"`
+	// HasRealLinks leaves all connections alone, so that only disks are emulated.
+	HasRealLinks bool      `json:"real_links,omitempty"`
+	Geography    Geography `json:"geography"`
+	Links        []Rule    `json:"links"`
 	// Partitions hold back traffic silently. Their Link field is unused.
 	Partitions []Rule `json:"partitions"`
 	// Disks is keyed by node id.

@@ -25,7 +25,7 @@ func (e *Environment) NewUDPDialer(cluster *config.Cluster, source config.Proces
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := datagram.DialUDP(ctx, address)
 		target, isKnown := owners[address]
-		if err != nil || !isKnown {
+		if err != nil || !isKnown || e.loadConditions().HasRealLinks {
 			return socket, err
 		}
 		s := &shapedSocket{Conn: socket}

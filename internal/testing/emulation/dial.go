@@ -22,7 +22,7 @@ func (e *Environment) NewDialer(cluster *config.Cluster, source config.Process) 
 	owners := cluster.MapAddresses()
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		target, isKnown := owners[address]
-		if !isKnown {
+		if !isKnown || e.loadConditions().HasRealLinks {
 			return network.DialTCP(ctx, address)
 		}
 		return e.Dial(ctx, source, *target, address)

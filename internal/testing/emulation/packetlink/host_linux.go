@@ -1,12 +1,9 @@
 package packetlink
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,18 +48,11 @@ func openHost(network, peerNetwork string) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) createDevice() error {
-	request, err := unix.NewIfreq(deviceName)
-	if err := errors.Join(err, unix.Unshare(unix.CLONE_NEWNET)); err != nil {
+func (h *Host) createDevice() (err error) {
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		return err
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
-	h.device = os.NewFile(uintptr(descriptor), deviceName)
+	h.device, err = openDevice(deviceName)
 	return err
 }
 
@@ -80,14 +70,7 @@ func (h *Host) AllowBBR() error {
 }
 
 func (h *Host) configure(ipCommands ...string) error {
-	return h.Run(func() error {
-		command := exec.Command("ip", "-batch", "-")
-		command.Stdin = strings.NewReader(strings.Join(ipCommands, "\n") + "\n")
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("ip %q: %w: %s", ipCommands, err, output)
-		}
-		return nil
-	})
+	return h.Run(func() error { return runBatch("ip", ipCommands...) })
 }
 
 func (h *Host) close() {
