@@ -64,7 +64,7 @@ func (e *elector) tickHealth(elapsed time.Duration) {
 // checkSlowness hands over once this primary has been slow for long enough, if a voter is measurably faster.
 func (e *elector) checkSlowness(elapsed time.Duration) {
 	l, p, h := e.leadership, &e.primary, &e.health
-	timeout := e.timeout.Get(e.now)
+	timeout := e.getSuspicionTimeout(true)
 	syncLag, applyLag, roundLag := h.syncLag.Get(e.now), h.applyLag.Get(e.now), h.roundLag.Get(e.now)
 	isDiskSlow := syncLag > 2*timeout && (!e.membership.Current.IsPrimaryOptional || syncLag > maxOptionalSyncLag)
 	p.slowness.Tick(elapsed, l.proposedSize, isDiskSlow, roundLag > timeout || applyLag > maxApplyLag)

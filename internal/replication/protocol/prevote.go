@@ -84,11 +84,15 @@ func (e *elector) getSuspicionTimeout(isBusy bool) time.Duration {
 	return timeout
 }
 
-// isAcrossRegions reports whether this node is in another region than its leader, or as the leader than a member.
+// isAcrossRegions reports whether this node is in another region than its
+// leader or, as the leader, needs a member in another region.
 func (e *elector) isAcrossRegions() bool {
-	return slices.ContainsFunc(e.membership.Current.AckSet, func(member durability.Member) bool {
-		return member.Region != e.self.Region && (e.leadership != nil || member.ID == e.leader.id)
-	})
+	isLocal := func(member durability.Member) bool { return member.Region == e.self.Region }
+	if e.leadership != nil {
+		return !e.membership.IsSatisfied(isLocal)
+	}
+	leader, found := e.membership.Current.FindMember(e.leader.id)
+	return found && !isLocal(leader)
 }
 
 // backOff doubles timeout for each failed attempt, up to limit.

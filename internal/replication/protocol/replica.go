@@ -164,6 +164,7 @@ func (r *Replica) HandlePlan(plan shard.Plan) {
 
 // HandleRecord takes a shard record from any read, watch or swap.
 func (r *Replica) HandleRecord(record shard.Record) {
+	r.advanceBoot() // A node that needs no BootView takes even its first input.
 	r.observeRecord(record)
 	r.advance()
 }

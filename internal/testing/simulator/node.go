@@ -28,6 +28,10 @@ type node struct {
 	slowProcessorUntil        time.Duration
 	clockOffset               time.Duration
 
+	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).
+	savedPlan   shard.Plan
+	savedRecord shard.Record
+
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string

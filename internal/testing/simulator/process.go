@@ -163,6 +163,10 @@ func (p *process) startReplica() {
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
+	if p.directory.State().Election != nil {
+		p.replica.HandleRecord(p.savedRecord)
+		p.replica.HandlePlan(p.savedPlan)
+	}
 	p.watchStore()
 	var tick func()
 	tick = func() {

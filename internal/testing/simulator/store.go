@@ -75,6 +75,7 @@ func (p *process) watchStore() {
 			return
 		}
 		p.isWatchDue = false
+		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
 		p.replica.HandlePlan(p.store.plan)
 		p.replica.HandleRecord(p.store.record)
 	}

@@ -168,6 +168,9 @@ func TestReadersWaitForTheirStartingRelay(t *testing.T) {
 		relay.kill()
 		reader.kill()
 		s.network.cutBothWays(relay.index, s.network.getStoreIndex(), 400*time.Millisecond)
+		s.network.cutBothWays(relay.index, s.findNode("voter2").index, 400*time.Millisecond)
+		relay.start()
+		s.waitUntil("the relay listens", func() bool { return relay.getRunningProcess() != nil })
 		reader.openedStreamCount = 0
 		s.expectRecovery()
 		s.expect(reader.openedStreamCount == 1, "the reader asks no other node")

@@ -1,0 +1,182 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+func useSteadyLoad(c *config) { c.requestInterval, c.segmentSize = time.Millisecond, 1<<16 }
+
+func (s *scenario) countElections() int { return s.statistics[string(shard.EventEstablished)] }
+
+// expectWriteWithin expects a write that is sent from now on to be acknowledged within limit.
+func (s *scenario) expectWriteWithin(limit time.Duration) {
+	startedAt := s.now
+	s.runFor(limit)
+	s.expect(s.clients.lastWriteSentAt > startedAt, fmt.Sprintf("a write is acknowledged within %s", limit))
+}
+
+func (s *scenario) expectNoWriteFor(duration time.Duration) {
+	startedAt := s.now
+	s.runFor(duration)
+	s.expect(s.clients.lastWriteSentAt <= startedAt, "no write is acknowledged")
+}
+
+func TestWriteGapWithoutStore(t *testing.T) {
+	for name, fail := range map[string]func(s *scenario){
+		"crash":      func(s *scenario) { s.primary.kill() },
+		"power_loss": func(s *scenario) { s.primary.die() },
+		"pause":      func(s *scenario) { s.primary.pause(forever) },
+		"cannot_send": func(s *scenario) {
+			for _, other := range s.others {
+				s.network.cut(s.primary.index, other.index, forever)
+			}
+		},
+		"cannot_receive": func(s *scenario) {
+			for _, other := range s.others {
+				s.network.cut(other.index, s.primary.index, forever)
+			}
+		},
+		"zone_loss": func(s *scenario) {
+			for index, peer := range s.store.plan.Peers {
+				if peer.Zone == s.store.plan.Peers[s.primary.index].Zone {
+					s.nodes[index].die()
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.store.disconnect(forever)
+				fail(s)
+				s.expectWriteWithin(80 * time.Millisecond)
+				s.expect(len(s.checker.configuration.AckSet) == 5, "the new epoch keeps every member")
+				s.expectRecovery()
+			}, useVoterElection, useSteadyLoad)
+		})
+	}
+}
+
+func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.store.disconnect(forever)
+		for _, voter := range s.listVoters() {
+			voter.die()
+			s.waitUntil("the dead voter is removed", func() bool { return len(s.checker.configuration.AckSet) == 4 })
+			voter.revive()
+			s.waitUntil("the voter is added again", func() bool { return len(s.checker.configuration.AckSet) == 5 })
+		}
+		s.expectRecovery()
+	}, useVoterElection)
+}
+
+func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		first := s.findVoterInOtherZone(s.primary)
+		survivors := []*node{first, s.findVoterInOtherZone(first)}
+		for _, voter := range append(removeNodes(s.others, survivors...), s.primary) {
+			voter.die()
+			s.runFor(3 * time.Second)
+			s.expectWrites()
+		}
+		s.expect(len(s.store.record.AckSet) == 3, "the last dead voter stays a member (A1)")
+	}, useVoterElection)
+}
+
+func TestOneBadLinkChangesNoPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expectNoEvent(shard.EventDeposed, func() {
+			for _, voter := range s.others {
+				s.network.cutBothWays(s.primary.index, voter.index, time.Second)
+				s.runFor(2 * time.Second)
+			}
+		})
+	}, useVoterElection)
+}
+
+func TestSustainedJitterChangesPrimaryRarely(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		pausePrimaries := func(duration time.Duration) {
+			for end := s.now + duration; s.now < end; s.runFor(time.Second) {
+				s.getPrimary().pause(150 * time.Millisecond)
+			}
+		}
+		pausePrimaries(5 * time.Second)
+		before := s.countElections()
+		pausePrimaries(time.Minute)
+		s.expect(s.countElections() <= before+1, "the primary changes at most once a minute")
+	}, useVoterElection, useThreeVoters)
+}
+
+func TestSlowPrimaryHandsOver(t *testing.T) {
+	for name, slowDown := range map[string]func(*node, time.Duration){
+		"link":      (*node).throttleLink,
+		"processor": (*node).throttleProcessor,
+		"disk":      func(n *node, duration time.Duration) { n.diskStalledUntil = n.now + duration },
+		"storage":   func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				slowDown(s.primary, forever)
+				s.runFor(2 * time.Second)
+				s.expect(s.getPrimary() != s.primary, "another voter leads")
+				s.expectNoEvent(shard.EventEstablished, func() { s.runFor(2 * time.Second) })
+				s.expectRecovery()
+			}, useVoterElection)
+		})
+	}
+}
+
+func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expectNoEvent(shard.EventDeposed, func() {
+			for range 10 {
+				for _, voter := range s.listVoters() {
+					voter.diskStalledUntil = s.now + 600*time.Millisecond
+				}
+				s.runFor(650 * time.Millisecond)
+			}
+		})
+	}, useVoterElection)
+}
+
+func TestVoteWaitsForDurablePromise(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitUntilIdle(s.primary)
+		s.others[0].diskStalledUntil = s.now + forever
+		s.primary.die()
+		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(time.Second) })
+		s.expectRecovery()
+	}, useVoterElection, useThreeVoters)
+}
+
+func TestRunningShardMigratesWithinItsEpoch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.clients.maxWriteLatency = 0
+		s.activateFormat()
+		s.expectRecovery()
+		s.expect(s.store.record.PrimaryEpoch == s.epoch && s.clients.maxWriteLatency < 20*time.Millisecond, "no write waits")
+		s.store.disconnect(forever)
+		s.primary.die()
+		s.expectWrites()
+	}, useStoreElection)
+}
+
+func TestStoppedShardMigratesWithoutStoreElection(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// It stops in the middle of a failover.
+		s.interruptAtEvent(shard.EventEstablished, s.primary.kill, func(n *node) {
+			s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.PreVote != nil || message.Fence != nil }
+			n.losePowerEverywhere(time.Second)
+			s.activateFormat()
+		})
+		s.runFor(time.Second)
+		s.expectWrites()
+		s.expect(!slices.ContainsFunc(s.listVoters(), func(n *node) bool { return n.getStatus().Durable.Election == nil }), "every voter has an origin")
+	}, useStoreElection)
+}

@@ -1,0 +1,85 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// expectDiskRefused restores voter's image, and expects a witness to disprove it.
+func (s *scenario) expectDiskRefused(voter *node) {
+	count := s.statistics["refused_disk"]
+	voter.replaceDisk(voter.image.root, 0)
+	s.runFor(100 * time.Millisecond)
+	s.expect(s.statistics["refused_disk"] > count, "the old disk is refused")
+}
+
+func TestRestartedShardWaitsForStoreOrEveryMember(t *testing.T) {
+	for name, restore := range map[string]func(s *scenario){
+		"store":  func(s *scenario) { s.network.heal() },
+		"member": func(s *scenario) { s.primary.revive() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.store.disconnect(forever)
+				s.primary.losePowerEverywhere(0)
+				s.primary.die()
+				s.expectNoWriteFor(10 * time.Second)
+				restore(s)
+				s.expectWriteWithin(3 * time.Second)
+			}, useVoterElection)
+		})
+	}
+}
+
+func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.losePowerEverywhere(0)
+		s.primary.die()
+		s.expectWriteWithin(time.Second)
+	}, useVoterElection)
+}
+
+func TestDistantWitnessRefusesRolledBackShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.store.disconnect(forever)
+		for _, voter := range s.listVoters() {
+			s.captureImage(voter)
+		}
+		s.runFor(4 * time.Second)
+		s.primary.losePowerEverywhere(0)
+		for _, voter := range s.listVoters() {
+			voter.replaceDisk(voter.image.root, 0)
+		}
+		s.expectNoWriteFor(10 * time.Second)
+	}, useVoterElection)
+}
+
+func TestLostUncommittedAcknowledgementIsWitnessed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		for _, other := range s.others[1:] {
+			other.diskStalledUntil = s.now + forever
+		}
+		s.runFor(20 * time.Millisecond)
+		s.captureImage(voter)
+		s.extendLog(s.primary, 1)
+		s.runFor(20 * time.Millisecond)
+		s.expectDiskRefused(voter)
+	}, useVoterElection)
+}
+
+func TestLostVoteIsWitnessed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		candidate, voter := s.others[0], s.others[1]
+		s.allowPromotionOf(candidate)
+		s.network.interceptMessage = func(from, _ *node, message protocol.Message) bool { return message.Vote != nil && from != voter }
+		s.clients.isStopped = true
+		s.waitUntilIdle(s.primary)
+		s.captureImage(voter)
+		s.interruptAtEvent(shard.EventAbandoned, s.primary.die, func(*node) {})
+		s.expectDiskRefused(voter)
+	}, useVoterElection)
+}
