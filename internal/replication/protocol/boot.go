@@ -36,18 +36,24 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 	if r.boot.phase != bootReading {
 		return
 	}
+	origin, stateLoss := view.Record.Origin, r.findStateLoss(view)
+	if origin != nil && origin.StoreID == r.state.StoreID && origin.StoreID != view.Record.StoreID {
+		// The node was down from before the handover until after a rebuild of the store.
+		r.adoptStore(view.Record.StoreID)
+		stateLoss = "the store that could check this disk is lost"
+	}
 	if r.boot.refusal = r.findStoreMismatch(view.Record); r.boot.refusal != "" {
 		return
 	}
-	if origin := view.Record.Origin; origin != nil {
+	if origin != nil {
 		r.state.StoreID, r.state.Election = view.Record.StoreID, &shard.ElectionState{Origin: *origin}
-		r.startIncarnation(r.findStateLoss(view))
+		r.startIncarnation(stateLoss)
 		r.HandleRecord(view.Record)
 		return
 	}
-	if reason := r.findStateLoss(view); reason != "" {
+	if stateLoss != "" {
 		r.state.Incarnation = r.generateID()
-		r.report(shard.EventNewIncarnation, view.Record.Epoch, "incarnation=%s: %s", r.state.Incarnation, reason)
+		r.report(shard.EventNewIncarnation, view.Record.Epoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
 	}
 	r.state.BootCounter = max(r.state.BootCounter, view.Boot.BootCounter) + 1
 	r.state.StoreID, r.state.SnapshotFrom = view.Record.StoreID, 0

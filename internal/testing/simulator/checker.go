@@ -24,6 +24,8 @@ type checker struct {
 	commitTimes []time.Duration
 	// previous maps the end of each frame that ever existed to its predecessor.
 	previous map[gtid.Position]gtid.Position
+	// configurations holds the payload of each configuration frame.
+	configurations map[gtid.Position]string
 	// isForged marks the frames that a fault planted on a disk.
 	isForged map[gtid.Position]bool
 	// adoptedFrameCount counts the forged frames in the history. A failover that
@@ -54,7 +56,8 @@ type incarnationKey struct{ id, incarnation string }
 func newChecker(s *simulation) checker {
 	return checker{
 		simulation: s, history: []gtid.Position{{}}, previous: map[gtid.Position]gtid.Position{},
-		isForged: map[gtid.Position]bool{}, epochs: map[gtid.Epoch]*epochOwner{}, logs: map[incarnationKey]*wal.Log{},
+		configurations: map[gtid.Position]string{},
+		isForged:       map[gtid.Position]bool{}, epochs: map[gtid.Epoch]*epochOwner{}, logs: map[incarnationKey]*wal.Log{},
 	}
 }
 
@@ -89,6 +92,9 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 		return
 	}
 	c.previous[position] = f.Previous()
+	if f.Kind() == frame.KindConfiguration {
+		c.configurations[position] = string(f.Payload())
+	}
 	if owner := c.epochs[position.Epoch]; owner == nil {
 		owner = &epochOwner{process: p, start: position, isPublished: f.Kind() == frame.KindConfiguration}
 		c.epochs[position.Epoch] = owner
@@ -247,6 +253,7 @@ func (c *checker) checkReply(p *process, r request) {
 func (c *checker) checkEvent(p *process, event shard.Event) {
 	if event.Kind == shard.EventBooted {
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
+		c.checkConfiguration(p)
 		c.checkDurability()
 	}
 	c.checkInheritance(p, event)

@@ -118,3 +118,14 @@ func (s *simulation) canElectWithout(origin shard.Origin, excluded []*node) bool
 	_, isWon := votes.FindWinningLog()
 	return isWon
 }
+
+// checkConfiguration checks that the last configuration frame of p's log is in force (E1).
+func (c *checker) checkConfiguration(p *process) {
+	position := p.log.Last()
+	for position.Sequence > 0 && c.configurations[position] == "" {
+		position = c.previous[position]
+	}
+	if actual := p.log.Checkpoint().Configuration; actual != c.configurations[position] {
+		c.failf("E1", "node=%s has configuration=%s, expected that of frame=%s", p.id, actual, position)
+	}
+}

@@ -152,7 +152,7 @@ func TestVoteWaitsForDurablePromise(t *testing.T) {
 		s.primary.die()
 		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(time.Second) })
 		s.expectRecovery()
-	}, useVoterElection, useThreeVoters)
+	}, useThreeVoters)
 }
 
 func TestRunningShardMigratesWithinItsEpoch(t *testing.T) {
@@ -178,5 +178,40 @@ func TestStoppedShardMigratesWithoutStoreElection(t *testing.T) {
 		s.runFor(time.Second)
 		s.expectWrites()
 		s.expect(!slices.ContainsFunc(s.listVoters(), func(n *node) bool { return n.getStatus().Durable.Election == nil }), "every voter has an origin")
+	}, useStoreElection)
+}
+
+func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		companion := s.findVoterInOtherZone(s.primary)
+		majority := removeNodes(s.others, companion)
+		drain := func(voters ...*node) {
+			s.store.updatePlan(func(plan *shard.Plan) {
+				for _, voter := range voters {
+					plan.Peers[voter.index].Drained = true
+				}
+			})
+		}
+		// Only the primary and its companion get the frame that makes them two of three.
+		s.interruptAtEvent(shard.EventAckSetChanged, func() { drain(majority[1:]...) }, func(*node) {
+			s.separate(s.primary, majority...)
+			s.separate(companion, majority...)
+		})
+		s.waitUntil("the majority elects a primary", func() bool { return s.getPrimary() == majority[0] })
+		drain(majority[0])
+		s.runFor(5 * time.Second)
+		s.expectRecovery()
+	}, useVoterElection, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
+}
+
+func TestOneRestartedVoterDoesNotMigrateRunningShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.separateFromStore(s.primary)
+		s.separate(s.primary, s.others[0])
+		s.others[0].losePower(0)
+		s.activateFormat()
+		s.runFor(time.Second)
+		s.expect(s.store.record.Origin == nil, "the store is still the authority (E13)")
+		s.expectRecovery()
 	}, useStoreElection)
 }

@@ -174,7 +174,7 @@ func (s *simulation) isRevocableWithout(excluded ...*node) bool {
 func (s *simulation) hasViableAckSet() bool {
 	configuration := durability.Configuration{Rule: s.store.plan.Rule}
 	for _, n := range s.listVoters() {
-		if !n.isErrant() && !n.isDead {
+		if !n.isErrant() && !n.isDead && (n.lastBooted == nil || !n.lastBooted.directory.State().Errant) {
 			peer := s.store.plan.Peers[n.index]
 			configuration.Primary = n.id
 			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})

@@ -219,6 +219,7 @@ func (p *process) SaveState(state shard.DurableState) {
 func (p *process) TruncateLog(sequence gtid.Sequence) {
 	p.logWorker.submit(func() error { return p.log.Truncate(sequence) }, func() {
 		p.checker.checkDurability()
+		p.checker.checkConfiguration(p)
 		p.replica.HandleTruncated()
 	})
 }
