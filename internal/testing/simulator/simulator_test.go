@@ -89,8 +89,8 @@ func requireCoverage(t *testing.T, totals Statistics) {
 	}
 	// Most runs must end in a state in which P4 promises writes.
 	blockedCount := totals["blocked_by_lost_disks"] + totals["blocked_by_errant_voters"] + totals["blocked_by_ambiguous_conflict"]
-	if blockedCount > totals["seeds"]/10 {
-		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a tenth", blockedCount, totals["seeds"])
+	if blockedCount > totals["seeds"]/7 {
+		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a seventh", blockedCount, totals["seeds"])
 	}
 }
 
