@@ -46,7 +46,7 @@ func operateFleet(t *testing.T, shardCount int) {
 		}
 	}
 	countPrimaries := func(zone string) (count int) {
-		for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Healthy }).Shards {
+		for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Converged }).Shards {
 			if primary, _ := shard.FindNode(shard.Primary); primary.Zone == zone {
 				count++
 			}
