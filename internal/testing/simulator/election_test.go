@@ -196,9 +196,11 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 		s.interruptAtEvent(shard.EventAckSetChanged, func() { drain(majority[1:]...) }, func(*node) {
 			s.separate(s.primary, majority...)
 			s.separate(companion, majority...)
+			s.separateFromStore(s.primary, companion)
 		})
 		s.waitUntil("the majority elects a primary", func() bool { return s.getPrimary() == majority[0] })
 		drain(majority[0])
+		s.primary.process.step(func() { s.primary.process.replica.HandlePlan(s.store.plan) })
 		s.runFor(5 * time.Second)
 		s.expectRecovery()
 	}, useVoterElection, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
