@@ -130,3 +130,6 @@ func RemoveAll(fileSystem vfs.FS, path string) error {
 	}
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
+
+// DropPageCache advises the kernel to evict the clean pages of file.
+func DropPageCache(file vfs.File) { DropPageRange(file, 0, 0) }

@@ -7,10 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DropPageCache advises the kernel to evict the clean pages of file.
-func DropPageCache(file vfs.File) {
+// DropPageRange advises the kernel to evict the clean pages within size bytes
+// from offset. A size of 0 extends to the end of file.
+func DropPageRange(file vfs.File, offset, size int64) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Only advice.
+		_ = unix.Fadvise(int(descriptor), offset, size, unix.FADV_DONTNEED) // Only advice.
 	}
 }
 

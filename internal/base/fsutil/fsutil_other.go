@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DropPageCache does nothing on this operating system.
-func DropPageCache(vfs.File) {}
+// DropPageRange does nothing on this operating system.
+func DropPageRange(vfs.File, int64, int64) {}
 
 // GetFingerprint returns a value that renaming file preserves and copying it
 // does not: its inode number. It is empty for a file that the operating system

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/wakeup"
 )
 
@@ -142,8 +143,12 @@ func (f *dataFile) readAt(buffer []byte, offset int64) error {
 	}
 }
 
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt for sequential scans. It leaves nothing in the
+// page cache, where a whole file would displace the runs that payments read.
 func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	// The range starts earlier, because only whole pages are evicted.
+	start := max(offset-int64(len(buffer)), 0)
+	defer fsutil.DropPageRange(f.handle, start, offset+int64(len(buffer))-start)
 	if err := f.readAt(buffer, offset); err != nil {
 		return 0, err
 	}

@@ -17,6 +17,8 @@ const (
 	expiredShare = 8
 	// Sealing the last file early must free 1/minReclaimShare of a full file's size.
 	minReclaimShare = 256
+	// minPackRate, in bytes read per second, applies when little is being applied.
+	minPackRate = 48 << 20
 )
 
 // runReclaims packs record files until the engine stops.
@@ -112,9 +114,17 @@ func (e *Engine) writePacked(disk *diskState, source *recordFile, dead addressSe
 		DroppedSize:  source.Packed.DroppedSize + source.Garbage.Size,
 		ExpiredSize:  source.getSizeBefore(expiredAddress),
 	}
+	readPacer, pacedAddress := e.newCompactionPacer(), source.Address
+	readPacer.bytesPerSecond = max(readPacer.bytesPerSecond, minPackRate)
 	written, err := e.files.writeBuckets(packedSuffix, &info.bucketLayout, e.newCompactionPacer(), func(writer *bucketWriter) error {
 		var dropped hashSum
 		err := source.scanRecords(func(address int64, write *writeset.Write) error {
+			if size := int(address - pacedAddress); size >= writeChunkSize {
+				pacedAddress = address
+				if err := readPacer.waitAfterTransfer(size); err != nil {
+					return err
+				}
+			}
 			if dead.contains(address) {
 				dropped.addStored(write)
 				return nil

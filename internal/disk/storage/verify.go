@@ -150,7 +150,7 @@ func (v *verification) verifyFile(name string) error {
 	defer file.release()
 	if v.bypassesCache {
 		fsutil.DropPageCache(file.handle)
-		if path.Ext(name) != runSuffix {
+		if path.Ext(name) == packedSuffix {
 			defer fsutil.DropPageCache(file.handle) // Records are rarely read.
 		}
 	}

@@ -27,9 +27,9 @@ type pacer struct {
 	deadline time.Time
 }
 
-// waitAfterWrite sleeps for the time that size bytes take at the pacer's rate.
+// waitAfterTransfer sleeps for the time that size bytes take at the pacer's rate.
 // It returns an error once the engine has stopped.
-func (p *pacer) waitAfterWrite(size int) error {
+func (p *pacer) waitAfterTransfer(size int) error {
 	p.deadline = p.deadline.Add(time.Duration(float64(size) / p.bytesPerSecond * float64(time.Second)))
 	if delay := time.Until(p.deadline); delay > 0 && !p.isUrgent() {
 		wakeup.Sleep(p.ctx, delay)
@@ -71,7 +71,7 @@ func (w *fileWriter) write(data []byte) error {
 		if _, err := w.handle.SyncTo(w.size); err != nil {
 			return err
 		}
-		if err := w.pacer.waitAfterWrite(writeChunkSize); err != nil {
+		if err := w.pacer.waitAfterTransfer(writeChunkSize); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ package offheap
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,11 +22,16 @@ func reserve(size int) []byte {
 // milliseconds, during which the runtime could not stop the goroutine for a
 // garbage collection, and every other goroutine would wait.
 func populate(data []byte) {
-	// Both calls are only advice, which older kernels refuse. Chunks bound the
-	// time for which other threads wait for the lock on the address space.
+	// Both calls are only advice, which older kernels refuse.
 	_ = unix.Madvise(data, unix.MADV_HUGEPAGE)
+	// Each chunk holds the lock on the address space. Without the pauses, a thread
+	// that grows the Go heap would wait for one chunk at each of its many mmap calls.
+	var pause time.Duration
 	for chunk := range slices.Chunk(data, HugePageSize) {
+		time.Sleep(pause)
+		start := time.Now()
 		_ = unix.Madvise(chunk, unix.MADV_POPULATE_WRITE)
+		pause = time.Since(start)
 	}
 }
 
