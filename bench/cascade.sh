@@ -3,18 +3,20 @@
 #
 #   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology voters|regions]
 #              [--rule majority] [--relay-parent auto|primary] [--secure false] [--memory-budget 4GiB]
-#              [--log-retention 64GiB]
+#              [--log-retention 64GiB] [--payment-retention 0s]
 #              [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
 #
 # The experiments are the scenarios of cascade bench, and:
 #   stalls    steady, while the primary's process, its disk and two voters in turn stall for 200 ms
 #   bad-link  steady, while the link between the primary and one voter is cut for 3 s at a time
 #   uncached  steady, while the nodes' files are evicted from the page cache every second
+#   cold      that scenario, beside a continuous backup
 #   catch-up  times a relay 140 ms away that missed a closed-loop run (needs --topology regions)
 #   restart   times a voter's restart after kill -9, and then its rebuild from an empty disk, under load
 source "$(dirname "$0")/common.sh"
 data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
 memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
+payment_retention=0s
 parse_options "$@"
 create_data_directory "$data"
 clean_up_on_exit TERM
@@ -93,6 +95,13 @@ run_with_faults() {
 	return "$status"
 }
 
+measure_cold_data() {
+	start_process backup "$client_cores" "$binary" backup --dir "$data/cluster" --to "$data/backup" --follow
+	[[ $payment_retention == 0s ]] || extra_arguments+=(--allow-expiry)
+	run_bench cold --dir "$data/cluster"
+	echo "size of a node: $(du -sm "$(list_nodes id "$voter" data_directory)" | cut -f1) MiB"
+}
+
 measure_catch_up() {
 	local relay first_sequence
 	relay=$(list_nodes region west id | grep -m1 relay) || fail "experiment=catch-up needs --topology regions"
@@ -102,8 +111,10 @@ measure_catch_up() {
 	time_recovery "$relay" "catch-up of $(($(get_applied_sequence "$primary") - first_sequence)) transactions"
 }
 
-start_process dev "$replica_cores" "$binary" dev --dir "$data/cluster" --rule "$rule" --secure="$secure" \
+call_cascade dev --prepare --rule "$rule" --secure="$secure" \
 	--topology "$(dirname "$0")/topologies/$topology.yaml" --memory-budget "$memory_budget" --log-retention "$log_retention"
+sed -i "/payment_retention:/d; s/^settings:/&\n  payment_retention: $payment_retention/" "$data/cluster/cluster.yaml"
+start_process dev "$replica_cores" "$binary" dev --dir "$data/cluster"
 wait_until grep -q '^ready' "$data/dev.log"
 primary=$(list_nodes role primary id) primary_pid=$(list_nodes role primary pid) voter=$(list_nodes role voter id | tail -1)
 taskset --all-tasks --pid --cpu-list "$primary_cores" "$primary_pid" >/dev/null
@@ -117,6 +128,7 @@ stalls) run_with_faults inject_stalls ;;
 bad-link) run_with_faults inject_bad_link ;;
 uncached) run_with_faults evict_page_cache ;;
 restart) run_with_faults inject_restarts ;;
+cold) measure_cold_data ;;
 catch-up) measure_catch_up ;;
 *) run_bench "$experiment" --dir "$data/cluster" ;;
 esac
