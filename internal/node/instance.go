@@ -239,7 +239,11 @@ func (i *instance) ProposeControlFrame(epoch gtid.Epoch, first gtid.Sequence) er
 
 func (i *instance) propose(header frame.Header, first gtid.Sequence, payload []byte) error {
 	err := shard.ErrNotPrimary
-	i.step(func(replica *protocol.Replica) { err = replica.Propose(header, first, payload) })
+	// Copying and hashing megabytes within a step would delay heartbeats.
+	if last := i.log.Last(); last.Sequence+1 == first && last.Epoch == header.Epoch {
+		proposed := frame.Build(last, header, payload)
+		i.step(func(replica *protocol.Replica) { err = replica.Propose(proposed) })
+	}
 	return err
 }
 

@@ -15,8 +15,9 @@ const (
 	// bounds the log's memory.
 	maxUnsyncedSize  = 32 << 20
 	diskPollInterval = time.Millisecond
-	// activityInterval spaces the reports that a shipment is still arriving.
-	activityInterval = 50 * time.Millisecond
+	// activityInterval spaces the reports that a shipment is still arriving. They
+	// replace the heartbeats behind a large frame, so it is well below the election timeout.
+	activityInterval = 2 * time.Millisecond
 )
 
 // stream is the child's end of a stream.

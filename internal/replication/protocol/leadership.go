@@ -42,16 +42,14 @@ type probe struct {
 	clock     Instant
 }
 
-// Propose appends a frame with count sequences from first, if this node is
-// accepting writes in epoch and its log ends just before first (C1). Otherwise
-// it returns ErrNotPrimary.
-func (r *Replica) Propose(header frame.Header, first gtid.Sequence, payload []byte) error {
-	last := r.log.Last()
-	if !r.isAccepting() || header.Epoch != r.leadership.epoch || first != last.Sequence+1 {
+// Propose appends proposed, if this node is accepting writes in its epoch and the
+// log ends just before it (C1). Otherwise it returns ErrNotPrimary.
+func (r *Replica) Propose(proposed frame.Frame) error {
+	if !r.isAccepting() || proposed.Epoch() != r.leadership.epoch || proposed.Previous() != r.log.Last() {
 		return shard.ErrNotPrimary
 	}
-	r.appendFrame(frame.Build(last, header, payload))
-	r.leadership.proposedSize += len(payload)
+	r.appendFrame(proposed)
+	r.leadership.proposedSize += len(proposed.Payload())
 	r.busyUntil = r.now + busyDuration
 	r.publish()
 	return nil

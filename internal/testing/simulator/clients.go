@@ -57,7 +57,7 @@ func (c *clients) sendRequests() {
 func (c *clients) sendWrite(p *process) {
 	c.writeCount++
 	header := frame.Header{Kind: frame.KindTransactions, Epoch: p.progress.LeaderEpoch, Count: 1 + c.random.IntN(3), Time: p.getWallTime()}
-	if p.replica.Propose(header, p.progress.Last+1, fmt.Append(nil, "write ", c.writeCount)) == nil {
+	if header.Epoch != 0 && p.replica.Propose(frame.Build(p.log.Last(), header, fmt.Append(nil, "write ", c.writeCount))) == nil {
 		p.requests = append(p.requests, request{epoch: header.Epoch, sentAt: c.now, position: p.log.Last()})
 	}
 }
