@@ -40,5 +40,5 @@ each new connection, and TLS handshakes take turns too.
 
 ## Known limits
 
-- A burst of payments delays other payments. That is overload, and is shed after 1 s.
+- A burst of payments delays other payments. That is overload.
 - Sixteen requests after a payment run in its class, whatever they are.

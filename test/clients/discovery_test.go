@@ -15,7 +15,7 @@ import (
 func findListedPrimary(t *testing.T, r *faulttest.Run, id string) string {
 	node := redis.NewClient(&redis.Options{Addr: r.GetNode(id).Client.Address, MaxRetries: -1})
 	defer node.Close()
-	slots, err := node.ClusterSlots(t.Context()).Result()
+	slots, err := node.ClusterSlots(t.Context()).Result() //nolint:staticcheck // Most libraries still use it.
 	if redis.HasErrorPrefix(err, "CLUSTERDOWN") {
 		return ""
 	}
