@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// freeSize is the part of each account that counts as its connection's fixed
+	// overhead. A lone payment fits, and so writes to no counter that processors share.
+	freeSize = 4 << 10
 	// smallSize is the size up to which a Reservation may grow under pressure.
 	smallSize = 32 << 10
 	// A Reservation is rounded up by between minSlack and maxSlack bytes, so
@@ -37,7 +40,7 @@ type Budget struct {
 // NewBudget returns a Budget of limit bytes.
 func NewBudget(limit int) *Budget { return &Budget{limit: limit} }
 
-// Used returns the number of bytes that all accounts hold.
+// Used returns the number of bytes that all accounts hold beyond their free part.
 func (b *Budget) Used() int { return int(b.used.Load()) }
 
 // IsUnderPressure reports whether half of the budget is in use.
@@ -63,9 +66,12 @@ func (a *Account) Used() int { return int(a.used.Load()) }
 
 // Add records size bytes as allocated, or as freed if size is negative.
 func (a *Account) Add(size int) {
-	if size != 0 {
-		a.used.Add(int64(size))
-		a.budget.used.Add(int64(size))
+	if size == 0 {
+		return
+	}
+	after := a.used.Add(int64(size))
+	if charge := max(after, freeSize) - max(after-int64(size), freeSize); charge != 0 {
+		a.budget.used.Add(charge)
 	}
 }
 

@@ -23,8 +23,9 @@ func TestGrow(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			budget := NewBudget(limit)
-			budget.NewAccount().Add(testCase.usedByOthers)
+			budget.NewAccount().Add(freeSize + testCase.usedByOthers)
 			reservation := Reservation{Account: budget.NewAccount()}
+			reservation.Account.Add(freeSize)
 			err := reservation.Grow(testCase.size, testCase.canWait)
 			if !errors.Is(err, testCase.expectedError) || (reservation.Size() >= testCase.size) != (err == nil) {
 				t.Errorf("Grow() = %v with size=%d, expected %v", err, reservation.Size(), testCase.expectedError)

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"math"
 	"runtime"
 	runtimemetrics "runtime/metrics"
 
@@ -51,11 +50,11 @@ func newScheduler() *scheduler {
 	share := max(1, processorCount/2)
 	countIdleProcessors := func() int { return max(2, processorCount) - countOtherActiveGoroutines() }
 	return &scheduler{
-		classHandshake:        newTurnQueue(1, share, math.MaxInt, countIdleProcessors),
-		classLocal:            newTurnQueue(1, share, math.MaxInt, countIdleProcessors),
+		classHandshake:        newTurnQueue(1, share, unlimitedSize, countIdleProcessors),
+		classLocal:            newTurnQueue(1, share, unlimitedSize, countIdleProcessors),
 		classData:             newTurnQueue(1, share, maxPendingDataSize, countIdleProcessors),
 		classPipelinedPayment: newTurnQueue(share, share, maxPendingPaymentSize, countIdleProcessors),
-		classSinglePayment:    newTurnQueue(maxTurnCount, maxTurnCount, math.MaxInt, countIdleProcessors),
+		classSinglePayment:    newTurnQueue(maxTurnCount, maxTurnCount, unlimitedSize, countIdleProcessors),
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,9 @@ import (
 
 // adjustmentInterval is how often a turnQueue that has waiters revises its limit.
 const adjustmentInterval = time.Millisecond
+
+// unlimitedSize as maxPendingSize spares a turnQueue the counting.
+const unlimitedSize = math.MaxInt
 
 // turnQueue is a FIFO semaphore whose limit follows the load of the processors.
 //
@@ -62,6 +66,9 @@ func (q *turnQueue) release() {
 
 // addPending records size bytes as submitted to the executor, or as answered if size is negative.
 func (q *turnQueue) addPending(size int) {
+	if q.maxPendingSize == unlimitedSize {
+		return
+	}
 	after := q.pendingSize.Add(int64(size))
 	if before := after - int64(size); before >= q.maxPendingSize && after < q.maxPendingSize {
 		q.mutex.Lock()
