@@ -30,11 +30,12 @@ generate_load() {
 }
 
 run_voter() {
-	local cgroup=/sys/fs/cgroup/cascade-bench
+	local cgroup=/sys/fs/cgroup/cascade-bench index=1
+	while [[ ${machines[index]} != "$host" ]]; do ((index++)); done
 	mkdir -p "$cgroup"
 	echo "$memory_limit" >"$cgroup/memory.max"
 	echo $$ >"$cgroup/cgroup.procs"
-	exec "$binary" node --config "$dir/cluster.yaml" --id "s0-$host"
+	exec "$binary" node --config "$dir/cluster.yaml" --id "s0-voter$index"
 }
 
 # An hour's log is 85 GB, so this frees the blocks of stored objects. The backup cannot be restored.
