@@ -64,11 +64,3 @@ clean_up() {
 	{ kill "-$1" "${pids[@]}" || true; wait; } 2>/dev/null
 	if ((status == 0)); then rm -rf "$data"; else echo "logs are in $data" >&2; fi
 }
-
-# write_settings FILE KEY=VALUE... replaces or adds settings in a cluster file.
-write_settings() {
-	local setting
-	for setting in "${@:2}"; do
-		sed -i -e "/^  ${setting%%=*}:/d" -e "s/^settings:/&\n  ${setting/=/: }/" "$1"
-	done
-}

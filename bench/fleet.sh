@@ -1,0 +1,69 @@
+#!/usr/bin/env bash
+# Loads a fleet on separate machines through the power loss of one zone, which returns after 8 s:
+#
+#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4]
+#   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] --host HOST --subnet PREFIX
+#            --start TIME [--seed 1] [--rate 40000] [--duration 90s] [-- flags of cascade bench]
+#
+# The first form prepares DIRECTORY. Copy it to every machine, and run the
+# second form there as root. LIST is comma-separated: three controllers, then groups of seven
+# machines. A group serves --group-shards shards: it has a load generator, five machines with a
+# voter of each shard, and one in region east with a relay and a reader of each.
+source "$(dirname "$0")/common.sh"
+hosts=required dir=required binary=cascade group_shards=4 host='' subnet='' start='' seed=1 rate=40000 duration=90s
+parse_options "$@"
+IFS=, read -ra machines <<<"$hosts"
+controllers=("${machines[@]:0:3}") machines=("${machines[@]:3}") group_size=7
+((${#machines[@]} > 0 && ${#machines[@]} % group_size == 0)) ||
+	fail "--hosts has ${#machines[@]} machines after the controllers, expected a multiple of $group_size"
+
+# list_shards INDEX prints the shards of the group that has machine INDEX.
+list_shards() {
+	local group=$(($1 / group_size))
+	seq -s, $((group * group_shards)) $(((group + 1) * group_shards - 1))
+}
+
+# print_host INDEX ROLE NODE_NAME REGION ZONE BASE_PORT prints an entry of the cluster file's hosts.
+print_host() {
+	echo "  - {host: ${machines[$1]}, role: $2, node_name: $3, region: $4, zone: $5, base_port: $6, shards: [$(list_shards "$1")]}"
+}
+
+print_cluster_file() {
+	local zones=(home-a home-b home-c home-a home-b) index machine
+	printf 'cluster_id: fleet\nshard_count: %d\ncontrollers:\n' $((${#machines[@]} * group_shards / group_size))
+	for index in 0 1 2; do
+		machine=${controllers[index]}
+		echo "  - {id: c$((index + 1)), host: $machine, region: home, zone: ${zones[index]},"
+		echo "     admin: {address: '$machine:10000', listen: '0.0.0.0:10000'},"
+		echo "     store_client: {address: '$machine:10001', listen: '0.0.0.0:10001'},"
+		echo "     store_peer: {address: '$machine:10002', listen: '0.0.0.0:10002'}}"
+	done
+	echo hosts:
+	for index in "${!machines[@]}"; do
+		case $((index % group_size)) in
+		[1-5]) print_host "$index" voter "voter$((index % group_size))" home "${zones[index % group_size - 1]}" 7000 ;;
+		6) print_host "$index" relay relay east east-a 7000 && print_host "$index" reader reader east east-a 7500 ;;
+		esac
+	done
+}
+
+prepare_directory() {
+	create_data_directory "$dir"
+	print_cluster_file >"$dir/cluster.yaml"
+	"$binary" init --dir "$dir" >/dev/null
+}
+
+run_bench() { exec "$binary" bench "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"; }
+
+# The lost zone is that of shard 0's primary. Each generator lists its shards' failovers as unplanned.
+run_machine() {
+	local index
+	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
+		[[ ${machines[index]} == "$host" ]] || continue
+		wait_until "$binary" bootstrap --dir "$dir" --id fleet
+		run_bench steady --shards "$(list_shards "$index")" --rate "$rate" "${extra_arguments[@]}"
+	done
+	run_bench churn --host "$host" --subnet "$subnet" --shards 0 --switchovers 0 --faults 1 --fault-kinds zone-loss
+}
+
+if [[ -z $host ]]; then prepare_directory; else run_machine; fi
