@@ -52,8 +52,15 @@ func (r *Replica) getOrigin() *shard.Origin {
 // reconcileAuthority brings whichever of this node and a message's sender has
 // the older origin up to date, and reports whether the message is valid here (S3, E13).
 func (r *Replica) reconcileAuthority(from string, message Message) bool {
-	if origin := message.Origin; origin != nil && origin.Epoch >= r.record.Epoch && r.adoptOrigin(*origin) {
-		r.adoptStore(message.StoreID)
+	switch origin := message.Origin; {
+	case origin == nil || origin.Epoch < r.record.Epoch:
+	case r.isPlannedVoter(from) || r.isMember(from):
+		if r.adoptOrigin(*origin) {
+			r.adoptStore(message.StoreID)
+		}
+	case r.elector != nil && origin.Epoch > r.getOrigin().Epoch:
+		// A reader may not say who the voters are. As a witness, it may refuse.
+		r.elector.witness.refusedBy = from
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:

@@ -105,7 +105,9 @@ func (e *elector) handleMessage(from string, message Message) {
 
 // readBallot completes a received ballot, and reports whether it is a voter's own.
 func (e *elector) readBallot(from string, ballot election.Ballot) (election.Ballot, bool) {
-	e.highestEpoch = max(e.highestEpoch, ballot.Epoch)
+	if ballot.Epoch.Generation() == e.state.PromisedEpoch.Generation() {
+		e.highestEpoch = max(e.highestEpoch, ballot.Epoch)
+	}
 	var err error
 	ballot.Membership, err = e.getOrigin().GetMembership(ballot.Log)
 	isVoter := e.isPlannedVoter(from) || e.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)

@@ -21,6 +21,8 @@ type witness struct {
 	marks     *shard.Marks
 	isUnsaved bool
 	inquiry   election.Inquiry
+	// refusedBy is a witness that knows a later generation, or "" (E13).
+	refusedBy string
 	// isTrusted is true once the inquiry is complete.
 	isTrusted             bool
 	save, query, askStore pacer
@@ -93,7 +95,7 @@ func (w *witness) advanceInquiry(members []durability.Member) {
 	if !w.inquiry.HasStoreAnswered() && w.askStore.isDue(w.now, StoreTimeout) {
 		w.effects.ReadBoot()
 	}
-	if !w.isTrusted && w.inquiry.IsComplete(w.now, w.plan.Peers, members) {
+	if !w.isTrusted && w.refusedBy == "" && w.inquiry.IsComplete(w.now, w.plan.Peers, members) {
 		w.isTrusted, w.inherited = true, w.state.Election.ListPredecessors()
 		w.report(shard.EventInherited, w.state.PromisedEpoch, "incarnations=%v unanswered=%v store_answered=%t", w.inherited, w.listUnanswered(), w.inquiry.HasStoreAnswered())
 	}
@@ -112,6 +114,9 @@ func (w *witness) listUnanswered() (ids []string) {
 func (w *witness) describeWait() string {
 	if w.isTrusted || len(w.state.Election.Predecessors) == 0 {
 		return ""
+	}
+	if w.refusedBy != "" {
+		return fmt.Sprintf("; node=%s knows of a forced failover that has replaced this voter", w.refusedBy)
 	}
 	return fmt.Sprintf("; this voter has restarted, and counts once the store or every member has checked its disk (no answer from %v)", w.listUnanswered())
 }

@@ -83,3 +83,21 @@ func TestLostVoteIsWitnessed(t *testing.T) {
 		s.expectDiskRefused(voter)
 	}, useVoterElection)
 }
+
+func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		later := protocol.Message{StoreID: "other", Origin: &shard.Origin{Epoch: s.epoch.NextGeneration(), StoreID: "other"}}
+		s.expectNoEvent(shard.EventDeposed, func() {
+			s.primary.deliverMessage("reader1", later)
+			s.expectWrites()
+		})
+		s.network.interceptMessage = func(from, to *node, _ protocol.Message) bool {
+			if to.id == "reader1" {
+				s.schedule(time.Millisecond, func() { from.deliverMessage(to.id, later) })
+			}
+			return to.id == "reader1"
+		}
+		s.primary.losePowerEverywhere(0)
+		s.expectNoWriteFor(10 * time.Second)
+	}, useVoterElection)
+}
