@@ -1,0 +1,62 @@
+# Elections among the voters
+
+## Problem
+
+In the churn run 1.7% of payments were late, nearly all of them during the 300 ms wait for a silent primary. The wait was long because a change
+of primary was expensive: two compare-and-swaps in etcd, a nomination, and a new TLS connection from each voter. With 5 ms heartbeats and a 25 ms timeout
+the first release still had gaps of 47 to 67 ms, and up to 484 ms when etcd's leader was in the lost zone. Without etcd it had no failover.
+
+The starting point was a model-checked design (rules E1 to E13 of `docs/protocol.md`). Its timings, liveness and witnesses had only been reasoned about.
+[failover-gap.md](failover-gap.md) has the measured stages.
+
+## Where the configuration lives
+
+| option | verdict |
+|---|---|
+| In the state file, as in MongoDB's logless reconfiguration | Less plumbing, but another protocol than the one that was model-checked. Not built. |
+| **In frames, and in every checkpoint** | One string in `gtid.Checkpoint` reaches segment headers, storage, snapshots and backups. |
+
+The first payload was the struct's plain JSON, which repeats every member in each set. Seeds 147, 1711 and 2850 then broke the bound on write latency during
+re-parents: with the simulator's tiny segments, each configuration frame and each header forced a rotation. Listing each member once, and not counting the
+header's configuration toward a segment's size, fixed them without touching the bound.
+
+## Departures from the design
+
+| design | built | why |
+|---|---|---|
+| Marks are kept for each incarnation answered for, and entries are rewritten at each start. | Marks are kept for each process, and a predecessor never changes. | No durable "inherited" flag is needed. A mark of an unknown process is compared with every predecessor. |
+| Witnesses keep all marks. | Eight for each node. The lowest of a full list stands for those dropped. | Restarts would otherwise grow the state without bound. |
+| A mark is an epoch and an acknowledgement. | It also has the last committed acknowledgement. | A state file that is newer than its log passed otherwise, which the old watermarks caught. |
+| A voter may also inherit from unrestarted members that satisfy E7. | Dropped. | Those members can elect without it, and then add it. |
+| A witness that has answered ignores the earlier process. | Dropped. | It covers only a message in flight across a whole restore, of which no answering witness knows. |
+| Wait 5 s for missing witnesses. | 200 ms once the store and most of each other region have answered. | After a region's power loss with one zone still down, 5 s was most of the outage. Other regions are needed because only they know of a forced failover. |
+| Heartbeats and configuration frames carry ranks, eligibility and `pause`. | Each voter derives them from its saved plan and the pre-votes. | Nothing to keep consistent. The epoch's low bits settle races. |
+| A stopped shard's first election needs every vote. | The handover needs every member; the election needs the usual quorums. | Once all have restarted, no primary can have changed the configuration, and an unpublished candidate had every committed frame. This is argued and simulated, not model-checked. |
+| New shards and forced failovers start an epoch without E7. | They fix an origin by CAS, and an ordinary election follows. | One path serves those two and both migrations. |
+| Take the most advanced log among all votes. | Among a subset of the votes that wins. | Equal to losing the other votes. It lets verified logs decide before restarted ones. |
+
+## What the simulator found
+
+| seed or scenario | fault | fix |
+|---|---|---|
+| 1178 | A forged log of a voter that was no member won by its own, older configuration, and lacked a committed frame. | Ignore votes that count in no configuration. |
+| 17, 1743, 2898 | A failed candidate never gave up, because frames from a committed stream counted as its progress. It stayed out of the ack set for good. | Only votes and the copy count. |
+| 349, 2417, 2787, 2902 | Jitter of 26 ms on a link between regions caused elections without any fault. | The short timeout applies only inside a region. |
+| 5592 | A `cross_region` primary handed over because of one lucky ping. | The same threshold for slowness. |
+| slow primary, rule `all` | The winner started with the first three votes, and dropped two healthy voters. | Wait up to 100 ms for members that would be dropped. |
+| 737, 2979 | An append raced with a failed write on a full disk, and panicked. | Only `Sync` reports that failure. |
+| 21216 | A node that was down across both the handover and a rebuild of the store never started. | It trusts a record whose origin names its old store, as a new incarnation. |
+| 1112, 1172, 1802 | An errant voter can vote but never hold a frame, so it blocks any previous quorum that needs it. | Not fixed. It counts as a lost disk, and needs a forced failover. |
+
+Two more were found outside it. In a churn run, a zone was lost while one voter was moved away, and the epoch started with two members although three had voted.
+And a reading of the code showed that a reader's certificate could announce a new generation; it can now only refuse as a witness.
+
+With the same faults, about 9% of the seeds now end without a quorum because of lost disks. That is the availability which the store used to supply.
+
+Of the first 31 mutants of the new rules, random seeds and the first scenarios missed four: winning without previous quorums, keeping only the newest previous set, a truncation that
+keeps its configuration, and a lone voter's handover. The first two need a change that reaches only a minority, and then a second one. Each now has a scenario or an invariant.
+
+## Wrong guesses
+
+- That a killed primary would be noticed by its closed sockets. Its gap was 39 ms, against 33 to 48 ms for silent failures in the same run, so the timeout probably comes first.
+- That a slow primary could be recognized by its latency alone. An overloaded one looks the same, so the rule also compares the write rate with that of healthy times.
