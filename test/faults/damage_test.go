@@ -103,3 +103,21 @@ func TestDamagedRunOnEveryVoterIsReplacedWithoutTheLog(t *testing.T) {
 	r.Finish()
 	checkIncarnations()
 }
+
+func TestScrubFindsADamagedLogOnEveryVoter(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{MemoSize: 1000})
+	voters := listVoters(r)
+	for index, id := range voters {
+		var segments []string
+		r.WaitUntil(id+" has filled a segment", func() bool {
+			segments, _ = filepath.Glob(filepath.Join(r.GetNode(id).DataDirectory, "log", "*.log"))
+			return len(segments) > 2
+		})
+		flipStoredBit(r, segments[0], 10+10*index)
+	}
+	for _, id := range voters {
+		r.WaitUntil(id+" has scrubbed its log", func() bool { return len(r.SearchLog(id, "scrub log segment")) > 0 })
+	}
+	r.WaitUntil("the reader has finished a scrub", func() bool { return !r.GetStatus(faulttest.Reader).Disk.ScrubbedAt.IsZero() })
+	r.Finish()
+}

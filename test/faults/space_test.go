@@ -58,7 +58,9 @@ func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string) smallDisk {
 	r.DestroyDisk(id)
 	r.Require(os.Symlink(disk, r.GetNode(id).DataDirectory))
 	r.Recover()
-	r.WaitUntil(id+" is current", func() bool { return r.GetStatus(id).State == shard.StateStreaming })
+	r.WaitUntil(id+" is current", func() bool {
+		return slices.Contains([]shard.State{shard.StateStreaming, shard.StateLeading}, r.GetStatus(id).State)
+	})
 	return smallDisk(disk)
 }
 
