@@ -39,6 +39,8 @@ type stream struct {
 	clockSample pacer
 
 	openedAt, heardAt, progressAt time.Duration
+	// isSuperseded is true once a second stream from the same source has been requested.
+	isSuperseded bool
 }
 
 func (s *stream) isSilent(now time.Duration) bool { return now-s.heardAt >= parentTimeout }
@@ -162,14 +164,15 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 }
 
 // HandleStreamClosed reports that a stream's connection failed or ended. For
-// the leader's stream this is evidence at once (F0).
+// the leader's stream this is evidence at once (F0), unless this node has asked
+// for a new one: a live leader then closes the old one.
 func (r *Replica) HandleStreamClosed(id StreamID) {
 	s := r.upstream.findStream(id)
 	if s == nil {
 		return
 	}
 	r.upstream.failStream(s, "connection closed")
-	if s.mode == ModeTail {
+	if s.mode == ModeTail && !s.isSuperseded {
 		r.authority.observeLeaderLost()
 	}
 	r.advance()

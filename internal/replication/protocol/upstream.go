@@ -234,6 +234,9 @@ func (u *upstream) openStream(now time.Duration, from source) *stream {
 }
 
 func (u *upstream) openProbe(now time.Duration, from source) {
+	if u.current != nil && u.current.source == from {
+		u.current.isSuperseded = true
+	}
 	u.probes = append(u.probes, u.openStream(now, from))
 }
 
