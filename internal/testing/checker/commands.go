@@ -16,6 +16,7 @@ import (
 const (
 	accountSpace  = "account"
 	paymentSpace  = "payment"
+	feeSpace      = "fee"
 	registerSpace = "register"
 	counterSpace  = "counter"
 )
@@ -37,6 +38,9 @@ func (w *workload) encodeRequests(operation *Operation) []request {
 	if operation.isCounterTransaction() {
 		return w.encodeTransaction(operation)
 	}
+	if operation.Kind == KindTransfer {
+		return w.encodePayment(operation.Payment)
+	}
 	name, arguments := w.encodeCommand(operation)
 	return []request{{name, arguments}}
 }
@@ -44,10 +48,6 @@ func (w *workload) encodeRequests(operation *Operation) []request {
 // encodeCommand returns the command of operation and its arguments.
 func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 	switch operation.Kind {
-	case KindTransfer:
-		terms := w.getTerms(operation.Payment)
-		return "TRANSFER", []any{w.formatKey(paymentSpace, operation.Payment),
-			w.formatKey(accountSpace, terms.From), w.formatKey(accountSpace, terms.To), terms.Amount, "MEMO", w.memo}
 	case KindReadPayment:
 		return "HGETALL", []any{w.formatKey(paymentSpace, operation.Payment)}
 	case KindSetRegister:
@@ -82,7 +82,7 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 		operation.Outcome = OutcomeUnknown
 	case code == "UNCERTAIN" && operation.isWrite():
 		operation.Outcome, operation.Error = OutcomeUnknown, code
-	case code == "INSUFFICIENT" && operation.Kind == KindTransfer:
+	case operation.Kind == KindTransfer && (code == "INSUFFICIENT" || strings.HasPrefix(string(errorReply), declinedLegPrefix)):
 		operation.Outcome = OutcomeInsufficient
 	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code):
 		operation.Outcome, operation.Error = OutcomeRefused, code
@@ -91,11 +91,16 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 	}
 }
 
-func (w *workload) decodeResult(operation *Operation, replies []any) error {
+func (w *workload) decodeResult(operation *Operation, replies []any) (err error) {
 	if operation.isCounterTransaction() {
 		return w.decodeTransaction(operation, replies)
 	}
-	reply := replies[0]
+	reply := replies[len(replies)-1]
+	if len(replies) > 1 {
+		if reply, err = mergeLegResults(reply); err != nil {
+			return err
+		}
+	}
 	switch operation.Kind {
 	case KindForeignRead:
 		return errors.New("expected an error for a token that is not in the history")
@@ -109,7 +114,6 @@ func (w *workload) decodeResult(operation *Operation, replies []any) error {
 	case KindReadPayment:
 		return w.decodePayment(operation, reply)
 	case KindGetRegister:
-		var err error
 		operation.Value, err = decodeInteger(reply)
 		return err
 	}
@@ -149,7 +153,7 @@ func (w *workload) decodePayment(operation *Operation, reply any) error {
 	}
 	terms := w.getTerms(operation.Payment)
 	if fields["from"] != w.formatKey(accountSpace, terms.From) || fields["to"] != w.formatKey(accountSpace, terms.To) ||
-		fields["amount"] != strconv.FormatInt(terms.Amount, 10) || fields["memo"] != w.memo {
+		fields["amount"] != strconv.FormatInt(terms.Amount-w.getFee(operation.Payment), 10) || fields["memo"] != w.memo {
 		return fmt.Errorf("expected terms=%+v and the memo that was sent", terms)
 	}
 	if operation.Outcome = Outcome(fields["status"]); operation.Outcome != OutcomeOK && operation.Outcome != OutcomeInsufficient {

@@ -147,7 +147,7 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 		return change, err
 	}
 	token, err := gtid.ParseToken(decoded.Token)
-	if change.GTID = token.GTID; len(decoded.Payments) == 0 || !strings.HasPrefix(decoded.Payments[0].Key, w.keyPrefix+paymentSpace) {
+	if change.GTID = token.GTID; len(decoded.Payments) == 0 || !strings.HasPrefix(decoded.Payments[0].Key, w.keyPrefix) {
 		return change, err
 	}
 	parseIndex := func(key, space string) int {
@@ -155,9 +155,15 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 		err = errors.Join(err, indexErr)
 		return index
 	}
-	payment := decoded.Payments[0]
+	fees, payment := decoded.Payments[:len(decoded.Payments)-1], decoded.Payments[len(decoded.Payments)-1]
 	change.Index, change.Outcome = parseIndex(payment.Key, paymentSpace), Outcome(payment.Status)
 	change.Terms = Terms{From: parseIndex(payment.From, accountSpace), To: parseIndex(payment.To, accountSpace), Amount: payment.Amount}
+	for _, fee := range fees {
+		change.Amount += fee.Amount
+	}
+	if change.Outcome == OutcomeInsufficient {
+		change.Amount += w.getFee(change.Index) // A decline has discarded that leg.
+	}
 	if payment.Memo+string(payment.MemoBytes) != w.memo {
 		change.Outcome = OutcomeInvalid
 	}

@@ -23,6 +23,9 @@ func (r *Recorder) createAccounts(ctx context.Context) error {
 	}
 	return r.retryOnPrimary(ctx, func(connection *connection) error {
 		_, err := connection.Do("MSETNX", arguments...)
+		if err == nil {
+			r.workload.hasFees, err = hasAtomicLegs(connection)
+		}
 		return err
 	})
 }

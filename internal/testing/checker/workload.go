@@ -37,6 +37,8 @@ type workload struct {
 	shard     int
 	keyPrefix string
 	memo      string
+	// hasFees is set before the load starts.
+	hasFees bool
 
 	mutex    sync.Mutex
 	random   *mathrand.Rand
@@ -115,7 +117,7 @@ func (w *workload) choosePaymentToSend() int {
 	}
 	from := w.random.IntN(accountCount)
 	to := (from + 1 + w.random.IntN(accountCount-1)) % accountCount
-	w.payments = append(w.payments, Payment{Terms: Terms{from, to, 1 + w.random.Int64N(maxAmount)}, Outcome: OutcomeAbsent})
+	w.payments = append(w.payments, Payment{Terms: Terms{from, to, maxAmount - w.random.Int64N(maxAmount-feeAmount)}, Outcome: OutcomeAbsent})
 	return len(w.payments) - 1
 }
 

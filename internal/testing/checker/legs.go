@@ -1,0 +1,58 @@
+package checker
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+
+	"github.com/gomodule/redigo/redis"
+)
+
+// A payment with a fee is a transaction of two legs between the same accounts.
+// The first moves the fee and is never declined. The second moves the rest, and
+// has the payment's key. If the transaction is atomic it therefore equals a
+// single transfer, and if not it leaves balances that no replay gives.
+const (
+	// feeInterval is the number of payments for each one that has a fee.
+	feeInterval = 8
+	feeAmount   = 7
+	// declinedLegPrefix starts the reply to EXEC if the second leg is declined.
+	declinedLegPrefix = "EXECABORT index=1 code=INSUFFICIENT"
+)
+
+// hasAtomicLegs reports whether the shard has activated the format version in which a decline discards its transaction.
+func hasAtomicLegs(connection redis.Conn) (bool, error) {
+	info, err := redis.String(connection.Do("INFO", "server"))
+	return strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r"), err
+}
+
+// getFee returns the part of a payment's amount that has its own leg.
+func (w *workload) getFee(payment int) int64 {
+	if w.hasFees && payment%feeInterval == 0 {
+		return feeAmount
+	}
+	return 0
+}
+
+// encodePayment returns the requests of a payment.
+func (w *workload) encodePayment(payment int) []request {
+	terms, fee := w.getTerms(payment), w.getFee(payment)
+	encodeLeg := func(space string, amount int64, options ...any) request {
+		return request{"TRANSFER", append([]any{w.formatKey(space, payment),
+			w.formatKey(accountSpace, terms.From), w.formatKey(accountSpace, terms.To), amount}, options...)}
+	}
+	principal := encodeLeg(paymentSpace, terms.Amount-fee, "MEMO", w.memo)
+	if fee == 0 {
+		return []request{principal}
+	}
+	return []request{{name: "MULTI"}, encodeLeg(feeSpace, fee, "MINBALANCE", -fee), principal, {name: "EXEC"}}
+}
+
+// mergeLegResults returns the result that both legs in the reply to EXEC must have.
+func mergeLegResults(reply any) (any, error) {
+	results, err := redis.Values(reply, nil)
+	if err != nil || len(results) != 2 || !reflect.DeepEqual(results[0], results[1]) {
+		return nil, errors.New("expected the same status and token for both legs")
+	}
+	return results[0], nil
+}
