@@ -19,14 +19,19 @@ import (
 )
 
 func TestBurstOfPipelinedReadsStaysWithinBudget(t *testing.T) {
-	const connectionCount, readCount, valueSize = 1000, 1000, 1000
-	r := faulttest.Start(t, faulttest.Options{CoreCount: 16, Cluster: devcluster.Options{Environment: []string{"GOMAXPROCS=4"}}})
-	value := strings.Repeat("v", valueSize)
+	r := faulttest.Start(t, faulttest.Options{IsSerial: true, Cluster: devcluster.Options{Environment: []string{"GOMAXPROCS=4"}}})
+	value := strings.Repeat("v", 1000)
 	r.SendToPrimary("SET", "{burst}", value)
-	primary := r.WaitForPrimary()
+	r.RunInOneEpoch(func(primary faulttest.Primary) error { return sendReadBurst(t, r, primary, value) })
+	r.Finish()
+}
+
+// sendReadBurst checks the primary's memory during a burst, and returns an error unless each read gives value.
+func sendReadBurst(t *testing.T, r *faulttest.Run, primary faulttest.Primary, value string) error {
+	const connectionCount, readCount = 1000, 1000
 	initialSize := r.GetStatus(primary.ID).Counters.RSSBytes
 
-	pipeline, expected := bytes.Repeat([]byte("GET {burst}\r\n"), readCount), fmt.Sprintf("$%d\r\n%s\r\n", valueSize, value)
+	pipeline, expected := bytes.Repeat([]byte("GET {burst}\r\n"), readCount), fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
 	sockets := make([]net.Conn, connectionCount)
 	for index := range sockets {
 		socket, err := net.Dial("tcp", r.GetNode(primary.ID).Client.Address)
@@ -58,11 +63,5 @@ func TestBurstOfPipelinedReadsStaysWithinBudget(t *testing.T) {
 	if budget := uint64(r.Config.Settings.ClientBufferSize); peakSize-initialSize > 2*budget {
 		t.Errorf("the primary grew by size=%d, expected at most twice client_buffer_size=%d", peakSize-initialSize, budget)
 	}
-	// A busy machine can stall any process for the failure timeout, and the rest of the burst is then redirected.
-	if err, last := readers.Wait(), r.WaitForPrimary(); last.Epoch == primary.Epoch {
-		r.Require(err)
-	} else {
-		t.Logf("the primary changed to epoch=%d; error=%v", last.Epoch, err)
-	}
-	r.Finish()
+	return readers.Wait()
 }

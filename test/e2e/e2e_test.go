@@ -33,14 +33,7 @@ func TestPrimaryIsKilled(t *testing.T) {
 
 func TestPrimaryIsPausedFor15Seconds(t *testing.T) {
 	r := faulttest.Start(t, lightLoad)
-	primary := r.WaitForPrimary()
-	tail := r.PauseWithUnreplicatedTail(primary)
-	r.ExpectNoAcknowledgement(func() {
-		r.HoldFaults(15 * time.Second)
-		r.WaitForSuccessor(primary)
-		r.Recover()
-	}, primary.ID)
-	r.ExpectDiscarded(tail)
+	r.PausePrimary(15 * time.Second)
 	r.Finish()
 	r.ExpectSnapshots()
 }

@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
@@ -66,7 +67,8 @@ func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {
 		for position, count := range map[string]int{"behind": 1, "ahead": aheadCount} {
 			t.Run(role+" "+position, func(t *testing.T) {
 				r := faulttest.Start(t, faulttest.Options{})
-				id := map[string]string{"voter": r.WaitForPrimary().Followers[0], "relay": faulttest.Relay, "reader": faulttest.Reader}[role]
+				primary := r.WaitForPrimary()
+				id := map[string]string{"voter": primary.Followers[0], "relay": faulttest.Relay, "reader": faulttest.Reader}[role]
 				r.WaitForOutcome(id, checker.KindTokenRead, checker.OutcomeOK)
 				r.Require(r.Kill(id))
 				plantErrantTransactions(r, id, count)
@@ -74,8 +76,13 @@ func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {
 				r.Require(r.StartProcesses(id))
 				r.WaitForOutcome(id, checker.KindTokenRead, checker.OutcomeOK)
 				t.Logf("node=%s served reads again %v after its start", id, (r.Elapsed() - start).Round(time.Millisecond))
+				// After a failover, the planted frames may lie beyond their epoch's end, where F6 discards them.
+				var rebuilt []string
+				if r.WaitForPrimary().Epoch == primary.Epoch || len(r.SearchEvents(id, shard.EventErrant)) > 0 {
+					rebuilt = []string{id}
+				}
 				r.Finish()
-				r.ExpectSnapshots(id)
+				r.ExpectSnapshots(rebuilt...)
 				expectAudited(t, r, id)
 			})
 		}
@@ -140,15 +147,18 @@ func TestVoterWithOldDiskCountsForNothing(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	voter := r.WaitForPrimary().Followers[0]
 	path, copyPath := r.GetNode(voter).DataDirectory, filepath.Join(r.Directory, "old-disk")
-	incarnation := r.GetStatus(voter).Durable.Incarnation
 	r.Require(r.Kill(voter))
 	r.Require(os.CopyFS(copyPath, os.DirFS(path)))
 	r.Recover()
 	r.DestroyDisk(voter)
+	lossCount, inheritanceCount := len(r.SearchEvents(voter, shard.EventNewIncarnation)), len(r.SearchEvents(voter, shard.EventInherited))
 	r.Require(os.Rename(copyPath, path))
 	r.Finish()
-	if r.GetStatus(voter).Durable.Incarnation == incarnation {
-		t.Errorf("node=%s kept incarnation=%s on an old copy of its disk", voter, incarnation)
+	if len(r.SearchEvents(voter, shard.EventNewIncarnation)) == lossCount {
+		t.Errorf("node=%s reported no loss of data on an old copy of its disk", voter)
+	}
+	if lines := r.SearchEvents(voter, shard.EventInherited)[inheritanceCount:]; len(lines) > 0 {
+		t.Errorf("node=%s answers for earlier incarnations on an old copy of its disk: %q", voter, lines)
 	}
 }
 
@@ -170,8 +180,8 @@ func TestIncident12BackupHoldsNoDiscardedWrite(t *testing.T) {
 
 	primary := r.WaitForPrimary()
 	r.Require(r.Reparent(faulttest.Relay, primary.ID))
-	tail := r.WriteUnreplicatedTail(primary)
-	r.WaitForSuccessor(primary)
+	tail := r.WriteUnreplicatedTail()
+	r.WaitForSuccessor(tail.Primary)
 	r.SendToPrimary("SET", "{tail}acknowledged", "kept")
 	waitUntilArchived()
 	r.Require(archiver.Process.Signal(os.Interrupt))

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -19,17 +20,6 @@ import (
 )
 
 // The tests in this file concern who becomes the primary, and when.
-
-// outageDuration outlasts F2's wait for restarted voters, and so the latest wrong election.
-const outageDuration = 7 * time.Second
-
-func configureCluster(configure func(*config.Cluster)) faulttest.Options {
-	return faulttest.Options{Cluster: devcluster.Options{Configure: configure}}
-}
-
-// tolerateStalls suits tests that expect no failover: a busy machine stalls
-// processes for longer than the default failure_timeout, which is a real failure.
-func tolerateStalls(cluster *config.Cluster) { cluster.Settings.FailureTimeout = time.Second }
 
 // orchestrator issues 1312 and 1363: promotion by applied position lost received log.
 func TestIncident03CandidateFetchesLongestLog(t *testing.T) {
@@ -56,20 +46,20 @@ func TestIncident03CandidateFetchesLongestLog(t *testing.T) {
 
 // Vitess issue 14738: a switchover promoted a replica that had not caught up.
 func TestIncident04SwitchoverToLaggingVoterFails(t *testing.T) {
-	r := faulttest.Start(t, configureCluster(tolerateStalls))
-	primary := r.WaitForPrimary()
-	target := primary.Followers[0]
-	r.Require(r.SetDisk(target, devcluster.Disk{IsFrozen: true}))
-	r.HoldFaults(time.Second)
-	// The limit on write gaps shows that the primary holds no request meanwhile.
-	r.MarkReparent(func() {
-		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: target, TimeoutMs: 1000})
-		if err == nil || !strings.Contains(err.Error(), target) {
-			t.Errorf("switchover returned %v; expected a failure that names target=%s", err, target)
+	r := faulttest.Start(t, faulttest.Options{})
+	r.RunInOneEpoch(func(primary faulttest.Primary) (err error) {
+		target := primary.Followers[0]
+		r.Require(r.SetDisk(target, devcluster.Disk{IsFrozen: true}))
+		r.HoldFaults(time.Second)
+		// The limit on write gaps shows that the primary holds no request meanwhile.
+		r.MarkReparent(func() {
+			_, err = r.Execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: target, TimeoutMs: 1000})
+		})
+		if message := fmt.Sprint(err); !strings.Contains(message, target) {
+			return fmt.Errorf("switchover returned error=%s; expected a failure that names target=%s", message, target)
 		}
-		t.Log(err)
+		return nil
 	})
-	r.ExpectSamePrimary(primary)
 	r.Finish()
 }
 
@@ -107,9 +97,8 @@ func TestIncident07WipedVoterCountsForNothing(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
 	wiped, holder, behind := primary.Followers[0], primary.Followers[1], primary.Followers[2:]
-	// Without the store the ack set keeps five members, while only three hold the latest writes.
+	// Only three members hold the latest writes, and they die before the other two are removed.
 	r.Require(r.Partition([]string{primary.ID, wiped, holder}, append([]string{devcluster.TargetControllers}, behind...)))
-	r.HoldFaults(time.Second)
 	r.WaitForPrimary()
 	r.Require(r.Kill(primary.ID, wiped, holder))
 	r.DestroyDisk(wiped)
@@ -141,47 +130,50 @@ func TestIncident13RestartOrderChoosesNothing(t *testing.T) {
 }
 
 // Vitess issue 18529: failover waited for every replica's backlog.
-func TestIncident15LaggardBlocksNoFailover(t *testing.T) {
+func TestIncident15LaggingVoterBlocksNoFailover(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
-	laggard := primary.Followers[0]
-	r.Require(r.SetDisk(laggard, devcluster.Disk{IsFrozen: true}))
+	laggingVoter := primary.Followers[0]
+	r.Require(r.SetDisk(laggingVoter, devcluster.Disk{IsFrozen: true}))
 	r.Require(r.Pause(faulttest.Relay))
 	r.HoldFaults(5 * time.Second)
 	r.Require(r.Kill(primary.ID))
-	if successor := r.WaitForSuccessor(primary); successor.ID == laggard {
+	if successor := r.WaitForSuccessor(primary); successor.ID == laggingVoter {
 		t.Errorf("successor=%s has a frozen disk", successor.ID)
 	}
 	r.Finish()
+}
+
+// electionLinkDelay leaves time to inject a fault between two steps of an election.
+const electionLinkDelay = 40 * time.Millisecond
+
+// runElectionUntil slows the voters' links, kills the primary, and returns the first candidate that reports step.
+func runElectionUntil(r *faulttest.Run, step shard.EventKind) (candidate faulttest.Primary) {
+	for _, id := range listVoters(r) {
+		r.ImpairLink(id, nil, devcluster.Link{Delay: electionLinkDelay})
+	}
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill(primary.ID))
+	r.WaitUntil("a voter reports "+string(step), func() bool {
+		return slices.ContainsFunc(primary.Followers, func(id string) bool {
+			return slices.ContainsFunc(r.GetStatus(id).Events, func(event shard.Event) bool {
+				candidate = faulttest.Primary{ID: id, Epoch: event.Epoch}
+				return event.Kind == step && (event.Epoch > primary.Epoch || event.Epoch == primary.Epoch && step == shard.EventPrimaryLost)
+			})
+		})
+	})
+	return candidate
 }
 
 // Vitess pull request 13587: a failover that stopped halfway was never finished.
 // The simulator's TestFailoverSurvivesDeathAfterEachStep hits each step exactly.
 func TestIncident17HalfFinishedFailoverCompletes(t *testing.T) {
 	t.Parallel()
-	for _, step := range []shard.EventKind{
-		shard.EventAllocated, shard.EventRevoked, shard.EventNominated, shard.EventEstablished, shard.EventFailover,
-	} {
+	for _, step := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventEstablished, shard.EventFailover} {
 		t.Run(string(step), func(t *testing.T) {
 			r := faulttest.Start(t, faulttest.Options{})
-			// Slow links leave time to kill a node between two steps.
-			for _, voter := range r.ListNodes()[:5] {
-				r.ImpairLink(voter.ID, nil, devcluster.Link{Delay: 40 * time.Millisecond})
-			}
-			primary := r.WaitForPrimary()
-			r.Require(r.Kill(primary.ID))
-			var victim faulttest.Primary
-			r.WaitUntil("a voter reports "+string(step), func() bool {
-				return slices.ContainsFunc(primary.Followers, func(id string) bool {
-					return slices.ContainsFunc(r.GetStatus(id).Events, func(event shard.Event) bool {
-						victim = faulttest.Primary{ID: id, Epoch: event.Epoch}
-						return event.Kind == step && event.Epoch > primary.Epoch
-					})
-				})
-			})
-			r.Require(r.Kill(victim.ID))
-			successor := r.WaitForSuccessor(primary)
-			t.Logf("killed node=%s in epoch=%d; primary=%s leads epoch=%d", victim.ID, victim.Epoch, successor.ID, successor.Epoch)
+			r.Require(r.Kill(runElectionUntil(r, step).ID))
+			r.WaitForPrimary()
 			r.Finish()
 		})
 	}
@@ -221,27 +213,34 @@ func TestIncident18PrimaryAndAcknowledgerFailTogether(t *testing.T) {
 
 // Cloudflare, 2020: one half-working link caused endless elections.
 func TestIncident22PartialLinkFailureKeepsPrimary(t *testing.T) {
-	r := faulttest.Start(t, configureCluster(tolerateStalls))
-	primary := r.WaitForPrimary()
-	leader, voter := []string{primary.ID}, primary.Followers[:1]
-	for _, injectFault := range []func() error{
-		func() error { return r.PartitionOneWay(leader, voter) },
-		func() error { return r.PartitionOneWay(voter, leader) },
-		func() error { return r.Partition(leader, voter) },
-		func() error { return r.Kill(devcluster.TargetControllers) },
+	for name, injectFault := range map[string]func(r *faulttest.Run, primary, voter []string) error{
+		"cut to a voter":   func(r *faulttest.Run, primary, voter []string) error { return r.PartitionOneWay(primary, voter) },
+		"cut from a voter": func(r *faulttest.Run, primary, voter []string) error { return r.PartitionOneWay(voter, primary) },
+		"cut both ways":    func(r *faulttest.Run, primary, voter []string) error { return r.Partition(primary, voter) },
+		"dead controllers": func(r *faulttest.Run, _, _ []string) error { return r.Kill(devcluster.TargetControllers) },
+		"slow and lossy": func(r *faulttest.Run, primary, voter []string) error {
+			r.ImpairLink(primary[0], voter, devcluster.Link{Delay: 100 * time.Millisecond, Jitter: 100 * time.Millisecond, LossPercent: 10})
+			return nil
+		},
 	} {
-		r.Require(injectFault())
-		r.HoldFaults(6 * time.Second)
-		r.ExpectSamePrimary(primary)
-		r.Recover()
+		t.Run(name, func(t *testing.T) {
+			r := faulttest.Start(t, timedOptions)
+			r.RunInOneEpoch(func(primary faulttest.Primary) error {
+				r.ExpectMaxWriteGap(maxFailoverGap, func() {
+					r.Require(injectFault(r, []string{primary.ID}, primary.Followers[:1]))
+					r.HoldFaults(6 * time.Second)
+					r.Recover()
+				})
+				return nil
+			})
+			r.Finish()
+		})
 	}
-	r.ExpectSamePrimary(primary)
-	r.Finish()
 }
 
 // Valkey issue 3996: two requests for a failover disrupted each other.
 func TestIncident23FailoverRequestsCollide(t *testing.T) {
-	r := faulttest.Start(t, configureCluster(tolerateStalls))
+	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
 	drain := adminapi.Request{Kind: adminapi.KindDrain, Target: primary.ID}
 	switchover := nodeapi.SwitchoverRequest{Epoch: primary.Epoch}
@@ -257,15 +256,15 @@ func TestIncident23FailoverRequestsCollide(t *testing.T) {
 	r.WaitForSuccessor(primary)
 	requests.Wait()
 
-	successor := r.WaitForSuccessor(primary)
-	if result, err := r.NodeAPI.Switchover(t.Context(), r.GetNode(successor.ID).Admin.Address, switchover); err == nil {
-		t.Errorf("a repeated switchover gave result=%+v; expected a refusal", result)
-	}
-	_, err := r.Execute(drain)
-	r.Require(err)
-	r.ExpectSamePrimary(successor)
+	r.RunInOneEpoch(func(successor faulttest.Primary) error {
+		if result, err := r.NodeAPI.Switchover(t.Context(), r.GetNode(successor.ID).Admin.Address, switchover); err == nil {
+			t.Errorf("a repeated switchover gave result=%+v; expected a refusal", result)
+		}
+		_, err := r.Execute(drain)
+		return err
+	})
 	r.RemoveFaults()
-	_, err = r.Execute(adminapi.Request{Kind: adminapi.KindUndrain, Target: primary.ID})
+	_, err := r.Execute(adminapi.Request{Kind: adminapi.KindUndrain, Target: primary.ID})
 	r.Require(err)
 	r.Finish()
 }

@@ -19,9 +19,8 @@ import (
 
 // startCappedShard starts 29 nodes, and caps what each voter sends at about
 // twice the primary's steady egress.
-func startCappedShard(t *testing.T) *faulttest.Run {
+func startCappedShard(t *testing.T, options faulttest.Options) *faulttest.Run {
 	const egressLimit = 8 << 20
-	options := configureCluster(tolerateStalls)
 	options.Cluster.Topology, options.CoreCount = devcluster.TopologyFull, 12
 	options.Rate, options.MemoSize = 2000, 700
 	r := faulttest.Start(t, options)
@@ -41,15 +40,20 @@ func computeEgress(before, after nodeapi.NodeStatus, duration time.Duration) (pe
 
 func TestFailoverCausesNoReconnectFlood(t *testing.T) {
 	const measuredDuration, maxEgressRatio = 4 * time.Second, 1.5
-	r := startCappedShard(t)
-	primary := r.WaitForPrimary()
-	steadyStart := r.GetStatus(primary.ID)
-	r.HoldFaults(measuredDuration)
-	steadySize, steadyRate := computeEgress(steadyStart, r.GetStatus(primary.ID), measuredDuration)
+	r := startCappedShard(t, faulttest.Options{IsSerial: true})
+	var primary faulttest.Primary
+	var steadySize, steadyRate float64
 	before := map[string]nodeapi.NodeStatus{}
-	for _, node := range r.ListNodes() {
-		before[node.ID] = r.GetStatus(node.ID)
-	}
+	r.RunInOneEpoch(func(current faulttest.Primary) error {
+		primary = current
+		steadyStart := r.GetStatus(primary.ID)
+		r.HoldFaults(measuredDuration)
+		steadySize, steadyRate = computeEgress(steadyStart, r.GetStatus(primary.ID), measuredDuration)
+		for _, node := range r.ListNodes() {
+			before[node.ID] = r.GetStatus(node.ID)
+		}
+		return nil
+	})
 	r.Require(r.Kill(primary.ID))
 	successor := r.WaitForSuccessor(primary)
 	r.HoldFaults(measuredDuration)
@@ -81,7 +85,7 @@ func hasLostStandby(before, after nodeapi.NodeStatus) bool {
 
 // Redis pull request 4607 and issue 13483: a promotion forced full copies.
 func TestIncident20EveryReplicaReconnectsAtOnce(t *testing.T) {
-	r := startCappedShard(t)
+	r := startCappedShard(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
 	r.Require(r.Kill("east", "west"))
 	r.HoldFaults(5 * time.Second)

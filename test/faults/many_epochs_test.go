@@ -15,9 +15,9 @@ import (
 // A deposed primary and a reader return once their last epochs are only in a summary.
 func TestNodesRejoinAndTokensWorkAfterManyEpochs(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
-	primary := r.WaitForPrimary()
 	token := gtid.Token{GTID: r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK).GTID}
-	write := r.PauseWithUnreplicatedTail(primary)
+	write := r.WriteUnreplicatedTail()
+	primary := write.Primary
 	r.Require(r.Kill(primary.ID, faulttest.Reader))
 	r.WaitForSuccessor(primary)
 	r.Require(r.Heal())

@@ -22,16 +22,7 @@ import (
 func TestPausedPrimaryAcknowledgesNothingAtFullLoad(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{Rate: 40_000, CoreCount: 16})
 	r.HoldFaults(2 * time.Second)
-	primary := r.WaitForPrimary()
-	tail := r.PauseWithUnreplicatedTail(primary)
-	var resumedAt time.Duration
-	r.ExpectNoAcknowledgement(func() {
-		r.HoldFaults(15 * time.Second)
-		r.WaitForSuccessor(primary)
-		resumedAt = r.Elapsed()
-		r.Recover()
-	}, primary.ID)
-	r.ExpectDiscarded(tail)
+	primary, resumedAt := r.PausePrimary(15 * time.Second)
 	_, report := r.Finish()
 	r.ExpectSnapshots()
 
@@ -154,12 +145,14 @@ func TestIncident08MembershipChangeInsidePartition(t *testing.T) {
 	}, primary.ID)
 	restore(primary.Followers)
 
-	// A minority that reaches the store races the majority for the shard record. Either may win.
+	// The primary and one voter would satisfy the weaker rule, but are no quorum for the change (E3).
 	primary = r.WaitForPrimary()
 	r.Require(r.Partition([]string{primary.ID, primary.Followers[0]}, primary.Followers[1:]))
-	requestWeakerRule(primary.Followers[1:])
-	r.HoldFaults(3 * time.Second)
-	r.WaitForPrimary()
+	r.ExpectNoAcknowledgement(func() {
+		requestWeakerRule(primary.Followers[1:])
+		r.WaitForSuccessor(primary)
+		r.HoldFaults(3 * time.Second)
+	}, primary.ID, primary.Followers[0])
 	restore(primary.Followers[1:])
 	r.Finish()
 }

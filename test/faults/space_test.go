@@ -18,7 +18,6 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/test/faulttest"
@@ -35,9 +34,7 @@ const (
 type smallDisk string
 
 func startWithSmallTables(t *testing.T) *faulttest.Run {
-	return faulttest.Start(t, configureCluster(func(cluster *config.Cluster) {
-		cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, 4*config.MiB
-	}))
+	return faulttest.Start(t, configureCluster(shortenLog))
 }
 
 // moveToSmallDisk restarts a node on an empty disk of smallDiskSize.

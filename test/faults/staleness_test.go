@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,23 +28,8 @@ func expectReadsRefused(t *testing.T, r *faulttest.Run, id string, duration time
 
 func TestPausedCandidateServesNoStaleRead(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
-	// Slow links leave time to pause the candidate before it learns the outcome.
-	for _, voter := range r.ListNodes()[:5] {
-		r.ImpairLink(voter.ID, nil, devcluster.Link{Delay: 10 * time.Millisecond})
-	}
-	r.ImpairLink(devcluster.TargetControllers, []string{devcluster.TargetNodes}, devcluster.Link{Delay: 200 * time.Millisecond})
-	primary := r.WaitForPrimary()
-	r.Require(r.Kill(primary.ID))
-	var candidate faulttest.Primary
-	r.WaitUntil("a voter has established its epoch", func() bool {
-		return slices.ContainsFunc(primary.Followers, func(id string) bool {
-			return slices.ContainsFunc(r.GetStatus(id).Events, func(event shard.Event) bool {
-				candidate = faulttest.Primary{ID: id, Epoch: event.Epoch}
-				return event.Kind == shard.EventEstablished && event.Epoch > primary.Epoch
-			})
-		})
-	})
-	r.HoldFaults(40 * time.Millisecond) // What the candidate sent leaves its delay line.
+	candidate := runElectionUntil(r, shard.EventEstablished)
+	r.HoldFaults(electionLinkDelay) // The candidate's first frame arrives, but it has yet to learn the outcome.
 	r.Require(r.Pause(candidate.ID))
 	r.WaitForSuccessor(candidate)
 	r.SendToPrimary("SET", "marker", "new")

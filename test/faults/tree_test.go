@@ -3,6 +3,8 @@
 package faults
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -94,9 +96,7 @@ func TestIncident14NewParentHasPurgedLog(t *testing.T) {
 
 func TestVoterBeyondRetentionIsRebuiltPromptly(t *testing.T) {
 	const maxDelay = 2500 * time.Millisecond
-	options := configureCluster(func(cluster *config.Cluster) {
-		cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, 4*config.MiB
-	})
+	options := configureCluster(shortenLog)
 	options.MemoSize = 8192
 	r := faulttest.Start(t, options)
 	primary := r.WaitForPrimary()
@@ -123,43 +123,55 @@ func TestVoterBeyondRetentionIsRebuiltPromptly(t *testing.T) {
 
 // Patroni issue 3369: the primary waited for an acknowledger that did not stream from it.
 func TestIncident19CascadedVoterBlocksNoWrite(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{HasNoDelay: true}, IsSerial: true})
+	r.RunInOneEpoch(func(primary faulttest.Primary) error {
+		start := r.Elapsed()
+		errs := shrinkAckSetDuringReparents(r, primary)
+		for _, id := range primary.Followers {
+			errs = append(errs, changeTree(r, adminapi.KindUndrain, id))
+		}
+		errs = append(errs, r.Reparent(primary.Followers[1], adminapi.ToAuto))
+		r.Recover()
+		if refused := r.SelectOperations(func(write checker.Operation) bool {
+			return write.Start > start && write.Node == primary.ID && write.Kind == checker.KindTransfer && write.Outcome == checker.OutcomeRefused
+		}); len(refused) > 0 {
+			errs = append(errs, fmt.Errorf("the primary refused write_count=%d, first %s: %s", len(refused), &refused[0], refused[0].Error))
+		}
+		return errors.Join(errs...)
+	})
+	r.Finish()
+}
+
+// changeTree drains or undrains target, and checks P5 meanwhile.
+func changeTree(r *faulttest.Run, kind adminapi.Kind, target string) (err error) {
+	r.MarkReparent(func() { _, err = r.Execute(adminapi.Request{Kind: kind, Target: target}) })
+	return err
+}
+
+// shrinkAckSetDuringReparents moves or drains all followers but one. It returns each step's error.
+func shrinkAckSetDuringReparents(r *faulttest.Run, primary faulttest.Primary) (errs []error) {
 	const moveCount = 200
-	options := configureCluster(tolerateStalls)
-	options.Cluster.HasNoDelay = true
-	r := faulttest.Start(t, options)
-	primary := r.WaitForPrimary()
 	remaining, moved, drained := primary.Followers[0], primary.Followers[1], primary.Followers[2:]
-	r.Require(r.Reparent(faulttest.Relay, remaining))
-	r.Require(r.Kill(moved))
+	errs = append(errs, r.Reparent(faulttest.Relay, remaining), r.Kill(moved))
 	r.Recover()
-	r.Require(r.Reparent(moved, faulttest.Relay))
-	execute := func(kind adminapi.Kind, target string) (err error) {
-		r.MarkReparent(func() { _, err = r.Execute(adminapi.Request{Kind: kind, Target: target}) })
-		return err
-	}
+	errs = append(errs, r.Reparent(moved, faulttest.Relay))
 	parents := []string{primary.ID, faulttest.Relay, remaining, moved}
 	for index := range moveCount {
-		r.Require(r.Reparent([]string{faulttest.Reader, faulttest.OtherReader}[index%2], parents[index/2%len(parents)]))
+		if r.GetStatus(primary.ID).PrimaryEpoch != primary.Epoch {
+			return append(errs, fmt.Errorf("epoch=%d has ended", primary.Epoch))
+		}
+		errs = append(errs, r.Reparent([]string{faulttest.Reader, faulttest.OtherReader}[index%2], parents[index/2%len(parents)]))
 		if drainIndex := slices.Index([]int{moveCount / 3, 2 * moveCount / 3}, index); drainIndex >= 0 {
-			r.Require(execute(adminapi.KindDrain, drained[drainIndex]))
+			errs = append(errs, changeTree(r, adminapi.KindDrain, drained[drainIndex]))
 		}
 	}
 	// The drains have recalled the moved voter.
-	r.Require(execute(adminapi.KindDrain, moved))
-	if err := r.Reparent(remaining, faulttest.Reader); err == nil {
-		t.Errorf("moving the last acknowledging voter=%s was not refused", remaining)
+	errs = append(errs, changeTree(r, adminapi.KindDrain, moved))
+	if r.Reparent(remaining, faulttest.Reader) == nil {
+		errs = append(errs, fmt.Errorf("moving the last acknowledging voter=%s was not refused", remaining))
 	}
-	if err := execute(adminapi.KindDrain, remaining); err == nil {
-		t.Errorf("draining the last acknowledging voter=%s was not refused", remaining)
+	if changeTree(r, adminapi.KindDrain, remaining) == nil {
+		errs = append(errs, fmt.Errorf("draining the last acknowledging voter=%s was not refused", remaining))
 	}
-	r.ExpectSamePrimary(primary)
-	for _, id := range append(drained, moved) {
-		r.Require(execute(adminapi.KindUndrain, id))
-	}
-	r.Finish()
-	if refused := r.SelectOperations(func(write checker.Operation) bool {
-		return write.Node == primary.ID && write.Kind == checker.KindTransfer && write.Outcome == checker.OutcomeRefused
-	}); len(refused) > 0 {
-		t.Errorf("the primary refused write_count=%d, first %s: %s", len(refused), &refused[0], refused[0].Error)
-	}
+	return errs
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -50,6 +51,8 @@ type Options struct {
 	Seed           uint64
 	// CoreCount is the share of the machine that the test reserves.
 	CoreCount int
+	// IsSerial runs the test alone, before the parallel ones.
+	IsSerial bool
 }
 
 // Run is a cluster whose shard 0 is under recorded load.
@@ -63,12 +66,15 @@ type Run struct {
 
 	t            *testing.T
 	restoreLinks []func()
+	host         hostMonitor
 }
 
 // Start makes t parallel, waits for free cores, and returns once writes reach the last replica.
 func Start(t *testing.T, options Options) *Run {
 	t.Helper()
-	t.Parallel()
+	if !options.IsSerial {
+		t.Parallel()
+	}
 	r := &Run{t: t, Limits: checker.DefaultLimits}
 	options.Cluster.Binary = devtest.BuildBinary(t)
 	coreCount := int64(min(cmp.Or(options.CoreCount, defaultCoreCount), totalCoreCount))
@@ -85,6 +91,9 @@ func Start(t *testing.T, options Options) *Run {
 	r.Recorder, err = checker.StartRecorder(r.NewContext(RecoveryTimeout), recorderOptions)
 	r.Require(err)
 	t.Cleanup(r.StopLoad)
+	var monitor errgroup.Group
+	monitor.Go(func() error { return r.monitorHost(t.Context()) })
+	t.Cleanup(func() { r.Require(monitor.Wait()) })
 	r.WaitForOutcome(r.ListNodes()[len(r.ListNodes())-1].ID, checker.KindTokenRead, checker.OutcomeOK)
 	r.WaitForPrimary()
 	return r
@@ -143,6 +152,7 @@ func (r *Run) Finish() (*checker.Record, *checker.Report) {
 	r.Recover()
 	record, err := r.Recorder.Finish(r.NewContext(2*convergenceTimeout), convergenceTimeout)
 	r.Require(err)
+	r.Limits.MaxReparentGap = r.scaleLimit(r.Limits.MaxReparentGap, record.Reparents...)
 	report := checker.Check(record, r.Limits)
 	r.t.Log(report)
 	if len(report.Violations) > 0 || len(report.UnverifiedNodes) > 0 {

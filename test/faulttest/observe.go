@@ -3,6 +3,7 @@ package faulttest
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -81,6 +82,15 @@ func (r *Run) WaitUntil(description string, isTrue func() bool) {
 	}
 }
 
+// WaitForAckSetSize waits until the primary has committed an ack set of memberCount members.
+func (r *Run) WaitForAckSetSize(memberCount int) {
+	r.t.Helper()
+	r.WaitUntil(fmt.Sprintf("the ack set has member_count=%d", memberCount), func() bool {
+		membership := r.GetStatus(r.WaitForPrimary().ID).Membership
+		return len(membership.Current.AckSet) == memberCount && len(membership.Previous) == 0
+	})
+}
+
 // GetStatus returns a running node's own status. It waits for a node that is starting.
 func (r *Run) GetStatus(id string) (status nodeapi.NodeStatus) {
 	r.t.Helper()
@@ -152,6 +162,12 @@ func (r *Run) SearchLog(id, text string) []string {
 	contents, err := os.ReadFile(process.LogPath)
 	r.Require(err)
 	return slices.DeleteFunc(strings.Split(string(contents), "\n"), func(line string) bool { return !strings.Contains(line, text) })
+}
+
+// SearchEvents is SearchLog for the events of one kind.
+func (r *Run) SearchEvents(id string, kind shard.EventKind) []string {
+	r.t.Helper()
+	return r.SearchLog(id, "msg="+string(kind))
 }
 
 // RunCommand runs the cascade binary, which must succeed, and returns its standard output.

@@ -2,12 +2,15 @@ package faulttest
 
 import (
 	"crypto/rand"
+	"errors"
 	"strings"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
 )
@@ -17,33 +20,51 @@ const relayLag = 800 * time.Millisecond
 
 // TailWrite is a write that only a deposed primary has in its log.
 type TailWrite struct {
-	NodeID, Key string
+	Primary Primary
+	Key     string
 	// Connection has the write's reply pending.
 	Connection redis.Conn
 }
 
-// WriteUnreplicatedTail cuts what primary sends to the other voters, and sends it
-// a write. It does not wait for the reply.
-func (r *Run) WriteUnreplicatedTail(primary Primary) TailWrite {
+// WriteUnreplicatedTail cuts the primary off from the other voters and the store, and sends it a write.
+// It returns once the primary's log has writes that no other node can get.
+func (r *Run) WriteUnreplicatedTail() (write TailWrite) {
 	r.t.Helper()
-	write := TailWrite{NodeID: primary.ID, Key: "{tail}" + rand.Text(), Connection: r.Connect(primary.ID)}
-	r.Require(write.Connection.Send("SET", write.Key, "unacknowledged"))
-	r.Require(r.PartitionOneWay([]string{primary.ID}, primary.Followers))
-	r.Require(write.Connection.Flush())
+	r.WaitUntil("a primary extends its log inside a partition", func() bool {
+		primary := r.WaitForPrimary()
+		write = TailWrite{Primary: primary, Key: "{tail}" + rand.Text(), Connection: r.Connect(primary.ID)}
+		r.Require(r.Partition([]string{primary.ID}, append([]string{devcluster.TargetControllers}, primary.Followers...)))
+		before := r.GetStatus(primary.ID).History.Last()
+		r.Require(errors.Join(write.Connection.Send("SET", write.Key, "unacknowledged"), write.Connection.Flush()))
+		for ctx := r.NewContext(time.Second); wakeup.Sleep(ctx, time.Millisecond); {
+			if status := r.GetStatus(primary.ID); status.Role == shard.RolePrimary && status.History.Last() != before {
+				return true
+			}
+		}
+		r.Require(r.Heal(primary.ID)) // It was deposed before the partition.
+		return false
+	})
 	return write
 }
 
-// PauseWithUnreplicatedTail pauses primary as soon as its log has writes that no other node can get.
-func (r *Run) PauseWithUnreplicatedTail(primary Primary) TailWrite {
+// PausePrimary pauses a primary with an unreplicated tail for duration. It expects
+// that the resumed process acknowledges nothing in its old epoch, and discards the tail.
+func (r *Run) PausePrimary(duration time.Duration) (primary Primary, resumedAt time.Duration) {
 	r.t.Helper()
-	write := r.WriteUnreplicatedTail(primary)
-	last := r.GetStatus(primary.ID).History.Last()
-	r.WaitUntil("the primary's log grows, or its epoch ends", func() bool {
-		status := r.GetStatus(primary.ID)
-		return status.History.Last() != last || status.PrimaryEpoch > primary.Epoch
-	})
-	r.Require(r.Pause(primary.ID))
-	return write
+	tail := r.WriteUnreplicatedTail()
+	r.Require(r.Pause(tail.Primary.ID))
+	pausedAt := r.Elapsed()
+	r.HoldFaults(duration)
+	successor := r.WaitForSuccessor(tail.Primary)
+	resumedAt = r.Elapsed()
+	r.Recover()
+	r.ExpectDiscarded(tail)
+	if writes := r.SelectOperations(func(write checker.Operation) bool {
+		return write.Node == tail.Primary.ID && write.Start > pausedAt && write.IsAcknowledgement() && write.GTID.Epoch <= successor.Epoch
+	}); len(writes) > 0 {
+		r.t.Errorf("the paused primary acknowledged write_count=%d without a new election, first %s", len(writes), &writes[0])
+	}
+	return tail.Primary, resumedAt
 }
 
 // ExpectDiscarded expects that write was not acknowledged and is not in the
@@ -51,13 +72,13 @@ func (r *Run) PauseWithUnreplicatedTail(primary Primary) TailWrite {
 func (r *Run) ExpectDiscarded(write TailWrite) {
 	r.t.Helper()
 	if reply, err := write.Connection.Receive(); err == nil {
-		r.t.Errorf("the deposed primary=%s answered a write with reply=%v", write.NodeID, reply)
+		r.t.Errorf("the deposed primary=%s answered a write with reply=%v", write.Primary.ID, reply)
 	}
 	if value := r.SendToPrimary("GET", write.Key); value != nil {
 		r.t.Errorf("the unreplicated key=%s has value=%q", write.Key, value)
 	}
-	r.WaitUntil("cascade inspect shows a discard on "+write.NodeID, func() bool {
-		return strings.Contains(r.Inspect(write.NodeID, "discarded"), "\ndiscarded ")
+	r.WaitUntil("cascade inspect shows a discard on "+write.Primary.ID, func() bool {
+		return strings.Contains(r.Inspect(write.Primary.ID, "discarded"), "\ndiscarded ")
 	})
 }
 

@@ -1,0 +1,42 @@
+//go:build faults
+
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/test/faulttest"
+)
+
+// Writes resume soon after the rule can be met again, although other nodes stay silent.
+func TestOutageEndsPromptly(t *testing.T) {
+	// maxDelay includes the start of processes and an election in the store.
+	const maxDelay = 4 * time.Second
+	t.Run("two of three zones return from a power loss", func(t *testing.T) {
+		r := faulttest.Start(t, timedOptions)
+		r.Require(r.PowerLoss("home"))
+		r.ExpectMaxWriteGap(maxDelay, func() { r.Require(r.StartProcesses("home-b", "home-c")) })
+		r.Finish()
+	})
+	t.Run("the only voter in a second zone needs a snapshot", func(t *testing.T) {
+		const voter = "s0-voter5"
+		options := timedOptions
+		options.Cluster.Configure, options.MemoSize = shortenLog, 8192
+		r := faulttest.Start(t, options)
+		r.Require(r.Kill(voter, "s0-voter3"))
+		last := r.GetStatus(r.WaitForPrimary().ID).History.Last().Sequence
+		r.WaitForAckSetSize(3)
+		for _, id := range []string{"s0-voter1", "s0-voter2"} {
+			r.WaitUntil(id+" has purged the voter's next frame", func() bool { return r.GetStatus(id).LogBase > last })
+		}
+		r.Require(r.PowerLoss("s0-voter4"))
+		r.Isolate(r.GetNode(faulttest.Relay).Region)
+		r.ExpectOutage(time.Second)
+		r.ExpectMaxWriteGap(maxDelay, func() { r.Require(r.StartProcesses(voter)) })
+		if snapshotCount := r.GetStatus(voter).Counters.Snapshots; snapshotCount != 1 {
+			t.Errorf("voter=%s has snapshot_count=%d, expected 1", voter, snapshotCount)
+		}
+		r.Finish()
+	})
+}
