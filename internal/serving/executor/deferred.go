@@ -17,9 +17,11 @@ const (
 
 	// A large group delays payments while it executes and while its frame is
 	// replicated. Each unit of time beyond toleratedDelay postpones the next large
-	// group by pacingFactor units, so that fewer than 1% of payments notice.
+	// group by pacingFactor units, so that few payments notice. A delay below
+	// minPacedDelay leaves payments within 10 ms, and postpones nothing.
 	replicationTimePerMiB = 4 * time.Millisecond
 	toleratedDelay        = 3 * time.Millisecond
+	minPacedDelay         = 7 * time.Millisecond
 	pacingFactor          = 200
 	maxPacingDelay        = 8 * time.Second
 )
@@ -77,8 +79,8 @@ func (q *deferredQueue) recordExecution(start time.Time, isLarge bool, size int,
 	if q.windowSize += size; q.windowSize >= deferredWindowSize {
 		q.windowSize, q.windowEnd = 0, last
 	}
-	if isLarge {
-		delay := q.lastExecutedAt.Sub(start) + replicationTimePerMiB*time.Duration(size)>>20
+	delay := q.lastExecutedAt.Sub(start) + replicationTimePerMiB*time.Duration(size)>>20
+	if isLarge && delay >= minPacedDelay {
 		q.nextLargeAt = q.lastExecutedAt.Add(min(pacingFactor*(delay-toleratedDelay), maxPacingDelay))
 	}
 }

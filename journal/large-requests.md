@@ -1,0 +1,55 @@
+# Large requests beside payments
+
+## Problem
+
+One goroutine executed every request in order of arrival, so a `ZREMRANGEBYSCORE` of 98,000 members, or a transaction with 2,000
+`SCAN`s, stopped all payments for seconds.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Lower the limits to what fits in a millisecond, about 256 members | Breaks released programs. Not built. |
+| Run the whole request on another goroutine with its keys locked | Records, tokens and collection ids contain the GTID, which is unknown until the end. A transaction with one `TRANSFER` would also lock a hot account for seconds. Not built. |
+| Reserve a later sequence and pad up to it, or patch a placeholder GTID | Empty transactions appear in the change feed; patching changes nested lengths. Not built. |
+| Precompute only the commands that do not depend on the GTID, and run wrappers and payments at the commit | Chosen. |
+
+Precomputed writes bypass the overlay, since indexing 200,000 of them would itself be a stall. Their keys stay locked until storage has them.
+Bursts of medium requests wait in a second queue.
+
+## Results
+
+`go test ./test/ledger -run '^$' -bench Isolation -benchtime 1x`: 20,000 payments/s, 8 nodes that share 32 cores and one disk, no link delay.
+Each cell is the payments' p99 in ms in three runs. The first two columns were run alternately for 12 s, the third alone for 15 s.
+
+| beside | first release | precomputation, second queue and pacing | later, with the two fixes below and other changes to storage |
+|---|---|---|---|
+| nothing | | 4.2, 4.4, 3.7 | |
+| three `ZADD`s of 32,767 and their `ZREMRANGEBYSCORE` | 2,982, 3,555, 2,966 | 13.3, 8.2, 8.4 | 20.5, 10.1, 9.5 |
+| 2,000 `SCAN`s and a write | 13,238, 22,544, 17,302 | 5.0, 4.0, 4.8 | 5.2, 4.9, 4.8 |
+| 200 connections that pipeline `HSET`s of 60 fields | | 8.1, 7.8, 8.1 | 8.5, 8.6, 8.8 |
+| `SET` of 8 MiB | | 55, 59, 64 | 44, 62, 29 |
+| 13,000 `TRANSFER`s in one transaction | | 11.7, 6.3, 11.3 | 307, 206, 272 |
+
+The three mechanisms were not measured separately. Pacing has a price: 2 sorted set pipelines completed, against 7 to 9.
+
+## What went wrong, and what is left
+
+- The 8 MiB `SET` changed the primary in 3 of 3 runs, and the sorted set and burst rows in 1 of 3. Voters reported a shipment in progress
+  only every 50 ms, and frames were built under the replica's mutex (5 to 13 ms on a busy host). After both were fixed, the other rows changed no
+  primary, but the 8 MiB `SET` still did in every run. Its remaining cause is not known.
+- The guess that 1 MiB delays payments by 4 ms is too low when eight nodes share a disk: 8 MiB took about 100 ms. Pacing cannot hide that.
+  Only splitting a transaction over several frames can, which changes storage, backups and the change feed.
+- The last row became worse between the two measurements, with no change to the executor. A paced request's prefetched values go stale, so the
+  executor reads them again itself. The suspicion, not verified, is that those 13,000 records now come from the disk, since storage no longer keeps
+  written records in the page cache. Prefetching again in the background would fix that.
+- Pacing every delay above 3 ms slowed 1 MB `SET`s to 300 ms each. Delays below 7 ms are now exempt; the table predates that.
+
+# The executor at a change of primary
+
+A new primary waited until storage had applied every inherited frame, and then prefetched for all held requests. It now loads those frames
+into its overlay, and voters prefetch for the writes that they hold. `BenchmarkTakeover`, with an in-memory log and engine, takes 0.50, 0.57 and
+0.71 ms from the promotion to the first frame, with 200 payments inherited and 800 held.
+
+A deposed primary answered `UNCERTAIN` at once, which stock clients show to the application. With frequent elections that is too often, so it
+waits up to 100 ms for the committed history, which says exactly which frames were kept.
