@@ -3,14 +3,14 @@
 #
 #   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4]
 #   fleet.sh --hosts LIST --dir DIRECTORY [--binary cascade] [--group-shards 4] --host HOST --subnet PREFIX
-#            --start TIME [--seed 1] [--rate 40000] [--duration 90s] [-- flags of cascade bench]
+#            --start TIME [--seed 4] [--rate 40000] [--duration 60s] [-- flags of cascade bench]
 #
 # The first form prepares DIRECTORY. Copy it to every machine, and run the
 # second form there as root. LIST is comma-separated: three controllers, then groups of seven
 # machines. A group serves --group-shards shards: it has a load generator, five machines with a
 # voter of each shard, and one in region east with a relay and a reader of each.
 source "$(dirname "$0")/common.sh"
-hosts=required dir=required binary=cascade group_shards=4 host='' subnet='' start='' seed=1 rate=40000 duration=90s
+hosts=required dir=required binary=cascade group_shards=4 host='' subnet='' start='' seed=4 rate=40000 duration=60s
 parse_options "$@"
 IFS=, read -ra machines <<<"$hosts"
 controllers=("${machines[@]:0:3}") machines=("${machines[@]:3}") group_size=7
@@ -55,13 +55,19 @@ prepare_directory() {
 
 run_bench() { exec "$binary" bench "$@" --dir "$dir" --seed "$seed" --start "$start" --duration "$duration"; }
 
-# The lost zone is that of shard 0's primary. Each generator lists its shards' failovers as unplanned.
+# generate_load SHARDS reports the failovers of those shards as unplanned.
+generate_load() {
+	local shard
+	wait_until "$binary" bootstrap --dir "$dir" --id fleet
+	for shard in ${1//,/ }; do wait_until "$binary" verify "$shard" --dir "$dir"; done
+	run_bench steady --shards "$1" --rate "$rate" "${extra_arguments[@]}"
+}
+
+# The lost zone is that of shard 0's primary.
 run_machine() {
 	local index
 	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
-		[[ ${machines[index]} == "$host" ]] || continue
-		wait_until "$binary" bootstrap --dir "$dir" --id fleet
-		run_bench steady --shards "$(list_shards "$index")" --rate "$rate" "${extra_arguments[@]}"
+		[[ ${machines[index]} != "$host" ]] || generate_load "$(list_shards "$index")"
 	done
 	run_bench churn --host "$host" --subnet "$subnet" --shards 0 --switchovers 0 --faults 1 --fault-kinds zone-loss
 }

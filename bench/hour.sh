@@ -2,14 +2,14 @@
 # Runs a long scenario of cascade bench without faults, on five voters with a machine each:
 #
 #   hour.sh --hosts LIST --dir DIRECTORY [--binary cascade] [-- KEY=VALUE...]
-#   hour.sh --hosts LIST --dir DIRECTORY [--binary cascade] --host HOST [--memory-limit max] -- SCENARIO [flags]
+#   hour.sh --hosts LIST --dir DIRECTORY [--binary cascade] --host HOST [--memory-mib N] -- SCENARIO [flags]
 #
 # The first form prepares DIRECTORY with the given settings. Copy it to every machine, and run the
 # second form there as root. LIST is comma-separated: the load generator, which also runs the
 # controller, five voters, and optionally a machine that follows the shard with a backup.
-# --memory-limit, such as 2G, bounds each voter's memory including its page cache.
+# --memory-mib bounds each voter's memory including its page cache, until /mnt/cascade-balloon is unmounted.
 source "$(dirname "$0")/common.sh"
-hosts=required dir=required binary=cascade host='' memory_limit=max
+hosts=required dir=required binary=cascade host='' memory_mib=''
 parse_options "$@"
 IFS=, read -ra machines <<<"$hosts"
 ((${#machines[@]} == 6 || ${#machines[@]} == 7)) || fail "--hosts has ${#machines[@]} machines, expected 6 or 7"
@@ -28,22 +28,29 @@ generate_load() {
 	pids+=($!)
 	trap 'kill "${pids[@]}"' EXIT
 	wait_until "$binary" bootstrap --dir "$dir"
+	wait_until "$binary" verify --dir "$dir"
 	"$binary" bench --dir "$dir" "${extra_arguments[@]}"
 }
 
+# occupy_memory fills a tmpfs until only $memory_mib is available.
+occupy_memory() {
+	local balloon=/mnt/cascade-balloon excess_mib part
+	mountpoint -q $balloon || mount --mkdir -t tmpfs -o size=100%,huge=always tmpfs $balloon
+	excess_mib=$(($(free -m | awk '/^Mem/ {print $NF}') - memory_mib))
+	for ((part = 0; part < excess_mib / 32; part++)); do mktemp -p $balloon; done | xargs -r -P 8 -n 1 fallocate --length 32M
+}
+
 run_voter() {
-	local cgroup=/sys/fs/cgroup/cascade-bench index=1
+	local index=1
 	while [[ ${machines[index]} != "$host" ]]; do ((index++)); done
-	mkdir -p "$cgroup"
-	echo "$memory_limit" >"$cgroup/memory.max"
-	echo $$ >"$cgroup/cgroup.procs"
+	[[ -z $memory_mib ]] || occupy_memory
 	exec "$binary" node --config "$dir/cluster.yaml" --id "s0-voter$index"
 }
 
-# An hour's log is 85 GB, so this frees the blocks of stored objects. The backup cannot be restored.
+# An hour's log is over 50 GB, so this frees the blocks of stored objects. The backup cannot be restored.
 run_backup() {
 	wait_until "$binary" verify --dir "$dir"
-	"$binary" backup --dir "$dir" --to "$dir/backup" --follow --snapshot-interval 20m &
+	"$binary" backup --dir "$dir" --to "$dir/backup" --follow --snapshot-interval 25m &
 	pids+=($!)
 	trap 'kill "${pids[@]}"' EXIT
 	while sleep 30; do
