@@ -32,6 +32,7 @@ func openValkey(addresses []string) (database, error) {
 		// WAITAOF blocks its connection, so each call takes one from a pool.
 		node, err := valkey.NewClient(valkey.ClientOption{
 			InitAddress: []string{address}, ForceSingleClient: true, DisableAutoPipelining: true, DisableCache: true, DisableRetry: true,
+			BlockingPoolSize: 10_000, ReadBufferEachConn: 32 << 10, WriteBufferEachConn: 64 << 10,
 		})
 		if node == nil { // A node that is still starting only yields an error.
 			return nil, err

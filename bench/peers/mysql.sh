@@ -31,7 +31,7 @@ else
 fi
 
 exec "${mysqld[@]}" "${role[@]}" --init-file="$data/init.sql" --port="$port" --bind-address="$listen" \
-	--socket="$data/socket" --mysqlx=OFF --skip-name-resolve --max-connections=1100 --performance-schema=OFF \
+	--socket="$data/socket" --mysqlx=OFF --skip-name-resolve --max-connections=4100 --performance-schema=OFF \
 	--server-id=$((index + 1)) --gtid-mode=ON --enforce-gtid-consistency=ON --binlog-row-image=MINIMAL \
 	--sync-binlog=1 --innodb-flush-log-at-trx-commit=1 --innodb-buffer-pool-size="${memory_mib}M" \
 	--transaction-isolation=READ-COMMITTED --innodb-deadlock-detect=OFF

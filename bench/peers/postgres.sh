@@ -41,6 +41,6 @@ for ((segment = 1; segment <= wal_mib / 16; segment++)); do
 done
 
 exec "${unprivileged[@]}" "$bin/postgres" -D "$data" -p "$port" -h "$listen" -k "" \
-	-c max_connections=600 -c max_wal_senders=16 -c shared_buffers="${memory_mib}MB" -c wal_buffers=64MB \
+	-c max_connections=4100 -c max_wal_senders=16 -c shared_buffers="${memory_mib}MB" -c wal_buffers=64MB \
 	-c fsync=on -c synchronous_commit=on -c 'synchronous_standby_names=ANY 2 (standby1, standby2, standby3, standby4)' \
 	-c checkpoint_timeout=30min -c max_wal_size=64GB -c min_wal_size="${wal_mib}MB" -c wal_keep_size=1GB -c jit=off
