@@ -41,8 +41,8 @@ The three mechanisms were not measured separately. Pacing has a price: 2 sorted 
 - The guess that 1 MiB delays payments by 4 ms is too low when eight nodes share a disk: 8 MiB took about 100 ms. Pacing cannot hide that.
   Only splitting a transaction over several frames can, which changes storage, backups and the change feed.
 - The last row became worse between the two measurements, with no change to the executor. A paced request's prefetched values go stale, so the
-  executor reads them again itself. The suspicion, not verified, is that those 13,000 records now come from the disk, since storage no longer keeps
-  written records in the page cache. Prefetching again in the background would fix that.
+  executor reads them again itself. Those 13,000 records probably come from the disk now that storage keeps written records out of
+  the page cache. Such a request now prefetches again in the background. In one run each on a busy host, that took the p99 from 1,073 to 30 ms.
 - Pacing every delay above 3 ms slowed 1 MB `SET`s to 300 ms each. Delays below 7 ms are now exempt; the table predates that.
 
 # The executor at a change of primary

@@ -51,8 +51,11 @@ type RecordingTransaction interface {
 	Pending() []byte
 }
 
-// NewPrecomputation returns nil if no command of the prepared call can be precomputed.
+// NewPrecomputation takes a prepared call. It returns nil for WATCH, which reads no data.
 func NewPrecomputation(call *Call) *Precomputation {
+	if call.spec == watchSpec {
+		return nil
+	}
 	commands := call.queued
 	if call.spec != execSpec {
 		commands = []*Call{call}
@@ -60,16 +63,13 @@ func NewPrecomputation(call *Call) *Precomputation {
 	p := &Precomputation{call: call, isWrite: call.IsWrite(), commands: map[*Call]struct{}{}, keys: map[string]struct{}{}}
 	isLinked := findLinkedToPayments(commands)
 	for _, command := range commands {
-		if isLinked[command] || command.spec == watchSpec {
+		if isLinked[command] {
 			continue
 		}
 		p.commands[command] = struct{}{}
 		for _, key := range command.keys {
 			p.keys[string(key)] = struct{}{}
 		}
-	}
-	if len(p.commands) == 0 {
-		return nil
 	}
 	return p
 }

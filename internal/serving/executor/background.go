@@ -24,6 +24,9 @@ type backgroundRequest struct {
 	group     *Group
 	lastWrite gtid.Sequence
 
+	// start is the last sequence before the keys were locked.
+	start gtid.Sequence
+
 	cancel context.CancelFunc
 	// result receives the error of the precomputation, and err keeps it.
 	result chan error
@@ -53,6 +56,14 @@ func (b *backgroundRequest) conflictsWith(group *Group) bool {
 	return group.hasConflict
 }
 
+// limitFloor lowers floor, a bound on the overlay's, so that the request's prefetched values stay valid.
+func (b *backgroundRequest) limitFloor(floor gtid.Sequence) gtid.Sequence {
+	if b.group != nil && b.group.hasPayment {
+		return min(floor, b.start)
+	}
+	return floor
+}
+
 // stop waits for the goroutine to end, and unlocks the keys.
 func (b *backgroundRequest) stop() {
 	if b.isActive() {
@@ -68,7 +79,7 @@ func (p *pipeline) startBackground(group *Group) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result, last := make(chan error, 1), p.last
 	p.background = backgroundRequest{
-		precomputation: group.precomputation, generation: p.background.generation + 1, group: group, cancel: cancel, result: result,
+		precomputation: group.precomputation, generation: p.background.generation + 1, group: group, start: last, cancel: cancel, result: result,
 	}
 	provisional := newTransaction(nil)
 	provisional.id, provisional.now, provisional.formatVersion = gtid.GTID{Epoch: p.epoch, Sequence: last + 1}, p.now, p.progress.FormatVersion
@@ -78,6 +89,9 @@ func (p *pipeline) startBackground(group *Group) {
 		if !p.WaitUntilApplied(ctx, last) {
 			result <- ctx.Err()
 			return
+		}
+		if group.hasPayment {
+			p.refreshPrefetched(group) // The executor's goroutine runs the payments, and must not read the disk.
 		}
 		result <- p.engine.View(func(snapshot storage.Reader) error {
 			provisional.beginOnSnapshot(&guardedReader{snapshot, ctx.Err})

@@ -13,7 +13,7 @@ func (p *pipeline) executeQueued() bool {
 	if p.overlay == nil || len(p.queue) == 0 {
 		return false
 	}
-	p.overlay.trim(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt))
+	p.overlay.trim(p.background.limitFloor(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt)))
 	for requestCount := 0; p.overlay != nil && len(p.queue) > 0; {
 		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
 			return true

@@ -193,6 +193,13 @@ func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 	helpers.Wait()
 }
 
+// refreshPrefetched prefetches again for a group of one request, whose values may predate the overlay's floor.
+func (e *Executor) refreshPrefetched(group *Group) {
+	group.prefetchedAt = e.engine.AppliedSequence()
+	group.clearPrefetched()
+	_ = e.prefetch(group, &group.requests[0], group.requestSize) // Without memory, the executor reads the engine itself.
+}
+
 // prefetchedReader is the engine, with one request's prefetched values in front of it.
 type prefetchedReader struct {
 	storage.Reader
