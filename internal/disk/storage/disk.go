@@ -21,7 +21,7 @@ type diskState struct {
 }
 
 // newDiskState pairs contents with Pebble's current elements. The caller holds
-// e.commitMutex.
+// e.commitLock.
 func (e *Engine) newDiskState(contents diskContents) *diskState {
 	var members []*resource
 	for _, live := range contents.runs {
@@ -67,8 +67,8 @@ func (e *Engine) useDisk(use func(*diskState) error) error {
 // changeDisk lets edit modify a copy of the current contents, commits the
 // result together with what edit has added to the batch, and shows it to readers.
 func (e *Engine) changeDisk(edit func(*diskContents, *pebble.Batch) error) error {
-	e.commitMutex.Lock()
-	defer e.commitMutex.Unlock()
+	e.commitLock <- struct{}{}
+	defer func() { <-e.commitLock }()
 	if err := context.Cause(e.ctx); err != nil {
 		return err // After a failed commit, Pebble may be ahead of the current state.
 	}

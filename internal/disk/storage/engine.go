@@ -48,7 +48,7 @@ type Engine struct {
 	unchangedExports sync.Map
 	scrubbedSize     atomic.Uint64
 
-	// Locks are taken in the order flushMutex or garbageMutex, commitMutex, mutex.
+	// Locks are taken in the order flushMutex or garbageMutex, commitLock, mutex.
 
 	// garbageMutex is held by a compaction, which adds to the garbage of record
 	// files, and by the packing of a file, which removes it.
@@ -56,8 +56,9 @@ type Engine struct {
 	// flushMutex is held during a flush, and guards records.
 	flushMutex sync.Mutex
 	records    recordWriter
-	// commitMutex serialises changes to the catalog.
-	commitMutex sync.Mutex
+	// commitLock serialises changes to the catalog. It is a channel because its
+	// holder may sleep, and a wait for a mutex would stop the clock of testing/synctest.
+	commitLock chan struct{}
 	// mutex serialises changes to current, and guards active. It is never held
 	// during I/O.
 	mutex sync.Mutex
@@ -68,7 +69,7 @@ type Engine struct {
 }
 
 func newEngine(options Options) *Engine {
-	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New()}
+	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New(), commitLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
 	e.changed.L = &e.mutex

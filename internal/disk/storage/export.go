@@ -35,8 +35,8 @@ func (e *Engine) export(directory string) (gtid.Checkpoint, error) {
 	}
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
-	e.commitMutex.Lock()
-	defer e.commitMutex.Unlock()
+	e.commitLock <- struct{}{}
+	defer func() { <-e.commitLock }()
 	if err := context.Cause(e.ctx); err != nil {
 		return gtid.Checkpoint{}, err
 	}
