@@ -113,7 +113,8 @@ measure_catch_up() {
 
 call_cascade dev --prepare --rule "$rule" --secure="$secure" \
 	--topology "$(dirname "$0")/topologies/$topology.yaml" --memory-budget "$memory_budget" --log-retention "$log_retention"
-sed -i "/payment_retention:/d; s/^settings:/&\n  payment_retention: $payment_retention/" "$data/cluster/cluster.yaml"
+[[ $payment_retention == 0s ]] ||
+	sed -i "/payment_retention:/d; s/^settings:/&\n  payment_retention: $payment_retention/" "$data/cluster/cluster.yaml"
 start_process dev "$replica_cores" "$binary" dev --dir "$data/cluster"
 wait_until grep -q '^ready' "$data/dev.log"
 primary=$(list_nodes role primary id) primary_pid=$(list_nodes role primary pid) voter=$(list_nodes role voter id | tail -1)
