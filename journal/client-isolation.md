@@ -38,6 +38,13 @@ spills into the global one, which a busy processor visits once in 61 switches.
 Replies are now written by at most three quarters of the processors, which yield between batches. The accept loop yields to
 each new connection, and TLS handshakes take turns too.
 
+Afterwards the primary stayed in all 12 unpipelined runs at saturation. It changed in 1 of 3 runs with TLS at over twice the capacity,
+during which the host withheld the processors for 5 s in all. It also changed in 3 of 9 pipelined runs. In the two of those that
+recorded it, the change was outside the measured load, so while accounts were loaded or replicas verified. The cause is not known.
+
+Allowing 64 MiB of pipelined payments in the executor in place of 16 lowered the closed loop's p99 from 63-68 to 45-48 ms, and its rate from
+494,000-521,000 to 466,000-494,000 a second. The lower bound stays, because a single payment queues behind those bytes.
+
 ## Known limits
 
 - A burst of payments delays other payments. That is overload.

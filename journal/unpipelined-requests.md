@@ -49,6 +49,9 @@ Thousands of payments a second. A dash is a run that lost its primary, which tha
 | and no shared memory counter for a lone payment | 238, 252, 252 | 1 to 3% | yes |
 | and waiting for the poller in place of the empty `read` | 230, 244, 252 | none | no |
 
+With `cascade bench capacity --connections 4000 --batch-size 1 --pipeline-depth 1`, which checks the payments, the final code sustains
+174,000 to 182,000 a second for 20 s. That is within the first release's range.
+
 Three guesses were wrong. The executor looked like the limit at 4.4 µs, but relieving it moved little, because all 8 cores were
 busy. The empty `read` costs nothing measurable, since it follows a full one on the same socket. And overlapping cache misses, which
 gained 44% for pipelines, only added a pass.
