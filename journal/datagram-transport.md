@@ -55,6 +55,9 @@ Two bulk streams still converge slowly: 1 to 4.5 between the 10th and 30th secon
 Batching with UDP segmentation offload took the sender from 0.22 to 0.18 core and bulk from 39.6 to 44.9 MB/s, in one run each.
 A TUN device splits the batches in software, so that understates a real device's gain.
 
+On separate machines a reader below a single relay missed the 20 ms target, with a p99 of 39 and 62 ms. Commits stalled for up to
+65 ms in that same minute, so the parents probably did too. With two relays, and with batching, it was 15 ms. The two changes were not measured apart.
+
 ## Readers that crossed the link
 
 The planner took a relay that was 5 s behind for a sick one, and moved its readers under voters, over the same full link. The
