@@ -1,6 +1,9 @@
 package command
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -25,28 +28,44 @@ func runExec(e *execution, exec *Call) error {
 		}
 		// The reply decides, because IDEMPOTENT may have replayed a stored error.
 		if reply := e.reply.Buffer[offset:]; isAtomic && call.HasPayment() && reply[0] == '-' {
-			return e.abortTransaction(index, call, strings.TrimSpace(string(reply[1:])))
+			return e.abortTransaction(exec.queued, index, replyError(bytes.TrimSpace(reply[1:])))
 		}
 	}
 	return nil
 }
 
 // abortTransaction discards the transaction whose TRANSFER at index has failed
-// with message, stores only a decline, and returns the error of EXEC.
-func (e *execution) abortTransaction(index int, transfer *Call, message string) error {
+// with failure, stores only a decline, and returns the error of EXEC.
+func (e *execution) abortTransaction(queued []*Call, index int, failure replyError) error {
 	e.rollBack()
-	code, text, _ := strings.Cut(message, " ")
-	abort := errorcode.Abort{Index: index, Code: errorcode.Code(code)}
-	if abort.Code == errorcode.Insufficient {
-		key := transfer.operands[paymentKeyIndex]
-		_, found, err := e.reader.Get(key, e.readBuffer[:0])
-		if err != nil {
+	if errorcode.Parse(string(failure)) != errorcode.Insufficient {
+		return formatAbort(index, failure)
+	}
+	key := queued[index].operands[paymentKeyIndex]
+	if _, found, err := e.reader.Get(key, e.readBuffer[:0]); found || err != nil {
+		return cmp.Or(err, formatAbort(index, failure))
+	}
+	// A later leg's stored decline or digest takes precedence. Otherwise the retry of a
+	// declined transaction would store another decline whenever a balance had fallen.
+	for offset, call := range queued[index:] {
+		if !call.HasPayment() {
+			continue
+		}
+		_, _, err := e.findPayment(call)
+		switch stored, isReply := errors.AsType[replyError](err); {
+		case stored == errInsufficient || stored == errPaymentExpired:
+			return formatAbort(index+offset, stored)
+		case err != nil && !isReply:
 			return err
 		}
-		if !found {
-			e.putPayment(key, paymentInsufficient, transfer.transfer.terms)
-		}
 	}
+	e.putPayment(key, paymentInsufficient, queued[index].transfer.terms)
+	return formatAbort(index, failure)
+}
+
+func formatAbort(index int, failure replyError) error {
+	code, text, _ := strings.Cut(string(failure), " ")
+	abort := errorcode.Abort{Index: index, Code: errorcode.Code(code)}
 	return replyError(abort.FormatMessage("Transaction discarded because a TRANSFER failed: " + text))
 }
 

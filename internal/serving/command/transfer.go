@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -83,15 +84,13 @@ func runTransfer(e *execution, call *Call) error {
 	if call.transfer.hasMinBalance && !e.usesFormatVersion2() {
 		return errMinBalanceInactive
 	}
-	existing, err := e.getValue(paymentKey)
-	if errors.Is(err, errExpiredKey) {
-		return errPaymentExpired
-	}
+	original, isDuplicate, err := e.findPayment(call)
 	if err != nil {
 		return err
 	}
-	if existing.kind != kindAbsent {
-		return e.replayPayment(existing, call.transfer.terms)
+	if isDuplicate {
+		e.writePaymentReply("duplicate", original)
+		return nil
 	}
 	fromBalance, err := e.getBalance(fromKey, errUnknownFrom)
 	if err != nil {
@@ -112,30 +111,38 @@ func runTransfer(e *execution, call *Call) error {
 	e.putPayment(paymentKey, paymentOK, call.transfer.terms)
 	e.putInteger(fromKey, fromBalance-amount)
 	e.putInteger(toKey, toBalance+amount)
-	e.reply.WriteArray(2)
-	e.reply.WriteBulkString("ok")
-	e.writeToken(e.gtid)
+	e.writePaymentReply("ok", e.gtid)
 	return nil
 }
 
-// replayPayment answers a TRANSFER whose payment_key already exists.
-func (e *execution) replayPayment(existing storedValue, terms []byte) error {
-	if existing.kind != kindPayment {
-		return errWrongType
+func (e *execution) writePaymentReply(status string, id gtid.GTID) {
+	e.reply.WriteArray(2)
+	e.reply.WriteBulkString(status)
+	e.writeToken(id)
+}
+
+// findPayment returns the GTID at which the TRANSFER of call has succeeded
+// before. Any other earlier use of its payment_key is a replyError.
+func (e *execution) findPayment(call *Call) (original gtid.GTID, found bool, err error) {
+	existing, err := e.getValue(call.operands[paymentKeyIndex])
+	switch {
+	case errors.Is(err, errExpiredKey):
+		return original, false, errPaymentExpired
+	case err != nil || existing.kind == kindAbsent:
+		return original, false, err
+	case existing.kind != kindPayment:
+		return original, false, errWrongType
 	}
 	record, err := decodePaymentRecord(existing)
 	switch {
 	case err != nil:
-		return err
-	case !bytes.Equal(record.terms, terms):
-		return errPaymentConflict
+		return original, false, err
+	case !bytes.Equal(record.terms, call.transfer.terms):
+		return original, false, errPaymentConflict
 	case record.status == paymentInsufficient:
-		return errInsufficient
+		return original, false, errInsufficient
 	}
-	e.reply.WriteArray(2)
-	e.reply.WriteBulkString("duplicate")
-	e.writeToken(record.gtid)
-	return nil
+	return record.gtid, true, nil
 }
 
 func (e *execution) getBalance(key []byte, errUnknownAccount error) (int64, error) {
