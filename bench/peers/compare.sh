@@ -14,7 +14,7 @@ scripts=$(dirname "$0")
 measure_capacity() {
 	local arguments=(--data "$data/$1-$2" "${extra_arguments[@]}" -- --connections "${2%x*}" --batch-size "${2#*x}" --duration "$duration")
 	if [[ $1 == cascade ]]; then
-		"$scripts/../cascade.sh" --binary "${binary:-$prefix/bin/cascade}" --experiment capacity "${arguments[@]}" --pipeline-depth 1
+		"$scripts/../cascade.sh" --binary "${binary:-$prefix/bin/cascade}" --experiment capacity "${arguments[@]}" --pipeline-depth 1 --check-interval 20
 	else
 		"$scripts/run.sh" --prefix "$prefix" --system "$1" --scenario capacity "${arguments[@]}"
 	fi
