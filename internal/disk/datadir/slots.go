@@ -13,7 +13,7 @@ import (
 
 const (
 	slotsName = "state.slots"
-	slotSize  = 32 << 10
+	slotSize  = 64 << 10
 	slotCount = 4
 	// blockSize is the unit in which a disk tears or loses data.
 	blockSize = 4 << 10

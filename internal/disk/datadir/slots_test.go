@@ -3,12 +3,15 @@ package datadir
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/cascade/internal/base/fsutil/crashtest"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -99,4 +102,21 @@ func BenchmarkSaveState(b *testing.B) {
 			_ = directory.Close()
 		})
 	}
+}
+
+func TestLargestStateFitsInSlot(t *testing.T) {
+	const voterCount, restartCount = 9, 100
+	name, last := strings.Repeat("n", 128), gtid.GTID{Epoch: 9 << 40, Sequence: 1 << 40}
+	var election shard.ElectionState
+	for index := range restartCount {
+		incarnation := fmt.Sprintf("%016x", index)
+		election.Predecessors = append(election.Predecessors, shard.Predecessor{Incarnation: incarnation, EndEpoch: last.Epoch, PromisedEpoch: last.Epoch, Last: last})
+		election.Origin.Configuration.AckSet = slices.Repeat([]durability.Member{{ID: name, Incarnation: incarnation, Zone: name, Region: name}}, voterCount)
+		for nodeIndex := range 20 {
+			election.Marks = election.Marks.Merge(shard.Marks{{Node: fmt.Sprintf("%0128d", nodeIndex), Incarnation: incarnation, Reached: last, Committed: last}})
+		}
+	}
+	state := newPromise(last.Epoch, shard.FormatVersion2)
+	state.Election = &election
+	requireNoError(t, openDirectory(t, newOptions(vfs.NewMem())).SaveState(state))
 }
