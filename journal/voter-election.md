@@ -24,7 +24,7 @@ header's configuration toward a segment's size, fixed them without touching the 
 
 | design | built | why |
 |---|---|---|
-| Marks are kept for each incarnation answered for, and entries are rewritten at each start. | Marks are kept for each process, and a predecessor never changes. | No durable "inherited" flag is needed. A mark of an unknown process is compared with every predecessor. |
+| Marks are kept for each incarnation answered for, and entries are rewritten at each start. | Marks are kept for each process, and entries are rewritten as designed. | A mark of an unknown process is compared with every predecessor that ended before it. Fixed entries were tried first; see the review below. |
 | Witnesses keep all marks. | Eight for each node. The lowest of a full list stands for those dropped. | Restarts would otherwise grow the state without bound. |
 | A mark is an epoch and an acknowledgement. | It also has the last committed acknowledgement. | A state file that is newer than its log passed otherwise, which the old watermarks caught. |
 | A voter may also inherit from unrestarted members that satisfy E7. | Dropped. | Those members can elect without it, and then add it. |
@@ -55,6 +55,27 @@ With the same faults, about 9% of the seeds now end without a quorum because of 
 
 Of the first 31 mutants of the new rules, random seeds and the first scenarios missed four: winning without previous quorums, keeping only the newest previous set, a truncation that
 keeps its configuration, and a lone voter's handover. The first two need a change that reaches only a minority, and then a second one. Each now has a scenario or an invariant.
+
+## What a review found
+
+Random seeds had reached none of the first seven. Each was found by reading, and then reproduced.
+
+| fault | fix |
+|---|---|
+| A voter more than 32 epochs behind truncated to its last applied frame, and so lost a committed configuration frame. With two removed members it won by the old configuration: two primaries, and lost writes. | That discard costs the incarnation. |
+| With fixed entries, the lowest of eight marks disproved the member itself. Eight restarts during elections left intact voters without a quorum for good. | Entries are rewritten, as in the design. |
+| Once the log named 16 predecessors, each new one was dropped at once, although another log named it. | The bound counts only unnamed ones, and is 64. |
+| Under `cross_zone` with three of five dead, a switchover deposed a working primary that nobody could replace. | It is refused. |
+| An old disk that inherited from outdated marks in the store won an election with a returning voter that knew better, since queries were 2 s apart. | Election messages wait for their sender's answer. |
+| Restarted voters ignored a store of a later generation, and elected. | It refuses them. |
+| With IDs of 128 bytes, full marks made the state 44 KB, above its slot of 32 KiB. | Slots have 64 KiB. |
+| An empty disk that joined in an election and restarted before it had caught up was disproved by the lost disk's mark. | A mark below a predecessor's last epoch is not its successor's. |
+
+The last appeared in 6 of 6,000 seeds once P4's condition stopped reading the nodes' own predecessors and calling the production tally.
+
+Still open: each epoch start that never commits, with restarts in between, adds a previous set and a predecessor. Some hundreds in a row would fill the state's slot,
+and a voter that receives none of 64 such frames forgets the first. Keeping the old incarnations in an epoch's first frame would bound both.
+A member that restarts eight times, and each time acknowledges new frames without having inherited or been added, still loses its predecessors.
 
 ## Wrong guesses
 

@@ -38,6 +38,8 @@ type ElectionState struct {
 	Origin Origin `json:"origin"`
 	// Predecessors lists the earlier processes on this disk, oldest first (E10).
 	Predecessors []Predecessor `json:"predecessors,omitempty"`
+	// HasInherited is true once the latest process answers for Predecessors (E12).
+	HasInherited bool `json:"has_inherited,omitempty"`
 	// Marks is what the node has witnessed of all voters (E11).
 	Marks Marks `json:"marks,omitempty"`
 }
@@ -52,9 +54,12 @@ func (s *ElectionState) ListPredecessors() (incarnations []string) {
 	return incarnations
 }
 
-// Predecessor is an earlier incarnation, and the disk as its successor found it.
+// Predecessor is an earlier incarnation on the same disk.
 type Predecessor struct {
-	Incarnation   string     `json:"incarnation"`
+	Incarnation string `json:"incarnation"`
+	// EndEpoch is its last promise. A process whose mark is below that has never answered for it.
+	EndEpoch gtid.Epoch `json:"end_epoch"`
+	// PromisedEpoch and Last are what the last process that answered for it left on the disk.
 	PromisedEpoch gtid.Epoch `json:"promised_epoch"`
 	Last          gtid.GTID  `json:"last"`
 }

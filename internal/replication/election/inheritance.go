@@ -15,19 +15,30 @@ const (
 	shortWitnessWait = 200 * time.Millisecond
 	// storeWait is how long it waits for the store alone.
 	storeWait = 2 * time.Second
-	// maxPredecessorCount bounds the predecessors that the log's membership does not name.
-	maxPredecessorCount = 16
+	// maxUnnamedCount bounds the predecessors that this log's membership does not name. Another log's may.
+	maxUnnamedCount = 64
 )
 
-// AddPredecessor appends latest to predecessors (E10). After many starts it
-// drops the oldest that is not among members.
-func AddPredecessor(predecessors []shard.Predecessor, latest shard.Predecessor, members []durability.Member) []shard.Predecessor {
-	predecessors = append(slices.Clone(predecessors), latest)
-	index := slices.IndexFunc(predecessors, func(p shard.Predecessor) bool {
-		return !slices.ContainsFunc(members, func(member durability.Member) bool { return member.Incarnation == p.Incarnation })
-	})
-	if len(predecessors) > maxPredecessorCount && index >= 0 {
-		return slices.Delete(predecessors, index, index+1)
+// AddPredecessor returns the predecessors of state, followed by latest (E10).
+// After many starts it drops the oldest that is not among members.
+//
+// Those that latest inherited take its entry, so that its mark cannot disprove
+// them once a witness or this list has dropped the older ones.
+func AddPredecessor(state shard.ElectionState, latest shard.Predecessor, members []durability.Member) []shard.Predecessor {
+	predecessors := append(slices.Clone(state.Predecessors), latest)
+	if state.HasInherited {
+		for index := range predecessors {
+			predecessors[index].PromisedEpoch, predecessors[index].Last = latest.PromisedEpoch, latest.Last
+		}
+	}
+	var unnamedIndexes []int
+	for index, predecessor := range predecessors {
+		if !slices.ContainsFunc(members, func(member durability.Member) bool { return member.Incarnation == predecessor.Incarnation }) {
+			unnamedIndexes = append(unnamedIndexes, index)
+		}
+	}
+	if len(unnamedIndexes) > maxUnnamedCount {
+		return slices.Delete(predecessors, unnamedIndexes[0], unnamedIndexes[0]+1)
 	}
 	return predecessors
 }
@@ -42,11 +53,11 @@ func CountDisproved(self durability.Member, predecessors []shard.Predecessor, ma
 		}
 		markCount++
 		owner := slices.IndexFunc(predecessors, func(p shard.Predecessor) bool { return p.Incarnation == mark.Incarnation })
-		// A process that this disk does not know may have answered for any
-		// predecessor. So may those whose lower marks the witness has dropped.
+		// A process that this disk does not know may have answered for any predecessor
+		// that ended before it. So may those whose lower marks the witness has dropped.
 		isUnknown := owner < 0 && mark.Incarnation != self.Incarnation || markCount == shard.MaxMarksPerNode
 		for index, predecessor := range predecessors {
-			if (index == owner || isUnknown) && !predecessor.Covers(mark) {
+			if (index == owner || isUnknown && mark.Reached.Epoch >= predecessor.EndEpoch) && !predecessor.Covers(mark) {
 				count = max(count, index+1) // It may have answered for all before it.
 			}
 		}

@@ -57,12 +57,23 @@ func TestDroppedMarksCountAsUnknown(t *testing.T) {
 	}
 }
 
+func TestMarkOfReplacedDiskDisprovesNoLaterVoter(t *testing.T) {
+	lost := gtid.GTID{Epoch: 15, Sequence: 900}
+	marks := shard.Marks{{Node: "a", Incarnation: "lost", Reached: lost, Committed: lost}}
+	for endEpoch, expected := range map[gtid.Epoch]int{15: 1, 23: 0} {
+		predecessors := []shard.Predecessor{{Incarnation: "empty", EndEpoch: endEpoch, PromisedEpoch: 23}}
+		if actual := CountDisproved(newMember("a"), predecessors, marks); actual != expected {
+			t.Errorf("CountDisproved with end_epoch=%d = %d, expected %d", endEpoch, actual, expected)
+		}
+	}
+}
+
 func TestCrashLoopKeepsTheMember(t *testing.T) {
 	var predecessors []shard.Predecessor
 	for index := range 100 {
-		predecessors = AddPredecessor(predecessors, shard.Predecessor{Incarnation: fmt.Sprint(index)}, []durability.Member{newMember("a")})
+		predecessors = AddPredecessor(shard.ElectionState{Predecessors: predecessors}, shard.Predecessor{Incarnation: fmt.Sprint(index)}, []durability.Member{newMember("a")})
 	}
-	if len(predecessors) != maxPredecessorCount || predecessors[0].Incarnation != "1" || predecessors[maxPredecessorCount-1].Incarnation != "99" {
+	if len(predecessors) != maxUnnamedCount+1 || predecessors[0].Incarnation != "1" || predecessors[maxUnnamedCount].Incarnation != "99" {
 		t.Errorf("predecessors=%v, expected incarnation=1 and then the newest", predecessors)
 	}
 }

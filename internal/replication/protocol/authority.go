@@ -60,7 +60,7 @@ func (r *Replica) reconcileAuthority(from string, message Message) bool {
 		}
 	case r.elector != nil && origin.Epoch > r.getOrigin().Epoch:
 		// A reader may not say who the voters are. As a witness, it may refuse.
-		r.elector.witness.refusedBy = from
+		r.elector.witness.refusedBy = "node=" + from
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:

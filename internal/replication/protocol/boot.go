@@ -93,12 +93,12 @@ func (r *Replica) advanceBoot() {
 // state, it records the last process as a predecessor (E10).
 func (r *Replica) startIncarnation(stateLoss string) {
 	r.boot.phase = bootSaving
-	latest := shard.Predecessor{Incarnation: r.state.Incarnation, Last: r.log.Last().GTID}
-	latest.PromisedEpoch = max(r.state.PromisedEpoch, latest.Last.Epoch) // A frame may be synced before its promise.
-	r.state.Incarnation, r.state.PromisedEpoch, r.state.SnapshotFrom = r.generateID(), latest.PromisedEpoch, 0
+	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch) // A frame may be synced before its promise.
+	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.log.Last().GTID}
+	r.state.Incarnation, r.state.PromisedEpoch, r.state.SnapshotFrom = r.generateID(), epoch, 0
 	r.state.BootCounter++
 	r.startElector()
-	predecessors := election.AddPredecessor(r.state.Election.Predecessors, latest, r.elector.membership.ListMembers())
+	predecessors := election.AddPredecessor(*r.state.Election, latest, r.elector.membership.ListMembers())
 	if stateLoss != "" {
 		predecessors = nil
 		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)

@@ -37,7 +37,7 @@ type elector struct {
 func (r *Replica) startElector() {
 	e := &elector{Replica: r, timeout: election.Timeout{Base: r.options.ElectionTimeout}}
 	e.witness = witness{Replica: r, marks: &r.state.Election.Marks}
-	r.authority, r.elector = e, e
+	r.authority, r.elector, r.inherited = e, e, nil
 	r.state.FormatVersion = max(r.state.FormatVersion, shard.FormatVersion2)
 	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
 	e.loadMembership()
@@ -79,6 +79,8 @@ func (e *elector) advance() {
 
 func (e *elector) handleMessage(from string, message Message) {
 	switch c := e.campaign; {
+	case (message.Suspicion != nil || message.VoteRequest != nil || message.Vote != nil) && e.witness.isAwaiting(from):
+		e.witness.sendQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.Suspicion != nil:
 		if ballot, isValid := e.readBallot(from, message.Suspicion.Ballot); isValid {
 			e.preVote.record(ballot, message.Suspicion.IsRetracted, e.now)

@@ -104,7 +104,14 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	// With equal GTIDs the conflict is in the hashes, which no failover explains.
 	isHashConflict := refusal.History.Contains(s.start.GTID)
 	common, isKnown := findForkPoint(r.log.History(), refusal.History, r.commit, refusal.IsConfirmed)
-	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) || !refusal.IsConfirmed {
+	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) {
+		if r.elector != nil && common < r.log.History().MaxCommonPrefix(refusal.History) {
+			// Without its committed configuration frames, the node could vote in a quorum that they replaced.
+			r.startIncarnation(fmt.Sprintf("the fork point is unknown, so the discard after sequence=%d may include committed frames", common))
+		}
+		return
+	}
+	if !refusal.IsConfirmed {
 		return
 	}
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",

@@ -33,6 +33,9 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if err := r.checkSuccessor(target); err != nil {
 		return "", fmt.Errorf("%w: target=%s %w", ErrSwitchoverRefused, target, err)
 	}
+	if r.elector != nil && !r.elector.canBeReplaced() {
+		return "", fmt.Errorf("%w: an election is missing ack set members %v", ErrSwitchoverRefused, r.listMissingMembers(r.selectConfiguration(r.isReachable).AckSet))
+	}
 	r.authority.startSwitchover(target)
 	r.advance()
 	return target, nil

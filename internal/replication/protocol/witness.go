@@ -21,7 +21,7 @@ type witness struct {
 	marks     *shard.Marks
 	isUnsaved bool
 	inquiry   election.Inquiry
-	// refusedBy is a witness that knows a later generation, or "" (E13).
+	// refusedBy describes a witness that knows a later generation, or "" (E13).
 	refusedBy string
 	// isTrusted is true once the inquiry is complete.
 	isTrusted             bool
@@ -44,7 +44,8 @@ func (w *witness) observeMarks(marks shard.Marks) {
 
 func (w *witness) setPredecessors(predecessors []shard.Predecessor) {
 	state := *w.state.Election
-	state.Predecessors, w.state.Election = predecessors, &state
+	state.Predecessors, state.HasInherited = predecessors, w.isTrusted
+	w.state.Election = &state
 	if w.inherited = nil; w.isTrusted {
 		w.inherited = state.ListPredecessors()
 	}
@@ -62,6 +63,9 @@ func (w *witness) handleAnswer(from string, report MarkReport) {
 func (w *witness) handleStoreAnswer(view shard.BootView) {
 	w.observeMarks(view.Marks.Marks)
 	record, origin := view.Record, w.getOrigin()
+	if record.Epoch.Generation() > origin.Epoch.Generation() {
+		w.refusedBy = "the store"
+	}
 	if w.findStoreMismatch(record) == "" && origin.IsSame(record.Origin) && (record.StoreID == origin.StoreID || record.StoreID == view.Marks.StoreID) {
 		w.inquiry.RecordStoreAnswer()
 	}
@@ -89,16 +93,26 @@ func (w *witness) advanceInquiry(members []durability.Member) {
 	}
 	if w.query.isDue(w.now, min(resendInterval+(w.now-w.inquiry.StartedAt)/8, maxQueryInterval)) {
 		for _, id := range w.listUnanswered() {
-			w.send(id, Message{MarkQuery: &MarkQuery{Incarnation: w.state.Incarnation}})
+			w.sendQuery(id)
 		}
 	}
 	if !w.inquiry.HasStoreAnswered() && w.askStore.isDue(w.now, StoreTimeout) {
 		w.effects.ReadBoot()
 	}
 	if !w.isTrusted && w.refusedBy == "" && w.inquiry.IsComplete(w.now, w.plan.Peers, members) {
-		w.isTrusted, w.inherited = true, w.state.Election.ListPredecessors()
+		w.isTrusted = true
+		w.setPredecessors(w.state.Election.Predecessors)
 		w.report(shard.EventInherited, w.state.PromisedEpoch, "incarnations=%v unanswered=%v store_answered=%t", w.inherited, w.listUnanswered(), w.inquiry.HasStoreAnswered())
 	}
+}
+
+func (w *witness) sendQuery(id string) {
+	w.send(id, Message{MarkQuery: &MarkQuery{Incarnation: w.state.Incarnation}})
+}
+
+// isAwaiting reports whether this voter has inherited without the answer of node id.
+func (w *witness) isAwaiting(id string) bool {
+	return len(w.inherited) > 0 && !w.inquiry.HasAnswered(id)
 }
 
 func (w *witness) listUnanswered() (ids []string) {
@@ -116,7 +130,7 @@ func (w *witness) describeWait() string {
 		return ""
 	}
 	if w.refusedBy != "" {
-		return fmt.Sprintf("; node=%s knows of a forced failover that has replaced this voter", w.refusedBy)
+		return fmt.Sprintf("; %s knows of a forced failover that has replaced this voter", w.refusedBy)
 	}
 	return fmt.Sprintf("; this voter has restarted, and counts once the store or every member has checked its disk (no answer from %v)", w.listUnanswered())
 }

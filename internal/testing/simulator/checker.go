@@ -251,13 +251,16 @@ func (c *checker) checkReply(p *process, r request) {
 }
 
 func (c *checker) checkEvent(p *process, event shard.Event) {
-	if event.Kind == shard.EventBooted {
+	switch {
+	case event.Kind == shard.EventBooted:
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
 		c.checkConfiguration(p)
 		c.checkDurability()
-	}
-	c.checkInheritance(p, event)
-	if event.Kind == shard.EventErrant && !p.isErrant() {
+	case event.Kind == shard.EventInherited:
+		c.checkInheritance(p)
+	case event.Kind == shard.EventNewIncarnation:
+		c.checkLostIncarnation(p, event)
+	case event.Kind == shard.EventErrant && !p.isErrant():
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}
 }

@@ -173,5 +173,5 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 		s.waitUntil("both voters await a snapshot", func() bool { return s.statistics[string(shard.EventRebuild)] == 2 })
 		s.network.heal()
 		s.waitUntil("one of them leads", func() bool { return s.getPrimary() != s.primary })
-	}, useThreeVoters, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
+	}, useThreeVoters, useOnlyVoters)
 }

@@ -35,15 +35,17 @@ func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Dur
 			return
 		}
 		if destroy(n, duration) {
-			n.destroyedIncarnation = n.incarnation
+			n.destroyIncarnation()
 		}
 	}
 }
 
+func (n *node) destroyIncarnation() { n.destroyedIncarnation, n.hasLostData = n.incarnation, true }
+
 func (n *node) replaceDisk(root *inode, duration time.Duration) {
 	n.losePower(duration)
 	n.disk.replaceContents(root)
-	n.destroyedIncarnation = n.incarnation
+	n.destroyIncarnation()
 }
 
 func (n *node) emptyDisk(duration time.Duration) bool {

@@ -8,14 +8,22 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/election"
 )
 
 // rollback is a disk that went back to the time of incarnation.
 type rollback struct {
 	incarnation string
-	// isKnownToStore is true if the store's marks proved the loss at that moment.
-	isKnownToStore bool
+	// promisedEpoch and last describe that disk.
+	promisedEpoch gtid.Epoch
+	last          gtid.GTID
+}
+
+// isProvenBy restates E12 for the disk of node id, so that the checker does not trust package election.
+func (r rollback) isProvenBy(id string, marks shard.Marks) bool {
+	return slices.ContainsFunc(marks, func(mark shard.Mark) bool {
+		return mark.Node == id && mark.Incarnation == r.incarnation &&
+			(mark.Reached.Epoch > max(r.promisedEpoch, r.last.Epoch) || mark.Committed.Compare(r.last) > 0)
+	})
 }
 
 // unwitnessedRollback ends a run that has left the fault model: no witness that
@@ -25,42 +33,48 @@ type unwitnessedRollback struct{}
 // rollBack restores the node's image. It mostly waits until the store can prove
 // the loss, so that few runs leave the fault model.
 func (n *node) rollBack(duration time.Duration) bool {
-	state, last := n.image.state, n.image.history.Last()
-	isKnownToStore := slices.ContainsFunc(n.store.marks.Marks, func(mark shard.Mark) bool {
-		return mark.Node == n.id && mark.Incarnation == state.Incarnation &&
-			(mark.Reached.Epoch > max(state.PromisedEpoch, last.Epoch) || mark.Committed.Compare(last) > 0)
-	})
-	if !isKnownToStore && !n.drawChance(0.2) {
+	r := rollback{n.image.state.Incarnation, n.image.state.PromisedEpoch, n.image.history.Last()}
+	if !r.isProvenBy(n.id, n.store.marks.Marks) && !n.drawChance(0.2) {
 		return false
 	}
-	n.rollbacks, n.hasOldDisk = append(n.rollbacks, rollback{state.Incarnation, isKnownToStore}), true
+	n.rollbacks, n.hasOldDisk = append(n.rollbacks, r), true
 	n.replaceDisk(n.image.root, duration)
 	return true
 }
 
-// checkInheritance checks that old disks are refused, and intact ones are not (E12).
-func (c *checker) checkInheritance(p *process, event shard.Event) {
-	switch {
-	case event.Kind == shard.EventInherited:
-		inherited := p.replica.GetStatus().Inherited
-		for _, r := range p.rollbacks {
-			if !slices.Contains(inherited, r.incarnation) {
-				continue
-			}
-			if r.isKnownToStore && strings.HasSuffix(event.Detail, "store_answered=true") {
-				c.failf("E12", "node=%s inherits incarnation=%s on a disk that the store knows to be old", p.id, r.incarnation)
-			}
-			panic(unwitnessedRollback{})
+// checkInheritance checks that an old disk is refused if a witness that answered knows of it (E12).
+func (c *checker) checkInheritance(p *process) {
+	inherited := p.replica.GetStatus().Inherited
+	isOld := false
+	for _, r := range p.rollbacks {
+		if !slices.Contains(inherited, r.incarnation) {
+			continue
 		}
-		for _, incarnation := range inherited {
-			c.logs[incarnationKey{p.id, incarnation}] = p.log
+		if isOld = true; r.isProvenBy(p.id, p.answeredMarks) {
+			c.failf("E12", "node=%s inherits incarnation=%s on a disk that a witness has shown to be old", p.id, r.incarnation)
 		}
-		c.checkDurability()
-	case event.Kind == shard.EventNewIncarnation && p.lastBooted == p:
+	}
+	if isOld {
+		panic(unwitnessedRollback{})
+	}
+	for _, incarnation := range inherited {
+		c.logs[incarnationKey{p.id, incarnation}] = p.log
+	}
+	c.checkDurability()
+}
+
+// checkLostIncarnation checks that a node with an origin erases its predecessors only for a cause (D2, E12).
+func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
+	if p.lastBooted == p {
 		c.statistics["refused_disk"]++
-		if p.destroyedIncarnation == "" && c.statistics[string(shard.EventRebuild)] == 0 {
-			c.failf("E12", "node=%s has an intact disk, but %s", p.id, event.Detail)
-		}
+	}
+	switch state := p.directory.State(); {
+	case state.Election == nil:
+	case p.wasRebuilt, p.hasDamagedLog && state.Incarnation == "",
+		len(c.epochs) > gtid.RecentEpochCount && strings.Contains(event.Detail, "fork point"):
+		p.destroyIncarnation()
+	case !p.hasLostData:
+		c.failf("E12", "node=%s has an intact disk, but %s", p.id, event.Detail)
 	}
 }
 
@@ -102,21 +116,34 @@ func (c *checker) checkReportedRecord(record shard.Record) {
 
 // canElectWithout reports whether the live nodes other than excluded would win
 // an election, once they have inherited the incarnations that no fault destroyed.
+// It reads no node's predecessors, so that losing one by mistake fails P4.
 func (s *simulation) canElectWithout(origin shard.Origin, excluded []*node) bool {
-	var votes election.Tally
-	for _, n := range s.nodes {
-		if n.isDead || n.lastBooted == nil || slices.Contains(excluded, n) {
-			continue
-		}
-		destroyed := n.incarnations[:slices.Index(n.incarnations, n.destroyedIncarnation)+1]
-		vote := election.Ballot{Voter: election.Voter{Member: durability.Member{ID: n.id}}, Log: n.lastBooted.log.Checkpoint()}
-		vote.Inherited = slices.DeleteFunc(append(n.lastBooted.directory.State().Election.ListPredecessors(), n.incarnation),
-			func(incarnation string) bool { return slices.Contains(destroyed, incarnation) })
-		vote.Membership, _ = origin.GetMembership(vote.Log)
-		votes.Add(vote)
+	voters := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return n.isDead || n.lastBooted == nil || slices.Contains(excluded, n)
+	})
+	return slices.ContainsFunc(voters, func(source *node) bool {
+		log := source.lastBooted.log.Checkpoint()
+		membership, _ := origin.GetMembership(log)
+		return slices.ContainsFunc(membership.ListMembers(), source.canAnswerFor) && isElectionWon(membership, func(member durability.Member) bool {
+			n := s.findNode(member.ID)
+			return slices.Contains(voters, n) && n.canAnswerFor(member) && n.lastBooted.log.Last().Compare(log.History.Last()) <= 0
+		})
+	})
+}
+
+// canAnswerFor reports whether member is an incarnation of n that no fault has destroyed.
+func (n *node) canAnswerFor(member durability.Member) bool {
+	return slices.Index(n.incarnations, member.Incarnation) > slices.Index(n.incarnations, n.destroyedIncarnation)
+}
+
+// isElectionWon restates E7, so that a stricter election fails P4.
+func isElectionWon(membership durability.Membership, hasVoted func(durability.Member) bool) bool {
+	listAbsent := func(members []durability.Member) []durability.Member {
+		return slices.DeleteFunc(slices.Clone(members), hasVoted)
 	}
-	_, isWon := votes.FindWinningLog()
-	return isWon
+	lacksQuorum := func(electors durability.Electors) bool { return 2*len(listAbsent(electors)) >= len(electors) }
+	current := membership.Current
+	return !isRuleMet(current, listAbsent(current.AckSet)) && !lacksQuorum(current.ListElectors()) && !slices.ContainsFunc(membership.Previous, lacksQuorum)
 }
 
 // checkConfiguration checks that the last configuration frame of p's log is in force (E1).

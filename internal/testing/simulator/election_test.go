@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -203,7 +205,7 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 		s.primary.process.step(func() { s.primary.process.replica.HandlePlan(s.store.plan) })
 		s.runFor(5 * time.Second)
 		s.expectRecovery()
-	}, useVoterElection, func(c *config) { c.relayCount, c.readerCount = 0, 0 })
+	}, useVoterElection, useOnlyVoters)
 }
 
 func TestOneRestartedVoterDoesNotMigrateRunningShard(t *testing.T) {
@@ -216,4 +218,57 @@ func TestOneRestartedVoterDoesNotMigrateRunningShard(t *testing.T) {
 		s.expect(s.store.record.Origin == nil, "the store is still the authority (E13)")
 		s.expectRecovery()
 	}, useStoreElection)
+}
+
+// The frames that a voter drops without a known fork point may include the one
+// that replaced a configuration, in which it would then vote again.
+func TestTruncationAtUnknownForkPointRevivesNoOldQuorum(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivors := []*node{s.primary, s.findVoterInOtherZone(s.primary)}
+		stale := removeNodes(s.others, survivors...)
+		voter := stale[0]
+		voter.applyStalledUntil = s.now + forever
+		s.runFor(100 * time.Millisecond)
+		stale[1].die()
+		stale[2].die()
+		s.waitUntil("the dead voters are removed", func() bool { return len(s.store.record.AckSet) == 3 })
+		s.switchOverTo(voter)
+		s.separate(voter, survivors...)
+		s.extendLog(voter, 1)
+		s.runFor(10 * time.Millisecond)
+		voter.die()
+		s.expectWrites()
+		for range gtid.RecentEpochCount + 2 {
+			s.switchOverTo(removeNodes(survivors, s.getPrimary())[0])
+		}
+		s.network.heal()
+		s.interruptAtEvent(shard.EventDiscarded, voter.revive, func(*node) {
+			for _, n := range stale {
+				s.separate(n, survivors...)
+				n.revive()
+			}
+		})
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
+		s.expectRecovery()
+	}, useVoterElection, useOnlyVoters)
+}
+
+func (s *scenario) switchOverTo(target *node) {
+	s.waitUntil("node="+target.id+" leads", func() bool {
+		s.requestSwitchover(target.id)
+		return s.store.record.Primary == target.id
+	})
+}
+
+func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		target := s.findVoterInOtherZone(s.primary)
+		for _, voter := range removeNodes(s.others, target) {
+			voter.die()
+		}
+		s.runFor(time.Second)
+		s.requestSwitchover(target.id)
+		s.runFor(time.Second)
+		s.expectWriteWithin(time.Second)
+	}, useVoterElection, func(c *config) { c.rule = durability.CrossZone })
 }

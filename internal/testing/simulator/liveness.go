@@ -39,9 +39,13 @@ func (s *simulation) checkRecoveryWithDeadNodes() {
 // checkRecovery runs without faults until writes resume and every replica
 // follows the plan with the whole history.
 func (s *simulation) checkRecovery() {
-	if !s.checkWritesResume() || !s.checkConvergence() {
-		s.statistics["blocked_"+s.findBlocker()]++
+	if s.checkWritesResume() && s.checkConvergence() {
+		return
 	}
+	if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasLostData || n.hasForgedDisk }) {
+		s.failf("P4", "the shard is blocked %s, but no disk has lost anything%s", s.findBlocker(), s.describeShard())
+	}
+	s.statistics["blocked_"+s.findBlocker()]++
 }
 
 // checkWritesResume checks P4 from the time that its conditions hold, and
@@ -193,7 +197,8 @@ func (s *simulation) describeShard() string {
 			fmt.Fprintf(&text, "%s %s incarnation=%.4s promised_epoch=%d gtid_set=%s base=%d commit=%d parent=%s planned=%s %s",
 				status.Role, status.State, status.Durable.Incarnation, status.Durable.PromisedEpoch, status.History, status.LogBase,
 				status.Commit, status.Parent, s.store.plan.Peers[n.index].Parent, status.Detail)
-			fmt.Fprintf(&text, " inherited=%.4s members=%.6v", status.Inherited, status.Membership.ListMembers())
+			fmt.Fprintf(&text, " store_id=%s store_revision=%d inherited=%.4s members=%.6v",
+				status.Durable.StoreID, status.Durable.StoreRevision, status.Inherited, status.Membership.ListMembers())
 		}
 	}
 	return text.String()

@@ -102,6 +102,9 @@ func (n *node) deliverMessage(from string, message protocol.Message) {
 			if n.trace != nil {
 				n.tracef(n.id, "  from %s: %s", from, formatMessage(message))
 			}
+			if report := message.MarkReport; report != nil && p.lastBooted == p && report.Incarnation == p.incarnation {
+				p.answeredMarks = append(p.answeredMarks, report.Marks...)
+			}
 			p.replica.HandleMessage(from, message)
 		})
 	}

@@ -41,7 +41,9 @@ type node struct {
 	// rollbacks lists those of the disk since the shard has had an origin.
 	rollbacks []rollback
 	// These faults can stay hidden through a change of incarnation.
-	hasForgedDisk, hasDamagedLog bool
+	hasLostData, hasForgedDisk, hasDamagedLog bool
+	// wasRebuilt is true once a snapshot may have shortened the log (D2).
+	wasRebuilt bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// hasOldDisk is true from a rollback behind the watermark until the node has booted.

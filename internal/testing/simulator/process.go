@@ -46,6 +46,8 @@ type process struct {
 
 	// committedConfiguration is the payload of the configuration by which this process last committed.
 	committedConfiguration string
+	// answeredMarks holds every mark that the store or a MarkReport has shown this process.
+	answeredMarks shard.Marks
 	// lowestParentCommit is the lowest commit sequence in any shipment received.
 	lowestParentCommit gtid.Sequence
 }
@@ -243,7 +245,7 @@ func (p *process) Report(event shard.Event) {
 		p.incarnations, p.lastBooted = append(p.incarnations, p.incarnation), p
 	}
 	if event.Kind == shard.EventErrant {
-		p.destroyedIncarnation = p.incarnation // It answers no more fences (T4).
+		p.destroyIncarnation() // It answers no more fences (T4).
 	}
 	p.checker.checkEvent(p, event)
 	if p.observeEvent != nil {

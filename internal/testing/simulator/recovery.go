@@ -93,8 +93,10 @@ func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(pl
 		case request.NeedsRestart(p.directory.State()):
 			p.step(func() { p.stop(lifecycle.RestartWithStore(request.StoreID)) })
 		default:
-			p.step(func() { p.replica.AdoptStore(request.StoreID) })
-			p.watchStore()
+			p.step(func() {
+				p.replica.AdoptStore(request.StoreID)
+				p.watchStore()
+			})
 		}
 	}
 	s.schedule(time.Second, func() { s.adoptStore(request, planner.MissedRecovery) })
@@ -122,7 +124,7 @@ func (s *store) fenceNodes(beforeFence map[string]shard.Status) {
 // areDisksIntact reports whether no fault can have destroyed a needed copy of a write.
 func (s *simulation) areDisksIntact() bool {
 	return s.isRevocableWithout() && !slices.ContainsFunc(s.nodes, func(n *node) bool {
-		return n.incarnation == n.destroyedIncarnation || n.hasForgedDisk || n.hasDamagedLog
+		return n.incarnation != "" && n.incarnation == n.destroyedIncarnation || n.hasForgedDisk || n.hasDamagedLog
 	})
 }
 

@@ -39,6 +39,8 @@ func newScenarioConfig() config {
 
 func useThreeVoters(c *config) { c.voterCount = 3 }
 
+func useOnlyVoters(c *config) { c.relayCount, c.readerCount = 0, 0 }
+
 func useStoreElection(c *config) { c.formatVersion = shard.FormatVersion1 }
 
 func useVoterElection(c *config) { c.formatVersion = shard.FormatVersion2 }

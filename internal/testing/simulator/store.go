@@ -101,7 +101,12 @@ func (p *process) requestStore(execute func() (reply func())) {
 func (p *process) ReadBoot() {
 	p.requestStore(func() func() {
 		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id], Marks: p.store.marks}
-		return func() { p.replica.HandleBootView(view) }
+		return func() {
+			if p.lastBooted == p {
+				p.answeredMarks = append(p.answeredMarks, view.Marks.Marks...)
+			}
+			p.replica.HandleBootView(view)
+		}
 	})
 }
 

@@ -101,3 +101,49 @@ func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
 		s.expectNoWriteFor(10 * time.Second)
 	}, useVoterElection)
 }
+
+func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
+	for _, kind := range []shard.EventKind{shard.EventAbandoned, shard.EventEstablished} {
+		t.Run(string(kind), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				for range 25 {
+					s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
+						return message.Vote != nil && kind == shard.EventAbandoned
+					}
+					s.interruptAtEvent(kind, func() { s.primary.losePowerEverywhere(0) }, func(n *node) { s.separate(n, s.nodes...) })
+					s.network.heal()
+				}
+				s.expectRecovery()
+			}, useVoterElection, useThreeVoters, useOnlyVoters)
+		})
+	}
+}
+
+func TestLateWitnessIsAskedBeforeElection(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, witness := s.others[0], s.others[1]
+		s.store.disconnect(forever)
+		s.runFor(100 * time.Millisecond)
+		s.captureImage(voter)
+		s.runFor(4 * time.Second)
+		s.primary.die()
+		witness.die()
+		s.network.heal()
+		voter.replaceDisk(voter.image.root, 0)
+		s.runFor(20 * time.Second)
+		s.expect(len(voter.getStatus().Inherited) > 0, "the store's outdated marks accept the old disk")
+		s.expectNoEvent(shard.EventEstablished, func() {
+			witness.revive()
+			s.runFor(5 * time.Second)
+		})
+		s.expectRecovery()
+	}, useVoterElection, useThreeVoters, useOnlyVoters)
+}
+
+func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.losePowerEverywhere(0)
+		s.store.record = shard.Record{StoreID: "other", Revision: 1, Epoch: s.epoch.NextGeneration()}
+		s.expectNoEvent(shard.EventInherited, func() { s.runFor(10 * time.Second) })
+	}, useVoterElection)
+}
