@@ -98,6 +98,7 @@ func TestRepeatedStalls(t *testing.T) {
 				stallProcess(r, primary.ID, stallDuration)
 			}
 		})
+		r.WaitForSuccessor(primary)
 		r.Finish()
 	})
 	t.Run("of every primary stop causing failovers", func(t *testing.T) {

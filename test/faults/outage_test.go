@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -26,7 +27,8 @@ func TestOutageEndsPromptly(t *testing.T) {
 		r := faulttest.Start(t, options)
 		r.Require(r.Kill(voter, "s0-voter3"))
 		last := r.GetStatus(r.WaitForPrimary().ID).History.Last().Sequence
-		r.WaitForAckSetSize(3)
+		_, err := r.WaitForShard(r.NewContext(faulttest.RecoveryTimeout), 0, func(status adminapi.ShardStatus) bool { return len(status.AckSet) == 3 })
+		r.Require(err)
 		for _, id := range []string{"s0-voter1", "s0-voter2"} {
 			r.WaitUntil(id+" has purged the voter's next frame", func() bool { return r.GetStatus(id).LogBase > last })
 		}
