@@ -12,16 +12,15 @@ import (
 
 // Writes resume soon after the rule can be met again, although other nodes stay silent.
 func TestOutageEndsPromptly(t *testing.T) {
-	// maxDelay includes the start of processes and an election in the store.
-	const maxDelay = 4 * time.Second
 	t.Run("two of three zones return from a power loss", func(t *testing.T) {
+		const maxDelay = 4 * time.Second // It includes an election in the store.
 		r := faulttest.Start(t, timedOptions)
 		r.Require(r.PowerLoss("home"))
 		r.ExpectMaxWriteGap(maxDelay, func() { r.Require(r.StartProcesses("home-b", "home-c")) })
 		r.Finish()
 	})
 	t.Run("the only voter in a second zone needs a snapshot", func(t *testing.T) {
-		const voter = "s0-voter5"
+		const voter, maxDelay = "s0-voter5", 1500 * time.Millisecond
 		options := timedOptions
 		options.Cluster.Configure, options.MemoSize = shortenLog, 8192
 		r := faulttest.Start(t, options)

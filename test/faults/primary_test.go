@@ -39,29 +39,28 @@ func TestPausedPrimaryAcknowledgesNothingAtFullLoad(t *testing.T) {
 		outcomeCounts, report.ViolationCounts[checker.PromiseDurability])
 }
 
+const partitionDuration = 43 * time.Second
+
 // GitHub, 2018: a partition of 43 s left unique writes on both sides.
-func TestIncident01ShortPartition(t *testing.T) {
-	const partitionDuration = 43 * time.Second
-	t.Parallel()
-	t.Run("zone", func(t *testing.T) {
-		r := faulttest.Start(t, faulttest.Options{})
-		primary := r.WaitForPrimary()
-		r.Isolate(primary.Zone)
-		r.ExpectNoAcknowledgement(func() { r.HoldFaults(partitionDuration) }, primary.ID)
-		if successor := r.WaitForSuccessor(primary); successor.Zone == primary.Zone || !slices.Contains(primary.Followers, successor.ID) {
-			t.Errorf("successor=%s; expected a voter outside zone=%s", successor.ID, primary.Zone)
-		}
-		r.Finish()
-		r.ExpectSnapshots()
-	})
-	t.Run("region", func(t *testing.T) {
-		r := faulttest.Start(t, faulttest.Options{})
-		r.Isolate("home")
-		r.ExpectNoAcknowledgement(func() { r.HoldFaults(partitionDuration) }, faulttest.Relay, faulttest.Reader, faulttest.OtherReader)
-		r.WaitForOutcome(faulttest.Reader, checker.KindReplicaRead, checker.OutcomeRefused)
-		r.Finish()
-		r.ExpectSnapshots()
-	})
+func TestIncident01ZonePartition(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	primary := r.WaitForPrimary()
+	r.Isolate(primary.Zone)
+	r.ExpectNoAcknowledgement(func() { r.HoldFaults(partitionDuration) }, primary.ID)
+	if successor := r.WaitForSuccessor(primary); successor.Zone == primary.Zone || !slices.Contains(primary.Followers, successor.ID) {
+		t.Errorf("successor=%s; expected a voter outside zone=%s", successor.ID, primary.Zone)
+	}
+	r.Finish()
+	r.ExpectSnapshots()
+}
+
+func TestIncident01RegionPartition(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	r.Isolate("home")
+	r.ExpectNoAcknowledgement(func() { r.HoldFaults(partitionDuration) }, faulttest.Relay, faulttest.Reader, faulttest.OtherReader)
+	r.WaitForOutcome(faulttest.Reader, checker.KindReplicaRead, checker.OutcomeRefused)
+	r.Finish()
+	r.ExpectSnapshots()
 }
 
 // Vitess pull request 16050: a primary whose disk had stalled acknowledged writes while it was demoted.

@@ -20,48 +20,42 @@ var (
 	roundCount = flag.Int("round-count", 20, "rounds of faults in TestRandomFaults")
 )
 
-// TestRandomFaults overlaps up to three faults in each round. Between rounds it
+func TestRandomFaultsUnderMajority(t *testing.T) { runRandomFaults(t, 0, durability.Majority, 100) }
+
+func TestRandomFaultsUnderCrossZone(t *testing.T) { runRandomFaults(t, 1, durability.CrossZone, 100) }
+
+func TestRandomFaultsUnderAll(t *testing.T) { runRandomFaults(t, 2, durability.All, 100) }
+
+// The log covers about two seconds, so a fault often ends in a snapshot.
+func TestRandomFaultsWithSnapshots(t *testing.T) { runRandomFaults(t, 3, durability.Majority, 4000) }
+
+// runRandomFaults overlaps up to three faults in each round. Between rounds it
 // waits only for one write, so faults also hit nodes that are still recovering.
-func TestRandomFaults(t *testing.T) {
-	t.Parallel()
-	testCases := []struct {
-		name     string
-		rule     durability.Rule
-		memoSize int
-	}{
-		{"majority", durability.Majority, 100},
-		{"cross_zone", durability.CrossZone, 100},
-		{"all", durability.All, 100},
-		// The log then covers about two seconds, so a fault often ends in a snapshot.
-		{"majority with snapshots", durability.Majority, 4000},
+func runRandomFaults(t *testing.T, randomStream uint64, rule durability.Rule, memoSize int) {
+	options := configureCluster(func(cluster *config.Cluster) {
+		cluster.Rule = rule
+		shortenLog(cluster)
+	})
+	options.Seed, options.MemoSize = *seed, memoSize
+	r := faulttest.Start(t, options)
+	r.Limits.MaxReparentGap = 0 // Other faults overlap the re-parents.
+	random := rand.New(rand.NewPCG(*seed, randomStream))
+	for range *roundCount {
+		// Losing a second disk before the first is rebuilt may lose data.
+		if random.IntN(8) == 0 {
+			r.Recover()
+			id := r.ListNodes()[random.IntN(len(r.ListNodes()))].ID
+			t.Logf("%.1fs: destroy the disk of %s", r.Elapsed().Seconds(), id)
+			r.DestroyDisk(id)
+		}
+		primary := r.WaitForPrimary()
+		for range 1 + random.IntN(3) {
+			injectRandomFault(t, r, random, primary)
+			r.HoldFaults(time.Duration(random.Int64N(int64(1500 * time.Millisecond))))
+		}
+		r.RemoveFaults()
 	}
-	for index, testCase := range testCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			options := configureCluster(func(cluster *config.Cluster) {
-				cluster.Rule, cluster.Settings.LogRetention, cluster.Settings.MemoryBudget = testCase.rule, 4*config.MiB, 16*config.MiB
-			})
-			options.Seed, options.MemoSize = *seed, testCase.memoSize
-			r := faulttest.Start(t, options)
-			r.Limits.MaxReparentGap = 0 // Other faults overlap the re-parents.
-			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			for range *roundCount {
-				// Losing a second disk before the first is rebuilt may lose data.
-				if random.IntN(8) == 0 {
-					r.Recover()
-					id := r.ListNodes()[random.IntN(len(r.ListNodes()))].ID
-					t.Logf("%.1fs: destroy the disk of %s", r.Elapsed().Seconds(), id)
-					r.DestroyDisk(id)
-				}
-				primary := r.WaitForPrimary()
-				for range 1 + random.IntN(3) {
-					injectRandomFault(t, r, random, primary)
-					r.HoldFaults(time.Duration(random.Int64N(int64(1500 * time.Millisecond))))
-				}
-				r.RemoveFaults()
-			}
-			r.Finish()
-		})
-	}
+	r.Finish()
 }
 
 func injectRandomFault(t *testing.T, r *faulttest.Run, random *rand.Rand, primary faulttest.Primary) {

@@ -5,7 +5,6 @@ package faults
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,14 +53,18 @@ func TestReparentsCompleteDuringFailover(t *testing.T) {
 
 func TestOnlyOneOfConcurrentVoterMovesIsAccepted(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
-	followers := r.WaitForPrimary().Followers
-	r.Require(r.Reparent(faulttest.Relay, followers[0]))
-	errs := startReparents(r, map[string]string{followers[1]: faulttest.Relay, followers[2]: faulttest.Relay, followers[3]: faulttest.Relay})()
-	// The move of a voter that is elected meanwhile succeeds too, and has no effect.
-	moved := slices.DeleteFunc(followers, func(id string) bool { return r.GetStatus(id).Parent != faulttest.Relay })
-	if len(moved) > 1 || !strings.Contains(fmt.Sprint(errs), "must leave 4") {
-		t.Errorf("moved_voters=%v and errors=%v; expected one move at most, and refusals", moved, errs)
-	}
+	r.RunInOneEpoch(func(primary faulttest.Primary) error {
+		followers := primary.Followers
+		if err := r.Reparent(faulttest.Relay, followers[0]); err != nil {
+			return err
+		}
+		errs := startReparents(r, map[string]string{followers[1]: faulttest.Relay, followers[2]: faulttest.Relay, followers[3]: faulttest.Relay})()
+		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindReparent, Nodes: followers, To: adminapi.ToAuto})
+		if len(errs) != 2 || strings.Count(fmt.Sprint(errs), "must leave 4") != 2 {
+			return fmt.Errorf("the moves returned errors=%v; expected two refusals", errs)
+		}
+		return err
+	})
 	r.Finish()
 }
 

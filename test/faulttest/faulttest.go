@@ -152,8 +152,12 @@ func (r *Run) Finish() (*checker.Record, *checker.Report) {
 	r.Recover()
 	record, err := r.Recorder.Finish(r.NewContext(2*convergenceTimeout), convergenceTimeout)
 	r.Require(err)
-	r.Limits.MaxReparentGap = r.scaleLimit(r.Limits.MaxReparentGap, record.Reparents...)
-	report := checker.Check(record, r.Limits)
+	limits := r.Limits
+	if limits.MaxReparentGap > 0 {
+		r.expectGapsWithin(limits.MaxReparentGap, record.ListReparentGaps())
+		limits.MaxReparentGap = MaxScaledLimit
+	}
+	report := checker.Check(record, limits)
 	r.t.Log(report)
 	if len(report.Violations) > 0 || len(report.UnverifiedNodes) > 0 {
 		path := filepath.Join(r.Directory, "record.json.gz")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/testing/checker"
 )
@@ -17,8 +18,12 @@ import (
 const (
 	// maxHostDelay is the longest wake-up and fsync of a host on which limits apply unchanged.
 	maxHostDelay = protocol.DefaultElectionTimeout
+	// MaxScaledLimit is the most to which a stall of the host raises a limit.
+	MaxScaledLimit = 2 * time.Second
 	// minHostStall is the shortest such delay that is a stall. Another process may get a longer one.
 	minHostStall = maxHostDelay / 2
+	// handoverDelay is how long a slow primary still acknowledges writes (E14).
+	handoverDelay = 100 * time.Millisecond
 	// maxFalseAlarmCount false alarms raise the election timeout to its maximum.
 	maxFalseAlarmCount = 7
 )
@@ -50,27 +55,32 @@ func (r *Run) monitorHost(ctx context.Context) error {
 	return nil
 }
 
-// findLongestStall returns the duration of the longest stall that overlaps one of intervals, or 0.
-func (m *hostMonitor) findLongestStall(intervals ...checker.Interval) (longest time.Duration) {
+// findLongestStall returns the duration of the longest stall that overlaps interval, or 0.
+func (m *hostMonitor) findLongestStall(interval checker.Interval) (longest time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, stall := range m.stalls {
-		if slices.ContainsFunc(intervals, func(interval checker.Interval) bool { return stall.Start < interval.End && interval.Start < stall.End }) {
+		if stall.Start < interval.End && interval.Start < stall.End {
 			longest = max(longest, stall.Duration())
 		}
 	}
 	return longest
 }
 
-// scaleLimit returns limit, raised in proportion to any stall of the host beyond maxHostDelay during intervals.
-func (r *Run) scaleLimit(limit time.Duration, intervals ...checker.Interval) time.Duration {
+// expectGapsWithin fails the test if one of gaps exceeds limit. A stall of the host
+// beyond maxHostDelay raises the limit in proportion, for the gaps that it overlaps.
+func (r *Run) expectGapsWithin(limit time.Duration, gaps []checker.Interval) {
 	r.t.Helper()
-	longest := r.host.findLongestStall(intervals...)
-	scaled := max(limit, time.Duration(float64(limit)*float64(longest)/float64(maxHostDelay)))
-	if scaled > limit {
-		r.t.Logf("the host stalled for %v, so limit=%v becomes %v", longest, limit, scaled)
+	for _, gap := range gaps {
+		if gap.Duration() <= limit {
+			continue
+		}
+		stall := r.host.findLongestStall(gap)
+		r.t.Logf("write_gap=%v at %v exceeds limit=%v, with host_stall=%v", gap.Duration(), gap.Start, limit, stall)
+		if gap.Duration() > min(time.Duration(float64(limit)*float64(stall)/float64(maxHostDelay)), MaxScaledLimit) {
+			r.t.Error("host_stall does not explain that gap")
+		}
 	}
-	return scaled
 }
 
 // ExpectMaxWriteGap runs during, and fails the test if no write is acknowledged
@@ -82,12 +92,12 @@ func (r *Run) ExpectMaxWriteGap(limit time.Duration, during func()) (longest tim
 	r.WaitForPrimary()
 	record := checker.Record{Load: checker.Interval{Start: start, End: r.Elapsed()}}
 	record.Operations = r.SelectOperations(func(operation checker.Operation) bool { return operation.End > start })
-	for _, gap := range record.ListWriteGaps() {
+	gaps := record.ListWriteGaps()
+	r.expectGapsWithin(limit, gaps)
+	for _, gap := range gaps {
 		longest = max(longest, gap.Duration())
 	}
-	if r.t.Logf("write_gap=%v", longest); longest > r.scaleLimit(limit, record.Load) {
-		r.t.Errorf("write_gap=%v exceeds limit=%v", longest, limit)
-	}
+	r.t.Logf("longest_write_gap=%v", longest)
 	return longest
 }
 
@@ -107,19 +117,19 @@ func (r *Run) MeasureMedianLatency(duration time.Duration) time.Duration {
 
 // RunInOneEpoch fails the test unless scenario returns nil and leaves the primary its epoch.
 //
-// A host that stalls the primary rightly causes a failover. Only if the host has
-// stalled does RunInOneEpoch recover the cluster and run scenario on the successor.
+// A host that stalls the primary rightly causes a failover. Only if the host stalled at
+// that moment does RunInOneEpoch recover the cluster and run scenario on the successor.
 func (r *Run) RunInOneEpoch(scenario func(Primary) error) {
 	r.t.Helper()
 	for range maxFalseAlarmCount + 1 {
-		start, primary := r.Elapsed(), r.WaitForPrimary()
+		primary := r.WaitForPrimary()
 		err := scenario(primary)
 		successor := r.WaitForPrimary()
 		if successor.Epoch == primary.Epoch {
 			r.Require(err)
 			return
 		}
-		stall := r.host.findLongestStall(checker.Interval{Start: start, End: r.Elapsed()})
+		stall := r.host.findLongestStall(r.findEpochEnd(primary.Epoch))
 		if stall == 0 {
 			r.t.Fatalf("primary=%s leads epoch=%d; expected primary=%s to keep epoch=%d", successor.ID, successor.Epoch, primary.ID, primary.Epoch)
 		}
@@ -127,4 +137,15 @@ func (r *Run) RunInOneEpoch(scenario func(Primary) error) {
 		r.Recover()
 	}
 	r.t.Fatalf("the primary changed in each of attempt_count=%d runs of the scenario", maxFalseAlarmCount+1)
+}
+
+// findEpochEnd returns the interval from handoverDelay before the last acknowledgement of epoch to the first of a later one.
+func (r *Run) findEpochEnd(epoch gtid.Epoch) (end checker.Interval) {
+	for _, write := range r.SelectOperations(func(write checker.Operation) bool { return write.IsAcknowledgement() }) {
+		if end.End = write.End; write.GTID.Epoch > epoch {
+			break
+		}
+		end.Start = write.End - handoverDelay
+	}
+	return end
 }

@@ -24,18 +24,29 @@ func (r *Record) ListWriteGaps() []Interval {
 	return gaps
 }
 
+// ListReparentGaps returns the parts of the write gaps in which a re-parent was in progress.
+func (r *Record) ListReparentGaps() (gaps []Interval) {
+	for _, gap := range r.ListWriteGaps() {
+		for _, reparent := range r.Reparents {
+			if overlap := gap.intersect(reparent); overlap.Duration() > 0 {
+				gaps = append(gaps, overlap)
+			}
+		}
+	}
+	return gaps
+}
+
 // checkGaps checks P4 and P5.
 func (c *checker) checkGaps() {
 	if len(c.Primaries) == 0 {
 		c.addViolation(PromiseAvailability, "no write was acknowledged")
 	}
+	for _, gap := range c.record.ListReparentGaps() {
+		c.LongestReparentGap = max(c.LongestReparentGap, gap.Duration())
+		c.checkGap(PromiseReparent, gap, c.limits.MaxReparentGap)
+	}
 	gaps := c.record.ListWriteGaps()
 	for _, gap := range gaps {
-		for _, reparent := range c.record.Reparents {
-			stall := gap.intersect(reparent)
-			c.LongestReparentGap = max(c.LongestReparentGap, stall.Duration())
-			c.checkGap(PromiseReparent, stall, c.limits.MaxReparentGap)
-		}
 		for _, outage := range c.record.Outages {
 			if gap.intersect(outage).Duration() > 0 {
 				c.checkGap(PromiseAvailability, Interval{gap.Start, outage.Start}, c.limits.MaxWriteGap)
