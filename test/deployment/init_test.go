@@ -72,8 +72,6 @@ func TestInitIssuesWhileTwoAuthoritiesAreTrusted(t *testing.T) {
 	current, replaced := readAuthority(directory), readAuthority(other)
 	for _, bundle := range [][]byte{slices.Concat(current, replaced), slices.Concat(replaced, current)} {
 		requireNoError(t, os.WriteFile(filepath.Join(directory, "tls", "ca.crt"), bundle, 0o600))
-		if output := expectSuccess(t, "issued", "init", "--dir", directory, "--renew"); strings.Contains(output, "issued 0") {
-			t.Errorf("init renewed nothing:\n%s", output)
-		}
+		expectSuccess(t, "issued 10 certificates", "init", "--dir", directory, "--renew")
 	}
 }

@@ -147,10 +147,13 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 		}
 		waitForSpace(expected)
 	}
-	nextIndex := largePaymentCount
+	nextIndex, paidCount := largePaymentCount, int64(largePaymentCount)
 	sendNewPayment := func() error {
 		nextIndex++
 		_, err := payer.Transfer(t.Context(), newLargePayment(nextIndex))
+		if err == nil {
+			paidCount++
+		}
 		return err
 	}
 	fillDisks(85, nodeapi.SpaceLow)
@@ -158,8 +161,13 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 
 	fillDisks(95, nodeapi.SpaceFull)
 	r.WaitUntil("payments are refused", func() bool { return strings.Contains(fmt.Sprint(sendNewPayment()), "DISKFULL") })
-	_, err := payer.Transfer(t.Context(), newLargePayment(0))
-	r.Require(errors.Join(err, payer.Read(t.Context(), "GET", "{large}to").Error()))
+	receipt, err := payer.Transfer(t.Context(), newLargePayment(0))
+	if err != nil || !receipt.Duplicate {
+		t.Errorf("a retry on a full disk gave receipt=%+v and error=%v, expected a duplicate", receipt, err)
+	}
+	if balance, err := payer.Read(t.Context(), "GET", "{large}to").AsInt64(); balance != paidCount || err != nil {
+		t.Errorf("balance=%d and error=%v, expected %d", balance, err, paidCount)
+	}
 	r.DestroyDisk(faulttest.Reader)
 	r.Require(r.StartProcesses(faulttest.Reader))
 	r.WaitUntil("the reader is rebuilt", func() bool { return r.GetStatus(faulttest.Reader).Counters.Snapshots == 1 })
@@ -175,10 +183,15 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 	}
 	waitForSpace(nodeapi.SpaceOK)
 	r.WaitUntil("payments are accepted", func() bool { return sendNewPayment() == nil })
-	r.WaitUntil("all replicas match", func() bool {
-		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)})
-		return err == nil
-	})
+	if _, err := payer.Transfer(t.Context(), newLargePayment(0)); !errors.Is(err, client.ErrExpired) {
+		t.Errorf("the retry of a deleted payment gave error=%v, expected %v", err, client.ErrExpired)
+	}
+	r.RunCommand("verify", "--dir", r.Directory)
+	for id := range disks {
+		if lines := r.SearchLog(id, "no space left"); len(lines) > 0 {
+			t.Errorf("node=%s logged %q", id, lines)
+		}
+	}
 }
 
 func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {

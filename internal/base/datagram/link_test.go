@@ -181,8 +181,12 @@ func TestBulkStreamFillsLinkWithoutFloodingIt(t *testing.T) {
 			s := m.addStream(0)
 			m.run(4 * time.Second)
 			m.run(min(time.Duration(400*megabyte/m.bandwidth)*time.Second, time.Minute))
-			m.expectBetween("utilization", s.throughput/m.bandwidth, 0.8, 1)
-			m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.1)
+			minUtilization := 0.85
+			if m.maxQueue < 2*pacingQuantum { // One burst nearly fills this queue.
+				minUtilization = 0.8
+			}
+			m.expectBetween("utilization", s.throughput/m.bandwidth, minUtilization, 1)
+			m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.05)
 			m.expectBetween("queue_seconds", max(m.busyUntil.Sub(m.now), 0).Seconds(), 0, 0.15)
 		})
 	}
