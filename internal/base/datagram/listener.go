@@ -62,6 +62,7 @@ func (l *Listener) receivePackets() {
 			return
 		}
 		if p, isValid := decodePacket(buffer[:max(size, 0)]); isValid {
+			clearInterfaceIndex(control[:controlSize])
 			l.handlePacket(&p, path{source, control[:controlSize]})
 		}
 	}

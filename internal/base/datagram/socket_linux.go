@@ -20,6 +20,17 @@ func requestLocalAddresses(socket *net.UDPConn) {
 	}
 }
 
+// clearInterfaceIndex edits that control message, so that the routing table chooses the reply's interface.
+func clearInterfaceIndex(control []byte) {
+	const indexSize = 4
+	switch len(control) {
+	case unix.CmsgSpace(unix.SizeofInet4Pktinfo):
+		clear(control[unix.CmsgLen(0):][:indexSize])
+	case unix.CmsgSpace(unix.SizeofInet6Pktinfo):
+		clear(control[unix.CmsgLen(net.IPv6len):][:indexSize])
+	}
+}
+
 // sendSegmented leaves it to the kernel or the device to split b into packets. Not every device allows that.
 func sendSegmented(socket *net.UDPConn, b batch, destination path) error {
 	const dataSize = 2

@@ -9,6 +9,8 @@ import (
 
 func requestLocalAddresses(*net.UDPConn) {}
 
+func clearInterfaceIndex([]byte) {}
+
 func sendSegmented(*net.UDPConn, batch, path) error { return errors.ErrUnsupported }
 
 func coalesceReads(socket *net.UDPConn) net.Conn { return socket }
