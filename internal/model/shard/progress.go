@@ -15,7 +15,7 @@ var ErrNotPrimary = errors.New("not the primary")
 type Progress struct {
 	// FormatVersion is the active version, once it is durable on this node.
 	FormatVersion FormatVersion
-	// LeaderEpoch is the epoch in which this node is the published primary, or 0.
+	// LeaderEpoch is the epoch in which this node may execute requests, or 0.
 	LeaderEpoch gtid.Epoch
 	// Accepting is true if the node is the primary and no switchover holds requests.
 	Accepting bool
@@ -24,7 +24,7 @@ type Progress struct {
 	NeedsControlFrame bool
 	// IsVoter is true if others may be waiting for this node's log to be synced.
 	IsVoter bool
-	// Primary is the newest published primary known, and PrimaryEpoch its epoch.
+	// Primary is the newest primary known, and PrimaryEpoch its epoch.
 	Primary      string
 	PrimaryEpoch gtid.Epoch
 	// PrimaryLost is true while Primary is unreachable from this voter or is

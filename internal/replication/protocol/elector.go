@@ -57,6 +57,11 @@ func (e *elector) loadMembership() {
 	e.followLeader(membership.Current.Primary, membership.Epoch)
 }
 
+// isMembershipFinal reports whether the last change is complete and committed (E4).
+func (e *elector) isMembershipFinal() bool {
+	return len(e.membership.Previous) == 0 && e.commit >= e.membershipEnd
+}
+
 func (e *elector) tick(elapsed time.Duration) {
 	e.detector.Tick(elapsed, e.TickInterval())
 	if e.leadership != nil {
@@ -66,7 +71,7 @@ func (e *elector) tick(elapsed time.Duration) {
 }
 
 func (e *elector) advance() {
-	e.witness.advance(e.membership, e.commit >= e.membershipEnd)
+	e.witness.advance(e.membership, e.isMembershipFinal())
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if e.leadership != nil {
 		e.advancePrimary()
@@ -79,7 +84,7 @@ func (e *elector) advance() {
 
 func (e *elector) handleMessage(from string, message Message) {
 	switch c := e.campaign; {
-	case (message.Suspicion != nil || message.VoteRequest != nil || message.Vote != nil) && e.witness.isAwaiting(from):
+	case message.isPartOfElection() && e.witness.isAwaiting(from):
 		e.witness.sendQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.Suspicion != nil:
 		if ballot, isValid := e.readBallot(from, message.Suspicion.Ballot); isValid {

@@ -43,6 +43,10 @@ func (m Message) IsOpenToReplicas() bool {
 	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, Suspicion: m.Suspicion}
 }
 
+func (m Message) isPartOfElection() bool {
+	return m.Suspicion != nil || m.VoteRequest != nil || m.Vote != nil
+}
+
 // Suspicion is a pre-vote: the sender has lost the leader, or has found it again (E9).
 type Suspicion struct {
 	election.Ballot

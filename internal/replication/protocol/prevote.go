@@ -118,6 +118,7 @@ func (e *elector) isSuspecting() bool {
 	return e.detector.IsSuspecting(isCorroborated) || isCorroborated && !e.isMember(e.options.ID)
 }
 
+// advancePreVote tells the voters whether this node suspects the leader.
 func (e *elector) advancePreVote() {
 	p := &e.preVote
 	p.expire(e.now)
@@ -133,6 +134,12 @@ func (e *elector) advancePreVote() {
 	if p.resend.isDue(e.now, resendInterval) {
 		e.sendToVoters(Message{Suspicion: &Suspicion{Ballot: e.buildBallot()}})
 	}
+	e.considerCampaign()
+}
+
+// considerCampaign runs for election once the pre-votes would win, and better successors have had their turn.
+func (e *elector) considerCampaign() {
+	p := &e.preVote
 	best, isWon := p.ballots.FindWinningLog()
 	if !isWon || e.isFailoverPaused() {
 		p.isWinnable = false

@@ -177,7 +177,7 @@ func (e *elector) appendNextMembership() {
 func (e *elector) publishRecord() {
 	epoch, current := e.leadership.epoch, e.membership.Current
 	isOutdated := e.record.PrimaryEpoch < epoch || e.record.PrimaryEpoch == epoch && !e.record.Equal(current)
-	if isOutdated && e.record.Origin != nil && len(e.membership.Previous) == 0 && e.commit >= e.membershipEnd && e.primary.publish.isDue(e.now, StoreTimeout) {
+	if isOutdated && e.record.Origin != nil && e.isMembershipFinal() && e.primary.publish.isDue(e.now, StoreTimeout) {
 		record := e.record
 		record.Epoch, record.PrimaryEpoch, record.AttemptID, record.Configuration = epoch, epoch, "", current
 		e.effects.SwapShard(record)

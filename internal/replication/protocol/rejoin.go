@@ -106,7 +106,7 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	common, isKnown := findForkPoint(r.log.History(), refusal.History, r.commit, refusal.IsConfirmed)
 	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) {
 		if r.elector != nil && common < r.log.History().MaxCommonPrefix(refusal.History) {
-			// Without its committed configuration frames, the node could vote in a quorum that they replaced.
+			// Without its committed configuration frames, the node could vote in a quorum that they replaced (D2).
 			r.startIncarnation(fmt.Sprintf("the fork point is unknown, so the discard after sequence=%d may include committed frames", common))
 		}
 		return

@@ -71,15 +71,15 @@ func (w *witness) handleStoreAnswer(view shard.BootView) {
 	}
 }
 
-// advance takes the log's membership, and whether that is committed.
-func (w *witness) advance(membership durability.Membership, isCommitted bool) {
+// advance takes the log's membership, and whether that is final.
+func (w *witness) advance(membership durability.Membership, isFinal bool) {
 	if w.isUnsaved && w.save.isDue(w.now, markInterval) {
 		state := *w.state.Election
 		state.Marks, w.state.Election, w.isUnsaved = *w.marks, &state, false
 	}
 	switch {
 	case len(w.state.Election.Predecessors) == 0:
-	case isCommitted && len(membership.Previous) == 0 && containsIncarnation(membership.Current.AckSet, w.getMember()):
+	case isFinal && containsIncarnation(membership.Current.AckSet, w.getMember()):
 		w.setPredecessors(nil)
 	case w.isVoter():
 		w.advanceInquiry(membership.ListMembers())
