@@ -272,3 +272,24 @@ func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
 		s.expectWriteWithin(time.Second)
 	}, useVoterElection, func(c *config) { c.rule = durability.CrossZone })
 }
+
+func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.allowPromotionOf(s.others[0])
+		var first protocol.Message
+		s.network.interceptMessage = func(from, to *node, message protocol.Message) bool {
+			switch {
+			case message.Vote == nil:
+				return false
+			case first.Vote == nil:
+				first = message
+			case message.Vote.Epoch > first.Vote.Epoch:
+				s.schedule(0, func() { to.deliverMessage(from.id, first) })
+			}
+			return true
+		}
+		s.primary.die()
+		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(3 * time.Second) })
+		s.expectRecovery()
+	}, useVoterElection, useThreeVoters)
+}
