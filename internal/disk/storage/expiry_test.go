@@ -58,7 +58,8 @@ func TestRemovedPaymentsFreeTheirSpaceWithoutFurtherWrites(t *testing.T) {
 		maxPercent uint64
 	}{
 		{"delete all", deleteEvery(1), 13},
-		{"delete every second", deleteEvery(2), 58},
+		// A file that is packed before all deletions are known may keep 1/garbageShare of garbage.
+		{"delete every second", deleteEvery(2), 58 * garbageShare / (garbageShare - 1)},
 		{"expire all", expireUpTo(paymentCount), 17},
 		{"expire the older half", expireUpTo(paymentCount / 2), 72},
 	} {
