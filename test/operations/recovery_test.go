@@ -26,13 +26,13 @@ func (h *harness) startControllers() {
 	}
 }
 
-// waitForEvent returns once the audit log has an event of kind. The leading
+// waitForEvent returns once the audit log has an event of kind, and one about each of nodeIDs. The leading
 // controller collects and stores events once a second.
-func (h *harness) waitForEvent(kind string) {
+func (h *harness) waitForEvent(kind string, nodeIDs ...string) {
 	h.Helper()
 	h.waitForShard(0, func(adminapi.ShardStatus) bool {
 		events, _ := h.Admin.ListEvents(h.ctx, adminapi.EventFilter{Kinds: []string{kind}})
-		return len(events) > 0
+		return len(events) > 0 && !slices.ContainsFunc(nodeIDs, func(id string) bool { return !strings.Contains(fmt.Sprint(events), id) })
 	})
 }
 
@@ -69,7 +69,7 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 	h.expectFailover()
 	finishPayments()
 	h.run("verify", "all 16 replicas match")
-	h.waitForEvent(adminapi.EventNodeFenced)
+	h.waitForEvent(adminapi.EventNodeFenced, "s0-reader1")
 	h.run("events --kind node_fenced", "s0-reader1")
 }
 
