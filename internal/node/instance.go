@@ -110,6 +110,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		ReadClock:       func() time.Duration { return time.Since(n.startedAt) },
 		GetApplied:      d.engine.AppliedSequence,
 		State:           n.directory.State(),
+		OwnsIncarnation: n.ownsIncarnation,
 		Random:          rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FailureTimeout:  cmp.Or(settings.FailureTimeout, protocol.DefaultFailureTimeout),
 		ElectionTimeout: cmp.Or(settings.FailureTimeout, protocol.DefaultElectionTimeout),

@@ -67,6 +67,8 @@ type node struct {
 	diskMetrics   diskMetrics
 
 	outdatedReader outdatedReader
+	// ownsIncarnation is that of protocol.Options, for the next instance.
+	ownsIncarnation bool
 }
 
 // Run runs a node until ctx ends, then hands over the primary role if it has
@@ -133,7 +135,7 @@ func (n *node) runInstances(ctx context.Context) error {
 		err := run(ctx)
 		if restart := lifecycle.FindRestart(err); restart != nil {
 			n.Logger.Info("restarting the replica", "reason", restart.Reason)
-			err = restart.Change(n.directory)
+			n.ownsIncarnation, err = restart.KeepsIncarnation, restart.Change(n.directory)
 		}
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ func TestOutageEndsPromptly(t *testing.T) {
 		r.Finish()
 	})
 	t.Run("the only voter in a second zone needs a snapshot", func(t *testing.T) {
-		const voter, maxDelay = "s0-voter5", 1500 * time.Millisecond
+		const voter, maxDelay = "s0-voter5", 2 * time.Second // It includes a search of 1 s (T6).
 		options := timedOptions
 		options.Cluster.Configure, options.MemoSize = shortenLog, 8192
 		r := faulttest.Start(t, options)
@@ -35,6 +35,10 @@ func TestOutageEndsPromptly(t *testing.T) {
 		r.Isolate(r.GetNode(faulttest.Relay).Region)
 		r.ExpectOutage(time.Second)
 		r.ExpectMaxWriteGap(maxDelay, func() { r.Require(r.StartProcesses(voter)) })
+		// A third incarnation would have to wait for the isolated witnesses (E12).
+		if startCount := r.GetStatus(voter).Durable.BootCounter; startCount != 2 {
+			t.Errorf("voter=%s has boot_counter=%d; expected the snapshot to keep its second incarnation", voter, startCount)
+		}
 		if snapshotCount := r.GetStatus(voter).Counters.Snapshots; snapshotCount != 1 {
 			t.Errorf("voter=%s has snapshot_count=%d, expected 1", voter, snapshotCount)
 		}

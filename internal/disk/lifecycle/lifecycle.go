@@ -48,6 +48,8 @@ func MaintainLog(log *wal.Log, progress shard.Progress, purgeLimit gtid.Sequence
 type RestartError struct {
 	Reason string
 	Change func(*datadir.Directory) error
+	// KeepsIncarnation is true if the new replica continues the incarnation, unless Change loses data (E10).
+	KeepsIncarnation bool
 }
 
 func (e *RestartError) Error() string { return "restart: " + e.Reason }
@@ -59,7 +61,7 @@ func FindRestart(cause error) *RestartError {
 		return restart
 	}
 	if errors.Is(cause, storage.ErrCorrupt) || errors.Is(cause, wal.ErrCorrupt) || errors.Is(cause, wal.ErrPurged) {
-		return &RestartError{"replace damaged data by a copy of another replica", func(directory *datadir.Directory) error {
+		return &RestartError{Reason: "replace damaged data by a copy of another replica", Change: func(directory *datadir.Directory) error {
 			return directory.Quarantine(cause.Error())
 		}}
 	}
@@ -77,19 +79,19 @@ func CheckUnappliedLog(log *wal.Log, applied gtid.Sequence) error {
 
 // RestartUnchanged returns a restart that only reopens the data.
 func RestartUnchanged(reason string) error {
-	return &RestartError{reason, func(*datadir.Directory) error { return nil }}
+	return &RestartError{Reason: reason, Change: func(*datadir.Directory) error { return nil }}
 }
 
 // RestartWithSnapshot returns the restart that installs the staged snapshot (T4, T6).
 func RestartWithSnapshot() error {
-	return &RestartError{"install a snapshot", func(directory *datadir.Directory) error {
+	return &RestartError{Reason: "install a snapshot", KeepsIncarnation: true, Change: func(directory *datadir.Directory) error {
 		return directory.InstallStaging(directory.State().Errant)
 	}}
 }
 
 // RestartWithStore returns the restart that makes the node adopt storeID (S3).
 func RestartWithStore(storeID string) error {
-	return &RestartError{"adopt store_id=" + storeID, func(directory *datadir.Directory) error {
+	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
 		return updateState(directory, func(state *shard.DurableState) { state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil })
 	}}
 }

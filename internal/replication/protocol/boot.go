@@ -78,9 +78,14 @@ func (r *Replica) HandleBootRecord(record shard.BootRecord) {
 
 func (r *Replica) advanceBoot() {
 	switch {
+	case r.boot.phase == bootReading && r.state.Election != nil && r.options.OwnsIncarnation && r.findLocalStateLoss() == "":
+		// The disk of a running process was not rolled back, so no witness needs to check it (E10).
+		r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
+		r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.log.Last().Epoch)
+		r.startElector()
 	case r.boot.phase == bootReading && r.state.Election != nil:
 		r.startIncarnation(r.findLocalStateLoss())
-	case r.boot.phase == bootSaving && r.savedState.Incarnation == r.state.Incarnation && len(r.plan.Peers) > 0:
+	case r.boot.phase == bootSaving && r.savedState.Incarnation == r.state.Incarnation && r.savedState.SnapshotFrom == 0 && len(r.plan.Peers) > 0:
 		r.finishBoot()
 	case r.boot.phase == bootReading && r.boot.request.isDue(r.now, StoreTimeout):
 		r.effects.ReadBoot()

@@ -33,8 +33,10 @@ type Options struct {
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// State is the durable state found at start.
-	State  shard.DurableState
-	Random *rand.Rand
+	State shard.DurableState
+	// OwnsIncarnation is true if State is that of an earlier Replica in this process, which has since installed a snapshot.
+	OwnsIncarnation bool
+	Random          *rand.Rand
 	// FailureTimeout is the silence after which a peer counts as lost.
 	FailureTimeout time.Duration
 	// ElectionTimeout is the least silence after which voters replace a busy primary (E9).

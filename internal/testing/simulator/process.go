@@ -56,7 +56,7 @@ type process struct {
 func startProcess(n *node, restart *lifecycle.RestartError) *process {
 	p := &process{node: n, lowestParentCommit: math.MaxUint64}
 	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
-	p.logWorker.submit(func() error { return p.openData(restart) }, p.startReplica)
+	p.logWorker.submit(func() error { return p.openData(restart) }, func() { p.startReplica(restart != nil && restart.KeepsIncarnation) })
 	return p
 }
 
@@ -157,11 +157,11 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 	return err
 }
 
-func (p *process) startReplica() {
+func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
-		GetApplied: p.storage.getApplied, State: p.directory.State(), Random: p.random,
+		GetApplied: p.storage.getApplied, State: p.directory.State(), OwnsIncarnation: ownsIncarnation, Random: p.random,
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
