@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/disk/storage/offheap"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -137,7 +138,7 @@ func (m *memtable) insert(hash uint64, key, encoded []byte) {
 	slotIndex, previous := m.findSlot(hash, key)
 	binary.LittleEndian.PutUint32(m.arena[m.arenaSize:], uint32(previous))
 	offset := m.arenaSize + linkSize
-	m.arenaSize = offset + copy(m.arena[offset:], encoded)
+	m.arenaSize = len(bulk.Append(m.arena[:offset], encoded))
 	slots, slot := *m.index.Load(), hash&tagMask|uint64(offset)
 	if slotIndex < m.copiedSlotCount {
 		m.nextIndex.replaceSlot(slots[slotIndex].Load(), slot)

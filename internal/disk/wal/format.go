@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -143,7 +144,7 @@ func (l *location) computeTag(frameHash uint64) uint64 {
 // appendFrame appends the record of f at l to buffer, and advances l.
 func (l *location) appendFrame(buffer []byte, f frame.Frame) []byte {
 	l.position = f.Position()
-	buffer = append(order.AppendUint64(buffer, l.computeTag(l.position.Hash)), f...)
+	buffer = bulk.Append(order.AppendUint64(buffer, l.computeTag(l.position.Hash)), f)
 	l.offset += int64(tagSize + len(f))
 	return buffer
 }

@@ -33,6 +33,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -110,7 +111,7 @@ func Build(previous gtid.Position, header Header, payload []byte) Frame {
 	order.PutUint64(head[timeOffset:], uint64(header.Time.UnixNano()))
 	order.PutUint32(head[countOffset:], uint32(header.Count))
 	order.PutUint32(head[headerCRCOffset:], computeHeaderCRC(head[:]))
-	encoded := append(head[:], payload...)
+	encoded := bulk.Append(append(make([]byte, 0, HeaderSize+len(payload)), head[:]...), payload)
 	order.PutUint64(encoded, xxh3.Hash(encoded[versionOffset:]))
 	return encoded
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"example.com/cascade/internal/base/bulk"
 )
 
 const (
@@ -94,7 +96,7 @@ func (r *Request) appendChunk(chunk []byte, argumentEnd int) {
 // growBuffer moves the finished arguments along with the buffer, so that they
 // do not keep the old one alive.
 func (r *Request) growBuffer(capacity int) {
-	r.buffer = append(make([]byte, 0, capacity), r.buffer...)
+	r.buffer = bulk.Append(make([]byte, 0, capacity), r.buffer)
 	offset := 0
 	for index, argument := range r.Arguments {
 		r.Arguments[index] = slices.Clip(r.buffer[offset : offset+len(argument)])

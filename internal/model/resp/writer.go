@@ -1,6 +1,10 @@
 package resp
 
-import "strconv"
+import (
+	"strconv"
+
+	"example.com/cascade/internal/base/bulk"
+)
 
 // Version is the protocol version that a connection negotiated with HELLO.
 // The zero value behaves as Version2.
@@ -31,7 +35,7 @@ func (w *Writer) WriteInteger(value int64) { w.writeHeader(':', value) }
 // WriteBulk writes a binary string.
 func (w *Writer) WriteBulk(value []byte) {
 	w.writeHeader('$', int64(len(value)))
-	w.Buffer = append(append(w.Buffer, value...), '\r', '\n')
+	w.Buffer = append(bulk.Append(w.Buffer, value), '\r', '\n')
 }
 
 // WriteBulkString writes a binary string.

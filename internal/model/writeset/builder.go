@@ -1,5 +1,7 @@
 package writeset
 
+import "example.com/cascade/internal/base/bulk"
+
 // Builder encodes a payload, copying its arguments. The zero Builder is empty
 // and ready to use.
 type Builder struct {
@@ -41,7 +43,7 @@ func (b *Builder) Add(write Write) {
 }
 
 // AddEncoded adds writes from the Pending of another Builder.
-func (b *Builder) AddEncoded(writes []byte) { b.encoded = append(b.encoded, writes...) }
+func (b *Builder) AddEncoded(writes []byte) { b.encoded = bulk.Append(b.encoded, writes) }
 
 // AbortTransaction drops the writes of the open transaction.
 func (b *Builder) AbortTransaction() { b.encoded = b.encoded[:b.endedSize] }

@@ -17,6 +17,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"example.com/cascade/internal/base/bulk"
 )
 
 // ErrCorrupt marks a payload that is not a valid series of writes.
@@ -86,7 +88,7 @@ func (w Write) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(w.Kind))
 	fields := [...][]byte{w.Key, w.Value}
 	for _, field := range fields[:kinds[w.Kind].fieldCount] {
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+		buffer = bulk.Append(binary.AppendUvarint(buffer, uint64(len(field))), field)
 	}
 	return buffer
 }

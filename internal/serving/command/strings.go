@@ -1,6 +1,10 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
+
+	"example.com/cascade/internal/base/bulk"
+)
 
 func runGet(e *execution, call *Call) error {
 	text, found, err := e.getString(call.operands[0])
@@ -174,7 +178,7 @@ func runAppend(e *execution, call *Call) error {
 	if err := e.reserveWriteSize(len(text)); err != nil {
 		return err
 	}
-	e.putValue(key, append(append(e.startValue(kindString), text...), suffix...))
+	e.putValue(key, bulk.Append(bulk.Append(e.startValue(kindString), text), suffix))
 	e.writeCount(size)
 	return nil
 }

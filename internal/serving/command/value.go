@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -90,7 +91,7 @@ func (e *execution) putValue(key, encoded []byte) {
 }
 
 func (e *execution) putString(key, text []byte) {
-	e.putValue(key, append(e.startValue(kindString), text...))
+	e.putValue(key, bulk.Append(e.startValue(kindString), text))
 }
 
 func (e *execution) putInteger(key []byte, integer int64) {

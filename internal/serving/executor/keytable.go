@@ -6,7 +6,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
-	"slices"
+
+	"example.com/cascade/internal/base/bulk"
 )
 
 const (
@@ -90,10 +91,10 @@ func (t *keyTable) put(key []byte, written entry) {
 		valueSize = uint32(len(written.value)) + 1
 	}
 	if size := recordHeaderSize + len(key) + len(written.value); cap(t.records)-len(t.records) < size {
-		t.records = slices.Grow(t.records, len(t.records)+size)
+		t.records = bulk.Grow(t.records, len(t.records)+size)
 	}
 	t.records = binary.LittleEndian.AppendUint64(t.records, uint64(valueSize)<<32|uint64(len(key)))
-	t.records = append(append(t.records, key...), written.value...)
+	t.records = bulk.Append(append(t.records, key...), written.value)
 }
 
 func (t *keyTable) growSlots() {

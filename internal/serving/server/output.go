@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/executor"
@@ -162,7 +163,7 @@ func (o *output) appendChunk(replies []byte) []byte {
 	case last >= 0 && len(o.chunks[last]) < chunkSize:
 		o.chunks[last] = append(o.chunks[last], replies...)
 	default:
-		o.chunks, o.spareChunk = append(o.chunks, append(o.spareChunk, replies...)), nil
+		o.chunks, o.spareChunk = append(o.chunks, bulk.Append(o.spareChunk, replies)), nil
 	}
 	return recycleChunk(replies)
 }
