@@ -63,3 +63,25 @@ The p99 of 112.6 ms was the first run on a fresh machine, and was not explained.
 
 Not tried: syncing and acknowledging on the goroutine that receives the frame. It would save two wake-ups per frame, but a stalled
 disk would then stop a voter from hearing its primary.
+
+## On separate machines, with the election among the voters
+
+Five voters and the load generator on six virtual machines of 4 cores, TLS, 40,000 payments/s for 20 s on 1M accounts. The variants alternated,
+three runs each, in this order. The machines' tunnels use their cores, and the host became quieter over the series.
+
+| Variant | p50 ms | p99 ms | Voter cores |
+|---|---|---|---|
+| **Defaults** | 9.9, 7.6, 6.7 | 19.7, 15.7, 13.5 | 0.73, 0.66, 0.72 |
+| `majority` waits for the primary's fsync | 9.1, 8.2, 5.8 | 20.4, 36.6, 11.1 | 0.62, 0.62, 0.74 |
+| Voters apply every 4 ms | 9.9, 7.4, 8.8 | 21.4, 16.5, 19.1 | 0.61, 0.66, 0.64 |
+| A heartbeat's acknowledgement waits for the pending fsync | 6.4, 7.0, 6.4 | 15.9, 14.5, 13.1 | 0.63, 0.67, 0.68 |
+| `GOMAXPROCS=2` on the voters | 6.1, 5.7, 7.6 | 13.8, 12.2, 16.2 | 0.63, 0.66, 0.62 |
+| A frame every 2 ms | 7.7, 7.3, 8.5 | 14.5, 14.4, 16.8 | 0.61, 0.59, 0.65 |
+| A frame every 0.5 ms | 9.8, 5.2, 5.9 | 22.0, 11.1, 12.3 | 0.66, 0.83, 0.81 |
+
+No variant comes near 0.4 core, and none is clearly outside the noise in latency, so none was kept. A voter's profile is flat and 47% of it is
+system calls: the log's write and fsync 18%, receiving 17%, flushing 17%, applying 16%, the scheduler 9%, growing the memtable 8%, acknowledging 7%.
+Reaching the target would take fewer system calls and wake-ups for each frame, as with one thread and `io_uring`. That was not built.
+
+With healthy disks it makes no difference whether `majority` waits for the primary's fsync, which ends before the round trip does. It does not wait, because
+a primary with a slow disk then delays no payment and needs no hurried handover. The other form is `Configuration.IsPrimaryOptional` set to false, which format version 1 uses.

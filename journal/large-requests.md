@@ -37,7 +37,9 @@ The three mechanisms were not measured separately. Pacing has a price: 2 sorted 
 
 - The 8 MiB `SET` changed the primary in 3 of 3 runs, and the sorted set and burst rows in 1 of 3. Voters reported a shipment in progress
   only every 50 ms, and frames were built under the replica's mutex (5 to 13 ms on a busy host). After both were fixed, the other rows changed no
-  primary, but the 8 MiB `SET` still did in every run. Its remaining cause is not known.
+  primary, but the 8 MiB `SET` still did in every run. Timing each stage showed the primary's tick late by exactly as long as `frame.Build` took, 19 to 44 ms,
+  although no lock was held. Go cannot preempt a copy, so the likely cause is a collection that stopped every goroutine until it ended. With copies in chunks of 256 KiB the primary
+  changed in 1 of 3 runs on a busy host, and in that run it had heard no voter. Voters now repeat their acknowledgement while they read a large frame.
 - The guess that 1 MiB delays payments by 4 ms is too low when eight nodes share a disk: 8 MiB took about 100 ms. Pacing cannot hide that.
   Only splitting a transaction over several frames can, which changes storage, backups and the change feed.
 - The last row became worse between the two measurements, with no change to the executor. A paced request's prefetched values go stale, so the

@@ -66,6 +66,8 @@ func (e *elector) tick(elapsed time.Duration) {
 	e.detector.Tick(elapsed, e.TickInterval())
 	if e.leadership != nil {
 		e.tickPrimary()
+	} else if e.isBusy() && !e.detector.IsSuspecting(false) {
+		e.repeatAck(e.upstream.current)
 	}
 	e.tickHealth(min(elapsed, maxTickStep))
 }

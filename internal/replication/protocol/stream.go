@@ -197,3 +197,11 @@ func (r *Replica) acknowledge(s *stream) {
 		r.effects.SendAck(s.id, ack)
 	}
 }
+
+// repeatAck shows the leader that this voter is alive while the stream's reader
+// is occupied with a large frame (E9).
+func (r *Replica) repeatAck(s *stream) {
+	if s != nil && s.mode == ModeTail && s.isAccepted && r.now-s.heardAt >= 2*busyTickInterval {
+		r.effects.SendAck(s.id, s.lastAck)
+	}
+}
