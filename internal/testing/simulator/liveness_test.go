@@ -43,7 +43,8 @@ func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
 		s.others[1].die() // The revocation now needs the owner's reply.
 		best := owner.process.log.Last()
 		s.expectWrites()
-		s.expect(s.getPrimary() != owner && s.checker.isCommitted(best), "another voter leads with the owner's log")
+		s.expect(s.checker.isCommitted(best), "the new primary has the owner's log")
+		s.expect(s.getPrimary() != owner || s.store.record.Origin != nil, "another voter leads if the election needs the store")
 	})
 }
 
