@@ -99,6 +99,14 @@ func (c *controller) getSendTime() (time.Time, bool) {
 	return c.nextSendAt, float64(c.inFlightSize) < c.windowSize
 }
 
+// getAckWait returns the age of the oldest packet that no ack covers.
+func (c *controller) getAckWait(now time.Time) time.Duration {
+	if len(c.inFlight) == 0 {
+		return 0
+	}
+	return now.Sub(c.inFlight[0].sentAt)
+}
+
 // recordSent returns the number of a packet that leaves now. isLast is true if no data waits behind it.
 func (c *controller) recordSent(now time.Time, size int, isLast bool) uint64 {
 	if earliest := now.Add(-pacingQuantum); c.nextSendAt.Before(earliest) {
@@ -119,7 +127,7 @@ func (c *controller) handleAck(now time.Time, a *ack) (time.Time, bool) {
 	}
 	// Earlier packets have arrived or are lost, and occupy the link no longer.
 	last := c.inFlight[count-1]
-	isOutage := now.Sub(c.inFlight[0].sentAt) > c.roundTrip+outageTimeout
+	isOutage := c.getAckWait(now) > c.roundTrip+outageTimeout
 	for _, p := range c.inFlight[:count] {
 		c.inFlightSize -= p.size
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// ackInterval is the longest that an ack waits for further packets.
 	ackInterval = 4 * time.Millisecond
-	// silenceTimeout ends a connection whose peer sends nothing.
+	// silenceTimeout ends a connection whose peer sends nothing, or acknowledges nothing.
 	silenceTimeout = 20 * time.Second
 	// lingerTimeout bounds how long a closed connection keeps undelivered data.
 	lingerTimeout = 5 * time.Second
@@ -88,7 +88,7 @@ func (c *Conn) run() {
 func (c *Conn) nextPacket(now time.Time) (p packet, retryAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now.Sub(c.heardAt) > silenceTimeout {
+	if max(now.Sub(c.heardAt), c.sender.controller.getAckWait(now)) > silenceTimeout {
 		c.failLocked(syscall.ETIMEDOUT)
 	}
 	if !c.closedAt.IsZero() && (len(c.sender.segments) == 0 || now.Sub(c.closedAt) > lingerTimeout) {

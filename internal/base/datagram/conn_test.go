@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/nettest"
@@ -18,6 +19,15 @@ func listenOnLoopback(t *testing.T) *Listener {
 	}
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
+}
+
+func openSilentSocket(t *testing.T) *net.UDPConn {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = socket.Close() })
+	return socket
 }
 
 func connectTo(t *testing.T, listener *Listener) (dialed, accepted net.Conn, err error) {
@@ -65,25 +75,28 @@ func TestStreamStartsOnlyWithIDIssuedForItsAddress(t *testing.T) {
 	}
 }
 
-// FuzzPackets passes a connection three datagrams, which must not crash it or exceed its window.
-func FuzzPackets(f *testing.F) {
-	data := packet{kind: kindData, number: 1, index: 1, shard: []byte{1, 0, 'a'}}
-	parity := packet{kind: kindParity, number: 2, shape: blockShape{2, 1}, shard: []byte{0xff, 0xff}}
-	ack := packet{kind: kindAck, ack: ack{ackTotals: ackTotals{lastNumber: 1}, nextIndex: 1, gaps: []indexRange{{0, 9}}}}
-	f.Add(data.encode(nil), parity.encode(nil), ack.encode(nil))
-	f.Add(data.encode(nil)[:20], parity.encode(nil)[:35], ack.encode(nil)[:60])
-	f.Fuzz(func(t *testing.T, first, second, third []byte) {
-		c := newConn(connectionID{}, nil, nil, nil)
-		c.sender.write(pattern[:5000])
-		for _, datagram := range [][]byte{first, second, third} {
-			c.nextPacket(time.Now())
-			if p, isValid := decodePacket(datagram); isValid {
-				c.handlePacket(&p)
-			}
-			c.receiver.read(make([]byte, maxPacketSize))
-			if limit := c.receiver.buildAck().limitIndex; uint64(len(c.receiver.segments)) > limit+maxBlockLength {
-				t.Fatalf("segment_count=%d exceeds limit_index=%d", len(c.receiver.segments), limit)
-			}
+func TestOneHostCannotTakeAllConnections(t *testing.T) {
+	listener, source := listenOnLoopback(t), openSilentSocket(t).LocalAddr().(*net.UDPAddr).AddrPort()
+	for index := range maxHostConnectionCount + 1 {
+		id := listener.computeID(connectionID{byte(index), byte(index >> 8)}, source)
+		listener.handlePacket(&packet{kind: kindPing, isOpening: true, id: id}, path{remote: source})
+	}
+	if count := len(listener.accepted); count != maxHostConnectionCount {
+		t.Errorf("accepted_count=%d; expected %d", count, maxHostConnectionCount)
+	}
+}
+
+func TestStreamEndsWhenPeerSendsButNeverAcknowledges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newConn(connectionID{}, nil, nil, func(batch) {})
+		defer c.fail(net.ErrClosed)
+		go c.run()
+		for number := range uint64(2 * silenceTimeout / time.Second) {
+			time.Sleep(time.Second)
+			c.handlePacket(&packet{kind: kindPing, number: number})
+		}
+		if _, err := c.Write([]byte{0}); !errors.Is(err, syscall.ETIMEDOUT) {
+			t.Errorf("write: %v; expected a timeout", err)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// firstHelloInterval doubles with each repetition, so that a lost hello costs far less than a round trip.
 	firstHelloInterval = 5 * time.Millisecond
-	// socketBufferSize is a request. The kernel grants no more than its limit, which suffices at lower rates.
+	// socketBufferSize is a request. The kernel grants no more than its limit.
 	socketBufferSize = 4 << 20
 )
 
@@ -27,8 +27,7 @@ func DialUDP(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	enlargeBuffers(socket.(*net.UDPConn))
-	return coalesceReads(socket.(*net.UDPConn)), nil
+	return addReceiveBuffers(socket.(*net.UDPConn))
 }
 
 func enlargeBuffers(socket *net.UDPConn) {

@@ -13,8 +13,9 @@ import (
 	"time"
 )
 
-// maxConnectionCount bounds a Listener's memory. A dialer beyond it gets no answer.
-const maxConnectionCount = 1024
+// maxConnectionCount bounds a Listener's memory, and maxHostConnectionCount keeps
+// one host from excluding the others. A dialer beyond either gets no answer.
+const maxConnectionCount, maxHostConnectionCount = 1024, 128
 
 // maxControlSize fits the control message that names a packet's local address.
 const maxControlSize = 128
@@ -36,9 +37,10 @@ type Listener struct {
 	accepted chan *Conn
 	senders  sync.WaitGroup
 
-	mutex       sync.Mutex
-	connections map[connectionID]*Conn
-	isClosed    bool
+	mutex                sync.Mutex
+	connections          map[connectionID]*Conn
+	hostConnectionCounts map[netip.Addr]int
+	isClosed             bool
 }
 
 // Listen returns a Listener on address.
@@ -49,7 +51,10 @@ func Listen(address netip.AddrPort) (*Listener, error) {
 	}
 	enlargeBuffers(socket)
 	requestLocalAddresses(socket)
-	l := &Listener{socket: socket, secret: []byte(rand.Text()), accepted: make(chan *Conn, maxConnectionCount), connections: map[connectionID]*Conn{}}
+	l := &Listener{
+		socket: socket, secret: []byte(rand.Text()), accepted: make(chan *Conn, maxConnectionCount),
+		connections: map[connectionID]*Conn{}, hostConnectionCounts: map[netip.Addr]int{},
+	}
 	go l.receivePackets()
 	return l, nil
 }
@@ -71,7 +76,8 @@ func (l *Listener) receivePackets() {
 func (l *Listener) handlePacket(p *packet, source path) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	hasRoom := !l.isClosed && max(len(l.connections), len(l.accepted)) < maxConnectionCount
+	hasRoom := !l.isClosed && max(len(l.connections), len(l.accepted)) < maxConnectionCount &&
+		l.hostConnectionCounts[source.remote.Addr()] < maxHostConnectionCount
 	switch c := l.connections[p.id]; {
 	case c != nil:
 		c.handlePacket(p)
@@ -101,7 +107,9 @@ func (l *Listener) isIssued(id connectionID, source netip.AddrPort) bool {
 func (l *Listener) startConnection(id connectionID, source path) *Conn {
 	source.control = bytes.Clone(source.control)
 	c := newConn(id, l.Addr(), net.UDPAddrFromAddrPort(source.remote), func(b batch) { l.sendBatch(b, source) })
+	host := source.remote.Addr()
 	l.connections[id] = c
+	l.hostConnectionCounts[host]++
 	l.accepted <- c
 	l.senders.Go(func() {
 		c.run()
@@ -110,6 +118,9 @@ func (l *Listener) startConnection(id connectionID, source path) *Conn {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			delete(l.connections, id)
+			if l.hostConnectionCounts[host]--; l.hostConnectionCounts[host] == 0 {
+				delete(l.hostConnectionCounts, host)
+			}
 		})
 	})
 	return c

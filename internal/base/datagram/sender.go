@@ -142,7 +142,8 @@ func (s *sender) handleAck(now time.Time, a *ack) {
 	if a.nextIndex > s.nextIndex {
 		return
 	}
-	s.limitIndex = max(s.limitIndex, a.limitIndex)
+	// The limit also bounds the segments kept here, so the peer cannot raise it at will.
+	s.limitIndex = max(s.limitIndex, min(a.limitIndex, a.nextIndex+maxWindowLength))
 	if a.nextIndex > s.baseIndex {
 		count := a.nextIndex - s.baseIndex
 		clear(s.segments[:count])

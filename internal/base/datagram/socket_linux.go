@@ -44,34 +44,3 @@ func sendSegmented(socket *net.UDPConn, b batch, destination path) error {
 	_, _, err := socket.WriteMsgUDPAddrPort(b.contents, append(control, destination.control...), destination.remote)
 	return err
 }
-
-// coalescingSocket returns one at a time the packets that the kernel delivers in a batch.
-type coalescingSocket struct {
-	*net.UDPConn
-	buffer  [1 << 16]byte
-	control [maxControlSize]byte
-	unread  batch
-}
-
-func coalesceReads(socket *net.UDPConn) net.Conn {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1) })
-	}
-	return &coalescingSocket{UDPConn: socket}
-}
-
-func (s *coalescingSocket) Read(buffer []byte) (int, error) {
-	if len(s.unread.contents) == 0 {
-		size, controlSize, _, _, err := s.ReadMsgUDPAddrPort(s.buffer[:], s.control[:])
-		if err != nil {
-			return 0, err
-		}
-		// The size of the packets is the only control message requested.
-		if s.unread = (batch{s.buffer[:size], size}); controlSize > 0 {
-			s.unread.packetSize = int(binary.NativeEndian.Uint32(s.control[unix.CmsgLen(0):]))
-		}
-	}
-	packet := s.unread.contents[:min(s.unread.packetSize, len(s.unread.contents))]
-	s.unread.contents = s.unread.contents[len(packet):]
-	return copy(buffer, packet), nil
-}

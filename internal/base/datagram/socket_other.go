@@ -13,4 +13,7 @@ func clearInterfaceIndex([]byte) {}
 
 func sendSegmented(*net.UDPConn, batch, path) error { return errors.ErrUnsupported }
 
-func coalesceReads(socket *net.UDPConn) net.Conn { return socket }
+func addReceiveBuffers(socket *net.UDPConn) (net.Conn, error) {
+	enlargeBuffers(socket)
+	return socket, nil
+}
