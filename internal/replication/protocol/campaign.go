@@ -148,5 +148,5 @@ func (e *elector) abandonCandidacy(reason string) {
 	e.report(shard.EventAbandoned, e.state.PromisedEpoch, "%s", reason)
 	e.campaign = nil
 	e.failCopy()
-	e.detector.ObserveHeartbeat(time.Duration(e.options.Random.Int64N(int64(e.backOff(rankDelay, election.MaxTimeout/2)))))
+	e.detector.ObserveLoss()
 }

@@ -14,7 +14,7 @@ func (r *Replica) advanceUpstream() {
 	if r.leadership != nil || r.copy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
 		r.upstream.suspend(r.now)
 	} else if r.upstream.advance(r.now, r.getTreeView()) {
-		r.state.SnapshotFrom = r.log.Last().Sequence + 1
+		r.state.SnapshotFrom = r.log.Synced() + 1 // A crash may remove the rest, which nobody has counted.
 		r.stopServing()
 	}
 }

@@ -147,6 +147,10 @@ func (e *elector) considerCampaign() {
 	}
 	if !p.isWinnable {
 		p.isWinnable, p.winnableAt = true, e.now
+		if e.attemptCount > 0 {
+			// Voters that know of different leaders may both rank first, and split every vote.
+			p.winnableAt += time.Duration(e.options.Random.Int64N(int64(e.backOff(rankDelay, election.MaxTimeout/2))))
+		}
 	}
 	if e.isRebuilding && best.Log.Position() == e.log.Last() && (e.now-p.winnableAt >= election.MaxTimeout || e.attemptCount > len(p.ballots)) {
 		e.effects.CancelRebuild() // No other voter can lead, so there may never be a donor (T6).

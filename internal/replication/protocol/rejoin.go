@@ -67,11 +67,12 @@ func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 	r.upstream.closeAllStreams()
 	r.closeUncommittedFeeds()
 	r.truncation = &truncation{sequence: common}
+	r.state.SnapshotFrom = min(r.state.SnapshotFrom, common+1) // Otherwise the shorter log would pass for a loss (D2).
 	return true
 }
 
 func (r *Replica) advanceTruncation() {
-	if t := r.truncation; t != nil && !t.isRunning && r.isPromiseSaved() {
+	if t := r.truncation; t != nil && !t.isRunning && r.isPromiseSaved() && r.savedState.SnapshotFrom == r.state.SnapshotFrom {
 		if t.sequence < r.commit {
 			panic(fmt.Sprintf("truncate the log after sequence=%d, below commit=%d", t.sequence, r.commit))
 		}

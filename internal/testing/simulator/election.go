@@ -69,8 +69,12 @@ func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
 		c.statistics["refused_disk"]++
 	}
 	switch state := p.directory.State(); {
+	case state.Incarnation == "" && (p.hasDamagedLog || p.hasForgedDisk):
+		p.destroyIncarnation() // An earlier fault has come to light.
+	case state.Election == nil && state.StoreID != "" && state.StoreID != c.store.record.StoreID:
+		p.destroyIncarnation() // Only the lost store could check this disk.
 	case state.Election == nil:
-	case p.wasRebuilt, p.hasDamagedLog && state.Incarnation == "",
+	case p.wasRebuilt,
 		len(c.epochs) > gtid.RecentEpochCount && strings.Contains(event.Detail, "fork point"):
 		p.destroyIncarnation()
 	case !p.hasLostData:
