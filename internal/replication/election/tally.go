@@ -120,7 +120,8 @@ func (b Ballot) IsCloseTo(best Ballot) bool {
 func (t Tally) RankCandidates(order []string) []string {
 	best := t.FindMostAdvanced()
 	getCost := func(ballot Ballot) (cost int) {
-		if !ballot.IsCloseTo(best) {
+		// The last attempt of a voter with a penalty may have failed at even a brief copy.
+		if !ballot.IsCloseTo(best) || ballot.Penalty != PenaltyNone && ballot.Log.Position() != best.Log.Position() {
 			cost += 2
 		}
 		if ballot.IsRestarted {

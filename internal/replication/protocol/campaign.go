@@ -28,6 +28,7 @@ const (
 type campaign struct {
 	request      VoteRequest
 	isSwitchover bool
+	preVoters    []string
 	resend       pacer
 	// deadline moves whenever progress, the count of votes and copied sequences, changes.
 	deadline time.Duration
@@ -50,8 +51,12 @@ func (e *elector) startCampaign(isSwitchover bool) {
 		Epoch:       election.GetNextEpoch(max(e.highestEpoch, e.state.PromisedEpoch), rank),
 		Incarnation: e.state.Incarnation, Last: e.log.Last(), ReplacedEpoch: e.leader.epoch,
 	}
+	preVoters := durability.ListIDs(e.preVote.ballots.ListMembers())
 	e.handleVoteRequest(e.options.ID, request)
-	e.campaign = &campaign{request: request, isSwitchover: isSwitchover, progress: -1, frames: map[string][]frame.Frame{}, lackedVotesAt: e.now}
+	e.campaign = &campaign{
+		request: request, isSwitchover: isSwitchover, preVoters: preVoters,
+		progress: -1, frames: map[string][]frame.Frame{}, lackedVotesAt: e.now,
+	}
 }
 
 func (e *elector) handleVote(from string, vote Vote) {
@@ -105,7 +110,7 @@ func (e *elector) advanceCampaign() {
 // requestVotes asks the voters of this log, and those that the logs of others name.
 func (e *elector) requestVotes() {
 	c := e.campaign
-	ids, voted := e.listVoters(), durability.ListIDs(c.votes.ListMembers())
+	ids, voted := append(e.listVoters(), c.preVoters...), durability.ListIDs(c.votes.ListMembers())
 	for _, vote := range c.votes {
 		ids = append(ids, durability.ListIDs(vote.Membership.ListMembers())...)
 	}

@@ -42,7 +42,10 @@ func (r *Replica) penalize(duration time.Duration) {
 	r.penalizedUntil = max(r.penalizedUntil, r.now+duration)
 }
 
-func (r *Replica) isVoter() bool { return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) }
+// isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
+func (r *Replica) isVoter() bool {
+	return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) || r.now < r.leader.recalledUntil
+}
 
 // isMember reports whether some incarnation of node id counts in commits or elections.
 func (r *Replica) isMember(id string) bool {

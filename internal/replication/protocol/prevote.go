@@ -109,7 +109,11 @@ func (e *elector) isSuspecting() bool {
 		return e.leadership.requestsFailover && e.log.Synced() == e.log.Last().Sequence // It could vote.
 	case !e.isVoter():
 		// A former voter's promise may keep it from rejoining (F6) until the primary learns of it.
-		return e.state.PromisedEpoch > e.leader.epoch && e.detector.IsSuspecting(false)
+		// It may also be a member by a frame that it never received.
+		return e.state.PromisedEpoch > e.leader.epoch && e.detector.IsSuspecting(false) ||
+			slices.ContainsFunc(e.preVote.ballots, func(ballot election.Ballot) bool {
+				return ballot.Log.History.Last().Compare(e.log.Last().GTID) > 0 && slices.ContainsFunc(ballot.Membership.ListMembers(), e.getVoter().AnswersFor)
+			})
 	}
 	isCorroborated := slices.ContainsFunc(e.preVote.ballots, func(ballot election.Ballot) bool {
 		return ballot.Member.ID != e.options.ID && ballot.Epoch >= e.state.PromisedEpoch && e.isMember(ballot.Member.ID)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -12,6 +13,8 @@ type leader struct {
 	id          string
 	epoch       gtid.Epoch
 	needsVoters bool
+	// recalledUntil is when the last announcement that needed this node expires.
+	recalledUntil time.Duration
 }
 
 // truncation is a pending discard of the log's suffix. While it exists the
@@ -33,6 +36,9 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.followLeader(from, announcement.Epoch)
 	r.leader.needsVoters = announcement.NeedsVoters
+	if announcement.NeedsVoters && r.elector != nil {
+		r.leader.recalledUntil = r.now + parentTimeout
+	}
 	if s := r.upstream.current; r.elector == nil || s == nil || s.mode != ModeTail || announcement.RequestsFailover {
 		r.authority.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
 	}
