@@ -173,7 +173,8 @@ func (r *Replica) HandleRecord(record shard.Record) {
 
 // HandleMessage takes a control message from another node.
 func (r *Replica) HandleMessage(from string, message Message) {
-	if !r.isActive() { // D1, T4
+	// An errant node remains a witness, since its marks are not in its log (D1, T4).
+	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
 		return
 	}
 	if r.reconcileAuthority(from, message) {
