@@ -19,7 +19,11 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-const adminHeaderTimeout = 10 * time.Second
+const (
+	adminHeaderTimeout = 10 * time.Second
+	// adminIdleTimeout exceeds that of the cluster's own clients, so that they close first.
+	adminIdleTimeout = 2 * time.Minute
+)
 
 var errOpening = errors.New("the node is opening its data directory")
 
@@ -42,6 +46,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	admin := &http.Server{
 		Handler:           http.NewCrossOriginProtection().Handler(n.authorizeAdmin(mux)),
 		ReadHeaderTimeout: adminHeaderTimeout,
+		IdleTimeout:       adminIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { _ = admin.Close() })
