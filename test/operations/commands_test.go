@@ -120,7 +120,8 @@ func changeMembers(h *harness) {
 	h.run("set-role "+primary+" voter", "add "+primary+" to the ack set")
 
 	h.run("remove-node s1-reader2", "remove s1-reader2")
-	h.run("remove-node s1-reader2", "nothing to change")
+	h.expectRefusal("remove-node s1-reader2", `no node="s1-reader2"`)
+	h.expectRefusal("replace-node s1-reader9 s1-reader2", `no node="s1-reader9"`)
 	h.run("add-node s1-reader2", "add s1-reader2 as reader")
 	h.run("remove-node s1-reader2")
 	h.destroy("s1-reader2")

@@ -32,11 +32,10 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 	}
 	for _, id := range request.Nodes {
 		shard, found := shardsByNode[id]
-		isRemoved := request.Kind == adminapi.KindRemoveNode || request.Kind == adminapi.KindReplaceNode
-		if !found && !isRemoved {
+		if !found {
 			return nil, fmt.Errorf("the cluster has no node=%q", id)
 		}
-		if found && request.Node != nil && shard != request.Node.Shard {
+		if request.Node != nil && shard != request.Node.Shard {
 			return nil, fmt.Errorf("node=%s is in shard=%d and its replacement in shard=%d", id, shard, request.Node.Shard)
 		}
 	}
