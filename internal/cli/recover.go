@@ -14,7 +14,10 @@ func newRecoverStoreCommand() *cobra.Command {
 		Long: `Rebuild the record of each shard that the store lacks, or that its voters refuse.
 A shard with a working primary keeps serving. Any other is fenced and continues from
 its most advanced log. That is refused unless the voters prove that nothing is lost:
-all must answer, and those that have restarted must be in one zone.`,
+all must answer, and those that have restarted must be in one zone.
+
+A lost store takes its members from the controllers' cluster file. The command warns
+of each one that may have been removed since.`,
 		Args: cobra.MaximumNArgs(1),
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without that proof, although acknowledged writes may be lost")

@@ -7,6 +7,9 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
 )
 
 // DescribeChanges lists the differences between two states of a shard, with
@@ -52,7 +55,23 @@ func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
 	recovered := shard
 	recovered.Layout = plan.Layout
 	recovered.Layout.Parents = shard.Layout.Parents
-	return DescribeChanges(shard, recovered)
+	lines := DescribeChanges(shard, recovered)
+	if ids := shard.listUnconfirmedMembers(); len(ids) > 0 && NeedsRecovery(shard) {
+		lines = append(lines, "warning: no stream or ack set confirms the membership of "+strings.Join(ids, ", ")+
+			"; each becomes a member, so repeat `cascade remove-node` for any that had been removed")
+	}
+	return lines
+}
+
+// listUnconfirmedMembers returns the nodes of the layout that neither replicate nor
+// belong to a reported ack set. A cluster file or a restored store may list removed nodes.
+func (s Shard) listUnconfirmedMembers() []string {
+	ackSet := durability.ListIDs(s.findNewestMembership().Current.AckSet)
+	return listIDs(s.selectNodes(func(node metadata.NodeSpec) bool {
+		health := s.Health[node.ID]
+		hasStream := health.Reachable && (health.Status.State == shard.StateStreaming || health.Status.State == shard.StateCatchingUp)
+		return !hasStream && !slices.Contains(ackSet, node.ID)
+	}))
 }
 
 // DescribeRecovery lists what plan does to shard, and what it may lose.

@@ -81,25 +81,31 @@ func (s Shard) listPossibleVoters() []string {
 	return slices.Compact(ids)
 }
 
-// describeRevocation says whether the voters that cannot be fenced are still
-// able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
-func (s Shard) describeRevocation() string {
+// findNewestMembership returns the membership of the most advanced usable log that has one.
+func (s Shard) findNewestMembership() durability.Membership {
 	var newest shard.Status
 	for id, health := range s.Health {
 		if status := health.Status; s.hasUsableLog(id) && len(status.Membership.Current.AckSet) > 0 && status.History.Last().Compare(newest.History.Last()) > 0 {
 			newest = status.Status
 		}
 	}
+	return newest.Membership
+}
+
+// describeRevocation says whether the voters that cannot be fenced are still
+// able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
+func (s Shard) describeRevocation() string {
 	isFenced := func(member durability.Member) bool {
 		status := s.Health[member.ID].Status
 		return s.hasUsableLog(member.ID) && (member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
 	}
 	const consequence = "; if they are running, keep clients away from them, because what they acknowledge is lost"
-	current := newest.Membership.Current
+	membership := s.findNewestMembership()
+	current := membership.Current
 	switch primary, found := current.FindMember(current.Primary); {
 	case !found || !isFenced(primary) && !current.IsRevoked(isFenced):
 		return "warning: the survivors do not revoke the old primary, so the other voters can go on" + consequence
-	case !newest.Membership.IsWonBy(isFenced):
+	case !membership.IsWonBy(isFenced):
 		return fmt.Sprintf("warning: the survivors revoke the old primary %s, but the other voters are enough to elect another", current.Primary) + consequence
 	default:
 		return fmt.Sprintf("the survivors revoke the old primary %s, and the other voters cannot elect another", current.Primary)

@@ -45,6 +45,26 @@ func TestRebuildFollowsTheVotersAndNotTheClusterFile(t *testing.T) {
 	}
 }
 
+func TestRebuildNamesNodesThatMayHaveBeenRemoved(t *testing.T) {
+	describeRebuild := func(shardView Shard) string {
+		plan, err := PlanRebuild(shardView, "v1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Join(DescribeRebuild(shardView, plan), "\n")
+	}
+	shardView := loseStore(newElectingShard())
+	if text := describeRebuild(shardView); strings.Contains(text, "remove-node") {
+		t.Errorf("text=%q; expected no warning while all nodes stream", text)
+	}
+	shardView = changeHealth(setCondition(shardView, Down, "v5", "east-reader0"), "east-reader1", func(health *Health) {
+		health.Status.State = shard.StateConnecting
+	})
+	if text, expected := describeRebuild(shardView), "membership of east-reader0, east-reader1;"; !strings.Contains(text, expected) {
+		t.Errorf("text=%q; expected %q", text, expected)
+	}
+}
+
 func TestPrimaryOfOlderGenerationIsIgnored(t *testing.T) {
 	shardView := changeHealth(newElectingShard(), "east-reader0", func(health *Health) {
 		health.Status.Durable.PromisedEpoch = gtid.Epoch(1).NextGeneration()
