@@ -1,18 +1,41 @@
 package cli
 
 import (
+	"context"
+	"slices"
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 )
+
+// firstElectionTimeout bounds the wait for primaries, because nodes may be started after the bootstrap.
+const firstElectionTimeout = 10 * time.Second
 
 func newBootstrapCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
 		Use:   "bootstrap",
 		Short: "Create the shards of a new cluster",
 		Long: `Create, in the store, each shard of the controllers' cluster file that it lacks.
-Nodes wait for this, and then elect their first primaries. It leaves existing
-shards alone, and is refused if a node of a missing shard has data.`,
+Nodes wait for this, and then elect their first primaries, for which the command
+waits up to 10 s. It leaves existing shards alone, and is refused if a node of a
+missing shard has data.`,
 		Args: cobra.NoArgs,
 	}, &adminapi.Request{Kind: adminapi.KindBootstrap}, nil)
+}
+
+// waitUntilWritable reports whether every shard is writable within firstElectionTimeout.
+func waitUntilWritable(ctx context.Context, client *adminapi.Client) bool {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, firstElectionTimeout)
+	defer cancel()
+	for wakeup.Sleep(ctx, pollInterval) {
+		status, err := client.GetStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool { return !shard.Writable }) {
+			return true
+		}
+	}
+	return false
 }

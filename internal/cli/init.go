@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +46,7 @@ func newInitCommand() *cobra.Command {
 
 Without DIRECTORY/cluster.yaml, it writes one in which every given machine runs one
 node of each shard; without machines, five voters and three controllers on loopback.
-If the file has no security section, it appends one with four accounts, whose
+If the file has no security section, it appends one with five accounts, whose
 passwords go to DIRECTORY/passwords. It then issues every certificate that is
 missing, lacks an address or expires within 90 days.
 
@@ -86,6 +87,7 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	if err != nil {
 		return err
 	}
+	isRepeated := hasAuthority(cluster)
 	if cluster.Security.TLSDirectory == "" {
 		fmt.Fprintln(output, "issued no certificates, as security.tls_directory is not set")
 	} else {
@@ -94,6 +96,12 @@ func runInit(command *cobra.Command, f *initFlags) error {
 			return err
 		}
 		fmt.Fprintf(output, "issued %d certificates in %s\n", len(issued), cluster.Security.TLSDirectory)
+		if isRepeated && len(issued) > 0 {
+			fmt.Fprintln(output, "install the new .crt and .key of:", strings.Join(issued, " "))
+		}
+	}
+	if isRepeated {
+		return nil
 	}
 	fmt.Fprintf(output, `
 Start each of the %d controllers and %d nodes on its machine, then create the shards:
@@ -102,6 +110,12 @@ Start each of the %d controllers and %d nodes on its machine, then create the sh
   cascade bootstrap --dir %s
 `, len(cluster.Controllers), len(cluster.Nodes), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
 	return nil
+}
+
+// hasAuthority reports whether an earlier run has created the cluster's certificate authority.
+func hasAuthority(cluster *config.Cluster) bool {
+	_, err := os.Stat(network.NewFiles(cluster.Security.TLSDirectory, "").Authority)
+	return err == nil
 }
 
 func (f *initFlags) createClusterFile(path string) error {
@@ -144,7 +158,7 @@ func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) 
 	}
 	if err := cluster.CheckPlacement(); err != nil {
 		// A cluster that has an authority may be running, and must be able to renew its certificates.
-		if _, statErr := os.Stat(network.NewFiles(cluster.Security.TLSDirectory, "").Authority); statErr != nil {
+		if !hasAuthority(cluster) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		fmt.Fprintln(output, "warning:", err)

@@ -48,9 +48,9 @@ payment data.
 With --shard, ask every node of a running shard for its discarded and errant
 transactions, and print each once. That is the list to reconcile after a forced
 failover. The command fails, after printing the list, if it may be incomplete.`,
-		Example: `  cascade inspect /var/lib/cascade/s0-v1 --tail 10
-  cascade inspect --dir demo s0-v1 --source discarded,errant --json
-  cascade inspect --dir demo s0-v1 --key '{acct}:alice'
+		Example: `  cascade inspect /var/lib/cascade/s0-voter1 --tail 10
+  cascade inspect --dir demo s0-voter1 --source discarded,errant --json
+  cascade inspect --dir demo s0-voter1 --key '{acct}:alice'
   cascade inspect --dir demo --shard 0 --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

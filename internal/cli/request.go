@@ -50,7 +50,11 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 		if isDetached {
 			return printOperation(command.OutOrStdout(), operation, flags.isJSON)
 		}
-		return waitForOperation(command, client, operation, flags.isJSON)
+		err = waitForOperation(command, client, operation, flags.isJSON)
+		if err == nil && request.Kind == adminapi.KindBootstrap && !request.DryRun && !waitUntilWritable(command.Context(), client) {
+			command.PrintErrln("warning: some shards have no primary yet; start their voters, and check `cascade status`")
+		}
+		return err
 	})
 	return command
 }

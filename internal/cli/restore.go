@@ -84,7 +84,7 @@ of its archive.
 Then start the cluster and run "cascade recover-store --accept-data-loss". Relays and readers take
 snapshots from the voters.`,
 		Example: `  cascade restore --from /mnt/backups --dir restored --before 0:3:81234
-  cascade restore --from s3://backups/cascade --dir /etc/cascade --node s0-v1 --time 2027-01-08T04:30:00Z`,
+  cascade restore --from s3://backups/cascade --dir /etc/cascade --node s0-voter1 --time 2027-01-08T04:30:00Z`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
 	}

@@ -18,6 +18,8 @@ func TestInitWritesAClusterFromMachines(t *testing.T) {
 	expectSuccess(t, "issued 9 certificates", "init", "--dir", directory, "--shards", "2", "--data-dir", "/var/lib/cascade",
 		"--voter", "r/a/db1.test,r/b/db2=192.0.2.2", "--reader", "s/c/read1.test", "--controller", "r/a/db1.test")
 	expectSuccess(t, "issued 0 certificates", "init", "--dir", directory)
+	requireNoError(t, os.Remove(filepath.Join(directory, "tls", "c1.crt")))
+	expectSuccess(t, "install the new .crt and .key of: c1\n", "init", "--dir", directory)
 	expectRefusal(t, "--shards applies only to a new cluster", "init", "--dir", directory, "--shards", "3")
 
 	cluster, err := config.Load(path)

@@ -60,7 +60,10 @@ func startDeployment(t *testing.T) deployment {
 	for _, node := range cluster.Nodes {
 		d.startProcess(t, "node", node.ID)
 	}
-	expectSuccess(t, "", "bootstrap", "--dir", d.directory)
+	output := expectSuccess(t, "", "bootstrap", "--dir", d.directory)
+	if status := readShardStatus(t, d.directory); status.Primary == "" && !strings.Contains(output, "no primary yet") {
+		t.Errorf("bootstrap returned before the first election, without a warning:\n%s", output)
+	}
 	d.waitUntilHealthy(t)
 	return d
 }
