@@ -28,7 +28,7 @@ import (
 // that streams from another voter trails the primary by at full load.
 const maxTailBacklog = 50_000
 
-// instance is one life of a replica, from opening its data to closing it.
+// instance is one incarnation of a replica, from opening its data to closing it.
 type instance struct {
 	*node
 	disk

@@ -89,7 +89,7 @@ func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {
 	}
 }
 
-// Vitess issue 16724: a comparison of GTID sets blamed the wrong replica.
+// Vitess issue 16724: a comparison of GTID sets declared the wrong replica errant.
 func TestIncident11ErrantTransactionOnBestCandidate(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()

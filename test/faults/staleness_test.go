@@ -12,7 +12,7 @@ import (
 	"example.com/cascade/test/faulttest"
 )
 
-// The tests in this file give a replica old news, which it must not take for current.
+// The tests in this file give a replica delayed shipments, which it must not treat as current.
 
 // expectReadsRefused fails the test if a node serves a replica read within duration.
 func expectReadsRefused(t *testing.T, r *faulttest.Run, id string, duration time.Duration) {

@@ -18,7 +18,7 @@ const (
 	pollTimeout = 4 * time.Second
 	// A caller gives up on a node sooner, once it has heard from no node for
 	// silenceTimeout. Silent nodes then cannot hold a status up for a second, and
-	// a controller that is itself slow does not blame the nodes.
+	// a controller that is itself slow does not mark the nodes as failed.
 	silenceTimeout = 600 * time.Millisecond
 	// A node's first poll includes a TLS handshake, perhaps over a long, lossy link.
 	firstSilenceTimeout = 2 * time.Second

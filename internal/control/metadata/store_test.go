@@ -217,13 +217,13 @@ func TestWatchesFollowRebuiltStore(t *testing.T) {
 	nextRoutes(func(routes *metadata.Routes) bool { return routes.Shards[0].Primary == "b" })
 }
 
-// mutableConnection discards what it receives while its address is muted, as if the member were paused.
-type mutableConnection struct {
+// blackholeConnection discards what it receives while its address is blackholed, as if the member were paused.
+type blackholeConnection struct {
 	net.Conn
 	isMuted func() bool
 }
 
-func (c mutableConnection) Read(buffer []byte) (int, error) {
+func (c blackholeConnection) Read(buffer []byte) (int, error) {
 	for {
 		if size, err := c.Conn.Read(buffer); err != nil || !c.isMuted() {
 			return size, err
@@ -247,7 +247,7 @@ func TestSwapsAndWatchesSurviveSilentMember(t *testing.T) {
 			return nil, errors.New("connection refused")
 		}
 		connection, err := network.DialTCP(ctx, address)
-		return mutableConnection{connection, func() bool { return address == first && isFirstSilent.Load() }}, err
+		return blackholeConnection{connection, func() bool { return address == first && isFirstSilent.Load() }}, err
 	})
 	nextView := collect(t, watchFirstShard(store))
 	record = must(store.SwapShard(t.Context(), 0, publish(record, 1, "a")))

@@ -31,7 +31,7 @@ const (
 	// RepairDelay outlasts a restart. It need not be short: a node whose parent
 	// is gone picks a temporary one by itself.
 	RepairDelay = 3 * time.Second
-	// SettleDelay also keeps optional moves away from the aftermath of a failover.
+	// SettleDelay also postpones optional moves after a failover.
 	SettleDelay = 10 * time.Second
 
 	// maxLagMs is the lag beyond which a node does not serve. It is half the

@@ -125,7 +125,7 @@ func (r *Replica) appendControlFrame(kind frame.Kind, payload []byte) {
 func (r *Replica) startLeading() {
 	l := r.leadership
 	l.isPublished, l.appliedAt = true, r.now
-	// The news of the commit may be old, but the probe precedes the commit itself.
+	// The notification of the commit may be delayed, but the probe precedes the commit itself.
 	r.confirmProbe(0)
 	r.hasFollowedPrimary = true
 	r.upstream.clearAncestors()
@@ -222,7 +222,7 @@ func (r *Replica) tickLeadership() {
 		r.penalize(penaltyDuration) // Its longer log would get this node elected again.
 	}
 	if l.announce.isDue(r.now, resendInterval) {
-		// A voter that is to leave the ack set needs the news that it may move.
+		// A voter that is to leave the ack set must be notified that it may move.
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
 			return f == nil || r.now-f.heardAt > 2*resendInterval || r.getPlacement(id) != placementDirect

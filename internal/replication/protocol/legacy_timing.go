@@ -21,12 +21,12 @@ const (
 )
 
 // scaleByFailedAttempts lengthens timeout, with jitter, for each epoch that
-// was allocated in vain, so that slow or competing attempts finish (F0).
+// was allocated but never published, so that slow or competing attempts finish (F0).
 func (r *legacyElection) scaleByFailedAttempts(record shard.Record, timeout time.Duration) time.Duration {
 	return time.Duration(countAttempts(record)*int64(timeout) + r.options.Random.Int64N(int64(timeout)/4+1))
 }
 
-// getRestartedVoterWait shortens F2's wait for each epoch allocated in vain.
+// getRestartedVoterWait shortens F2's wait for each epoch allocated but never published.
 // Earlier attempts have already given the missing members time, and the waits add up (P4).
 func getRestartedVoterWait(record shard.Record) time.Duration {
 	return time.Duration(int64(restartedVoterWait) / countAttempts(record))

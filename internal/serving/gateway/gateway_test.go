@@ -262,10 +262,10 @@ func TestClientsOfDifferentVersionsShareNoLink(t *testing.T) {
 func TestCommandsNeedAuthentication(t *testing.T) {
 	runGateway(t, Options{RequiresAuthentication: true}, func(t *testing.T, _ *fakeCluster, connect func() *testClient) {
 		connect().expectReplies("AUTH secret;INCR a", "+OK :1")
-		stranger := connect()
-		stranger.expectReplies("AUTH guess;MULTI", "-WRONGPASS -NOAUTH")
-		_ = stranger.socket.SetDeadline(time.Now().Add(2 * authenticationTimeout))
-		if _, err := stranger.reader.ReadReply(nil); !errors.Is(err, io.EOF) {
+		unauthenticated := connect()
+		unauthenticated.expectReplies("AUTH guess;MULTI", "-WRONGPASS -NOAUTH")
+		_ = unauthenticated.socket.SetDeadline(time.Now().Add(2 * authenticationTimeout))
+		if _, err := unauthenticated.reader.ReadReply(nil); !errors.Is(err, io.EOF) {
 			t.Errorf("an unauthenticated connection ended with error=%v, expected EOF", err)
 		}
 	})

@@ -42,7 +42,7 @@ const (
 //
 // Go polls the network only when a processor has nothing to run, or else every
 // 10 ms, and it has no priorities. Replication is therefore on time only if fewer
-// goroutines want to run than there are processors (journal/client-isolation.md).
+// goroutines are runnable than there are processors (journal/client-isolation.md).
 type scheduler [classCount]*turnQueue
 
 func newScheduler() *scheduler {

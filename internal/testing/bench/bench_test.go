@@ -74,7 +74,7 @@ func TestAttributeGaps(t *testing.T) {
 	}
 }
 
-func TestMonitorCountsAcrossRestartsAndBlamesOnlyNeedlessReconnects(t *testing.T) {
+func TestMonitorCountsAcrossRestartsAndReportsOnlyUnnecessaryReconnects(t *testing.T) {
 	m := &monitor{shards: []int{0}, observations: map[string]observation{}, failedAt: map[string]time.Time{}}
 	newNode := func(id string, role shard.Role, parent string, pid int, counters nodeapi.Counters) adminapi.NodeStatus {
 		return adminapi.NodeStatus{ID: id, Role: role, Parent: parent, PlannedParent: parent, PID: pid, Counters: counters}
@@ -94,7 +94,7 @@ func TestMonitorCountsAcrossRestartsAndBlamesOnlyNeedlessReconnects(t *testing.T
 		t.Errorf("summarize = %+v, expected 1 snapshot and 0.5 cores for the voter", resources)
 	}
 	event := Event{Time: time.Unix(101, 0), recovered: time.Unix(101, 0)}
-	if m.describeAftermath(&event); event.ReconnectCount != 1 {
+	if m.measurePostFailoverWindow(&event); event.ReconnectCount != 1 {
 		t.Errorf("ReconnectCount = %d, expected only the reader's", event.ReconnectCount)
 	}
 }

@@ -107,7 +107,7 @@ func (e *Event) countLate(result load.Result) {
 	}
 }
 
-// overlaps reports whether the event or its aftermath intersects [start, end].
+// overlaps reports whether the event or its post-failover window intersects [start, end].
 func (e *Event) overlaps(start, end time.Time) bool {
 	return end.After(e.Time) && start.Before(e.recovered.Add(postFailoverWindow))
 }

@@ -164,24 +164,24 @@ func (m *monitor) summarize() *Resources {
 	return resources
 }
 
-// describeAftermath sets the event's EgressRatio and ReconnectCount.
-func (m *monitor) describeAftermath(event *Event) {
+// measurePostFailoverWindow sets the event's EgressRatio and ReconnectCount.
+func (m *monitor) measurePostFailoverWindow(event *Event) {
 	var primaryRates []float64
 	var peakRate float64
 	for _, interval := range m.intervals {
 		if interval.shard != event.Shard {
 			continue
 		}
-		isAftermath := event.overlaps(interval.start, interval.end)
+		isInWindow := event.overlaps(interval.start, interval.end)
 		switch interval.role {
 		case shard.RolePrimary:
 			rate := float64(interval.increase.BytesSent) / interval.getSeconds()
 			primaryRates = append(primaryRates, rate)
-			if isAftermath && interval.end.After(event.recovered) {
+			if isInWindow && interval.end.After(event.recovered) {
 				peakRate = max(peakRate, rate)
 			}
 		case shard.RoleRelay, shard.RoleReader:
-			if isAftermath && interval.hadLiveParent && interval.increase.StreamOpens > 0 {
+			if isInWindow && interval.hadLiveParent && interval.increase.StreamOpens > 0 {
 				event.ReconnectCount++
 			}
 		}

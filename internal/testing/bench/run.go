@@ -228,7 +228,7 @@ func (r *Run) Stop() Result {
 	if r.monitor != nil {
 		result.Resources = r.monitor.summarize()
 		for index := range result.Events {
-			r.monitor.describeAftermath(&result.Events[index])
+			r.monitor.measurePostFailoverWindow(&result.Events[index])
 		}
 	}
 	return result

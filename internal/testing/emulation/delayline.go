@@ -205,7 +205,7 @@ func (l *delayLine) deliverSegments(data []byte, now time.Time) (size int) {
 	return copy(data, l.buffer.Next(size))
 }
 
-// end makes reads return err once the buffered data, and then the news of the
+// end makes reads return err once the buffered data, and then the notification of the
 // end itself, have crossed the link.
 func (l *delayLine) end(err error) {
 	l.update(func() {

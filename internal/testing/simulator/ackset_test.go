@@ -53,7 +53,7 @@ func TestReparentsLeaveFourMembers(t *testing.T) {
 		}
 		s.waitUntilAckSetHas(4)
 		s.expectNoEvent(shard.EventAckSetChanged, func() { s.runFor(5 * time.Second) })
-		s.others[0].die()
+		s.others[0].powerOffIndefinitely()
 		s.waitUntil("the moved voter replaces the dead one", func() bool { return !s.others[0].isMember() && len(s.store.record.AckSet) == 4 })
 	})
 }

@@ -44,12 +44,12 @@ func TestFencedVotersAcknowledgeNothing(t *testing.T) {
 func TestLateSwapCannotLandAfterAckSetReturns(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		revision := s.store.record.Revision
-		s.others[0].die()
+		s.others[0].powerOffIndefinitely()
 		s.waitUntil("the dead voter leaves the ack set", func() bool { return len(s.store.record.AckSet) == 2 })
 		lateSwap := s.store.record
 		lateSwap.Revision = revision
 		s.expectRecovery()
-		s.others[1].die()
+		s.others[1].powerOffIndefinitely()
 		s.expectWrites()
 		s.primary.process.SwapShard(lateSwap)
 		s.expectRecovery()
@@ -65,7 +65,7 @@ func TestChangeStaysRequiredWhileItsSwapMayLand(t *testing.T) {
 			s.primary.process.replica.HandlePlan(plan)
 			s.runFor(100 * time.Millisecond)
 		}
-		s.others[0].die()
+		s.others[0].powerOffIndefinitely()
 		s.runFor(time.Second)
 		lateSwap := s.store.record
 		lateSwap.Rule = durability.All
@@ -94,7 +94,7 @@ func TestRestoredStoreIsRefusedUntilRecovered(t *testing.T) {
 				}
 				s.expectWrites()
 				for _, n := range s.nodes {
-					n.die()
+					n.powerOffIndefinitely()
 				}
 				s.store.restore(backup)
 				if !hasNewIdentity {
@@ -103,7 +103,7 @@ func TestRestoredStoreIsRefusedUntilRecovered(t *testing.T) {
 				s.network.heal()
 				// These three are a majority of the backup's ack set, and lack the last writes.
 				for _, n := range removed {
-					n.revive()
+					n.restorePower()
 				}
 				s.runFor(10 * time.Second)
 
@@ -112,7 +112,7 @@ func TestRestoredStoreIsRefusedUntilRecovered(t *testing.T) {
 				s.runFor(time.Second)
 				s.network.interceptMessage = func(from, _ *node, _ protocol.Message) bool { return from == s.primary || from == survivor }
 				for _, n := range s.nodes {
-					n.revive()
+					n.restorePower()
 				}
 				s.runFor(10 * time.Second)
 				s.expectRecovery()

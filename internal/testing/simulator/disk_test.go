@@ -51,7 +51,7 @@ func TestRemovedVoterKeepsItsWatermark(t *testing.T) {
 		incarnation := voter.incarnation
 		s.captureImage(voter)
 		s.runFor(2 * time.Second)
-		voter.die()
+		voter.powerOffIndefinitely()
 		s.waitUntilAckSetHas(4)
 		s.requestSwitchover("")
 		s.runFor(2 * time.Second)
@@ -69,7 +69,7 @@ func TestLateRequestLowersNoWatermark(t *testing.T) {
 		s.runFor(2 * time.Second)
 		voter.replaceDisk(voter.image.root, 10*time.Millisecond)
 		s.primary.process.RaiseWatermarks(s.store.record, oldWatermarks)
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.waitUntilBooted(voter)
 		s.expect(voter.incarnation != incarnation, "the voter takes a new incarnation")
 	})
@@ -83,14 +83,14 @@ func TestRolledBackVoterCatchesUpBeforeItIsAdded(t *testing.T) {
 		s.clients.isStopped = true
 		s.waitUntilIdle(s.primary)
 		s.runFor(100 * time.Millisecond)
-		voter.die()
+		voter.powerOffIndefinitely()
 		s.waitUntilAckSetHas(4)
 		// Only the primary knows what the voter has acknowledged.
 		s.network.cutBothWays(s.primary.index, s.network.getStoreIndex(), 200*time.Millisecond)
 		s.runFor(10 * time.Millisecond)
 		s.store.watermarks = nil
 		voter.replaceDisk(voter.image.root, 0)
-		s.interruptAtEvent(shard.EventBooted, voter.revive, func(*node) { voter.diskStalledUntil = forever })
+		s.interruptAtEvent(shard.EventBooted, voter.restorePower, func(*node) { voter.diskStalledUntil = forever })
 		s.runFor(2 * time.Second)
 		s.expect(len(s.store.record.AckSet) == 4, "the voter stays outside the ack set")
 	})
@@ -100,7 +100,7 @@ func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.separateFromStore(s.primary) // No newer watermark is published.
-		s.others[1].die()
+		s.others[1].powerOffIndefinitely()
 		voter.kill()
 		image := voter.disk.root.clone()
 		voter.start()
@@ -169,7 +169,7 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 			s.primary.process.failFeed(c, wal.ErrPurged)
 		}
 		s.runFor(0)
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.waitUntil("both voters await a snapshot", func() bool { return s.statistics[string(shard.EventRebuild)] == 2 })
 		s.network.heal()
 		s.waitUntil("one of them leads", func() bool { return s.getPrimary() != s.primary })

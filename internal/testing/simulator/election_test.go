@@ -32,7 +32,7 @@ func (s *scenario) expectNoWriteFor(duration time.Duration) {
 func TestWriteGapWithoutStore(t *testing.T) {
 	for name, fail := range map[string]func(s *scenario){
 		"crash":      func(s *scenario) { s.primary.kill() },
-		"power_loss": func(s *scenario) { s.primary.die() },
+		"power_loss": func(s *scenario) { s.primary.powerOffIndefinitely() },
 		"pause":      func(s *scenario) { s.primary.pause(forever) },
 		"cannot_send": func(s *scenario) {
 			for _, other := range s.others {
@@ -47,7 +47,7 @@ func TestWriteGapWithoutStore(t *testing.T) {
 		"zone_loss": func(s *scenario) {
 			for index, peer := range s.store.plan.Peers {
 				if peer.Zone == s.store.plan.Peers[s.primary.index].Zone {
-					s.nodes[index].die()
+					s.nodes[index].powerOffIndefinitely()
 				}
 			}
 		},
@@ -68,9 +68,9 @@ func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.store.disconnect(forever)
 		for _, voter := range s.listVoters() {
-			voter.die()
+			voter.powerOffIndefinitely()
 			s.waitUntil("the dead voter is removed", func() bool { return len(s.checker.configuration.AckSet) == 4 })
-			voter.revive()
+			voter.restorePower()
 			s.waitUntil("the voter is added again", func() bool { return len(s.checker.configuration.AckSet) == 5 })
 		}
 		s.expectRecovery()
@@ -82,7 +82,7 @@ func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
 		first := s.findVoterInOtherZone(s.primary)
 		survivors := []*node{first, s.findVoterInOtherZone(first)}
 		for _, voter := range append(removeNodes(s.others, survivors...), s.primary) {
-			voter.die()
+			voter.powerOffIndefinitely()
 			s.runFor(3 * time.Second)
 			s.expectWrites()
 		}
@@ -151,7 +151,7 @@ func TestVoteWaitsForDurablePromise(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitUntilIdle(s.primary)
 		s.others[0].diskStalledUntil = s.now + forever
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(time.Second) })
 		s.expectRecovery()
 	}, useThreeVoters)
@@ -164,7 +164,7 @@ func TestRunningShardMigratesWithinItsEpoch(t *testing.T) {
 		s.expectRecovery()
 		s.expect(s.store.record.PrimaryEpoch == s.epoch && s.clients.maxWriteLatency < 20*time.Millisecond, "no write waits")
 		s.store.disconnect(forever)
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.expectWrites()
 	}, useStoreElection)
 }
@@ -185,8 +185,8 @@ func TestStoppedShardMigratesWithoutStoreElection(t *testing.T) {
 
 func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		companion := s.findVoterInOtherZone(s.primary)
-		majority := removeNodes(s.others, companion)
+		minorityVoter := s.findVoterInOtherZone(s.primary)
+		majority := removeNodes(s.others, minorityVoter)
 		drain := func(voters ...*node) {
 			s.store.updatePlan(func(plan *shard.Plan) {
 				for _, voter := range voters {
@@ -194,11 +194,11 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 				}
 			})
 		}
-		// Only the primary and its companion get the frame that makes them two of three.
+		// Only the primary and minorityVoter get the frame that makes them two of three.
 		s.interruptAtEvent(shard.EventAckSetChanged, func() { drain(majority[1:]...) }, func(*node) {
 			s.separate(s.primary, majority...)
-			s.separate(companion, majority...)
-			s.separateFromStore(s.primary, companion)
+			s.separate(minorityVoter, majority...)
+			s.separateFromStore(s.primary, minorityVoter)
 		})
 		s.waitUntil("the majority elects a primary", func() bool { return s.getPrimary() == majority[0] })
 		drain(majority[0])
@@ -229,23 +229,23 @@ func TestTruncationAtUnknownForkPointRevivesNoOldQuorum(t *testing.T) {
 		voter := stale[0]
 		voter.applyStalledUntil = s.now + forever
 		s.runFor(100 * time.Millisecond)
-		stale[1].die()
-		stale[2].die()
+		stale[1].powerOffIndefinitely()
+		stale[2].powerOffIndefinitely()
 		s.waitUntil("the dead voters are removed", func() bool { return len(s.store.record.AckSet) == 3 })
 		s.switchOverTo(voter)
 		s.separate(voter, survivors...)
 		s.extendLog(voter, 1)
 		s.runFor(10 * time.Millisecond)
-		voter.die()
+		voter.powerOffIndefinitely()
 		s.expectWrites()
 		for range gtid.RecentEpochCount + 2 {
 			s.switchOverTo(removeNodes(survivors, s.getPrimary())[0])
 		}
 		s.network.heal()
-		s.interruptAtEvent(shard.EventDiscarded, voter.revive, func(*node) {
+		s.interruptAtEvent(shard.EventDiscarded, voter.restorePower, func(*node) {
 			for _, n := range stale {
 				s.separate(n, survivors...)
-				n.revive()
+				n.restorePower()
 			}
 		})
 		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
@@ -264,7 +264,7 @@ func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		target := s.findVoterInOtherZone(s.primary)
 		for _, voter := range removeNodes(s.others, target) {
-			voter.die()
+			voter.powerOffIndefinitely()
 		}
 		s.runFor(time.Second)
 		s.requestSwitchover(target.id)
@@ -288,7 +288,7 @@ func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
 			}
 			return true
 		}
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(3 * time.Second) })
 		s.expectRecovery()
 	}, useVoterElection, useThreeVoters)

@@ -20,7 +20,7 @@ func (s *scenario) holdNomination(coordinator *node) protocol.Message {
 		}
 		return message.Nomination != nil || message.PreVote != nil && to != coordinator
 	}
-	s.primary.die()
+	s.primary.powerOffIndefinitely()
 	s.waitUntil("a candidate is nominated", func() bool { return held.Nomination != nil })
 	// No further attempt starts.
 	s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
@@ -97,7 +97,7 @@ func TestReplyToEarlierFenceIsIgnored(t *testing.T) {
 			}
 			return to == holder
 		}
-		successor.die()
+		successor.powerOffIndefinitely()
 		s.runFor(time.Second)
 		s.expectRecovery()
 	}, useThreeVoters, useStoreElection)
@@ -105,7 +105,7 @@ func TestReplyToEarlierFenceIsIgnored(t *testing.T) {
 
 func TestRestartedVotersWaitForMoreReplies(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.others[0].losePower(0)
 		s.waitUntil("the primary is revoked", func() bool { return s.statistics[string(shard.EventRevoked)] == 2 })
 		s.runFor(4 * time.Second)
@@ -117,11 +117,11 @@ func TestRestartedVotersWaitForMoreReplies(t *testing.T) {
 func TestCandidateCannotPublishAfterNewerAllocation(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		// The primary, with one voter, revokes itself apart from the other three.
-		companion := s.findVoterInOtherZone(s.primary)
-		majority := removeNodes(s.others, companion)
+		minorityVoter := s.findVoterInOtherZone(s.primary)
+		majority := removeNodes(s.others, minorityVoter)
 		partition := func() {
 			s.separate(s.primary, majority...)
-			s.separate(companion, majority...)
+			s.separate(minorityVoter, majority...)
 		}
 		var candidate *node
 		s.observeEvent = func(n *node, event shard.Event) {
@@ -162,12 +162,12 @@ func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
 			}
 			return from == discarder || to == discarder
 		}
-		s.interruptAtEvent(shard.EventDiscarded, s.primary.die, func(*node) {
+		s.interruptAtEvent(shard.EventDiscarded, s.primary.powerOffIndefinitely, func(*node) {
 			// The next revocation needs the old primary, which still has the frame.
-			candidate.die()
-			removeNodes(s.others, discarder, candidate)[0].die()
+			candidate.powerOffIndefinitely()
+			removeNodes(s.others, discarder, candidate)[0].powerOffIndefinitely()
 			s.network.heal()
-			s.primary.revive()
+			s.primary.restorePower()
 		})
 		s.expectWrites()
 		s.expect(s.checker.isCommitted(discarded), "the discarded frame is committed")
@@ -181,7 +181,7 @@ func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {
 		errant := s.others[0]
 		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return message.PreVote != nil && to != errant }
 		s.waitUntilIdle(s.primary)
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		errant.kill()
 		s.expect(errant.appendForgedFrames(5, false), "frames can be forged")
 		errant.start()
@@ -212,7 +212,7 @@ func TestErrantLogIsNotChosenIfItsForkIsHidden(t *testing.T) {
 				s.extendLog(s.primary, 10)
 				s.expectWrites()
 				for _, other := range removeNodes(s.nodes, errant) {
-					other.die()
+					other.powerOffIndefinitely()
 				}
 				hideFork(errant)
 				errant.start()

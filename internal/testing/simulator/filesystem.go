@@ -255,7 +255,7 @@ func (f *file) Write(buffer []byte) (int, error) {
 	return size, err
 }
 
-// Sync that fails loses unsynced data, as Linux does, so that a retry would succeed in vain (D5).
+// Sync that fails loses unsynced data, as Linux does, so that a retry would succeed without that data (D5).
 func (f *file) Sync() error {
 	f.fileSystem.waitForSync()
 	switch {

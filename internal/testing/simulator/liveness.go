@@ -25,14 +25,14 @@ func (s *simulation) checkRecoveryWithDeadNodes() {
 	for range 1 + s.random.IntN(s.config.voterCount/2) {
 		n := s.drawNode()
 		s.tracef("FAULT", "node=%s stays down", n.id)
-		n.die()
+		n.powerOffIndefinitely()
 	}
 	if s.findBlocker() == "" && s.checkWritesResume() {
 		s.statistics["resumed_with_dead_nodes"]++
 	}
 	s.tracef("FAULT", "all nodes are back")
 	for _, n := range s.nodes {
-		n.revive()
+		n.restorePower()
 	}
 }
 

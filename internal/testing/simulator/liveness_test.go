@@ -15,7 +15,7 @@ func TestCoordinatorDiesWhilePrimaryIsHealthy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Fence != nil }
 		s.interruptAtEvent(shard.EventAllocated, func() { s.separate(s.primary, s.others...) }, func(coordinator *node) {
-			coordinator.die()
+			coordinator.powerOffIndefinitely()
 			s.network.heal()
 		})
 		s.waitUntil("the allocated epoch is superseded", func() bool { return s.store.record.Epoch == s.store.record.PrimaryEpoch })
@@ -27,7 +27,7 @@ func TestCompetingCoordinatorsElectOnePrimary(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		// Each step of an attempt now takes about as long as the failure timeout.
 		s.config.zoneLatency, s.config.syncLatency = 150*time.Millisecond, 200*time.Millisecond
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.expectWrites()
 	})
 }
@@ -39,8 +39,8 @@ func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
 		s.separate(s.primary, s.others[1:]...)
 		s.extendLog(s.primary, 3)
 		s.runFor(10 * time.Millisecond)
-		s.primary.die()
-		s.others[1].die() // The revocation now needs the owner's reply.
+		s.primary.powerOffIndefinitely()
+		s.others[1].powerOffIndefinitely() // The revocation now needs the owner's reply.
 		best := owner.process.log.Last()
 		s.expectWrites()
 		s.expect(s.checker.isCommitted(best), "the new primary has the owner's log")
@@ -54,7 +54,7 @@ func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.interruptAtEvent(kind, s.primary.die, (*node).die)
+				s.interruptAtEvent(kind, s.primary.powerOffIndefinitely, (*node).powerOffIndefinitely)
 				s.expectWrites()
 				s.expectRecovery()
 			}, func(c *config) {
@@ -74,7 +74,7 @@ func TestFailoverUnderEveryRule(t *testing.T) {
 					s.requestSwitchover("voter1")
 					s.waitUntil("voter1 leads", func() bool { return s.getPrimary().id == "voter1" })
 				}
-				s.getPrimary().die()
+				s.getPrimary().powerOffIndefinitely()
 				s.expectWrites()
 				s.expectRecovery()
 			}, func(c *config) { c.rule, c.hasRemoteVoter = rule, true })
@@ -107,13 +107,13 @@ func TestPausedPrimaryRejoinsWithoutSnapshot(t *testing.T) {
 func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		for _, n := range []*node{s.primary, s.others[0], s.others[1]} {
-			n.die()
+			n.powerOffIndefinitely()
 		}
 		diedAt := s.now
 		s.expectNoEvent(shard.EventAllocated, func() { s.runFor(10 * time.Second) })
 		detail := s.others[2].getStatus().Detail
 		s.expect(s.clients.lastWriteSentAt <= diedAt && strings.Contains(detail, s.others[0].id), "the status names a missing voter")
-		s.others[0].revive()
+		s.others[0].restorePower()
 		s.expectWrites()
 	})
 }
@@ -123,7 +123,7 @@ func TestAckSetShrinksToTwoVoters(t *testing.T) {
 		survivor := s.findVoterInOtherZone(s.primary)
 		s.expectNoEvent(shard.EventAllocated, func() {
 			for _, n := range removeNodes(s.others, survivor) {
-				n.die()
+				n.powerOffIndefinitely()
 				s.runFor(3 * time.Second)
 				s.expectWrites()
 			}

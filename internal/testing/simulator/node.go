@@ -109,13 +109,13 @@ func (n *node) powerOff() {
 	n.disk.losePower()
 }
 
-// die powers the node off until revive.
-func (n *node) die() {
+// powerOffIndefinitely keeps the node off until restorePower.
+func (n *node) powerOffIndefinitely() {
 	n.powerOff()
 	n.isDead = true
 }
 
-func (n *node) revive() {
+func (n *node) restorePower() {
 	n.isDead = false
 	n.start()
 }

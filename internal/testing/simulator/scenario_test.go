@@ -102,7 +102,7 @@ func (s *scenario) expectRecovery() {
 	s.observeEvent = nil
 	s.stopFaults()
 	for _, n := range s.nodes {
-		n.revive()
+		n.restorePower()
 	}
 	s.expectWrites()
 	s.expect(s.checkConvergence(), "the shard follows the plan")

@@ -13,7 +13,7 @@ import (
 func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
 	for name, fail := range map[string]func(*scenario){
 		"crash":      func(s *scenario) { s.primary.kill() },
-		"power_loss": func(s *scenario) { s.primary.die() },
+		"power_loss": func(s *scenario) { s.primary.powerOffIndefinitely() },
 		"switchover": func(s *scenario) { s.requestSwitchover("") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,8 +76,8 @@ func TestReplicaBeyondRetentionNeedsOneSnapshot(t *testing.T) {
 			s.findNode("relay1").reparent(s.others[1].id)
 			s.findNode("relay2").reparent(s.others[1].id)
 			s.expectRecovery()
-			s.others[0].die()
-			s.findNode("reader1").die()
+			s.others[0].powerOffIndefinitely()
+			s.findNode("reader1").powerOffIndefinitely()
 			s.runFor(5 * time.Second)
 			s.expectRecovery()
 			s.expect(s.statistics[string(shard.EventRebuild)] == 2, "each of the two nodes fetches one snapshot")
@@ -91,12 +91,12 @@ func TestFailoverRebuildsVoterThatItNeeds(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.allowPromotionOf(s.others[promotableIndex])
 				for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
-					n.die()
+					n.powerOffIndefinitely()
 				}
 				s.separateFromStore(s.primary) // The dead voter stays in the ack set.
 				s.runFor(5 * time.Second)
-				s.primary.die()
-				s.others[0].revive()
+				s.primary.powerOffIndefinitely()
+				s.others[0].restorePower()
 				s.expectWrites()
 				s.expect(s.statistics[string(shard.EventRebuild)] == 1, "the voter was behind the retained log")
 			}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
@@ -182,7 +182,7 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				voter := s.others[0]
-				voter.die()
+				voter.powerOffIndefinitely()
 				s.waitUntil("the voter leaves the ack set", func() bool { return len(s.store.record.AckSet) == 4 })
 				if !reachesOthers {
 					s.separate(voter, removeNodes(s.nodes, s.primary)...)
@@ -194,7 +194,7 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 					}
 				}
 				s.expectNoEvent(shard.EventAllocated, func() {
-					voter.revive()
+					voter.restorePower()
 					s.waitUntil("the voter is a member again", func() bool { return len(s.store.record.AckSet) == 5 })
 				})
 				s.expect((firstParent != s.primary.id) == reachesOthers, "the backlog comes from the primary only as a last resort (T5)")
@@ -220,10 +220,10 @@ func TestVoterBeyondRetentionWaitsOnceForUnreachableNodes(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		for _, n := range removeNodes(s.nodes, s.primary, s.others[1]) {
-			n.die()
+			n.powerOffIndefinitely()
 		}
 		s.runFor(5 * time.Second)
-		voter.revive()
+		voter.restorePower()
 		s.waitUntilBooted(voter)
 		s.runFor(1500 * time.Millisecond)
 		s.expect(s.statistics[string(shard.EventRebuild)] == 1, "the voter has requested a snapshot")

@@ -19,13 +19,13 @@ func (s *scenario) expectDiskRefused(voter *node) {
 func TestRestartedShardWaitsForStoreOrEveryMember(t *testing.T) {
 	for name, restore := range map[string]func(s *scenario){
 		"store":  func(s *scenario) { s.network.heal() },
-		"member": func(s *scenario) { s.primary.revive() },
+		"member": func(s *scenario) { s.primary.restorePower() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.store.disconnect(forever)
 				s.primary.losePowerEverywhere(0)
-				s.primary.die()
+				s.primary.powerOffIndefinitely()
 				s.expectNoWriteFor(10 * time.Second)
 				restore(s)
 				s.expectWriteWithin(3 * time.Second)
@@ -37,7 +37,7 @@ func TestRestartedShardWaitsForStoreOrEveryMember(t *testing.T) {
 func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.primary.losePowerEverywhere(0)
-		s.primary.die()
+		s.primary.powerOffIndefinitely()
 		s.expectWriteWithin(time.Second)
 	}, useVoterElection)
 }
@@ -79,7 +79,7 @@ func TestLostVoteIsWitnessed(t *testing.T) {
 		s.clients.isStopped = true
 		s.waitUntilIdle(s.primary)
 		s.captureImage(voter)
-		s.interruptAtEvent(shard.EventAbandoned, s.primary.die, func(*node) {})
+		s.interruptAtEvent(shard.EventAbandoned, s.primary.powerOffIndefinitely, func(*node) {})
 		s.expectDiskRefused(voter)
 	}, useVoterElection)
 }
@@ -126,14 +126,14 @@ func TestLateWitnessIsAskedBeforeElection(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 		s.captureImage(voter)
 		s.runFor(4 * time.Second)
-		s.primary.die()
-		witness.die()
+		s.primary.powerOffIndefinitely()
+		witness.powerOffIndefinitely()
 		s.network.heal()
 		voter.replaceDisk(voter.image.root, 0)
 		s.runFor(20 * time.Second)
 		s.expect(len(voter.getStatus().Inherited) > 0, "the store's outdated marks accept the old disk")
 		s.expectNoEvent(shard.EventEstablished, func() {
-			witness.revive()
+			witness.restorePower()
 			s.runFor(5 * time.Second)
 		})
 		s.expectRecovery()
