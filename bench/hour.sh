@@ -55,7 +55,7 @@ run_backup() {
 	trap 'kill "${pids[@]}"' EXIT
 	while sleep 30; do
 		kill -0 "${pids[@]}"
-		find "$dir/backup" -type f -size +1M -mmin +1 -printf '%b %s %p\n' | while read -r block_count size path; do
+		find "$dir/backup" -ignore_readdir_race -not -name "*.tmp" -type f -size +1M -mmin +1 -printf '%b %s %p\n' | while read -r block_count size path; do
 			((block_count < 1024)) || fallocate --punch-hole --length "$size" "$path"
 		done
 	done
