@@ -26,14 +26,16 @@ missing shard has data.`,
 	}, &adminapi.Request{Kind: adminapi.KindBootstrap}, nil)
 }
 
-// waitUntilWritable reports whether every shard is writable within firstElectionTimeout.
-func waitUntilWritable(ctx context.Context, client *adminapi.Client) bool {
+// waitUntilReady reports whether every shard is writable, and every controller ready, within firstElectionTimeout.
+func waitUntilReady(ctx context.Context, client *adminapi.Client) bool {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, firstElectionTimeout)
 	defer cancel()
+	isUnavailable := func(shard adminapi.ShardStatus) bool { return !shard.Writable }
+	hasError := func(controller adminapi.ControllerStatus) bool { return controller.Error != "" }
 	for wakeup.Sleep(ctx, pollInterval) {
 		status, err := client.GetStatus(ctx)
-		if err == nil && !slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool { return !shard.Writable }) {
+		if err == nil && !slices.ContainsFunc(status.Shards, isUnavailable) && !slices.ContainsFunc(status.Controllers, hasError) {
 			return true
 		}
 	}

@@ -26,7 +26,7 @@ The exit status is 0 if all promises held. The run leaves its payments behind,
 under a new hash tag {check-...}.`
 
 const checkExamples = `  cascade check --dir D --duration 60s & cascade dev fault --dir D pause s0-voter1
-  cascade check --controller 10.0.0.1:7100 --duration 10m --record run.json.gz
+  cascade check --controller 10.0.0.1:10000 --duration 10m --record run.json.gz
   cascade check --from run.json.gz`
 
 // checkTimeout bounds the creation of the accounts, and the final read of the payments.

@@ -22,6 +22,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
 		Use:   "remove-node NODE...",
 		Short: "Drain nodes and remove them from their shards",
+		Long:  "Drain nodes, remove them from their shards and revoke their certificates. Delete them from the cluster file afterwards.",
 		Args:  cobra.MinimumNArgs(1),
 	}, &adminapi.Request{Kind: adminapi.KindRemoveNode}, setNodes)
 }

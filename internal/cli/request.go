@@ -51,8 +51,8 @@ func runAsOperation(command *cobra.Command, request *adminapi.Request, build req
 			return printOperation(command.OutOrStdout(), operation, flags.isJSON)
 		}
 		err = waitForOperation(command, client, operation, flags.isJSON)
-		if err == nil && request.Kind == adminapi.KindBootstrap && !request.DryRun && !waitUntilWritable(command.Context(), client) {
-			command.PrintErrln("warning: some shards have no primary yet; start their voters, and check `cascade status`")
+		if err == nil && request.Kind == adminapi.KindBootstrap && !request.DryRun && !waitUntilReady(command.Context(), client) {
+			command.PrintErrln("warning: the cluster is not ready yet; start its remaining processes, and check `cascade status`")
 		}
 		return err
 	})

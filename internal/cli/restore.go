@@ -81,9 +81,9 @@ A shard without --gtid or --before stops at --time, which defaults to the time o
 the earliest such target. Without any target, each shard is restored to the end
 of its archive.
 
-Then start the cluster and run "cascade recover-store --accept-data-loss". Relays and readers take
-snapshots from the voters.`,
-		Example: `  cascade restore --from /mnt/backups --dir restored --before 0:3:81234
+Then start the cluster and, as an operator, run "cascade recover-store --accept-data-loss".
+Relays and readers take snapshots from the voters.`,
+		Example: `  cascade restore --from /mnt/backups --dir restored --before 0:23:81234
   cascade restore --from s3://backups/cascade --dir /etc/cascade --node s0-voter1 --time 2027-01-08T04:30:00Z`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
@@ -126,7 +126,7 @@ func (f *restoreFlags) run(command *cobra.Command) error {
 		}
 	}
 	if !f.isDryRun {
-		fmt.Fprintln(output, "Once every voter is restored, start the cluster and run: cascade recover-store --accept-data-loss --dir", f.directory)
+		fmt.Fprintln(output, "Once every voter is restored, start the cluster and, as an operator, run `cascade recover-store --accept-data-loss`.")
 	}
 	return nil
 }

@@ -61,7 +61,7 @@ func startDeployment(t *testing.T) deployment {
 		d.startProcess(t, "node", node.ID)
 	}
 	output := expectSuccess(t, "", "bootstrap", "--dir", d.directory)
-	if status := readShardStatus(t, d.directory); status.Primary == "" && !strings.Contains(output, "no primary yet") {
+	if status := readShardStatus(t, d.directory); status.Primary == "" && !strings.Contains(output, "not ready yet") {
 		t.Errorf("bootstrap returned before the first election, without a warning:\n%s", output)
 	}
 	d.waitUntilHealthy(t)
