@@ -29,7 +29,7 @@ Each has a regression test.
 | Store the score and first 16 bytes of both end members, and seek the next end when one is removed. | Chosen. It adds 48 bytes to a header and one seek to such a removal. |
 
 Afterwards four rounds of 5,000 pops took 97, 80, 89 and 101 us each, and 184 us right after 500,000 more members were popped.
-These are single runs on a busy machine. [Commands](../docs/commands.md) has the alternating runs. A first comparison with one
+These are single runs on a busy machine. [Earlier measurements](earlier-measurements.md#collections) has the alternating runs. A first comparison with one
 collection of 100 suggested that large collections cost twice as much (25 against 58 us per `HSET`). That was the size of the data, not of
 the collection: the difference vanished with a million members on both sides.
 

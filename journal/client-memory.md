@@ -20,7 +20,7 @@ The alternatives were rejected on paper. Only the chosen design was built.
 
 ## Chosen
 
-One counter, with two thresholds (`internal/memory`; the behaviour is in `docs/serving.md`).
+One counter, with two thresholds (`internal/base/memorybudget`; the behaviour is in `docs/serving.md`).
 
 - **The prefetch predicts the reply.** A connection reads a request's values anyway, so it reserves their size there, where it can
   wait. The executor meets an unforeseen size only for a value that is still in the overlay, and has the upper half of the budget
