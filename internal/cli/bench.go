@@ -19,8 +19,8 @@ import (
 )
 
 const benchHelp = `Send payments, measure them at the client, then check every acknowledged
-payment, every balance and that all replicas agree. It overwrites the keys
-a:{N}:*, and leaves its payments behind: do not run it on production data.
+payment, every balance and that all replicas agree. It creates accounts
+a:{N}:*, and leaves them and its payments behind: do not run it on production data.
 
 Scenarios:
   steady    an open loop at --rate; latency counts from the scheduled send (default)

@@ -3,13 +3,11 @@
 package clients
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os/exec"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -37,20 +35,9 @@ func requireNoError(t *testing.T, err error) {
 // startGateway returns the address of a gateway that presents a node's certificate.
 func startGateway(t *testing.T, cluster *devcluster.Cluster) string {
 	files := network.NewFiles(cluster.Config.Security.TLSDirectory, cluster.Config.Nodes[0].ID)
-	gateway := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "gateway", "--listen", "127.0.0.1:0",
-		"--address", strings.Join(cluster.ListClientAddresses(), ","), "--ca-file", files.Authority,
+	return devtest.StartGateway(t, cluster.ListClientAddresses(), "--ca-file", files.Authority,
 		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser),
 		"--cert-file", files.Certificate, "--key-file", files.Key)
-	log, err := gateway.StderrPipe()
-	requireNoError(t, err)
-	requireNoError(t, gateway.Start())
-	t.Cleanup(func() { _ = gateway.Wait() }) // The end of the test has killed it.
-	line, _ := bufio.NewReader(log).ReadString('\n')
-	match := regexp.MustCompile(`msg=serving address=(\S+)`).FindStringSubmatch(line)
-	if match == nil {
-		t.Fatalf("the gateway printed %q", line)
-	}
-	return match[1]
 }
 
 func TestGatewayRefusesPlaintextBeyondLoopback(t *testing.T) {

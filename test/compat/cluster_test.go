@@ -3,7 +3,6 @@
 package compat
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"net"
@@ -45,27 +44,12 @@ func connectToPrimary(t *testing.T, cluster *devcluster.Cluster, shard int) conn
 	return newSocketConnector("tcp", primary.Client.Address)
 }
 
-// startGateway runs `cascade gateway` and returns its address.
-func startGateway(t *testing.T, cluster *devcluster.Cluster, flags ...string) string {
-	arguments := []string{"gateway", "--listen", "127.0.0.1:0", "--address", strings.Join(listSeeds(cluster), ",")}
-	gateway := exec.CommandContext(t.Context(), devtest.BuildBinary(t), append(arguments, flags...)...)
-	log, err := gateway.StderrPipe()
-	requireNoError(t, errors.Join(err, gateway.Start()))
-	t.Cleanup(func() { _ = gateway.Wait() }) // The error is the kill signal from t.Context.
-	line, _ := bufio.NewReader(log).ReadString('\n')
-	match := regexp.MustCompile(`msg=serving address=(\S+)`).FindStringSubmatch(line)
-	if match == nil {
-		t.Fatalf("the gateway did not start: %s", line)
-	}
-	return match[1]
-}
-
 // TestClusterMatchesValkey adds the overlay, the storage engine and the gateway to the comparison.
 func TestClusterMatchesValkey(t *testing.T) {
 	cluster, connectToValkey := devtest.Start(t, devcluster.Options{HasNoDelay: true}), startValkey(t)
 	for name, connect := range map[string]connectFunc{
 		"primary": connectToPrimary(t, cluster, 0),
-		"gateway": newSocketConnector("tcp", startGateway(t, cluster)),
+		"gateway": newSocketConnector("tcp", devtest.StartGateway(t, listSeeds(cluster))),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +62,7 @@ func TestClusterMatchesValkey(t *testing.T) {
 
 func TestGatewayOnSecureCluster(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, HasNoDelay: true, IsSecure: true})
-	address := startGateway(t, cluster, "--ca-file", network.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
+	address := devtest.StartGateway(t, listSeeds(cluster), "--ca-file", network.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
 		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser))
 	execute := newSocketConnector("tcp", address)(t, resp.Version2)
 	// Keys a and b are on different shards. The gateway's own account grants the client nothing.

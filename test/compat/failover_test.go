@@ -117,7 +117,7 @@ func (a *application) finishPhase(t *testing.T, phase string) string {
 
 func TestLibrariesThroughFailovers(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
-	seeds, gateway := listSeeds(cluster), []string{startGateway(t, cluster)}
+	seeds, gateway := listSeeds(cluster), []string{devtest.StartGateway(t, listSeeds(cluster))}
 	var applications []*application
 	for _, l := range libraries {
 		applications = append(applications,

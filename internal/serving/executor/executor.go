@@ -134,7 +134,7 @@ type Executor struct {
 	servingEpoch, inheritedSequence atomic.Uint64
 	requestedHorizon                atomic.Uint64
 	checksumRequests                chan chan<- checksumResult
-	prefetchHelpers                 *semaphore.Weighted
+	prefetchWorkers                 *semaphore.Weighted
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -166,7 +166,7 @@ func New(options Options) *Executor {
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
 		monitor:          monitor{wake: wakeup.New(), primaryChanged: make(chan struct{})},
-		prefetchHelpers:  semaphore.NewWeighted(maxHelpers),
+		prefetchWorkers:  semaphore.NewWeighted(maxWorkers),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}
 }

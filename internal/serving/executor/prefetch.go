@@ -21,11 +21,11 @@ const (
 	// deferredBatchSize keys are announced to the engine together.
 	deferredBatchSize = 30
 	// A payment's three keys take about 1 us from memory. Above slowReadDuration
-	// they came from the disk, and helpers read the rest of the group concurrently.
+	// they came from the disk, and workers read the rest of the group concurrently.
 	keysPerPayment     = 3
 	slowReadDuration   = 60 * time.Microsecond
-	maxHelpersPerGroup = 16
-	maxHelpers         = 128
+	maxWorkersPerGroup = 16
+	maxWorkers         = 128
 )
 
 type prefetchedValue struct {
@@ -172,7 +172,7 @@ func (e *Executor) loadDeferred(target *prefetchedValue) {
 	}
 }
 
-// loadConcurrently loads group.prefetched at indexes with as many helpers as are free.
+// loadConcurrently loads group.prefetched at indexes with as many workers as are free.
 func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 	var takenCount atomic.Int64
 	loadRemaining := func() {
@@ -180,17 +180,17 @@ func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 			e.loadDeferred(&group.prefetched[indexes[count-1]])
 		}
 	}
-	var helpers sync.WaitGroup
-	for range min(len(indexes)/keysPerPayment-1, maxHelpersPerGroup) {
-		if e.prefetchHelpers.TryAcquire(1) {
-			helpers.Go(func() {
-				defer e.prefetchHelpers.Release(1)
+	var workers sync.WaitGroup
+	for range min(len(indexes)/keysPerPayment-1, maxWorkersPerGroup) {
+		if e.prefetchWorkers.TryAcquire(1) {
+			workers.Go(func() {
+				defer e.prefetchWorkers.Release(1)
 				loadRemaining()
 			})
 		}
 	}
 	loadRemaining()
-	helpers.Wait()
+	workers.Wait()
 }
 
 // refreshPrefetched prefetches again for a group of one request, whose values may predate the overlay's floor.

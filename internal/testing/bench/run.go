@@ -66,10 +66,10 @@ type Run struct {
 	churnErr   error
 	regions    []regionRun
 
-	stop     context.CancelFunc
-	stopTime chan time.Time
-	senders  sync.WaitGroup
-	helpers  sync.WaitGroup
+	stop      context.CancelFunc
+	stopTime  chan time.Time
+	senders   sync.WaitGroup
+	observers sync.WaitGroup
 }
 
 type regionRun struct {
@@ -119,9 +119,9 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		stream.generator.Send = func(_ context.Context, batch load.Batch) load.Outcome { return stream.source.send(ctx, batch) }
 		r.senders.Go(func() { stream.generator.Run(scheduleCtx, schedule.Rate, r.recorder) })
 	}
-	r.helpers.Go(func() { r.logProgress(scheduleCtx) })
+	r.observers.Go(func() { r.logProgress(scheduleCtx) })
 	if r.monitor != nil {
-		r.helpers.Go(func() { r.monitor.poll(scheduleCtx, r.recorder.Start()) })
+		r.observers.Go(func() { r.monitor.poll(scheduleCtx, r.recorder.Start()) })
 		r.startTokenReads(ctx, scheduleCtx)
 	}
 	if r.churner != nil {
@@ -205,7 +205,7 @@ func (r *Run) Stop() Result {
 	r.stop()
 	stopTime := <-r.stopTime
 	r.senders.Wait()
-	r.helpers.Wait()
+	r.observers.Wait()
 	r.recorder.Truncate(stopTime)
 	result := Result{Result: r.recorder.Summarize(r.schedule.Rate * float64(len(r.bench.streams)))}
 	for _, region := range r.regions {

@@ -222,7 +222,7 @@ func TestOneRestartedVoterDoesNotMigrateRunningShard(t *testing.T) {
 
 // The frames that a voter drops without a known fork point may include the one
 // that replaced a configuration, in which it would then vote again.
-func TestTruncationAtUnknownForkPointRevivesNoOldQuorum(t *testing.T) {
+func TestTruncationAtUnknownForkPointRestoresNoOldQuorum(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		survivors := []*node{s.primary, s.findVoterInOtherZone(s.primary)}
 		stale := removeNodes(s.others, survivors...)
