@@ -55,6 +55,6 @@ the collection: the difference vanished with a million members on both sides.
 | A read that names more than 32 MiB of values gets `-OOM`, even `EXISTS`. | The prefetch is what bounds its cost. |
 | A `ZADD` of 32,000 long members occupies the executor for about a second. | Only 64 members of a request are prefetched. |
 | A `WATCH` that was redirected makes that connection's next `EXEC` reply null. | It is the safe outcome if the `EXEC` was pipelined behind it. |
-| `remove-node` and `replace-node` succeed for an unknown node, so a misspelling passes. | It makes them safe to repeat. |
+| `remove-node` and `replace-node` succeed for an unknown node, so a misspelling passes. | It made them safe to repeat. They [now refuse it](following-the-manual.md). |
 | etcd sends no progress reply until the store has a revision after a watch's start. With no writer at all, watches reconnect every 2 s. | No event is lost, and every primary writes each second. |
 | Without TLS, etcd's peer port has no `Host` check. | It is etcd's listener. Plaintext is the default only on loopback. |

@@ -80,7 +80,7 @@ own benchmark reads three keys in 0.96 us in place of 1.75 us that way, but the 
 was 4 to 6% slower.
 
 It stays because of reads from the disk: one connection used to wait for them
-one at a time. After one slow payment, up to 16 helpers share the rest. With a simulated 1 ms per read, 100 payments take under
+one at a time. After one slow payment, up to 16 workers share the rest. With a simulated 1 ms per read, 100 payments take under
 25 ms in place of 300 ms (`TestSlowReadsOverlap`). This was not measured on a real disk.
 
 Prefetching the elements of `ZADD` and `IDEMPOTENT`, on a whole cluster limited to 8 cores, raised them from 37, 47 and 42 thousand
