@@ -151,7 +151,7 @@ func (c *checker) checkRecord(record shard.Record) {
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
 func (c *checker) checkDurability() {
-	if c.store.record.RecoverySource != nil {
+	if c.store.record.RecoverySource != nil || c.store.record.Epoch.Generation() > c.commitEpoch.Generation() {
 		return // No failover counts the old ack set. checkCandidate covers the source.
 	}
 	last := c.getLastCommitted()
