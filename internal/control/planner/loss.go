@@ -43,7 +43,7 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
 		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0:
 			missing = append(missing, id)
-		case status.CurrentAt.IsZero():
+		case !status.HasCaughtUp():
 			restarted = append(restarted, id)
 			restartedZones[[2]string{node.Region, node.Zone}] = true
 		default:

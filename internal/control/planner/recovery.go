@@ -81,7 +81,7 @@ func MissedRecovery(shard Shard, id string) bool {
 // KeepEvidence returns the status of a fenced node, with what it knew before
 // about the writes that may be lost. Fencing restarts the replica, which forgets that.
 func KeepEvidence(fenced, before shard.Status) shard.Status {
-	fenced.CurrentAt, fenced.Commit = before.CurrentAt, max(fenced.Commit, before.Commit)
+	fenced.CurrentAt, fenced.ReplicaStartedAt, fenced.Commit = before.CurrentAt, before.ReplicaStartedAt, max(fenced.Commit, before.Commit)
 	fenced.Membership, fenced.Inherited, fenced.Durable.Election = before.Membership, before.Inherited, before.Durable.Election
 	return fenced
 }
@@ -138,7 +138,7 @@ func (s Shard) hasUsableLog(id string) bool {
 // findMostAdvanced prefers a voter among equal logs. A node that has not caught up
 // since it started may be errant, and is ignored if the others hold every write.
 func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
-	isUnverified := func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.CurrentAt.IsZero() }
+	isUnverified := func(node metadata.NodeSpec) bool { return !s.Health[node.ID].Status.HasCaughtUp() }
 	candidates := s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) })
 	if missing, restarted := s.listUnprovenVoters(); len(missing)+len(restarted) == 0 {
 		candidates = slices.DeleteFunc(candidates, isUnverified)

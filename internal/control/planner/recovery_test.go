@@ -69,7 +69,8 @@ func TestRecoveryClaimsSafetyOnlyWithProof(t *testing.T) {
 		shardView := loseStore(newShard(0))
 		shardView.Layout.FormatVersion = shard.FormatVersion1
 		for _, id := range testCase.restartedIDs {
-			shardView = changeHealth(shardView, id, func(health *Health) { health.Status.CurrentAt = time.Time{} })
+			// It has at most copied a node that was itself out of date.
+			shardView = changeHealth(shardView, id, func(health *Health) { health.Status.ReplicaStartedAt = health.Status.CurrentAt.Add(time.Second) })
 		}
 		if _, err := PlanRecovery(adminapi.Request{}, shardView, testCase.marks); !errors.Is(err, testCase.expectedError) {
 			t.Errorf("%s: PlanRecovery() = %v; expected %v", testCase.name, err, testCase.expectedError)

@@ -45,6 +45,8 @@ type Status struct {
 	Inherited []string `json:"inherited,omitempty"`
 	// ElectionTimeout is the silence after which a voter now suspects a busy primary (E9).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
+	// ReplicaStartedAt is when the node last opened its data, on the clock of CurrentAt.
+	ReplicaStartedAt time.Time `json:"replica_started_at,omitzero"`
 	// LogBase is the sequence after which the node can serve frames.
 	LogBase gtid.Sequence `json:"log_base"`
 	// CurrentAt is that of Progress.
@@ -52,3 +54,6 @@ type Status struct {
 	// PrimaryClockOffset is about how far the primary's wall clock is ahead of this node's.
 	PrimaryClockOffset time.Duration `json:"-"`
 }
+
+// HasCaughtUp reports whether the log has held the whole committed history since the node started.
+func (s Status) HasCaughtUp() bool { return s.CurrentAt.After(s.ReplicaStartedAt) }

@@ -140,7 +140,11 @@ func (e *elector) recordProgress() {
 		return
 	}
 	var marks shard.Marks
-	for _, member := range e.selectConfiguration(func(f *follower) bool { return f.synced > 0 || f.round > 0 }).AckSet {
+	// A follower that does not count yet gets a mark once it has lasted, so that a crash loop evicts none.
+	needsMark := func(f *follower) bool {
+		return (f.synced > 0 || f.round > 0) && (e.now-f.subscribedAt >= markInterval || slices.ContainsFunc(e.membership.ListMembers(), f.AnswersFor))
+	}
+	for _, member := range e.selectConfiguration(needsMark).AckSet {
 		mark := shard.Mark{Node: member.ID, Incarnation: member.Incarnation, Reached: gtid.GTID{Epoch: l.epoch}}
 		synced := e.getSynced(member)
 		if synced >= l.epochStart {

@@ -12,10 +12,10 @@ import (
 // follower is the leader's view of one incarnation of a voter.
 type follower struct {
 	election.Voter
-	synced  gtid.Sequence
-	round   uint64
-	penalty election.CandidatePenalty
-	heardAt time.Duration
+	synced                gtid.Sequence
+	round                 uint64
+	penalty               election.CandidatePenalty
+	subscribedAt, heardAt time.Duration
 	// currentAt is the latest time whose whole log the follower has synced,
 	// if isCurrentKnown. It moves each time that the follower passes target.
 	currentAt      time.Duration
@@ -65,7 +65,7 @@ func (all *followers) reset(member durability.Member, now probe) {
 		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
 	}
 	*all = slices.DeleteFunc(*all, func(f *follower) bool { return f.Member.ID == member.ID })
-	*all = append(*all, &follower{Voter: election.Voter{Member: member}, heardAt: heardAt, target: now})
+	*all = append(*all, &follower{Voter: election.Voter{Member: member}, subscribedAt: now.startedAt, heardAt: heardAt, target: now})
 }
 
 // updateLags gives each reachable follower that has reached its target the next one.

@@ -169,6 +169,7 @@ func (e *elector) appendNextMembership() {
 		e.report(shard.EventAckSetChanged, next.Epoch, "ack_set=%v rule=%s", durability.ListIDs(next.Current.AckSet), next.Current.Rule)
 	}
 	e.primary.next = nil
+	e.recordProgress()
 	e.appendControlFrame(frame.KindConfiguration, next.Encode(e.options.Identity))
 	e.leadership.announce = pacer{}
 }

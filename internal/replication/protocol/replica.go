@@ -59,6 +59,7 @@ type Replica struct {
 	// wallTime and tickClock are the two clocks at the last Tick.
 	wallTime  time.Time
 	tickClock Instant
+	startedAt Instant
 	// primaryClockOffset is about how far the primary's wall clock is ahead of this node's.
 	primaryClockOffset time.Duration
 
@@ -124,6 +125,7 @@ func New(options Options) *Replica {
 		commit:     options.GetApplied(),
 	}
 	r.upstream = upstream{dialer: r, random: options.Random}
+	r.startedAt = r.readClock()
 	r.authority, r.founder = &legacyElection{Replica: r}, founder{Replica: r}
 	return r
 }

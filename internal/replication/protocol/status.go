@@ -52,6 +52,7 @@ func (r *Replica) GetStatus() shard.Status {
 		History:            r.log.History(),
 		Commit:             r.commit,
 		PrimaryClockOffset: r.primaryClockOffset,
+		ReplicaStartedAt:   r.convertToTime(r.startedAt),
 		LogBase:            r.log.Base(),
 		CurrentAt:          r.convertToTime(r.freshness.currentAt),
 	}
