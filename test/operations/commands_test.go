@@ -57,6 +57,7 @@ func moveNodes(h *harness) {
 	h.expectRefusal("reparent s0-reader1 --to s1-relay1", "not a node of this shard")
 	h.run("reparent s0-reader1 --to auto", "move s0-reader1 under s0-relay1")
 
+	defer h.pauseFailover("0")()
 	h.run("switchover 0 --to s0-voter1")
 	h.run("reparent s0-voter4 --to s0-voter3")
 	if shard := h.getShard(0); slices.Contains(shard.AckSet, "s0-voter4") {
@@ -66,7 +67,14 @@ func moveNodes(h *harness) {
 	h.run("reparent s0-voter4 --to primary", "add s0-voter4 to the ack set")
 }
 
+// pauseFailover keeps a stall of the host from changing a primary that the next commands name.
+func (h *harness) pauseFailover(shardID string) (resume func()) {
+	h.run("pause " + shardID)
+	return func() { h.run("resume " + shardID) }
+}
+
 func switchOver(h *harness) {
+	defer h.pauseFailover("0")()
 	before := h.getShard(0)
 	var operation adminapi.Operation
 	h.runJSON("switchover 0 --id repeated", &operation)
@@ -115,8 +123,10 @@ func changeSettings(h *harness) {
 }
 
 func changeMembers(h *harness) {
+	resume := h.pauseFailover("1")
 	primary := h.getShard(1).Primary
 	h.run("set-role "+primary+" reader", "switch over from "+primary)
+	resume()
 	h.run("set-role "+primary+" voter", "add "+primary+" to the ack set")
 
 	h.run("remove-node s1-reader2", "remove s1-reader2")
