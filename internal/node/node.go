@@ -52,8 +52,8 @@ type node struct {
 	routes   *discovery.Table
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
-	// hasLostShard is set while the node neither commits as the primary nor hears from one.
-	hasLostShard atomic.Bool
+	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
+	isContactOverdue atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
 	// It shows a repeated recovery that the disk is not an old copy.
 	currentAtFence atomic.Pointer[time.Time]

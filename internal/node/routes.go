@@ -17,22 +17,32 @@ const (
 	contactTimeout = 700 * time.Millisecond
 )
 
-// watchContact keeps hasLostShard current until ctx ends.
+// watchContact keeps isContactOverdue current until ctx ends.
 func (n *node) watchContact(ctx context.Context) {
 	for contactAt := time.Now(); wakeup.Sleep(ctx, contactCheckInterval); {
-		if i := n.instance.Load(); i != nil {
-			progress := i.executor.Progress()
-			if !progress.PrimaryLost && (progress.LeaderEpoch == 0 || n.GetStatus().State != shard.StateBlocked) {
-				contactAt = time.Now()
-			}
+		if n.hasContact() {
+			contactAt = time.Now()
 		}
-		n.hasLostShard.Store(time.Since(contactAt) > contactTimeout)
+		n.isContactOverdue.Store(time.Since(contactAt) > contactTimeout)
 	}
 }
 
+// hasContact reports whether the node is a working primary, or hears from one.
+func (n *node) hasContact() bool {
+	i := n.instance.Load()
+	if i == nil {
+		return false
+	}
+	progress := i.executor.Progress()
+	return !progress.PrimaryLost && (progress.LeaderEpoch == 0 || n.GetStatus().State != shard.StateBlocked)
+}
+
+// hasLostShard becomes true after contactTimeout without contact, and false as soon as contact returns.
+func (n *node) hasLostShard() bool { return n.isContactOverdue.Load() && !n.hasContact() }
+
 func (n *node) getConnectivity() server.Connectivity {
 	switch {
-	case !n.hasLostShard.Load():
+	case !n.hasLostShard():
 		return server.Connected
 	case n.routes.ReachesOtherShard():
 		return server.ShardUnreachable
@@ -49,7 +59,7 @@ func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
 	progress := i.executor.Progress()
 	return nodeapi.Route{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Epoch: progress.PrimaryEpoch, Primary: progress.Primary,
-		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard.Load(), ClientError: i.clientHealth.getError(),
+		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard(), ClientError: i.clientHealth.getError(),
 	}, nil
 }
 

@@ -39,3 +39,24 @@ func TestTopologyFollowsFailoverWithoutStore(t *testing.T) {
 	}
 	r.Finish()
 }
+
+func TestTopologyReturnsWithTheFirstWriteAfterAnOutage(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	for range 3 {
+		primary := r.WaitForPrimary()
+		r.MarkOutage(func() {
+			for _, id := range primary.Followers {
+				r.Isolate(id)
+			}
+			for _, id := range append(primary.Followers, primary.ID) {
+				r.WaitUntil(id+" names no primary", func() bool { return findListedPrimary(t, r, id) == "" })
+			}
+			r.Require(r.Heal())
+		})
+		if id := r.WaitForPrimary().ID; findListedPrimary(t, r, id) == "" {
+			t.Errorf("node=%s acknowledged a write, and then named no primary", id)
+		}
+		r.Recover()
+	}
+	r.Finish()
+}
