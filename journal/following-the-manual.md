@@ -18,6 +18,7 @@ Each machine was an address and a directory with only the files that the guide g
 | `verify` right after that | It failed, because the relays and readers were installing snapshots. | The guide waits for a healthy status. |
 | `remove-node` with a mistyped name | It succeeded. | It is refused. |
 | `recover-store` after `remove-node` | Three removed nodes became members again, and nothing said so. | It names them in a warning. |
+| Moving all three controllers, one at a time | The nodes knew no current address of the store. A re-parent hung, and the rolling restart was then refused. | The runbook has a rolling restart after each move. |
 
 Reading found more. A restore as root leaves files that the unit's user cannot open, a rollback needs the new build on the operator's machine,
 the package lacked the changelog, and the runbook never moved the controllers home.
@@ -36,4 +37,5 @@ the package lacked the changelog, and the runbook never moved the controllers ho
 
 ## Left open
 
-Between the loss of the store and `recover-store`, status calls a shard unavailable although its primary commits.
+Between the loss of the store and `recover-store`, status calls a shard unavailable although its primary commits. It also calls
+a shard healthy whose nodes cannot reach the store.
