@@ -49,8 +49,12 @@ func TestTimeoutRisesOnRepeatedFalseAlarmsAndDecays(t *testing.T) {
 	successor := Timeout{Base: testTimeout}
 	successor.Adopt(time.Second, timeout.Get(time.Second))
 	successor.RecordFalseAlarm(2*time.Second, stall)
+	if actual := successor.Get(2 * time.Second); actual != testTimeout*3/2 || successor.Get(2*time.Second+firstHold) != testTimeout {
+		t.Errorf("a second one gives timeout=%s, expected a brief rise to %s", actual, testTimeout*3/2)
+	}
+	successor.RecordFalseAlarm(2*time.Second, stall)
 	if held, decayed := successor.Get(time.Minute), successor.Get(2*time.Minute); held <= stall || decayed != testTimeout {
-		t.Errorf("a second one gives timeout=%s and then %s, expected over %s and then %s", held, decayed, stall, testTimeout)
+		t.Errorf("a third one gives timeout=%s and then %s, expected over %s and then %s", held, decayed, stall, testTimeout)
 	}
 	for range 10 {
 		successor.RecordFalseAlarm(3*time.Second, stall)

@@ -5,8 +5,8 @@ import "time"
 const (
 	// MaxTimeout bounds a raised timeout. A primary that returns within it was replaced on a false alarm.
 	MaxTimeout = time.Second
-	// A first false alarm raises the timeout slightly, for firstHold. A repeated
-	// one raises it above the silence that caused it, for repeatedHold.
+	// The first two false alarms raise the timeout by a quarter each, for firstHold.
+	// A further one raises it above the silence that caused it, for repeatedHold.
 	firstHold    = 20 * time.Second
 	repeatedHold = time.Minute
 	// halfLife is how fast the timeout decays after the hold.
@@ -32,8 +32,9 @@ func (t *Timeout) Get(now time.Duration) time.Duration {
 
 // RecordFalseAlarm reports that a live primary was replaced after a delay of silence.
 func (t *Timeout) RecordFalseAlarm(now, silence time.Duration) {
-	value := t.getFirstRaise()
-	if current := t.Get(now); current > t.Base {
+	current := t.Get(now)
+	value := current + t.getStep()
+	if current != t.Base && current != t.Base+t.getStep() {
 		value = min(max(2*current, silence+silence/2), MaxTimeout)
 	}
 	t.announced = 0
@@ -44,7 +45,7 @@ func (t *Timeout) RecordFalseAlarm(now, silence time.Duration) {
 func (t *Timeout) Adopt(now, value time.Duration) {
 	switch {
 	case value <= t.announced:
-	case value > t.getFirstRaise():
+	case value > t.Base+2*t.getStep():
 		t.holdUntil = now + repeatedHold
 	default:
 		t.holdUntil = now + firstHold
@@ -52,4 +53,7 @@ func (t *Timeout) Adopt(now, value time.Duration) {
 	t.raised, t.announced = value, value
 }
 
-func (t *Timeout) getFirstRaise() time.Duration { return t.Base + t.Base/4 }
+// Reset undoes every raise.
+func (t *Timeout) Reset() { *t = Timeout{Base: t.Base} }
+
+func (t *Timeout) getStep() time.Duration { return t.Base / 4 }

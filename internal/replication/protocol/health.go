@@ -46,6 +46,7 @@ func (e *elector) tickHealth(elapsed time.Duration) {
 		e.penalize(unhealthyDuration)
 	}
 	if e.leadership != nil {
+		e.reviewAlarm(elapsed)
 		e.checkSlowness(elapsed)
 	}
 	if e.now >= h.pingUntil {
@@ -58,6 +59,18 @@ func (e *elector) tickHealth(elapsed time.Duration) {
 				e.send(member.ID, Message{Ping: &Ping{SentAt: sentAt}})
 			}
 		}
+	}
+}
+
+// reviewAlarm restores the timeout once the replaced primary has proved to be faulty (E9).
+func (e *elector) reviewAlarm(elapsed time.Duration) {
+	p, maxLag := &e.primary, 2*e.timeout.Base
+	previous := e.leadership.followers.findNode(p.previous.ID)
+	// A primary that stays silent has raised nothing, so any raise is owed to earlier alarms.
+	isPreviousLagging := (p.isPreviousBack || p.isSwitchover) && previous != nil &&
+		e.now-previous.currentAt > maxLag && e.getPlacement(p.previous.ID) == placementDirect
+	if p.alarmReview.Tick(elapsed, isPreviousLagging, max(elapsed, e.getBlockedDuration()) > maxLag) {
+		e.timeout.Reset()
 	}
 }
 

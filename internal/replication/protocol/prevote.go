@@ -190,16 +190,24 @@ func (e *elector) getCampaignDelay() (delay time.Duration, isEligible bool) {
 // orderSuccessors returns the voters in the order in which they should lead if all are equally fit.
 func (e *elector) orderSuccessors() []string {
 	previous, _ := e.findPeer(e.leader.id)
+	childCounts := map[string]int{}
+	for _, peer := range e.plan.Peers {
+		if peer.Role != shard.RoleVoter {
+			childCounts[peer.Parent]++
+		}
+	}
 	listDrawbacks := func(id string) []bool {
 		peer, _ := e.findPeer(id)
 		return []bool{
 			!peer.Promotable || peer.Drained,
 			id == previous.ID,
 			!e.isMember(id),
-			id != e.plan.PreferredPrimary,
+			previous.ID == "" && id != e.plan.PreferredPrimary,
 			previous.ID != "" && peer.Region != previous.Region,
 			peer.Zone == previous.Zone, // It may have failed with the primary.
-			slices.ContainsFunc(e.plan.Peers, func(child shard.Peer) bool { return child.Parent == id }),
+			childCounts[id] > 1,
+			childCounts[id] > 0,
+			id != e.plan.PreferredPrimary,
 		}
 	}
 	ids := e.listVoters()

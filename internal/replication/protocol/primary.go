@@ -34,6 +34,7 @@ type primaryState struct {
 	plan, publish pacer
 	handover      *handover
 	slowness      election.Slowness
+	alarmReview   election.AlarmReview
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
