@@ -60,7 +60,7 @@ type Options struct {
 	Directory string
 	// DiscardDirectory receives the frames that Truncate removes.
 	DiscardDirectory string
-	// SegmentSize is the size in bytes at which a segment is full.
+	// SegmentSize is the size in bytes at which a segment is full. Its first batch may exceed it.
 	SegmentSize int64
 	// CacheSize bounds the bytes of synced frames kept in memory.
 	CacheSize int64

@@ -98,6 +98,21 @@ func TestCursorDetectsTruncation(t *testing.T) {
 	}
 }
 
+func TestBatchNeedsOneRotation(t *testing.T) {
+	options := newOptions(vfs.NewMem())
+	log := openLog(t, options)
+	frames := appendFrames(t, log, 1, 1)
+	for range 5 {
+		frames = append(frames, buildFrame(log.Last(), 1, int(options.SegmentSize)))
+		requireNoError(t, log.Append(frames[len(frames)-1]))
+	}
+	requireNoError(t, log.Sync())
+	requireContents(t, log, frames)
+	if len(log.segments) != 2 {
+		t.Errorf("segment_count=%d, expected 2", len(log.segments))
+	}
+}
+
 func TestLargeFramesAndSeekPoints(t *testing.T) {
 	log := openLog(t, Options{FS: vfs.Default, Directory: t.TempDir(), CacheSize: 1})
 	var frames []frame.Frame

@@ -124,29 +124,27 @@ func (l *Log) syncTail() error {
 	// Only the holder of writeMutex modifies existing elements of the tail.
 	frames, hasSpare, err := l.tail[l.searchTail(l.synced.Position().Sequence):], len(l.spares) > 0, l.err
 	l.mutex.Unlock()
-	for err == nil && len(frames) > 0 {
-		var count int
-		count, err = l.syncBatch(frames, hasSpare)
-		frames, err = frames[count:], l.fail(err)
+	if err != nil || len(frames) == 0 {
+		return err
 	}
-	return err
+	return l.fail(l.syncBatch(frames, hasSpare))
 }
 
-// syncBatch syncs as many of frames as one segment takes, and returns their count.
-func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
-	isRotated := l.writer.hasFrames() && (l.writer.countFitting(frames) < len(frames) || hasSpare && !l.writer.isPrepared)
+// syncBatch syncs frames in one segment. A new segment grows to take them
+// all, so that a batch needs at most one rotation.
+func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
+	isRotated := l.writer.hasFrames() && (!l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
 	if isRotated {
 		if err := l.startSegment(l.synced, true); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	frames = frames[:max(l.writer.countFitting(frames), 1)]
 	seekPoints, err := l.writer.commit(frames)
 	if err == nil {
 		err = l.writeSyncPoint()
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
 
 	l.mutex.Lock()
@@ -163,7 +161,7 @@ func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) (int, error) {
 	l.activity.syncCount++
 	l.publishWriterSize()
 	l.evictTail()
-	return len(frames), nil
+	return nil
 }
 
 // restart durably makes base the end of the log, and keeps the frames before

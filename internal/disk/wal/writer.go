@@ -37,15 +37,13 @@ type segmentWriter struct {
 
 func (w *segmentWriter) hasFrames() bool { return w.end.position != w.segment.base.Position() }
 
-// countFitting returns how many of frames fit in the remaining capacity.
-func (w *segmentWriter) countFitting(frames []frame.Frame) int {
+// hasCapacityFor reports whether frames fit in the remaining capacity.
+func (w *segmentWriter) hasCapacityFor(frames []frame.Frame) bool {
 	remaining := w.capacity - w.end.offset - int64(markerSize)
-	for index, f := range frames {
-		if remaining -= int64(tagSize + len(f)); remaining < 0 {
-			return index
-		}
+	for _, f := range frames {
+		remaining -= int64(tagSize + len(f))
 	}
-	return len(frames)
+	return remaining >= 0
 }
 
 // commit writes frames, syncs them, and then writes a sync marker, which the

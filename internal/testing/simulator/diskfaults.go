@@ -167,6 +167,9 @@ func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
 		if log.Append(forged) != nil {
 			return false
 		}
+		if log.Sync() != nil { // One batch would fill a single segment.
+			break
+		}
 	}
 	if log.Close() == nil && isApplied {
 		// On a full disk the frames stay in the log alone.
