@@ -104,7 +104,7 @@ func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID
 	t.publish()
 	plan.Record.StoreID = storeID
 	err := t.store.ReplaceShard(ctx, t.step.Shard, plan.Record, plan.Layout)
-	if err == nil && plan.Marks != nil {
+	if err == nil && plan.IsRebuild {
 		err = t.store.RaiseMarks(ctx, t.step.Shard, shard.StoredMarks{StoreID: storeID, Marks: plan.Marks})
 	}
 	return cmp.Or(describeError(err), "the shard has its new record")

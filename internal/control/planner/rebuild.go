@@ -61,7 +61,7 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 	}
 	shardView.Layout = layout
 	layout = buildTree(shardView, func(id string) bool { return shardView.Health[id].Reachable })
-	return RecoveryPlan{Record: shardView.Record, Layout: layout, Marks: primary.Durable.Election.Marks}, nil
+	return RecoveryPlan{Record: shardView.Record, Layout: layout, IsRebuild: true, Marks: primary.Durable.Election.Marks}, nil
 }
 
 // getReportedRole returns the role in which node runs. Its Role may be out of date.
@@ -97,8 +97,10 @@ func (s Shard) missedRebuild(id string) bool {
 	if primary, found := s.FindElectedPrimary(); found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID {
 		return getRebuildNumber(seen.StoreID) <= getRebuildNumber(s.Record.StoreID)
 	}
-	// A node without the origin may be taking part in a forced failover.
-	return seen.Election != nil && seen.Election.Origin.IsSame(origin) && getRebuildNumber(seen.StoreID) < getRebuildNumber(s.Record.StoreID)
+	// A node without the origin may be taking part in a forced failover, unless it has never known an epoch.
+	isEmpty := max(seen.PromisedEpoch, s.Health[id].Status.History.Last().Epoch) == 0
+	hasOrigin := seen.Election != nil && seen.Election.Origin.IsSame(origin)
+	return (isEmpty || hasOrigin) && getRebuildNumber(seen.StoreID) < getRebuildNumber(s.Record.StoreID)
 }
 
 // DescribeRebuild lists what a plan from PlanRebuild does to shard.

@@ -85,6 +85,13 @@ func TestOnlyTheRebuiltStoreClaimsNodes(t *testing.T) {
 	if err != nil || !MissedRecovery(rebuilt, "v2") {
 		t.Errorf("a voter that missed two rebuilds would not be told without a primary; error=%v", err)
 	}
+	rebuilt.Layout.RecoveryEpoch = 0
+	rebuilt = changeHealth(rebuilt, "v2", func(health *Health) {
+		health.Status.Status = shard.Status{Durable: shard.DurableState{StoreID: "rebuilt.1"}}
+	})
+	if !MissedRecovery(rebuilt, "v2") {
+		t.Error("an empty voter that missed a rebuild would not be told without a primary")
+	}
 }
 
 func TestForcedFailoverSaysWhetherTheOldPrimaryIsRevoked(t *testing.T) {

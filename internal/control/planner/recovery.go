@@ -29,9 +29,11 @@ type RecoveryPlan struct {
 	// Record lacks a StoreID, and has the Revision of the record that it replaces.
 	Record shard.Record
 	Layout metadata.Layout
-	// Marks are the primary's, with which a rebuilt store is a witness at once (E13).
-	Marks  shard.Marks
-	Report adminapi.Recovery
+	// IsRebuild is true for a plan from PlanRebuild. Marks are then the primary's,
+	// with which the store is a witness at once, even if there are none yet (E13).
+	IsRebuild bool
+	Marks     shard.Marks
+	Report    adminapi.Recovery
 }
 
 // NeedsRecovery reports whether the shard has no usable record, a voter has seen

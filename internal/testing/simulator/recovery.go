@@ -75,9 +75,6 @@ func (s *store) rebuildRecord(view planner.Shard, primary string) {
 	s.statistics["store_rebuild"]++
 	s.record.StoreID = view.NumberRebuild(s.record.StoreID)
 	s.storeRecovery(rebuild)
-	if rebuild.Marks != nil {
-		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: rebuild.Marks}
-	}
 	s.adoptStore(nodeapi.AdoptStoreRequest{StoreID: s.record.StoreID, Origin: s.record.Origin}, func(planner.Shard, string) bool { return true })
 }
 
@@ -153,7 +150,10 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 		n.image = nil // The evidence against an older disk is gone.
 	}
 	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
-	s.marks = shard.StoredMarks{}
+	s.marks, s.recoveryEpoch = shard.StoredMarks{}, recovery.Layout.RecoveryEpoch
+	if recovery.IsRebuild {
+		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: recovery.Marks}
+	}
 	s.updatePlan(func(plan *shard.Plan) {
 		plan.PreferredPrimary, plan.FailoverPaused = recovery.Layout.PreferredPrimary, recovery.Layout.Paused
 		for _, peer := range recovery.Layout.BuildPlan().Peers {
@@ -181,7 +181,7 @@ func (s *store) awaitFailover(history gtid.Set) {
 // pollShard returns the controller's view of the shard.
 func (s *store) pollShard() planner.Shard {
 	layout := metadata.NewLayout(nil, s.plan.Rule)
-	layout.PreferredPrimary, layout.Paused = s.plan.PreferredPrimary, s.plan.FailoverPaused
+	layout.PreferredPrimary, layout.Paused, layout.RecoveryEpoch = s.plan.PreferredPrimary, s.plan.FailoverPaused, s.recoveryEpoch
 	health := map[string]planner.Health{}
 	for index, peer := range s.plan.Peers {
 		layout.Nodes[peer.ID] = metadata.NodeSpec{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -30,6 +31,8 @@ type storeContents struct {
 	boots      []shard.BootRecord
 	watermarks shard.Watermarks
 	marks      shard.StoredMarks
+	// recoveryEpoch is the layout's RecoveryEpoch.
+	recoveryEpoch gtid.Epoch
 }
 
 func newStore(s *simulation, plan shard.Plan) store {
