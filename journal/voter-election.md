@@ -47,6 +47,14 @@ header's configuration toward a segment's size, fixed them without touching the 
 | 737, 2979 | An append raced with a failed write on a full disk, and panicked. | Only `Sync` reports that failure. |
 | 21216 | A node that was down across both the handover and a rebuild of the store never started. | It trusts a record whose origin names its old store, as a new incarnation. |
 | 1112, 1172, 1802 | An errant voter can vote but never hold a frame, so it blocks any previous quorum that needs it. | Not fixed. It counts as a lost disk, and needs a forced failover. |
+| 21002, 232563, 269034, 493783 | A `cross_zone` primary committed with too few followers for an election, so it never started the epoch that would free the members bound to a failed candidate. | Those members count by their pre-votes. They must also answer a ping, since a one-way link causes pre-votes too. |
+| 96962 | A restarted former voter was a member by a frame that it had never received. It asked no witness, so it never inherited, and the election lacked it. | A pre-vote that names it starts its inquiry. |
+| 461036 | An isolated candidate marked its own vote in epoch 37 and lost its disk. That mark disproved the new disk at a restart in epoch 31. | A candidate marks its own vote only when it wins. Another voter's mark can still do this, if the failed candidate stays away until that restart. |
+| 327561, 379864, 444584 | A store that was rebuilt right after the handover got no marks, because the primary had none yet, and so was no witness. | An empty list of marks is written too. |
+| 25587 | An empty voter that missed a second rebuild was not told of it without a primary, which could not be elected without it. | The simulated layout lacked the recovery epoch. A new shard's is 0, so the controller now also claims nodes that know no epoch. |
+| 462900 | A re-parent left only a member in another region, and the primary's running 20 ms timeout expired before it could answer. | A configuration frame restarts that timeout. |
+| 237193, 289400 | With segments of 512 bytes, a burst of frames needed one rotation each. | A new segment takes the whole batch. |
+| far-behind non-member | Its pre-vote made a successor look viable, so a blocked primary was replaced by one that was just as blocked. | It does not count toward viability while the primary still leads. |
 
 Two more were found outside it. In a churn run, a zone was lost while one voter was moved away, and the epoch started with two members although three had voted.
 And a reading of the code showed that a reader's certificate could announce a new generation; it can now only refuse as a witness.

@@ -67,7 +67,11 @@ func (e *elector) handleVote(from string, vote Vote) {
 	if ballot, isValid := e.readBallot(from, vote.Ballot); isValid && ballot.Log.History.Last().Epoch < vote.Epoch {
 		e.campaign.votes.Add(ballot)
 		e.campaign.frames[from] = vote.Frames
-		e.witness.observeMarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
+		// The candidate's own vote is marked only if it wins. The mark of an epoch that
+		// no voter knows could outlive this disk, and would then disprove its replacement (E12).
+		if from != e.options.ID {
+			e.witness.observeMarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
+		}
 	}
 }
 

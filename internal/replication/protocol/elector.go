@@ -73,7 +73,7 @@ func (e *elector) tick(elapsed time.Duration) {
 }
 
 func (e *elector) advance() {
-	e.witness.advance(e.membership, e.isMembershipFinal())
+	e.witness.advance(e.membership, e.isMembershipFinal(), e.isVoter() || e.preVote.hasMember(e.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if e.leadership != nil {
 		e.advancePrimary()

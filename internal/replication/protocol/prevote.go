@@ -48,6 +48,13 @@ func (p *preVote) expire(now time.Duration) {
 	p.ballots = slices.DeleteFunc(p.ballots, func(ballot election.Ballot) bool { return now-p.receivedAt[ballot.Member.ID] > preVoteLifetime })
 }
 
+// hasMember reports whether the log of some pre-vote names an incarnation of node id.
+func (p *preVote) hasMember(id string) bool {
+	return slices.ContainsFunc(p.ballots, func(ballot election.Ballot) bool {
+		return slices.Contains(durability.ListIDs(ballot.Membership.ListMembers()), id)
+	})
+}
+
 func (p *preVote) clear() { p.ballots, p.isWinnable = nil, false }
 
 func (e *elector) observeHeartbeat(state FeedState) {
@@ -173,7 +180,7 @@ func (e *elector) isFailoverPaused() bool {
 
 // getCampaignDelay returns how long this voter leaves to better successors.
 func (e *elector) getCampaignDelay() (delay time.Duration, isEligible bool) {
-	voters := e.preVote.ballots.ListMembers()
+	voters := e.listUsableVoters()
 	order := e.orderSuccessors()
 	step := rankDelay
 	if e.membership.Current.Primary == "" {
@@ -185,6 +192,18 @@ func (e *elector) getCampaignDelay() (delay time.Duration, isEligible bool) {
 	order = slices.DeleteFunc(order, func(id string) bool { return !e.canLead(id, voters) })
 	rank := slices.Index(e.preVote.ballots.RankCandidates(order), e.options.ID)
 	return delay + time.Duration(rank)*step, rank >= 0
+}
+
+// listUsableVoters returns the suspecting voters with which a successor could commit.
+// While the primary still leads, a far-behind non-member would block a successor just as long (T5).
+func (e *elector) listUsableVoters() []durability.Member {
+	isPrimaryLeading := slices.ContainsFunc(e.preVote.ballots, func(ballot election.Ballot) bool {
+		return ballot.Member.ID == e.leader.id && ballot.Epoch == e.leader.epoch && !ballot.IsRestarted
+	})
+	return e.preVote.ballots.Filter(func(ballot election.Ballot) bool {
+		isFarBehind := ballot.Penalty == election.PenaltyRebuilding || ballot.Log.Position().Sequence+e.options.MaxTailBacklog < e.commit
+		return !isPrimaryLeading || !isFarBehind || slices.ContainsFunc(e.membership.ListMembers(), ballot.AnswersFor)
+	}).ListMembers()
 }
 
 // orderSuccessors returns the voters in the order in which they should lead if all are equally fit.

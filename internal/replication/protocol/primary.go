@@ -29,6 +29,7 @@ type primaryState struct {
 	quorumHeardAt time.Duration
 	// rivalRound is the first round begun after learning of a higher promise, or 0.
 	rivalRound uint64
+	rivalPing  pacer
 	// next is the change that awaits a sequence from the executor.
 	next          *durability.Membership
 	plan, publish pacer
@@ -44,6 +45,7 @@ func (e *elector) becomePrimary() {
 	e.primary, e.campaign = primaryState{previous: previous, isSwitchover: e.campaign.isSwitchover}, nil
 	e.startEpoch(frame.KindConfiguration, next.Encode(e.options.Identity))
 	e.expectFollowers(next.Current)
+	e.recordProgress()
 	e.report(shard.EventEstablished, next.Epoch, "ack_set=%v", durability.ListIDs(next.Current.AckSet))
 	e.announceToAll()
 }
@@ -117,13 +119,23 @@ func (e *elector) checkRivalPromise() {
 	case e.highestEpoch <= l.epoch || p.handover != nil:
 	case p.rivalRound == 0:
 		p.rivalRound = l.round + 1
-	case l.confirmedRound >= p.rivalRound && e.canBeReplaced():
+	case l.confirmedRound < p.rivalRound:
+	case e.canBeReplaced():
 		e.startSwitchover(e.options.ID)
+	case p.rivalPing.isDue(e.now, 2*pingDuration):
+		e.health.pingUntil = e.now + pingDuration
 	}
 }
 
-// canBeReplaced reports whether the reachable followers would win an election.
-func (e *elector) canBeReplaced() bool { return e.membership.IsWonBy(e.selectFollowers(e.isReachable)) }
+// canBeReplaced reports whether the reachable members would win an election. One that
+// does not follow counts by its pre-vote, if a Pong shows that its link works both ways.
+func (e *elector) canBeReplaced() bool {
+	isFollowing := e.selectFollowers(e.isReachable)
+	return e.membership.IsWonBy(func(member durability.Member) bool {
+		_, hasAnswered := e.health.estimates[member.ID]
+		return isFollowing(member) || hasAnswered && e.preVote.ballots.Includes(member)
+	})
+}
 
 // selectFollowers returns a predicate for this node, and the members whose follower is selected.
 func (e *elector) selectFollowers(isSelected func(*follower) bool) func(durability.Member) bool {
@@ -173,6 +185,7 @@ func (e *elector) appendNextMembership() {
 	e.recordProgress()
 	e.appendControlFrame(frame.KindConfiguration, next.Encode(e.options.Identity))
 	e.leadership.announce = pacer{}
+	e.detector.Postpone(e.getSuspicionTimeout(e.isBusy())) // The next quorum may have to answer from another region.
 }
 
 // publishRecord tells the store what the voters have committed. Nothing waits for it.

@@ -71,8 +71,8 @@ func (w *witness) handleStoreAnswer(view shard.BootView) {
 	}
 }
 
-// advance takes the log's membership, and whether that is final.
-func (w *witness) advance(membership durability.Membership, isFinal bool) {
+// advance takes the log's membership, whether that is final, and whether an election may need this node.
+func (w *witness) advance(membership durability.Membership, isFinal, isNeeded bool) {
 	if w.isUnsaved && w.save.isDue(w.now, markInterval) {
 		state := *w.state.Election
 		state.Marks, w.state.Election, w.isUnsaved = *w.marks, &state, false
@@ -81,7 +81,7 @@ func (w *witness) advance(membership durability.Membership, isFinal bool) {
 	case len(w.state.Election.Predecessors) == 0:
 	case isFinal && containsIncarnation(membership.Current.AckSet, w.getMember()):
 		w.setPredecessors(nil)
-	case w.isVoter():
+	case isNeeded:
 		w.advanceInquiry(membership.ListMembers())
 	}
 }
