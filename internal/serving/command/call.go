@@ -45,6 +45,20 @@ func (c *Call) Keys() [][]byte { return c.keys }
 // Slot returns the hash slot that all the call's keys share, or NoSlot.
 func (c *Call) Slot() int { return c.slot }
 
+// TouchMemory reads each cache line of the call that a TRANSFER's execution reads.
+// The result has no meaning, but the caller must keep it alive.
+func (c *Call) TouchMemory() int {
+	const cacheLineSize = 64
+	sum := c.size + len(c.keys) + int(c.flags) + int(c.transfer.amount) + len(c.Arguments[0]) + len(c.Arguments[len(c.Arguments)/2])
+	if terms := c.transfer.terms; c.spec == transferSpec {
+		for offset := 0; offset < len(terms); offset += cacheLineSize {
+			sum += int(terms[offset])
+		}
+		sum += int(terms[len(terms)-1])
+	}
+	return sum
+}
+
 // IsWrite reports whether the call may write.
 func (c *Call) IsWrite() bool { return c.flags&FlagWrite != 0 }
 

@@ -10,8 +10,7 @@ import "runtime"
 func (o *overlay) warmCache(group *Group) {
 	sum := 0
 	for index := range group.requests {
-		call := group.requests[index].call
-		sum += call.Size() + len(call.Keys()) + len(call.Arguments[0]) + len(call.Arguments[len(call.Arguments)/2])
+		sum += group.requests[index].call.TouchMemory()
 	}
 	for index := range group.prefetched {
 		value := &group.prefetched[index]
