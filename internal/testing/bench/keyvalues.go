@@ -46,6 +46,10 @@ func (k *keyValues) prepare(ctx context.Context) error {
 	err := forEachRange(ctx, k.options.AccountCount, k.options.MaxBatchSize, func(ctx context.Context, first, end int) error {
 		return k.execute(ctx, OperationSet, end-first, func(offset int) int { return first + offset }).Err
 	})
+	if err == nil && k.options.Operation == OperationSet {
+		// An account may be allowed to create keys but not to replace them.
+		err = k.send(ctx, load.Batch{Count: 1}).Err
+	}
 	if err != nil {
 		return err
 	}
