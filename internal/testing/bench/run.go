@@ -115,9 +115,7 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 	context.AfterFunc(scheduleCtx, func() { r.stopTime <- time.Now() })
 	r.recorder = load.NewRecorder(r.schedule.Warmup, schedule.Duration)
 	for _, stream := range b.streams {
-		stream.generator.WorkerCount = r.countWorkers()
-		stream.generator.Send = func(_ context.Context, batch load.Batch) load.Outcome { return stream.source.send(ctx, batch) }
-		r.senders.Go(func() { stream.generator.Run(scheduleCtx, schedule.Rate, r.recorder) })
+		r.senders.Go(func() { r.sendLoad(ctx, scheduleCtx, stream) })
 	}
 	r.observers.Go(func() { r.logProgress(scheduleCtx) })
 	if r.monitor != nil {
@@ -131,6 +129,21 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		}
 	}
 	return r, nil
+}
+
+// sendLoad gives each worker a context of its own, because every request locks its context's Done channel.
+func (r *Run) sendLoad(ctx, scheduleCtx context.Context, stream stream) {
+	stream.generator.WorkerCount = r.countWorkers()
+	contexts := make([]context.Context, stream.generator.WorkerCount)
+	for worker := range contexts {
+		workerCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		contexts[worker] = workerCtx
+	}
+	stream.generator.Send = func(_ context.Context, batch load.Batch) load.Outcome {
+		return stream.source.send(contexts[batch.Worker], batch)
+	}
+	stream.generator.Run(scheduleCtx, r.schedule.Rate, r.recorder)
 }
 
 // prepare does everything that can fail before the schedule starts.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/testing/emulation"
@@ -53,14 +54,14 @@ type Generator struct {
 	// Stream labels this generator's gaps, for example with a shard's index.
 	Stream int
 
-	sentCount  uint64
+	sentCount  atomic.Uint64
 	sleepUntil func(deadline time.Time) // Overrides sleepPrecisely under a fake clock.
 }
 
 // SentCount returns the number of operations sent so far. It must not be
 // called during Run.
 func (g *Generator) SentCount() uint64 {
-	return g.sentCount
+	return g.sentCount.Load()
 }
 
 // Run sends operations from the start to the end of recorder's schedule, and
@@ -71,15 +72,38 @@ func (g *Generator) SentCount() uint64 {
 // late it is sent. With rate 0 every worker sends full batches back to back.
 // Canceling ctx stops the schedule.
 func (g *Generator) Run(ctx context.Context, rate float64, recorder *Recorder) {
+	gaps := newGapDetector(g.Stream, rate)
+	if rate > 0 {
+		g.runOpenLoop(ctx, rate, recorder, gaps)
+	} else {
+		g.runClosedLoop(ctx, recorder, gaps)
+	}
+	recorder.addGaps(gaps)
+}
+
+// runClosedLoop has no dispatching goroutine, which thousands of workers would have to wait for.
+func (g *Generator) runClosedLoop(ctx context.Context, recorder *Recorder, gaps *gapDetector) {
+	var group sync.WaitGroup
+	for worker := range g.WorkerCount {
+		group.Go(func() {
+			for now := time.Now(); ctx.Err() == nil && now.Before(recorder.end); now = time.Now() {
+				recorder.record(dueTimes{first: now, count: g.MaxBatchSize}, g.Send(ctx, g.takeBatch(worker, g.MaxBatchSize)), gaps)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (g *Generator) takeBatch(worker, count int) Batch {
+	return Batch{Worker: worker, First: g.sentCount.Add(uint64(count)) - uint64(count), Count: count}
+}
+
+func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *Recorder, gaps *gapDetector) {
 	idleWorkers := make(chan int, g.WorkerCount)
 	for worker := range g.WorkerCount {
 		idleWorkers <- worker
 	}
-	var schedule schedule = &closedSchedule{end: recorder.end}
-	if rate > 0 {
-		schedule = g.newOpenSchedule(recorder.warmupStart, recorder.end, rate)
-	}
-	gaps := newGapDetector(g.Stream, rate)
+	schedule := g.newOpenSchedule(recorder.warmupStart, recorder.end, rate)
 	var group sync.WaitGroup
 	for ctx.Err() == nil {
 		worker := <-idleWorkers
@@ -88,15 +112,13 @@ func (g *Generator) Run(ctx context.Context, rate float64, recorder *Recorder) {
 			recorder.recordUnsent(schedule.getRemainder())
 			break
 		}
-		batch := Batch{Worker: worker, First: g.sentCount, Count: due.count}
-		g.sentCount += uint64(due.count)
+		batch := g.takeBatch(worker, due.count)
 		group.Go(func() {
 			recorder.record(due, g.Send(ctx, batch), gaps)
 			idleWorkers <- worker
 		})
 	}
 	group.Wait()
-	recorder.addGaps(gaps)
 }
 
 // dueTimes are the scheduled send times of count consecutive operations.
@@ -108,29 +130,6 @@ type dueTimes struct {
 
 func (d dueTimes) getTime(index int) time.Time {
 	return d.first.Add(time.Duration(float64(index) * d.interval))
-}
-
-type schedule interface {
-	// waitForBatch returns the next operations once they are due, or none at
-	// the end.
-	waitForBatch(maxCount int) dueTimes
-	// getRemainder returns the operations that waitForBatch never returned.
-	getRemainder() dueTimes
-}
-
-type closedSchedule struct {
-	end time.Time
-}
-
-func (s *closedSchedule) waitForBatch(maxCount int) dueTimes {
-	if now := time.Now(); now.Before(s.end) {
-		return dueTimes{first: now, count: maxCount}
-	}
-	return dueTimes{}
-}
-
-func (s *closedSchedule) getRemainder() dueTimes {
-	return dueTimes{}
 }
 
 type openSchedule struct {
@@ -156,6 +155,7 @@ func (g *Generator) newOpenSchedule(start, end time.Time, rate float64) *openSch
 	return schedule
 }
 
+// waitForBatch returns the next operations once they are due, or none at the end.
 func (s *openSchedule) waitForBatch(maxCount int) dueTimes {
 	batch := s.getRemainder()
 	if batch.count == 0 || time.Now().After(s.deadline) {
@@ -173,6 +173,7 @@ func (s *openSchedule) waitForBatch(maxCount int) dueTimes {
 	return batch
 }
 
+// getRemainder returns the operations that waitForBatch never returned.
 func (s *openSchedule) getRemainder() dueTimes {
 	return dueTimes{first: s.all.getTime(s.nextIndex), interval: s.all.interval, count: s.all.count - s.nextIndex}
 }
