@@ -42,6 +42,7 @@ func BenchmarkIsolation(b *testing.B) {
 		{"zremrangebyscore", 1, addMembers("a", 32_767) + addMembers("b", 32_767) + addMembers("c", 32_767) + "ZREMRANGEBYSCORE {a}set -inf +inf"},
 		{"scans", 1, "MULTI;SET {a}key 1;" + strings.Repeat("SCAN 0 COUNT 1000 MATCH none;", 2000) + "EXEC"},
 		{"mset", 1, "MSET" + repeatFormat(32_767, " {a}%d 1")},
+		{"megabyte", 1, "SET {a}key " + strings.Repeat("x", 1<<20)},
 		{"value", 1, "SET {a}key " + strings.Repeat("x", 8<<20-100)},
 		{"legs", 1, "MSET {a}from 99999 {a}to 0;MULTI;" + repeatFormat(13_000, "TRANSFER {a}%d {a}from {a}to 1;") + "EXEC"},
 		{"burst", 200, repeatFormat(20, "HSET {a}%d"+repeatFormat(60, " f%d 1")+";") + "PING"},

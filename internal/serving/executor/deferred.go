@@ -23,7 +23,11 @@ const (
 	toleratedDelay        = 3 * time.Millisecond
 	minPacedDelay         = 7 * time.Millisecond
 	pacingFactor          = 200
-	maxPacingDelay        = 8 * time.Second
+	// maxPacingDelay bounds each group's wait, however many are ahead of it. It is
+	// below the default timeouts of stock clients, which would send the request again.
+	maxPacingDelay = 1500 * time.Millisecond
+	// A group of at most maxUnpacedCost is not paced if its work is only that of copying bytes.
+	maxUnpacedCost = 1280
 )
 
 // deferredQueue holds the groups that must not delay payments: expensive ones, those
@@ -71,7 +75,7 @@ func (q *deferredQueue) findReady(isReady func(*Group) bool) int {
 }
 
 // recordExecution paces the queue after a group that began at start, and wrote size bytes up to sequence last.
-func (q *deferredQueue) recordExecution(start time.Time, isLarge bool, size int, last gtid.Sequence) {
+func (q *deferredQueue) recordExecution(start time.Time, needsPacing bool, size int, last gtid.Sequence) {
 	q.lastExecutedAt = time.Now()
 	if start.Sub(q.lastPaymentAt) > paymentProtectionTime {
 		return
@@ -80,7 +84,7 @@ func (q *deferredQueue) recordExecution(start time.Time, isLarge bool, size int,
 		q.windowSize, q.windowEnd = 0, last
 	}
 	delay := q.lastExecutedAt.Sub(start) + replicationTimePerMiB*time.Duration(size)>>20
-	if isLarge && delay >= minPacedDelay {
+	if needsPacing && delay >= minPacedDelay {
 		q.nextLargeAt = q.lastExecutedAt.Add(min(pacingFactor*(delay-toleratedDelay), maxPacingDelay))
 	}
 }
@@ -96,11 +100,15 @@ func (p *pipeline) isDeferredReady(group *Group) bool {
 		return p.background.isFinished()
 	case p.isOverdue(group) || group.followsRefusal():
 		return true
-	case group.isLarge() && (p.now.Before(p.deferred.nextLargeAt) || p.background.isActive()):
+	case group.isLarge() && (p.isPaced(group) || p.background.isActive()):
 		return false
 	default:
 		return !p.background.conflictsWith(group)
 	}
+}
+
+func (p *pipeline) isPaced(group *Group) bool {
+	return group.needsPacing() && p.now.Before(p.deferred.nextLargeAt) && p.now.Sub(group.submittedAt) < maxPacingDelay
 }
 
 func (p *pipeline) isOverdue(group *Group) bool {
@@ -148,8 +156,8 @@ func (p *pipeline) refuseDeferred(index int, reason refusal) {
 }
 
 func (p *pipeline) executeDeferredGroup(index int) {
-	isLarge := p.deferred.groups[index].isLarge()
-	if isLarge {
+	needsPacing := p.deferred.groups[index].needsPacing()
+	if p.deferred.groups[index].isLarge() {
 		if p.sealOpenBatch(); p.overlay == nil {
 			return
 		}
@@ -165,5 +173,5 @@ func (p *pipeline) executeDeferredGroup(index int) {
 	if p.background.group == group {
 		p.finishBackground()
 	}
-	p.deferred.recordExecution(start, isLarge, p.uncommittedSize+p.transaction.Size()-previousSize, p.last)
+	p.deferred.recordExecution(start, needsPacing, p.uncommittedSize+p.transaction.Size()-previousSize, p.last)
 }

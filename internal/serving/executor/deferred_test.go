@@ -107,6 +107,24 @@ func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
 	})
 }
 
+func TestPacingBoundsTheWaitOfEachRequest(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		largeValue := "SET {a} " + strings.Repeat("x", 3<<20)
+		f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
+		f.newClient().submit(largeValue).expectReplies("OK")
+		first, second := f.newClient().submit(largeValue), f.newClient().submit(largeValue)
+		f.newClient().submit("SET {b} " + strings.Repeat("x", 1<<20)).expectReplies("OK")
+		for range 3 {
+			first.expectNoReply()
+			f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
+			f.advanceClock(maxPacingDelay/3 + timeoutCheckInterval)
+		}
+		first.expectReplies("OK")
+		second.expectReplies("OK")
+	})
+}
+
 func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.execute("MSET {a}from 10 {a}to 0", "TRANSFER {a}p1 {a}from {a}to 1", "HSET {a}hash f 1 g 2")

@@ -115,6 +115,15 @@ func (g *Group) isExpensive() bool { return g.mayBeLarge || g.getCost() >= minEx
 
 func (g *Group) isLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
 
+// IsLargeWrite reports whether the group has large requests that write, and so may wait for its turn for seconds.
+func (g *Group) IsLargeWrite() bool {
+	return (g.needsPrecomputation || g.argumentCount+g.argumentSize>>10 >= minLargeCost) && g.requests[g.Len()-1].call.IsWrite()
+}
+
+func (g *Group) needsPacing() bool {
+	return g.isLarge() && (g.mayBeLarge || g.getCost() > maxUnpacedCost)
+}
+
 // followsRefusal reports whether the client sent the group before it could see an earlier refusal.
 func (g *Group) followsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst }
 

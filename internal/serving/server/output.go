@@ -20,8 +20,9 @@ type exchange struct {
 	executor.Group
 	output *output
 	next   *exchange
-	// queue granted the turn in which the group was filled.
-	queue *turnQueue
+	// queue granted the turn in which the group was filled, and counts queuedSize bytes as pending.
+	queue      *turnQueue
+	queuedSize int
 	// submittedSize and usesOverlay describe the group when it was submitted.
 	submittedSize int
 	usesOverlay   bool
@@ -92,7 +93,10 @@ func (o *output) initialize(server *Server, socket io.Writer, account *memorybud
 // addExchange reserves the position of x's replies. Call it before submitting x.
 func (o *output) addExchange(x *exchange, queue *turnQueue) {
 	x.queue, x.submittedSize, x.usesOverlay = queue, x.Memory.Size(), !x.IsCommittedRead()
-	queue.addPending(x.submittedSize)
+	if x.queuedSize = x.submittedSize; x.IsLargeWrite() {
+		x.queuedSize = 0 // It waits behind the others in the executor, so it must not keep them out.
+	}
+	queue.addPending(x.queuedSize)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.tail == nil {
@@ -125,7 +129,7 @@ func (o *output) addReplies(replies []byte) []byte {
 
 // completeExchange writes the replies that are now in order.
 func (o *output) completeExchange(completed *exchange) {
-	completed.queue.addPending(-completed.submittedSize)
+	completed.queue.addPending(-completed.queuedSize)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	completed.isComplete = true
