@@ -38,23 +38,37 @@ func listSeeds(cluster *devcluster.Cluster) []string {
 	return addresses
 }
 
-func connectToPrimary(t *testing.T, cluster *devcluster.Cluster, shard int) connectFunc {
-	primary, err := cluster.WaitForPrimary(t.Context(), shard)
-	requireNoError(t, err)
-	return newSocketConnector("tcp", primary.Client.Address)
+// newPrimaryConnector opens each connection to the node that is then the primary of shard 0.
+func newPrimaryConnector(cluster *devcluster.Cluster) connectFunc {
+	return func(t *testing.T, version resp.Version) executeFunc {
+		primary, err := cluster.WaitForPrimary(t.Context(), 0)
+		requireNoError(t, err)
+		return newSocketConnector("tcp", primary.Client.Address)(t, version)
+	}
 }
 
 // TestClusterMatchesValkey adds the overlay, the storage engine and the gateway to the comparison.
 func TestClusterMatchesValkey(t *testing.T) {
 	cluster, connectToValkey := devtest.Start(t, devcluster.Options{HasNoDelay: true}), startValkey(t)
 	for name, connect := range map[string]connectFunc{
-		"primary": connectToPrimary(t, cluster, 0),
+		"primary": newPrimaryConnector(cluster),
 		"gateway": newSocketConnector("tcp", devtest.StartGateway(t, listSeeds(cluster))),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed; seed < *firstSeed+2; seed++ {
-				compareWithValkey(t, seed, connectToValkey, connect)
+				waitUntil(t, "one primary answers every request", func() bool {
+					before, err := cluster.Admin.GetShardStatus(t.Context(), 0)
+					requireNoError(t, err)
+					reply := compareWithValkey(t, seed, connectToValkey, connect)
+					if reply != "" {
+						waitUntil(t, "a new epoch explains reply="+reply, func() bool {
+							after, err := cluster.Admin.GetShardStatus(t.Context(), 0)
+							return err == nil && after.Epoch > before.Epoch
+						})
+					}
+					return reply == ""
+				})
 			}
 		})
 	}
@@ -83,9 +97,7 @@ func TestGatewayOnSecureCluster(t *testing.T) {
 	}
 }
 
-func countReplicaRequests(t *testing.T, cluster *devcluster.Cluster) (total int) {
-	primary, err := cluster.WaitForPrimary(t.Context(), 0)
-	requireNoError(t, err)
+func countReplicaRequests(t *testing.T, cluster *devcluster.Cluster, primary config.Node) (total int) {
 	for _, node := range cluster.Config.Nodes {
 		if node.ID == primary.ID {
 			continue
@@ -106,16 +118,18 @@ func TestLibrariesReadFromReplicas(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
 	for _, l := range libraries {
 		t.Run(l.name, func(t *testing.T) {
+			primary, err := cluster.WaitForPrimary(t.Context(), 0)
+			requireNoError(t, err)
 			send := executeFunc(l.connect(t, settingsDefault, listSeeds(cluster)))
 			_, token, _ := strings.Cut(mustExecute(t, send, "FCALL", "withgtid", "1", "key", "SET", "key", l.name), " ")
-			previousCount := countReplicaRequests(t, cluster)
+			previousCount := countReplicaRequests(t, cluster, primary)
 			for range readCount {
 				if value := mustExecute(t, send, "FCALL_RO", "readafter", "1", "key", token, "GET", "key"); value != l.name {
 					t.Fatalf("value=%q, expected %q", value, l.name)
 				}
 			}
 			// node-redis also gives the primary its share.
-			if count := countReplicaRequests(t, cluster) - previousCount; count < readCount/2 {
+			if count := countReplicaRequests(t, cluster, primary) - previousCount; count < readCount/2 {
 				t.Errorf("replicas received request_count=%d for read_count=%d", count, readCount)
 			}
 		})

@@ -16,6 +16,7 @@ import (
 
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var (
@@ -36,14 +37,17 @@ func TestInterpreterMatchesValkey(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		store := commandtest.NewStore()
 		store.IsPrecomputing = seed%2 == 0
-		compareWithValkey(t, seed, connectToValkey, func(_ *testing.T, version resp.Version) executeFunc {
+		if reply := compareWithValkey(t, seed, connectToValkey, func(_ *testing.T, version resp.Version) executeFunc {
 			return (&commandtest.Connection{Store: store, Version: version}).Execute
-		})
+		}); reply != "" {
+			t.Errorf("seed=%d: reply=%q reports a failover without a cluster", seed, reply)
+		}
 	}
 }
 
 // compareWithValkey sends the same requests to both systems, interleaved over a RESP2 and a RESP3 connection.
-func compareWithValkey(t *testing.T, seed uint64, connectToValkey, connectToCascade connectFunc) {
+// It stops at a reply that reports a failover, after which the two states may rightly differ, and returns that reply.
+func compareWithValkey(t *testing.T, seed uint64, connectToValkey, connectToCascade connectFunc) (failoverReply string) {
 	t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 		type connectionPair struct {
 			valkey, cascade executeFunc
@@ -53,10 +57,15 @@ func compareWithValkey(t *testing.T, seed uint64, connectToValkey, connectToCasc
 		for _, version := range []resp.Version{resp.Version2, resp.Version3} {
 			pairs = append(pairs, &connectionPair{valkey: connectToValkey(t, version), cascade: connectToCascade(t, version)})
 		}
+		// Each call has a unique test name, and so its own keys.
 		generator := newGenerator(seed, fmt.Sprintf("{%s}", t.Name()))
 		for index := range requestsPerSeed {
 			request, pair := generator.generateRequest(), pairs[generator.random.IntN(len(pairs))]
 			expected, actual := mustExecute(t, pair.valkey, request...), mustExecute(t, pair.cascade, request...)
+			if message, isError := strings.CutPrefix(actual, "-"); isError && devtest.IsFailoverError(message) {
+				failoverReply = actual
+				return
+			}
 			if normalizeReply(t, request, pair.queued, actual) != normalizeReply(t, request, pair.queued, expected) {
 				t.Fatalf("request %d: %q\nqueued:  %q\ncascade: %q\nvalkey:  %q", index, request, pair.queued, actual, expected)
 			}
@@ -67,6 +76,7 @@ func compareWithValkey(t *testing.T, seed uint64, connectToValkey, connectToCasc
 			}
 		}
 	})
+	return failoverReply
 }
 
 func mustExecute(t *testing.T, execute executeFunc, request ...string) string {

@@ -167,7 +167,7 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 	table := tabwriter.NewWriter(t.Output(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, header+"\n"+strings.Join(rows, "\n"))
 	requireNoError(t, table.Flush())
-	primary := connectToPrimary(t, cluster, 0)(t, resp.Version2)
+	primary := newPrimaryConnector(cluster)(t, resp.Version2)
 	for _, a := range applications {
 		if reply := mustExecute(t, primary, "INCRBY", a.formatKey("from"), "0"); reply != fmt.Sprintf(":%d\r\n", openingBalance-a.paymentCount) {
 			t.Errorf("%s: final balance=%q after payment_count=%d", a.name, reply, a.paymentCount)

@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 // deployment is a cluster from `cascade init` whose processes run without a
@@ -106,6 +107,21 @@ func (d deployment) sendCommands(t *testing.T, address string, commands ...strin
 	return reply
 }
 
+func (d deployment) findPrimary(t *testing.T) config.Node {
+	primary, err := d.cluster.FindNode(readShardStatus(t, d.directory).Primary)
+	requireNoError(t, err)
+	return primary
+}
+
+// sendToPrimary is sendCommands for the current primary. It repeats commands after a failover.
+func (d deployment) sendToPrimary(t *testing.T, commands ...string) (reply string) {
+	waitUntil(t, "the primary answers", func() bool {
+		reply = d.sendCommands(t, d.findPrimary(t).Client.Address, commands...)
+		return !devtest.IsFailoverError(strings.TrimPrefix(reply, "-"))
+	})
+	return reply
+}
+
 // getStatusCode returns 0 if the request fails without a response.
 func (d deployment) getStatusCode(t *testing.T, url, account string) int {
 	var roundTripper http.RoundTripper = &http.Transport{TLSClientConfig: d.anonymousTLS, DisableKeepAlives: true}
@@ -129,9 +145,7 @@ func (d deployment) readSerialNumber(t *testing.T, address string) string {
 
 func TestSecureDeployment(t *testing.T) {
 	d := startDeployment(t)
-	controller := d.cluster.Controllers[0]
-	primary, err := d.cluster.FindNode(readShardStatus(t, d.directory).Primary)
-	requireNoError(t, err)
+	controller, primary := d.cluster.Controllers[0], d.findPrimary(t)
 	const secretValue = "confidential-memo"
 
 	t.Run("users", func(t *testing.T) {
@@ -144,7 +158,7 @@ func TestSecureDeployment(t *testing.T) {
 			{authenticate(config.DefaultUser), "SET key " + secretValue, "+OK"},
 			{authenticate(config.DefaultReadOnlyUser), "EXISTS key", ":1"},
 		} {
-			if reply := d.sendCommands(t, primary.Client.Address, testCase.authentication, testCase.command); !strings.HasPrefix(reply, testCase.expected) {
+			if reply := d.sendToPrimary(t, testCase.authentication, testCase.command); !strings.HasPrefix(reply, testCase.expected) {
 				t.Errorf("%q returned %q; expected %s", testCase.command, reply, testCase.expected)
 			}
 		}
@@ -189,6 +203,7 @@ func TestSecureDeployment(t *testing.T) {
 	})
 
 	// The handover and the rejoin open new connections, with the renewed certificates.
+	primary = d.findPrimary(t)
 	stopped := d.processes[primary.ID]
 	requireNoError(t, stopped.Process.Signal(syscall.SIGTERM))
 	requireNoError(t, stopped.Wait())

@@ -12,7 +12,6 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
@@ -46,8 +45,7 @@ func connectClient(t testing.TB, cluster *devcluster.Cluster) *client.Client {
 
 func isFailover(err error) bool {
 	reply, _ := errors.AsType[redis.Error](err)
-	outcome := errorcode.Parse(string(reply)).Outcome()
-	return outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown
+	return devtest.IsFailoverError(string(reply))
 }
 
 // runScript sends each line "request -> text", and expects a reply that contains text.

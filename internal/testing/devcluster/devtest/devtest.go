@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/testing/devcluster"
 )
 
@@ -78,6 +79,13 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	}
 	t.Cleanup(cluster.Close)
 	return cluster
+}
+
+// IsFailoverError reports whether a change of primary can cause the error reply with message.
+// A stall of the test's host can change the primary at any time.
+func IsFailoverError(message string) bool {
+	outcome := errorcode.Parse(message).Outcome()
+	return outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown
 }
 
 func createDirectory(t testing.TB) string {
