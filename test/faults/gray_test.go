@@ -102,8 +102,8 @@ func TestRepeatedStalls(t *testing.T) {
 		r.Finish()
 	})
 	t.Run("of every primary stop causing failovers", func(t *testing.T) {
-		// The second false alarm raises the election timeout above stallDuration.
-		const maxFailoverCount = 2
+		// The third false alarm raises the election timeout above stallDuration.
+		const maxFailoverCount = 3
 		r := faulttest.Start(t, timedOptions)
 		for range maxFailoverCount {
 			stallProcess(r, r.WaitForPrimary().ID, stallDuration)
