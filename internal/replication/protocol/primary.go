@@ -27,9 +27,9 @@ type primaryState struct {
 	isPreviousBack bool
 	// quorumHeardAt is the last tick at which enough followers had answered since the one before.
 	quorumHeardAt time.Duration
-	// rivalRound is the first round begun after learning of a higher promise, or 0.
-	rivalRound uint64
-	rivalPing  pacer
+	// higherPromiseRound is the first round begun after learning of a higher promise, or 0.
+	higherPromiseRound uint64
+	higherPromisePing  pacer
 	// next is the change that awaits a sequence from the executor.
 	next          *durability.Membership
 	plan, publish pacer
@@ -80,7 +80,7 @@ func (e *elector) tickPrimary() {
 	}
 	e.checkFollowersAnswer()
 	e.checkFalseAlarm()
-	e.checkRivalPromise()
+	e.checkHigherPromise()
 	if l.marks.isDue(e.now, markInterval) {
 		e.recordProgress()
 		e.effects.RaiseMarks(shard.StoredMarks{StoreID: e.state.StoreID, Marks: *e.witness.marks})
@@ -112,17 +112,17 @@ func (e *elector) checkFalseAlarm() {
 	}
 }
 
-// checkRivalPromise starts a new epoch for the sake of a node whose promise to a
+// checkHigherPromise starts a new epoch for the sake of a node whose promise to a
 // failed candidate keeps it from following. It first confirms that the candidate did fail.
-func (e *elector) checkRivalPromise() {
+func (e *elector) checkHigherPromise() {
 	switch l, p := e.leadership, &e.primary; {
 	case e.highestEpoch <= l.epoch || p.handover != nil:
-	case p.rivalRound == 0:
-		p.rivalRound = l.round + 1
-	case l.confirmedRound < p.rivalRound:
+	case p.higherPromiseRound == 0:
+		p.higherPromiseRound = l.round + 1
+	case l.confirmedRound < p.higherPromiseRound:
 	case e.canBeReplaced():
 		e.startSwitchover(e.options.ID)
-	case p.rivalPing.isDue(e.now, 2*pingDuration):
+	case p.higherPromisePing.isDue(e.now, 2*pingDuration):
 		e.health.pingUntil = e.now + pingDuration
 	}
 }
