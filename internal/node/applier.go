@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/frame"
 )
 
@@ -32,6 +33,7 @@ func (i *instance) runApplier(ctx context.Context) error {
 		return fmt.Errorf("read the log for storage: %w", err)
 	}
 	defer cursor.Close()
+	var yielder wakeup.Yielder
 	for ctx.Err() == nil {
 		frames, err := cursor.Next(i.getCommit(), maxApplySize)
 		if err != nil {
@@ -42,7 +44,9 @@ func (i *instance) runApplier(ctx context.Context) error {
 			case <-i.committed:
 			case <-ctx.Done():
 			}
+			yielder.Restart()
 		}
+		yielder.YieldIfDue()
 		for len(frames) > 0 {
 			// A checksum frame ends its batch, so that the state is captured right after it.
 			index := slices.IndexFunc(frames, func(f frame.Frame) bool {

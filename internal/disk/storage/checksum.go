@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -118,9 +119,11 @@ type checksumScan struct {
 	sum hashSum
 	// pointedSize is the size of the records to which runs point.
 	pointedSize int64
+	yielder     wakeup.Yielder
 }
 
 func (s *checksumScan) checkInterrupt() error {
+	s.yielder.YieldIfDue()
 	if s.engine.isClosed.Load() {
 		return ErrClosed
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -39,8 +40,9 @@ type merger struct {
 
 	group []entry
 	// keys holds the distinct keys of group.
-	keys   []writeset.Write
-	reader bucketReader
+	keys    []writeset.Write
+	reader  bucketReader
+	yielder wakeup.Yielder
 }
 
 type mergeSource struct {
@@ -89,6 +91,7 @@ func (m *merger) findLowestSource() (source *mergeSource, isUnique bool) {
 
 // loadBatches refills the sources whose batches are used up, and drops those at their end.
 func (m *merger) loadBatches() (err error) {
+	m.yielder.YieldIfDue()
 	for index := len(m.sources) - 1; index >= 0; index-- {
 		source := &m.sources[index]
 		if len(source.remaining) == 0 {

@@ -180,12 +180,14 @@ func (e *Executor) Run(ctx context.Context) error {
 	defer timer.Stop()
 	// The timer is reset only to an earlier time, which spares most steps the call.
 	var timerDeadline time.Time
+	var yielder wakeup.Yielder
 	for ctx.Err() == nil {
 		hasMore := p.step()
 		if p.failure != nil {
 			return fmt.Errorf("replicate on shard=%d: %w", e.shard, p.failure)
 		}
 		if hasMore {
+			yielder.YieldIfDue()
 			continue
 		}
 		if timeout := p.getTimeout(); timeout > 0 && (timerDeadline.IsZero() || p.now.Add(timeout).Before(timerDeadline)) {

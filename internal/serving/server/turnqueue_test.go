@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -89,6 +90,17 @@ func TestPaymentsPassBacklogOfOtherRequests(t *testing.T) {
 		for _, reader := range readers {
 			reader.expectReplies(slices.Repeat([]string{"nil"}, readCount)...)
 		}
+	})
+}
+
+func TestReadsPassPacedWrite(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		largeWrite := "SET {a}value " + strings.Repeat("x", maxPendingDataSize)
+		f.connect().send("TRANSFER {a}p {a}from {a}to 1").expectReplies("-NOACCOUNT")
+		f.connect().send(largeWrite).expectReplies("OK")
+		paced := f.connect().send(largeWrite)
+		f.connect().send("GET {a}absent").expectReplies("nil")
+		paced.expectNoReply()
 	})
 }
 
