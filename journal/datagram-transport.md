@@ -63,3 +63,57 @@ On separate machines a reader below a single relay missed the 20 ms target, with
 The planner took a relay that was 5 s behind for a sick one, and moved its readers under voters, over the same full link. The
 relay now reports whether it waits for its link. The first measure, time blocked in the middle of a shipment, cannot see a link
 whose shipments fit one packet, so shipments also carry the time at which they left.
+
+## Relays on busy machines
+
+**Problem.** Where a relay and two readers shared 2 cores, readers 140 ms away stayed 5 to 8 s behind at 40,000 payments/s. The first
+guess was that the cores were saturated. In a reproduction they were 23 to 37% idle, while the worse relay's socket dropped 4% of its packets.
+The default `net.core.rmem_max` gives a socket room for 184 packets, or 25 ms. The sender cut its window in one round of five, and had a
+backlog in 991 of 992 rounds. The reproduction was milder than the report: the greatest lag measured was 2 s.
+
+| option | verdict |
+|---|---|
+| `SO_RCVBUFFORCE`, or a sysctl | Not built. Both need a privilege. |
+| Batched reads, more pacing | Not built. Segmentation and receive offload were already on, and neither helps a reader that is not running. |
+| Report the socket's drops (`SO_RXQ_OVFL`), so that the sender does not cut its window | Not built. Each overflow would still stall the stream for a round trip, and an overloaded receiver would need another signal. |
+| **16 sockets on one port (`SO_REUSEPORT`), with a three-instruction BPF program that spreads packets by number** | Chosen. It needs no privilege and no change on the wire, and costs 17 descriptors for each stream. The reader drains all sockets and sorts by number, so the sender sees no reordering. |
+
+Runs in order, on separate machines at 140 ms, 0.1% loss and 1,500-byte packets, with two such relays. The counts cover both relays, and
+include loading a million accounts. Lag is that of one reader from the 25th second, below the better relay in the first pair and the worse one afterwards.
+
+| sockets | run | packets dropped by the sockets | rounds with a backlog | reader lag p99 |
+|---|---|---|---|---|
+| 1 | 185 s | 67,767 | 1,178 of 2,166 | 17 to 1,918 ms in windows of 15 s |
+| 16 | 145 s | 1,663 | 18 of 1,928 | 18 to 52 ms in windows of 15 s |
+| 1 | 75 s | 16,132 | 312 of 906 | 1,811 ms |
+| 16 | 75 s | 636 | 17 of 940 | 53 ms |
+| 1 | 75 s | 9,556 | 216 of 888 | 122 ms |
+| 16 | 75 s | 5,509 | 24 of 939 | 46 ms |
+
+In the first run with 16 sockets, the only three rounds with heavy loss came in the first 20 s, at 3 to 7 times the live rate.
+The relay's processor time was 0.31 to 0.39 core before and 0.33 to 0.46 afterwards, in samples of one second.
+
+## One relay in a region
+
+The relay and its reader shared 8 cores, at 140 ms and 0.1% loss. The two settings alternated in runs of 40 s.
+
+| `batchInterval`, `blockDuration` | lag p50 | lag p99 | greatest lag | retransmitted segments |
+|---|---|---|---|---|
+| 4 ms, 6 ms (in use) | 6.4, 7.1, 8.4 ms | 25.2, 13.3, 22.5 ms | 175, 45, 172 ms | 3, 0, 2 |
+| 2 ms, 3 ms | 4.2, 3.3, 4.2 ms | 15.6, 9.2, 15.6 ms | 51, 86, 80 ms | 0, 0, 0 |
+
+The shorter intervals meet the 20 ms target. They are not in use yet, because they double the wake-ups of every committed feed and add parity,
+and neither cost was measured, least of all on 2 cores. The two changes were not measured apart. Both runs that missed the
+target had a loss that parity did not restore, so a lower `blockFailureRate` may be the cheaper remedy.
+
+## Review of the stream layer
+
+| finding | remedy |
+|---|---|
+| A peer that sent packets but no valid ack kept a stalled stream open forever, and the list of packets in flight grew. | The silence timeout also covers acks. |
+| The sender believed any receive window, so a peer could make it keep segments without limit. | The window is clamped. |
+| One host without a certificate could take all 1,024 streams of a port, and keep those of the admin port, which had no idle timeout. | 128 for each host, and an idle timeout. Eight hosts can still fill a port, which leaves relays with TCP. |
+| Whoever sees a stream's packets can reset it, as with TCP. So can a forged ICMP error that guesses the dialer's port. | None. TLS protects the contents, and the child reconnects. |
+
+A datagram without a valid connection ID creates no state, and gets a reply no larger than itself. Fuzzing the parser (4.3 million inputs) and
+sequences of packets (3.7 million) found no crash.
