@@ -26,8 +26,8 @@ const (
 	// maxPacingDelay bounds each group's wait, however many are ahead of it. It is
 	// below the default timeouts of stock clients, which would send the request again.
 	maxPacingDelay = 1500 * time.Millisecond
-	// A group of at most maxUnpacedCost is not paced if its work is only that of copying bytes.
-	maxUnpacedCost = 1280
+	// A group that only copies values is not paced if it reads and writes at most maxUnpacedSize bytes each.
+	maxUnpacedSize = 1280 << 10
 )
 
 // deferredQueue holds the groups that must not delay payments: expensive ones, those

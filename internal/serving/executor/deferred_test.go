@@ -114,7 +114,9 @@ func TestPacingBoundsTheWaitOfEachRequest(t *testing.T) {
 		f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
 		f.newClient().submit(largeValue).expectReplies("OK")
 		first, second := f.newClient().submit(largeValue), f.newClient().submit(largeValue)
-		f.newClient().submit("SET {b} " + strings.Repeat("x", 1<<20)).expectReplies("OK")
+		for range 2 { // The second request also prefetches the first one's value.
+			f.newClient().submit("SET {b} " + strings.Repeat("x", 1<<20)).expectReplies("OK")
+		}
 		for range 3 {
 			first.expectNoReply()
 			f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")

@@ -121,7 +121,7 @@ func (g *Group) IsLargeWrite() bool {
 }
 
 func (g *Group) needsPacing() bool {
-	return g.isLarge() && (g.mayBeLarge || g.getCost() > maxUnpacedCost)
+	return g.isLarge() && (g.mayBeLarge || max(g.argumentSize, g.valueSize) > maxUnpacedSize)
 }
 
 // followsRefusal reports whether the client sent the group before it could see an earlier refusal.
