@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -44,6 +46,8 @@ type instance struct {
 	mutex    sync.Mutex
 	replica  *protocol.Replica
 	progress shard.Progress
+	// memberIDs is the membership from which the transport's peers were last built.
+	memberIDs []string
 
 	commit                                       atomic.Uint64
 	urgentSync, lazySync, committed, viewChanged wakeup.Signal
@@ -190,6 +194,9 @@ func (i *instance) runClock(ctx context.Context) error {
 				now := time.Now()
 				replica.Tick(now.Sub(previous), now)
 				previous = now
+				if view := i.view.Load(); view != nil && !slices.Equal(i.memberIDs, replica.ListMemberIDs()) {
+					i.updatePeers(view)
+				}
 				timer.Reset(replica.TickInterval())
 			})
 		case <-i.viewChanged:
@@ -203,14 +210,19 @@ func (i *instance) applyView() {
 	if view == nil {
 		return
 	}
-	peers := i.listPeers(view)
 	i.step(func(replica *protocol.Replica) {
-		i.transport.SetPeers(peers)
+		i.updatePeers(view)
 		replica.HandleRecord(view.Record)
 		plan := view.Plan
 		plan.FormatVersion = max(plan.FormatVersion, i.FormatVersion()) // A peer may be ahead of the store.
 		replica.HandlePlan(plan)
 	})
+}
+
+// updatePeers must be called within a step.
+func (i *instance) updatePeers(view *metadata.ShardView) {
+	i.memberIDs = i.replica.ListMemberIDs()
+	i.transport.SetPeers(i.listPeers(view, i.memberIDs))
 }
 
 func (i *instance) getCommit() gtid.Sequence { return gtid.Sequence(i.commit.Load()) }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"example.com/cascade/internal/control/metadata"
@@ -57,13 +58,15 @@ func (n *node) setRoutes(routes *metadata.Routes) {
 	}
 }
 
-// listPeers returns the members of view as the transport needs them.
-func (n *node) listPeers(view *metadata.ShardView) map[string]peer.Peer {
+// listPeers returns the members of view as the transport needs them. Those in
+// memberIDs, the log's membership, may vote even if the record lags behind it.
+func (n *node) listPeers(view *metadata.ShardView, memberIDs []string) map[string]peer.Peer {
 	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
 		peers[id] = peer.Peer{
-			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, MayVote: metadata.MayVote(spec, view.Record),
-			IsWarm: spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
+			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region,
+			MayVote: metadata.MayVote(spec, view.Record) || slices.Contains(memberIDs, id),
+			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
 		}
 	}
 	return peers

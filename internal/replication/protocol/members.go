@@ -54,7 +54,7 @@ func (r *Replica) isMember(id string) bool {
 
 // listMissingMembers returns the IDs of the members that are not present.
 func (r *Replica) listMissingMembers(present []durability.Member) []string {
-	ids, known := durability.ListIDs(r.authority.getMembership().ListMembers()), durability.ListIDs(present)
+	ids, known := r.ListMemberIDs(), durability.ListIDs(present)
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return slices.Contains(known, id) })
 }
@@ -81,4 +81,9 @@ func (r *Replica) findPeer(id string) (shard.Peer, bool) {
 func (r *Replica) isPlannedVoter(id string) bool {
 	peer, _ := r.findPeer(id)
 	return peer.Role == shard.RoleVoter
+}
+
+// ListMemberIDs returns the nodes of the membership in force, which the store's record may not show yet.
+func (r *Replica) ListMemberIDs() []string {
+	return durability.ListIDs(r.authority.getMembership().ListMembers())
 }

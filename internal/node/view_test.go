@@ -1,0 +1,20 @@
+package node
+
+import (
+	"testing"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestLogMembershipPermitsVoting(t *testing.T) {
+	view := &metadata.ShardView{Nodes: map[string]metadata.NodeSpec{
+		"voter": {ID: "voter", Role: shard.RoleVoter}, "demoted": {ID: "demoted", Role: shard.RoleReader}, "reader": {ID: "reader", Role: shard.RoleReader},
+	}}
+	peers := new(node).listPeers(view, []string{"demoted", "removed"})
+	for id, expected := range map[string]bool{"voter": true, "demoted": true, "reader": false, "removed": false} {
+		if peers[id].MayVote != expected {
+			t.Errorf("node=%s has MayVote=%t, expected %t", id, peers[id].MayVote, expected)
+		}
+	}
+}
