@@ -5,14 +5,18 @@ package upgrade
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
@@ -43,6 +47,10 @@ func TestServesEarlierDataDirectories(t *testing.T) {
 			for index := range 5 {
 				requireNoError(t, os.CopyFS(filepath.Join(directory, "data", "s0-voter"+strconv.Itoa(index+1)), os.DirFS(fixture)))
 			}
+			// Their owner would dial the original cluster's ports. The tests of package node read these files.
+			for _, name := range []string{"view.json.gz", "routes.json.gz"} {
+				requireNoError(t, os.RemoveAll(filepath.Join(directory, "data", nodeID, name)))
+			}
 			cluster := devtest.Start(t, devcluster.Options{Directory: directory, HasNoDelay: true, SkipWait: true, Configure: setClusterID})
 			// The store is new, and copies of a directory cannot vouch for the originals (D2).
 			requireNoError(t, cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}))
@@ -56,6 +64,11 @@ func TestServesEarlierDataDirectories(t *testing.T) {
 			}
 			if _, err := connected.Transfer(ctx, declinedPayment); !errors.Is(err, client.ErrInsufficientFunds) {
 				t.Errorf("repeating the declined payment gave error %v", err)
+			}
+			if filepath.Base(fixture) != "version1" {
+				if _, err := connected.Transfer(ctx, deletedPayment); !errors.Is(err, client.ErrExpired) {
+					t.Errorf("repeating the deleted payment gave error %v", err)
+				}
 			}
 			for _, read := range []struct{ command, expected []string }{
 				{[]string{"MGET", "{a}alice", "{a}bob"}, []string{"960", "40"}},
@@ -88,6 +101,10 @@ func TestCreateFixture(t *testing.T) {
 		return token
 	}
 	write("MSET", "{a}alice", "1000", "{a}bob", "0")
+	write("MSET", "{a}carol", "10", "{a}dave", "0")
+	_, err := connected.Transfer(ctx, deletedPayment)
+	requireNoError(t, err)
+	write("DEL", deletedPayment.Key)
 	write("HSET", "{a}account", "name", "Alice")
 	write("HSET", "{a}profile", "city", "Oslo")
 	write("ZADD", "{a}statement", "1", "first")
@@ -112,7 +129,28 @@ func TestCreateFixture(t *testing.T) {
 	requireNoError(t, connected.ReadAfterOn(ctx, node.Client.Address, token, "GET", "{a}bob").Error())
 	requireNoError(t, cluster.Kill(nodeID))
 	requireNoError(t, os.CopyFS(filepath.Join("testdata", *newFixture), os.DirFS(node.DataDirectory)))
+	saveStoreFixture(t, cluster)
 }
+
+// saveStoreFixture writes the keys that nodes use to the testdata of package metadata.
+func saveStoreFixture(t *testing.T, cluster *devcluster.Cluster) {
+	store, err := clientv3.New(clientv3.Config{Endpoints: cluster.Config.ListStoreAddresses()})
+	requireNoError(t, err)
+	defer store.Close()
+	response, err := store.Get(t.Context(), "/cascade/", clientv3.WithPrefix())
+	requireNoError(t, err)
+	values := map[string][]byte{}
+	for _, entry := range response.Kvs {
+		if key := string(entry.Key); !strings.Contains(key, "/control/") {
+			values[key] = entry.Value
+		}
+	}
+	encoded, err := json.MarshalIndent(values, "", "\t")
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile("../../internal/control/metadata/testdata/"+*newFixture+".json", encoded, 0o600))
+}
+
+var deletedPayment = client.Payment{Key: "{a}deleted", From: "{a}carol", To: "{a}dave", Amount: 1}
 
 // declinedPayment would succeed by now, if its decline were not stored.
 var declinedPayment = client.Payment{Key: "{a}declined", From: "{a}bob", To: "{a}alice", Amount: 30}
