@@ -87,6 +87,9 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	status.OutdatedReader = n.outdatedReader.getBuild()
 	status.Disk = n.diskReport.get()
+	if err := n.store.GetWatchError(); err != nil {
+		status.StoreError = err.Error()
+	}
 	if n.directory.IsStorageRemoved() {
 		status.State, status.Detail = shard.StateRebuilding, "the node has removed its storage to make room for a snapshot"
 	}

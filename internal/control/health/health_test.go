@@ -24,6 +24,7 @@ type scenario struct {
 	rule                   durability.Rule
 	isLegacy, isStoreDown  bool
 	edit                   func(id string, status *nodeapi.NodeStatus)
+	editStored             func(*metadata.Shard)
 }
 
 func parseMembers(ids string) (members []durability.Member) {
@@ -64,6 +65,9 @@ func (s scenario) buildStatus() adminapi.Status {
 			s.edit(node.ID, &status)
 		}
 		view.Layout.Nodes[node.ID], view.Health[node.ID] = node, planner.Health{Reachable: !strings.Contains(s.down, node.ID), Status: status}
+	}
+	if s.editStored != nil {
+		s.editStored(&view.Shard)
 	}
 	return Observation{Cluster: &config.Cluster{}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
 }
@@ -131,5 +135,30 @@ func TestReaderFaultsAreReported(t *testing.T) {
 		if warnings := slices.Concat(status.Warnings, status.Shards[0].Warnings); reader.Health != testCase.expectedHealth || !slices.Equal(warnings, []string{expectedWarning}) {
 			t.Errorf("health=%s and warnings=%q; expected %s and %q", reader.Health, warnings, testCase.expectedHealth, expectedWarning)
 		}
+	}
+}
+
+func TestShardWithoutValidRecordShowsItsPrimary(t *testing.T) {
+	for expectedErr, editStored := range map[error]func(*metadata.Shard){
+		metadata.ErrNoShardRecord: func(stored *metadata.Shard) { stored.Record, stored.Layout.FormatVersion = shard.Record{}, 0 },
+		metadata.ErrRestoredStore: func(stored *metadata.Shard) {
+			stored.Restored, stored.Record.Primary, stored.Record.PrimaryEpoch = true, "b1", 7
+		},
+	} {
+		status := scenario{editStored: editStored}.buildStatus().Shards[0]
+		if !status.Writable || status.Primary != "a1" || status.HasConverged() || !slices.Equal(status.Warnings, []string{expectedErr.Error()}) {
+			t.Errorf("writable=%t primary=%q converged=%t warnings=%q; expected a degraded shard with warning %q",
+				status.Writable, status.Primary, status.HasConverged(), status.Warnings, expectedErr)
+		}
+		if (scenario{editStored: editStored, down: "a1"}).buildStatus().Shards[0].Writable {
+			t.Errorf("writable=true with an unreachable primary and warning %q", expectedErr)
+		}
+	}
+}
+
+func TestNodesWithoutStoreDegradeAConvergedShard(t *testing.T) {
+	status := scenario{edit: func(_ string, status *nodeapi.NodeStatus) { status.StoreError = "connection refused" }}.buildStatus().Shards[0]
+	if status.Healthy || !status.Converged || !strings.Contains(strings.Join(status.Warnings, ""), "the store is unreachable from a1, a2,") {
+		t.Errorf("healthy=%t converged=%t warnings=%q; expected a converged shard with a warning", status.Healthy, status.Converged, status.Warnings)
 	}
 }

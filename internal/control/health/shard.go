@@ -14,13 +14,23 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-func (o Observation) describeShard(view planner.Shard) adminapi.ShardStatus {
+// inferRecord replaces a lost or restored record by what the voters report, since they work without it.
+func inferRecord(view planner.Shard) planner.Shard {
+	if view.Restored = false; view.Exists() {
+		return view.ApplyReports()
+	}
+	view, _ = view.InferFromReports()
+	return view
+}
+
+func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
+	view := inferRecord(stored)
 	status := adminapi.ShardStatus{
 		ID: view.ID, Epoch: view.Record.PrimaryEpoch, Primary: view.Record.Primary, AckSet: durability.ListIDs(view.Record.AckSet),
 		Rule: view.Record.Rule, Writable: view.IsWritable(), Paused: view.Layout.Paused, FormatVersion: view.GetFormatVersion(),
 		Tolerance: &adminapi.Tolerance{}, Backup: describeBackup(view, o.Time),
 	}
-	if _, delay := planner.PlanFormat(view, o.Controllers, o.IsFormatHeld); delay != nil && view.Exists() {
+	if _, delay := planner.PlanFormat(stored, o.Controllers, o.IsFormatHeld); delay != nil && stored.Exists() {
 		status.FormatDetail = delay.Error()
 	}
 	var diskFaults []string
@@ -32,8 +42,8 @@ func (o Observation) describeShard(view planner.Shard) adminapi.ShardStatus {
 		*status.Tolerance = view.GetTolerance(o.HasStore)
 		status.Warnings = o.listRisks(status)
 	}
-	faults := append(planner.ListWarnings(view), diskFaults...)
-	status.Warnings, status.Converged = append(status.Warnings, faults...), len(faults) == 0
+	faults := append(planner.ListWarnings(stored), diskFaults...)
+	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, o.listStoreAccessWarnings(view)), len(faults) == 0
 	status.Healthy = len(status.Warnings) == 0
 	return status
 }

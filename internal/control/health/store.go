@@ -39,3 +39,18 @@ func (o Observation) describeStore() (store *adminapi.StoreStatus, warnings []st
 	}
 	return store, warnings
 }
+
+// listStoreAccessWarnings names the nodes that cannot read a store which the controller can.
+func (o Observation) listStoreAccessWarnings(view planner.Shard) []string {
+	var ids []string
+	for _, node := range view.Layout.ListNodes() {
+		if observed := view.Health[node.ID]; observed.Reachable && observed.Status.StoreError != "" {
+			ids = append(ids, node.ID)
+		}
+	}
+	if !o.HasStore || len(ids) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the store is unreachable from %s, so changes of parents, roles and members wait: %s",
+		joinNames(ids), view.Health[ids[0]].Status.StoreError)}
+}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -79,6 +80,8 @@ type Store struct {
 	bootThrottle throttle
 	// shardCount is the cluster's, once WatchRoutes has read it.
 	shardCount atomic.Int32
+	// watchErrors maps each watched prefix to the error of its last read, or to nil.
+	watchErrors sync.Map
 }
 
 // Connect returns a Store without waiting for any member. It keeps a

@@ -282,3 +282,20 @@ func TestDocumentsArePagedAndTruncated(t *testing.T) {
 func watchRoutes(store *metadata.Store) func(context.Context, func(*metadata.Routes)) {
 	return func(ctx context.Context, onChange func(*metadata.Routes)) { store.WatchRoutes(ctx, nil, onChange) }
 }
+
+func TestWatchErrorLastsWhileStoreIsUnreachable(t *testing.T) {
+	cluster, store, stop := startStore(t)
+	go store.WatchShard(t.Context(), 0, func(metadata.ShardView) {})
+	waitForError := func(isExpected bool) {
+		t.Helper()
+		for deadline := time.Now().Add(waitTimeout); (store.GetWatchError() != nil) != isExpected; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("GetWatchError() = %v, is_expected=%t", store.GetWatchError(), isExpected)
+			}
+		}
+	}
+	stop()
+	waitForError(true)
+	storetest.StartMember(t, cluster, 0)
+	waitForError(false)
+}

@@ -49,6 +49,7 @@ func (s *Store) watch(ctx context.Context, prefix string, apply func(update) err
 	w := watcher{store: s, prefix: prefix, apply: apply}
 	for failureCount := 0; ; failureCount++ {
 		err := w.synchronize(ctx)
+		s.watchErrors.Store(prefix, err)
 		if err == nil {
 			failureCount = 0
 			err = w.follow(ctx)
@@ -60,6 +61,16 @@ func (s *Store) watch(ctx context.Context, prefix string, apply func(update) err
 			s.logger.Info("store watch interrupted; retrying", "prefix", prefix, "error", err)
 		}
 	}
+}
+
+// GetWatchError returns why a watch could not resume on any member, or nil if all have.
+func (s *Store) GetWatchError() error {
+	for _, value := range s.watchErrors.Range {
+		if err, isError := value.(error); isError {
+			return err
+		}
+	}
+	return nil
 }
 
 // synchronize finds a member that answers, and reads every key unless the

@@ -51,6 +51,8 @@ type NodeStatus struct {
 	StartedAt     time.Time `json:"started_at"`
 	// ClientError says why clients cannot connect to the node, if they cannot.
 	ClientError string `json:"client_error,omitempty"`
+	// StoreError says why the node cannot read the store, if it cannot.
+	StoreError string `json:"store_error,omitempty"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_directory"`
