@@ -61,6 +61,7 @@ type Engine interface {
 	storage.Reader
 	View(read func(storage.Reader) error) error
 	Prefetch(keys [][]byte)
+	ReadAhead(key []byte)
 	Applied() gtid.Checkpoint
 	AppliedSequence() gtid.Sequence
 }

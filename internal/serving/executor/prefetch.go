@@ -21,7 +21,7 @@ const (
 	// deferredBatchSize keys are announced to the engine together.
 	deferredBatchSize = 30
 	// A payment's three keys take about 1 us from memory. Above slowReadDuration
-	// they came from the disk, and workers read the rest of the group concurrently.
+	// they came from the disk, and the reads of the rest of the group must overlap.
 	keysPerPayment     = 3
 	slowReadDuration   = 60 * time.Microsecond
 	maxWorkersPerGroup = 16
@@ -157,7 +157,7 @@ func (e *Executor) FinishPrefetch(group *Group) {
 		if position%keysPerPayment == keysPerPayment-1 {
 			elapsed := time.Since(start)
 			if elapsed-previousElapsed > slowReadDuration {
-				e.loadConcurrently(group, group.deferred[position+1:])
+				e.loadFromDisk(group, group.deferred[position+1:])
 				break
 			}
 			previousElapsed = elapsed
@@ -169,6 +169,23 @@ func (e *Executor) FinishPrefetch(group *Group) {
 func (e *Executor) loadDeferred(target *prefetchedValue) {
 	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
 		target.entry, target.isLoaded = entry{value, exists}, true
+	}
+}
+
+// loadFromDisk loads group.prefetched at indexes, which cover whole payments. It queues
+// all reads in the kernel first, because a goroutine that waits for a short read holds a processor.
+func (e *Executor) loadFromDisk(group *Group, indexes []int) {
+	for _, index := range indexes {
+		e.engine.ReadAhead(group.prefetched[index].key)
+	}
+	for position, index := range indexes {
+		start := time.Now()
+		e.loadDeferred(&group.prefetched[index])
+		// The record of an old payment takes a second read, which only other goroutines can overlap.
+		if isPaymentKey := position%keysPerPayment == 0; isPaymentKey && time.Since(start) > slowReadDuration {
+			e.loadConcurrently(group, indexes[position+1:])
+			return
+		}
 	}
 }
 

@@ -19,8 +19,9 @@ const UnreadableKey = "{a}unreadable"
 // under testing/synctest. The zero Engine is empty.
 type Engine struct {
 	// ReadDelay is the duration of each Get.
-	ReadDelay time.Duration
-	current   atomic.Pointer[state]
+	ReadDelay      time.Duration
+	ReadAheadCount atomic.Int64
+	current        atomic.Pointer[state]
 }
 
 // state is immutable, and a storage.Reader.
@@ -78,6 +79,9 @@ func (e *Engine) View(read func(storage.Reader) error) error { return read(e.get
 
 // Prefetch implements executor.Engine. It is only a hint.
 func (e *Engine) Prefetch([][]byte) {}
+
+// ReadAhead implements executor.Engine. It only counts its calls.
+func (e *Engine) ReadAhead([]byte) { e.ReadAheadCount.Add(1) }
 
 // Get implements storage.Reader.
 func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
