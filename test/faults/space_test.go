@@ -61,13 +61,16 @@ func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string) smallDisk {
 	return smallDisk(disk)
 }
 
-// fill resizes a file so that percent of the disk is used, if the node uses less.
+func (d smallDisk) getFillerPath() string { return filepath.Join(string(d), "filler") }
+
+// fill extends a file until at least percent of the disk is used.
 func (d smallDisk) fill(r *faulttest.Run, percent int) {
-	path := filepath.Join(string(d), "filler")
-	r.Require(os.RemoveAll(path))
 	usage, err := vfs.Default.GetDiskUsage(string(d))
 	r.Require(err)
-	if err := os.WriteFile(path, make([]byte, max(smallDiskSize/100*percent-int(usage.UsedBytes), 0)), 0o600); !errors.Is(err, syscall.ENOSPC) {
+	file, err := os.OpenFile(d.getFillerPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	r.Require(err)
+	defer file.Close()
+	if _, err := file.Write(make([]byte, max(smallDiskSize/100*percent-int(usage.UsedBytes), 0))); !errors.Is(err, syscall.ENOSPC) {
 		r.Require(err)
 	}
 }
@@ -136,16 +139,19 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 	payer, batches := writeLargePayments(t, r)
 	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
 	r.StopLoad()
-	waitForSpace := func(expected nodeapi.SpaceState) {
-		for id := range disks {
-			r.WaitUntil("the space is "+string(expected), func() bool { return r.GetStatus(id).Disk.Space == expected })
-		}
-	}
-	fillDisks := func(percent int, expected nodeapi.SpaceState) {
+	// A node frees space whenever it purges its log, so each poll fills the disks again.
+	fillDisks := func(percent int) {
 		for _, disk := range disks {
 			disk.fill(r, percent)
 		}
-		waitForSpace(expected)
+	}
+	waitForSpace := func(minUsedPercent int, expected nodeapi.SpaceState) {
+		for id := range disks {
+			r.WaitUntil("the space is "+string(expected), func() bool {
+				fillDisks(minUsedPercent)
+				return r.GetStatus(id).Disk.Space == expected
+			})
+		}
 	}
 	nextIndex, paidCount := largePaymentCount, int64(largePaymentCount)
 	sendNewPayment := func() error {
@@ -156,11 +162,14 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 		}
 		return err
 	}
-	fillDisks(85, nodeapi.SpaceLow)
+	waitForSpace(85, nodeapi.SpaceLow)
 	r.Require(sendNewPayment())
 
-	fillDisks(95, nodeapi.SpaceFull)
-	r.WaitUntil("payments are refused", func() bool { return strings.Contains(fmt.Sprint(sendNewPayment()), "DISKFULL") })
+	waitForSpace(95, nodeapi.SpaceFull)
+	r.WaitUntil("payments are refused", func() bool {
+		fillDisks(95)
+		return strings.Contains(fmt.Sprint(sendNewPayment()), "DISKFULL")
+	})
 	receipt, err := payer.Transfer(t.Context(), newLargePayment(0))
 	if err != nil || !receipt.Duplicate {
 		t.Errorf("a retry on a full disk gave receipt=%+v and error=%v, expected a duplicate", receipt, err)
@@ -181,7 +190,7 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 			r.Require(reply.Error())
 		}
 	}
-	waitForSpace(nodeapi.SpaceOK)
+	waitForSpace(0, nodeapi.SpaceOK)
 	r.WaitUntil("payments are accepted", func() bool { return sendNewPayment() == nil })
 	if _, err := payer.Transfer(t.Context(), newLargePayment(0)); !errors.Is(err, client.ErrExpired) {
 		t.Errorf("the retry of a deleted payment gave error=%v, expected %v", err, client.ErrExpired)
@@ -206,7 +215,7 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	if lines := r.SearchLog(voter, "panic"); len(lines) > 0 {
 		t.Fatalf("the voter logged %q", lines)
 	}
-	disk.fill(r, 0)
+	r.Require(os.Remove(disk.getFillerPath()))
 	r.Finish()
 	checkIncarnation()
 }
