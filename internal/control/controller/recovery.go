@@ -97,7 +97,7 @@ func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil {
 		return "", err
 	}
-	return t.storePlan(ctx, plan, shard.NumberRebuild(storeID)), nil
+	return t.storePlan(ctx, plan, shard.NumberRebuild(storeID, time.Now())), nil
 }
 
 func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID string) (pending string) {

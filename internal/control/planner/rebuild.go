@@ -5,13 +5,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
-// rebuildSeparator precedes the number of rebuilds at the end of a store identity.
+// rebuildSeparator precedes the rebuild number at the end of a store identity.
 const rebuildSeparator = "."
 
 // FindElectedPrimary returns the node that reports itself as the working primary
@@ -76,9 +77,10 @@ func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
 }
 
 // NumberRebuild returns storeID with a number above that of every store that the
-// nodes know. It lets a rebuilt store tell older stores from newer ones.
-func (s Shard) NumberRebuild(storeID string) string {
-	highest := 0
+// nodes know. It lets a rebuilt store tell older stores from newer ones. The number
+// also grows with now, because the nodes may have yet to adopt the last rebuild.
+func (s Shard) NumberRebuild(storeID string, now time.Time) string {
+	highest := int(now.UnixMilli())
 	for _, health := range s.Health {
 		highest = max(highest, getRebuildNumber(health.Status.Durable.StoreID))
 	}
@@ -97,10 +99,12 @@ func (s Shard) missedRebuild(id string) bool {
 	if primary, found := s.FindElectedPrimary(); found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID {
 		return getRebuildNumber(seen.StoreID) <= getRebuildNumber(s.Record.StoreID)
 	}
-	// A node without the origin may be taking part in a forced failover, unless it has never known an epoch.
-	isEmpty := max(seen.PromisedEpoch, s.Health[id].Status.History.Last().Epoch) == 0
+	// A node without the origin may be taking part in a forced failover, unless it has
+	// never known an epoch, or an earlier rebuild restarted it and it has not booted since.
+	epoch := max(seen.PromisedEpoch, s.Health[id].Status.History.Last().Epoch)
+	isAwaitingRebuiltStore := seen.Election == nil && getRebuildNumber(seen.StoreID) > 0 && epoch.Generation() <= s.Record.Epoch.Generation()
 	hasOrigin := seen.Election != nil && seen.Election.Origin.IsSame(origin)
-	return (isEmpty || hasOrigin) && getRebuildNumber(seen.StoreID) < getRebuildNumber(s.Record.StoreID)
+	return (epoch == 0 || isAwaitingRebuiltStore || hasOrigin) && getRebuildNumber(seen.StoreID) < getRebuildNumber(s.Record.StoreID)
 }
 
 // DescribeRebuild lists what a plan from PlanRebuild does to shard.

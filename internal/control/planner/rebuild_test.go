@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
@@ -81,7 +82,7 @@ func TestOnlyTheRebuiltStoreClaimsNodes(t *testing.T) {
 	}
 	plan, err := PlanRebuild(loseStore(newElectingShard()), "v1")
 	rebuilt := setCondition(lost, Down, "v1")
-	rebuilt.Record, rebuilt.Layout, rebuilt.Record.StoreID = plan.Record, plan.Layout, lost.NumberRebuild("again")
+	rebuilt.Record, rebuilt.Layout, rebuilt.Record.StoreID = plan.Record, plan.Layout, lost.NumberRebuild("again", time.Unix(0, 0))
 	if err != nil || !MissedRecovery(rebuilt, "v2") {
 		t.Errorf("a voter that missed two rebuilds would not be told without a primary; error=%v", err)
 	}
@@ -91,6 +92,20 @@ func TestOnlyTheRebuiltStoreClaimsNodes(t *testing.T) {
 	})
 	if !MissedRecovery(rebuilt, "v2") {
 		t.Error("an empty voter that missed a rebuild would not be told without a primary")
+	}
+	for epoch, expected := range map[gtid.Epoch]bool{plan.Record.Epoch: true, plan.Record.Epoch.NextGeneration(): false} {
+		restarted := changeHealth(rebuilt, "v2", func(health *Health) { health.Status.Durable.PromisedEpoch = epoch })
+		if actual := MissedRecovery(restarted, "v2"); actual != expected {
+			t.Errorf("MissedRecovery() = %t for a voter with promised_epoch=%d that an earlier rebuild restarted", actual, epoch)
+		}
+	}
+}
+
+func TestRebuildsAreOrderedBeforeAnyNodeAdoptsThem(t *testing.T) {
+	shardView, now := newElectingShard(), time.Now()
+	first, second := shardView.NumberRebuild("first", now), shardView.NumberRebuild("second", now.Add(time.Second))
+	if getRebuildNumber(second) <= getRebuildNumber(first) {
+		t.Errorf("store_id=%s follows store_id=%s, expected a higher number", second, first)
 	}
 }
 

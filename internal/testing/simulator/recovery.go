@@ -73,7 +73,7 @@ func (s *store) rebuildRecord(view planner.Shard, primary string) {
 		panic(err) // The plan has every node.
 	}
 	s.statistics["store_rebuild"]++
-	s.record.StoreID = view.NumberRebuild(s.record.StoreID)
+	s.record.StoreID = view.NumberRebuild(s.record.StoreID, time.Unix(0, 0).Add(s.now))
 	s.storeRecovery(rebuild)
 	s.adoptStore(nodeapi.AdoptStoreRequest{StoreID: s.record.StoreID, Origin: s.record.Origin}, func(planner.Shard, string) bool { return true })
 }
