@@ -25,6 +25,8 @@ type bootProgress struct {
 	revision int64  // of the boot record to replace
 	refusal  string // why the store was refused (S3)
 	doneAt   time.Duration
+	// earlyRecord is the last record that arrived before the BootView, which may be older.
+	earlyRecord shard.Record
 }
 
 // HandleBootView takes the result of ReadBoot.
@@ -48,7 +50,8 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 	if origin != nil {
 		r.state.StoreID, r.state.Election = view.Record.StoreID, &shard.ElectionState{Origin: *origin}
 		r.startIncarnation(stateLoss)
-		r.HandleRecord(view.Record)
+		r.observeRecord(view.Record)
+		r.HandleRecord(r.boot.earlyRecord)
 		return
 	}
 	if stateLoss != "" {

@@ -149,7 +149,7 @@ func (r *Replica) TickInterval() time.Duration {
 	switch {
 	case r.isBusy():
 		return busyTickInterval
-	case r.isVoter():
+	case r.isVoter(), r.self.ID == "": // The plan may arrive, and this node be elected, before the next tick.
 		return voterTickInterval
 	}
 	return maxTickStep
@@ -169,6 +169,9 @@ func (r *Replica) HandlePlan(plan shard.Plan) {
 // HandleRecord takes a shard record from any read, watch or swap.
 func (r *Replica) HandleRecord(record shard.Record) {
 	r.advanceBoot() // A node that needs no BootView takes even its first input.
+	if r.boot.phase == bootReading {
+		r.boot.earlyRecord = record
+	}
 	r.observeRecord(record)
 	r.advance()
 }
