@@ -40,6 +40,8 @@ func listConflicts(owner string, log Log, witnesses []Witness) (conflicts []stri
 		switch isContained, err := log.Contains(witness.Position); {
 		case err != nil && witness.Position.Sequence < log.Base():
 			// Only frames that have matched a primary's history are purged (T6).
+		case err != nil && witness.Position.Epoch < log.Last().Epoch:
+			// The election of the log's last epoch gave it every committed frame of older ones (E7).
 		case err != nil:
 			return []string{owner}
 		case !isContained:
