@@ -85,7 +85,8 @@ func (e *elector) observeLeaderLost() { e.detector.ObserveLoss() }
 func (e *elector) getSuspicionTimeout(isBusy bool) time.Duration {
 	timeout := e.backOff(e.timeout.Get(e.now), election.MaxTimeout)
 	// A long link delays and loses packets too often for the short timeout.
-	if !isBusy || e.isAcrossRegions() {
+	// A voter outside the ack set may move to another parent, and then gets only announcements.
+	if !isBusy || e.isAcrossRegions() || !e.isMember(e.options.ID) {
 		return max(timeout, e.options.FailureTimeout, 3*idleHeartbeatInterval)
 	}
 	return timeout
