@@ -147,10 +147,10 @@ func (n *node) isErrant() bool {
 }
 
 // isNeededButInDoubt reports whether revocation needs n, although its log has
-// a GTID that an errant log has under another hash. Nobody can tell which is right.
+// a GTID that another log has under another hash. One is errant, and nobody can tell which.
 func (s *simulation) isNeededButInDoubt(n *node) bool {
 	return !s.isRevocableWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
-		if !other.isErrant() || n.getRunningProcess() == nil {
+		if n.getRunningProcess() == nil || other.getRunningProcess() == nil || !n.isErrant() && !other.isErrant() {
 			return false
 		}
 		own, errant := n.process.log, other.process.log
