@@ -46,6 +46,10 @@ The three mechanisms were not measured separately. Pacing has a price: 2 sorted 
   executor reads them again itself. Those 13,000 records probably come from the disk now that storage keeps written records out of
   the page cache. Such a request now prefetches again in the background. In one run each on a busy host, that took the p99 from 1,073 to 30 ms.
 - Pacing every delay above 3 ms slowed 1 MB `SET`s to 300 ms each. Delays below 7 ms are now exempt; the table predates that.
+  That was not enough, since one slow execution passes 7 ms. They are now exempt by size. The first attempt counted the replaced value too, and still took 90 to 210 ms each.
+- A pause of up to 8 s exceeded clients' usual timeouts, and a few such requests in a row could reach the second queue's 10 s. A paused `SET` of 4 MiB or more also filled its class's
+  bound on pending bytes, so that every `GET` waited with it. Each request now waits at most 1.5 s, outside that bound. The price is more large requests in a run, and so a
+  higher p99 for payments than in the table; [performance.md](../docs/performance.md#payments-beside-large-requests) has figures, from busier machines.
 
 # The executor at a change of primary
 

@@ -65,3 +65,10 @@ was not built: TLS, reads from the disk and blocking commands would each need a 
 
 A worker that blocks on a client that does not read is replaced after 2 ms, and its batch's other replies get goroutines. A
 non-blocking write would avoid that delay, but `crypto/tls` cannot resume one.
+
+## The closed loop's own cost
+
+`cascade bench` started a goroutine for each request from one dispatching goroutine, and all requests locked one context's channel. Each worker now
+loops by itself with its own context. On a busy host that gave 78,000, 158,000 and 182,000 a second, alternating with the first release's 78,000, 108,000 and 135,000.
+It was not measured apart from the server's changes, and is no higher than the earlier figures from a quiet host. A third of the generator's time is system calls.
+Most of the rest is valkey-go, which passes each request through three goroutines.
