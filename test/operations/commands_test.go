@@ -14,7 +14,7 @@ import (
 func TestDailyOperations(t *testing.T) {
 	h := startHarness(t, devcluster.Options{ShardCount: 2, IsSecure: true, HasNoDelay: true})
 	finishPayments := h.startPayments()
-	for _, operate := range []func(*harness){checkStatus, moveNodes, switchOver, drainZone, changeSettings, changeMembers} {
+	for _, operate := range []func(*harness){checkStatus, moveNodes, switchOver, drainZone, rebalancePrimaries, changeSettings, changeMembers} {
 		operate(h)
 		h.check(h.WaitUntilHealthy(h.ctx))
 	}
@@ -67,12 +67,6 @@ func moveNodes(h *harness) {
 	h.run("reparent s0-voter4 --to primary", "add s0-voter4 to the ack set")
 }
 
-// pauseFailover keeps a stall of the host from changing a primary that the next commands name.
-func (h *harness) pauseFailover(shardID string) (resume func()) {
-	h.run("pause " + shardID)
-	return func() { h.run("resume " + shardID) }
-}
-
 func switchOver(h *harness) {
 	defer h.pauseFailover("0")()
 	before := h.getShard(0)
@@ -89,8 +83,8 @@ func switchOver(h *harness) {
 }
 
 func drainZone(h *harness) {
-	h.run("switchover 0 --to s0-voter1")
-	h.run("switchover 1 --to s1-voter2")
+	h.setPrimary("0", "s0-voter1")
+	h.setPrimary("1", "s1-voter2")
 	h.run("drain home-a --reason maintenance", "can be switched off")
 	h.expectRefusal("drain home-b", "writes would stop")
 	for shardID := range 2 {
@@ -102,9 +96,15 @@ func drainZone(h *harness) {
 		}
 	}
 	h.run("undrain home-a")
+}
+
+func rebalancePrimaries(h *harness) {
+	defer h.pauseFailover("0")()
+	defer h.pauseFailover("1")()
 	h.run("switchover 0 --to s0-voter3")
 	h.run("switchover 1 --to s1-voter4")
-	h.run("rebalance", "switch over")
+	h.run("rebalance", "nothing to change") // It skips a paused shard that is not named.
+	h.run("rebalance 0", "switch over")
 	if first, second := h.getNode(0, h.getShard(0).Primary), h.getNode(1, h.getShard(1).Primary); first.Zone == second.Zone {
 		h.Errorf("after a rebalance both primaries are in zone=%s", first.Zone)
 	}

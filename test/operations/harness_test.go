@@ -108,6 +108,20 @@ func (h *harness) waitForShard(shard int, isExpected func(adminapi.ShardStatus) 
 	return status
 }
 
+// pauseFailover keeps a stall of the host from changing a primary that the next commands name.
+func (h *harness) pauseFailover(shardID string) (resume func()) {
+	h.Helper()
+	h.run("pause " + shardID)
+	return func() { h.run("resume " + shardID) }
+}
+
+// setPrimary switches over to nodeID, and lets no failover supersede that operation.
+func (h *harness) setPrimary(shardID, nodeID string) {
+	h.Helper()
+	defer h.pauseFailover(shardID)()
+	h.run("switchover " + shardID + " --to " + nodeID)
+}
+
 // destroy kills processes and deletes their data.
 func (h *harness) destroy(ids ...string) {
 	h.Helper()

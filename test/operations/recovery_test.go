@@ -83,7 +83,7 @@ func TestStoreFromOldBackupIsRefusedAndRecovered(t *testing.T) {
 		h.check(os.CopyFS(filepath.Join(backup, controller.ID), os.DirFS(controller.DataDirectory)))
 	}
 	h.startControllers()
-	h.run("switchover 0 --to s0-voter3")
+	h.setPrimary("0", "s0-voter3")
 	h.run("drain home-a")
 
 	h.destroy(controllerIDs...)
