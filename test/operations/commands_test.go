@@ -25,7 +25,7 @@ func TestDailyOperations(t *testing.T) {
 }
 
 func checkStatus(h *harness) {
-	h.run("status", "shard 1: healthy", "└─ s0-reader2")
+	h.waitForTexts(h.readStatus, "shard 1: healthy", "└─ s0-reader2")
 	h.run("bootstrap", "nothing to change")
 	h.run("recover-store", "nothing to change")
 
