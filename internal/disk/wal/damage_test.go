@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -170,5 +171,33 @@ func TestCorruptHeaderOfAppliedSegmentIsNotAPurge(t *testing.T) {
 	options.VerifyAfter = frames[15].Position().Sequence
 	if log := openLog(t, options); !log.Damaged() || log.Last() != frames[19].Position() {
 		t.Fatalf("recovered damaged=%t last=%s, expected damage and every later frame", log.Damaged(), log.Last())
+	}
+}
+
+// failOnceFile fails its first sync, and then reverts to durableContents.
+type failOnceFile struct {
+	vfs.File
+	durableContents []byte
+	syncCount       int
+}
+
+func (f *failOnceFile) SyncData() error {
+	if f.syncCount++; f.syncCount > 1 {
+		return f.File.SyncData()
+	}
+	_, err := f.WriteAt(f.durableContents, 0)
+	return errors.Join(syscall.EIO, err)
+}
+
+func TestSyncPointSurvivesFailedSync(t *testing.T) {
+	log := openLog(t, newOptions(vfs.NewMem()))
+	file := &failOnceFile{File: log.syncPointFile, durableContents: log.syncPoint.encode()}
+	appendFrames(t, log, 1, 1)
+	requireNoError(t, log.Sync())
+	log.syncPointFile = file
+	requireError(t, log.Maintain(0), syscall.EIO)
+	requireNoError(t, log.Maintain(0))
+	if actual, err := log.readSyncPoint(); err != nil || actual != log.syncPoint || file.syncCount != 2 {
+		t.Errorf("sync_point=%v error=%v after sync_count=%d, expected %v after 2", actual, err, file.syncCount, log.syncPoint)
 	}
 }

@@ -110,8 +110,14 @@ type Log struct {
 	// syncPointFile is nil in a read-only or closed log.
 	syncPointFile vfs.File
 
-	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close.
+	// syncPointMutex serializes the writes to that file, and guards syncPoint, the last one written.
+	syncPointMutex sync.Mutex
+	syncPoint      syncPoint
+
+	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close, and guards the next field.
 	maintenanceMutex sync.Mutex
+	// needsSyncPointRetry is true if the last Maintain failed to sync the sync point.
+	needsSyncPointRetry bool
 
 	// writeMutex serializes writes, and guards the next two fields.
 	writeMutex sync.Mutex

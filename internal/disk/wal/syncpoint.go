@@ -72,7 +72,10 @@ func (l *Log) openSyncPoint() error {
 
 // writeSyncPoint records the writer's last commit, whose marker is not yet durable.
 func (l *Log) writeSyncPoint() error {
-	_, err := l.syncPointFile.WriteAt(syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}.encode(), 0)
+	l.syncPointMutex.Lock()
+	defer l.syncPointMutex.Unlock()
+	l.syncPoint = syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}
+	_, err := l.syncPointFile.WriteAt(l.syncPoint.encode(), 0)
 	return err
 }
 
@@ -81,8 +84,16 @@ func (l *Log) persistSyncPoint() error {
 	l.mutex.Lock()
 	isChanged := l.activity.syncCount > 0
 	l.mutex.Unlock()
-	if !isChanged {
+	if !isChanged && !l.needsSyncPointRetry {
 		return nil
 	}
-	return l.syncPointFile.SyncData()
+	syncErr := l.syncPointFile.SyncData()
+	if l.needsSyncPointRetry = syncErr != nil; syncErr == nil {
+		return nil
+	}
+	// A failed fsync drops the write, and an idle log would never repeat it.
+	l.syncPointMutex.Lock()
+	defer l.syncPointMutex.Unlock()
+	_, err := l.syncPointFile.WriteAt(l.syncPoint.encode(), 0)
+	return errors.Join(syncErr, err)
 }
