@@ -58,14 +58,13 @@ func (c *Comparison) Finish(owner string, conflicts []string, votes Tally) (excl
 func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes Tally) []string {
 	var ownerLog gtid.Set
 	var conflictEnd gtid.Sequence
+	hasVerifiedConflict := false
 	for _, vote := range votes {
 		switch {
 		case vote.Member.ID == owner:
 			ownerLog = vote.Log.History
-		case !slices.Contains(conflicts, vote.Member.ID):
-		case !vote.IsRestarted:
-			return []string{owner}
-		default:
+		case slices.Contains(conflicts, vote.Member.ID):
+			hasVerifiedConflict = hasVerifiedConflict || !vote.IsRestarted
 			conflictEnd = max(conflictEnd, vote.Log.History.Last().Sequence)
 		}
 	}
@@ -76,6 +75,8 @@ func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes
 		return id != owner && !slices.Contains(conflicts, id) && last.Sequence >= conflictEnd && ownerLog.Contains(last)
 	})
 	switch {
+	case hasVerifiedConflict && !slices.ContainsFunc(matchingVotes, func(vote Ballot) bool { return !vote.IsRestarted }):
+		return []string{owner}
 	case len(matchingVotes) > 0 && len(matchingVotes)+1 >= len(conflicts):
 		return conflicts
 	case len(conflicts) == 1:

@@ -89,6 +89,7 @@ func TestComparisonExcludesTheSideInDoubt(t *testing.T) {
 		{"no conflict", Tally{owner, other}, nil, nil},
 		{"unreadable log", Tally{owner, other}, []string{"owner"}, []string{"owner"}},
 		{"verified log", Tally{owner, newBallot("other", 1, 9)}, []string{"other"}, []string{"owner"}},
+		{"verified logs on both sides", Tally{owner, newBallot("other", 1, 9), newBallot("third", 1, 20)}, []string{"other"}, []string{"other"}},
 		{"lone pair", Tally{owner, other}, []string{"other"}, []string{"owner", "other"}},
 		{"two against one", Tally{owner, other, newBallot("third", 1, 20, restartVoter)}, []string{"other"}, []string{"other"}},
 	}
