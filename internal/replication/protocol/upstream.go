@@ -142,6 +142,9 @@ func (u *upstream) considerProbe(now time.Duration, probe *stream, isRecent bool
 	if !u.isProbe(probe) || probe.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
 		return false
 	}
+	if probe.mode != ModeTail && len(u.search.purged) > 0 && probe.received == probe.start {
+		return false // The next frame exists, and only a parent that delivers it may end the search (T6).
+	}
 	u.closeStreams(func(s *stream) bool { return s != probe && s != u.standby })
 	u.current, u.probes, probe.progressAt = probe, nil, now
 	if probe.source == u.planned {

@@ -74,6 +74,7 @@ func (s *upstreamScript) deliver(parent string, isCurrent bool) {
 	if isCurrent {
 		s.stamp.Index++
 		stream.progressAt = s.now
+		stream.received.Sequence++
 	}
 	stream.isAccepted, stream.heardAt, stream.stamp = true, s.now, s.stamp
 	s.upstream.considerProbe(s.now, stream, isCurrent)
@@ -190,4 +191,13 @@ func TestRelayKeepsStandbyStreamWithinItsRegion(t *testing.T) {
 	s = newUpstreamScript(t, "relay1", "voter2")
 	s.deliver("voter2", true)
 	s.expectStreams("voter2")
+}
+
+func TestParentWithoutThePurgedFrameDoesNotEndTheSearch(t *testing.T) {
+	s := newUpstreamScript(t, "voter2", "voter1")
+	s.refuse(RefusalPurged, "voter1")
+	s.deliver("relay1", false)
+	if s.wait(parentTimeout); !s.needsSnapshot {
+		t.Errorf("streams=%v, expected a snapshot", s.parents)
+	}
 }
