@@ -151,8 +151,8 @@ func (c *checker) checkRecord(record shard.Record) {
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
 func (c *checker) checkDurability() {
-	if c.store.record.RecoverySource != nil || c.store.record.Epoch.Generation() > c.commitEpoch.Generation() {
-		return // No failover counts the old ack set. checkCandidate covers the source.
+	if record := c.store.record; record.RecoverySource != nil || record.Primary == "" && record.PrimaryEpoch > c.commitEpoch {
+		return // No failover counts the old ack set after a recovery. checkCandidate and checkElected cover the source.
 	}
 	last := c.getLastCommitted()
 	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {
