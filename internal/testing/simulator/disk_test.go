@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,4 +176,28 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 		s.network.heal()
 		s.waitUntil("one of them leads", func() bool { return s.getPrimary() != s.primary })
 	}, useThreeVoters, useOnlyVoters)
+}
+
+func TestLogWithDamageInEarlierEpochIsChosen(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		behind, damaged := s.others[0], s.others[1]
+		s.runFor(200 * time.Millisecond)
+		behind.powerOffIndefinitely()
+		s.runFor(100 * time.Millisecond)
+		directory := damaged.disk.find(damaged.getLayout().LogPath())
+		firstSegment := directory.entries[directory.listNames()[0]]
+		s.extendLog(s.primary, 100)
+		s.waitUntilIdle(s.primary)
+		s.requestSwitchover(damaged.id)
+		s.runFor(3 * maintenanceInterval)
+		s.expect(s.getPrimary() == damaged, "a new epoch has started")
+
+		s.primary.powerOffIndefinitely()
+		damaged.kill()
+		firstSegment.data = bytes.Replace(firstSegment.data, []byte(behind.id), []byte("DAMAGE"), 1) // In the first frame.
+		firstSegment.durableData = slices.Clone(firstSegment.data)
+		damaged.start()
+		behind.restorePower()
+		s.expectWrites()
+	}, useThreeVoters, useVoterElection, useOnlyVoters)
 }

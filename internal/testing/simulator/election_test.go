@@ -293,3 +293,32 @@ func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
 		s.expectRecovery()
 	}, useVoterElection, useThreeVoters)
 }
+
+func TestVoterThatMovesDownTheTreeDoesNotSuspectThePrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		moved := s.others[0]
+		moved.reparent(s.others[1].id)
+		for range 1000 {
+			s.runFor(time.Millisecond)
+			s.expect(!moved.process.progress.PrimaryLost, "the moved voter does not suspect the primary")
+		}
+	}, useVoterElection, useSteadyLoad)
+}
+
+func TestFirstStartUsesInputsThatPrecedeTheBootView(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, record := s.others[0], s.store.record
+		s.separateFromStore(voter)
+		s.separate(voter, s.nodes...)
+		voter.emptyDisk(0)
+		s.waitUntil("the voter has opened its data", func() bool { return voter.getRunningProcess() != nil })
+		replica := voter.process.replica
+		s.expect(replica.TickInterval() < electionTimeout, "a node without a plan ticks often enough to lead")
+
+		replica.HandlePlan(s.store.plan)
+		replica.HandleRecord(record)
+		replica.HandleBootView(shard.BootView{Record: shard.Record{Revision: record.Revision - 1, StoreID: record.StoreID, Origin: record.Origin}})
+		s.waitUntilBooted(voter)
+		s.expect(voter.getStatus().PrimaryEpoch == record.PrimaryEpoch, "the voter knows the primary of the newer record")
+	}, useVoterElection)
+}
