@@ -1,9 +1,167 @@
 # Independent check
 
+Each release was checked by a model that had written none of it. No person took part.
+
+## Format version 2
+
+The model wrote a client, a checker and a fault injector from the manual alone. They share no code with Cascade and are not in this
+repository. It also wrote the two fixes under [Findings](#findings), which nobody else has reviewed.
+
+### Method
+
+Nine virtual machines formed a cluster: five voters (2 cores) in three zones, three of them with a controller; two relays and a reader
+(1 core) in another region; and the client. The cluster file was what `cascade init` writes, with TLS and two shards. Upgrades had four
+shards and the first release's file; with odd seeds, its `failure_timeout` was removed. There were two such clusters. From seed 91003 on, the relays
+of the one with seeds 91xxx and 93xxx had 70 ms of delay and 1% loss.
+
+Each node had seven connections: three that write, one each for primary, replica and token reads, and one for the change feed.
+They sent without waiting for replies, also to a node that was paused or deposed. A primary got 700 to 3,000 writes/s on eight accounts.
+Afterwards the checker took only the order of transactions from the feed. It executed the client's own requests in that order
+on a model, and compared every reply, feed line, stored payment and final balance with it. `cascade verify` ran too.
+
+| promise | source | the checker fails if |
+|---|---|---|
+| An acknowledged write survives, in order | P1 | it is absent, has another token, or precedes something that was visible when it was sent |
+| One primary for each epoch, and no merge | P2 | two nodes acknowledge in an epoch, or it holds a write that its primary never got |
+| Replicas hold a prefix, and never go back | P3, serving | balances match no prefix, or precede the connection's last |
+| A token read has its write or is refused | P3 | it lacks the write, a discarded token is served, or a valid one gets `ERR` |
+| Writes resume within 30 s, also without controllers | P4 | no payment executes for 30 s |
+| Re-parents stall no write | P5 | (the longest gap in a run with only re-parents is read by hand) |
+| Primary reads are linearizable | guarantees | one lacks anything that any client had seen |
+| Replica reads are at most 10 s old, whatever the clocks | guarantees | one is older than 10.02 s |
+| A refusal means "not executed" | guarantees | a write executed although each attempt was refused |
+| A payment executes once; declines are stored; `MINBALANCE`; `CONFLICT` | commands | a reply or record differs from the model |
+| A deleted payment gets `EXPIRED` | commands | its retry executes, or still finds the record |
+| A transaction with a failed leg stores only that decline | commands | another leg, key or counter changed, or a retry fails differently |
+| `IDEMPOTENT` executes once | commands | a retry has another value or token, or the counter differs |
+| A connection's requests keep their order | serving | their tokens do not |
+| The feed has each transaction once, in order, on any node | change feed | a consumer's lines are not a prefix of the history; one consumer changes its node each second |
+| A forced failover loses only the last writes, refuses their tokens and lists them | runbook | an earlier or later write is lost, a lost token is served, or `inspect --shard` lacks a lost payment |
+| All of these hold during an upgrade and a rollback | upgrading | the same |
+
+Not checked here: backups, the gateway, stock clients, `WATCH`, sorted sets, expiry by age, full disks, limits, permissions,
+`rolling-restart` itself, and any speed. The Go client ran only as `cascade bench`, beside two runs.
+
+A *mixed* run draws from 25 kinds of fault, one to three seconds apart, while readers are re-parented and primaries switched over.
+All controllers are dead during two faults of five.
+
+| part | faults |
+|---|---|
+| processes | Kill the primary, two voters, a zone, all voters, three voters in turn, or the distant nodes. Crash loops on all voters. SIGTERM. |
+| pauses | Up to 15 s; of an idle primary; of each new primary in turn; of all voters at random; 10% processor time. |
+| network | The primary cut off in either direction or both, busy or idle. Its zone cut off with the distant region. The regions separated for 15 s. Random one-way cuts that change several times a second. |
+| disks | The primary wiped. Two voters rolled back. All voters killed, two of the three holders of the last second rolled back, and the third kept down for 8 s. |
+| clocks | 60 s ahead and behind, while the regions are separated. |
+
+A *region* run isolates the home region for 2 s, kills it, and forces a failover: with `force-failover`, or with new controllers
+and `recover-store`. The old controllers and voters then return with the old cluster file. An *upgrade* replaces cdf668b on one machine at a time,
+and rolls one back and forward again. Power loss drops a machine's unsynced writes.
+
+### Runs
+
+Writes are the acknowledged requests of all shards, declines included. Each gap of over 6 s includes a time in which too few intact voters ran,
+or in which a shard at format version 1 had no controller. No process exited by itself, and `verify` found no difference in any run that it reached.
+
+| commit | seeds | faults | writes | longest gap | result |
+|---|---|---|---|---|---|
+| ebd72be | 91002, 92014 | mixed, with 21 kinds; disk faults | 1,089,712 | 8.8 s | **second decline** |
+| ebd72be | 91003 | Power loss of all machines six times, and of one twice. Disks at 20 operations/s, 15% loss, 5 Mbit/s, 100 ms of delay. Partitions and pauses. | 644,963 | 9.0 s | **second decline** |
+| ebd72be | 92012, 92013 | the home region down for 24 s; region | 235,468 | 24.8 s | **second decline**; UDP routing |
+| ebd72be | 92005 | upgrade during faults | 190,340 | 3.0 s | **second decline**; **one read of cdf668b went back** |
+| bdfcd0c | 92022, 92023, 92025 | region | 421,470 | 7.8 s | held |
+| bdfcd0c | 92026, 92027 | upgrade during faults, also rolled-back disks | 340,289 | 17.9 s | held |
+| 4e8d822 | 92031 to 92033, 92035 | upgrade, with voters killed or paused within 40 ms of the activation | 450,608 | 3.9 s | held |
+| 4e8d822 | 92037, 92038 | region; crashes, pauses and cuts | 660,538 | 8.8 s | held |
+| 9680a69 | 91004 | mixed, beside `cascade bench`, none of whose 1,028,000 payments failed | 507,197 | 9.0 s | held |
+| 9680a69 | 92041, 92042 | crashes, pauses and cuts during drains, moves of voters and changes of the rule | 1,366,529 | 4.1 s | held |
+| 3e3583a | 92052 | only re-parents | 182,742 | 0.06 s | held |
+| 3e3583a | 92053, 91041 | mixed; upgrade during faults and a power loss of all machines | 1,052,236 | 8.9 s | held |
+
+### The checker can fail
+
+Thirteen alterations of a real record, one fact each, were all rejected. One build with three planted bugs then ran on the same machines:
+
+| bug | fault | result |
+|---|---|---|
+| A restarted voter ignores marks | rolled-back holders | 2,998 replies about writes that were lost |
+| The log is not synced | power loss everywhere | Writes never resume, because the marks show the loss |
+| A primary confirms no read | a busy primary cut off or paused | **Missed**: its reads wait for its pending writes. The faults on an idle primary were added for this. |
+| The same | an idle primary cut off or paused | 1,559 stale reads |
+
+### Findings
+
+**The retry of a declined transaction could decline another leg.** If a balance had fallen meanwhile, an earlier leg failed first. That stored a second
+decline, used up that leg's key, added a line to the feed, and changed the `index` in the reply. No money moved. The product's own checker
+had not reported it. Fixed in beafc55: a later leg's stored decline or digest takes precedence.
+
+**UDP replies ignored the routing table.** A one-way cut between the regions lost 4 payments where 3,000 were expected. The listener returned each packet's
+control message unchanged, and its interface index overrides the routes. A host with asymmetric routes would have answered on the wrong interface. Fixed in 8d20ed2.
+
+**A node that still ran cdf668b went back in time**, by six transactions, on one `READONLY` connection after it was deposed. 177bbfa had already fixed
+that in the new code. It remains possible on each node until that node is upgraded.
+
+**After repeated short pauses, a real failure costs about 1 s.** Silent failures that followed such faults stopped writes for 0.8 to 1.1 s, against
+0.1 s otherwise. That matches the documented maximum of the adaptive election timeout. It is within P4, but slower than the first release's 0.4 s.
+
+**Small machines change primary without a fault.** With only re-parents, two shards on 2-core voters had six failovers in 45 s. No write gap exceeded 60 ms.
+The cause was not traced.
+
+The check's own mistakes: it took `DEL` of a payment that a forced failover had lost for a lost write (17 reports in seeds 92022, 92023 and 92025).
+It stopped one cluster before reading everything back, and once let two recorders share a cluster; those runs are not counted.
+
+### Checks that became weaker
+
+The model read each hunk from cdf668b to d99ab99 that removes or changes a line of a test, a checker, the simulator or CI, or adds a skip.
+"Said" means that the commit's subject admits it.
+
+These were not justified:
+
+| commit | said | what became weaker | now |
+|---|---|---|---|
+| a903110 | no | The full-disk test dropped its checks of `duplicate`, the balance, `EXPIRED` and "no space left", and repeated `verify` until it passed. | restored in bdfcd0c |
+| c7b61fc | yes | `init --renew` could issue any number of certificates. | restored in bdfcd0c |
+| b2602f6 | no | A bulk datagram stream needed 80% of a link instead of 85%, and could overflow 10% instead of 5%. | restored in bdfcd0c, except 80% with a 3 ms queue, which gives 82% |
+| b2602f6 | no | Two bulk streams could share a link 1 to 5 instead of 1 to 2. | **not restored**: the transport fails it. The ratio stays between 0.22 and 0.45 for 130 s. The manual promises no share. |
+| 177bbfa | no | Three concurrent moves of voters passed if none was accepted. | restored in c8580d0 |
+| ebd72be | yes | A burst of reads could cause a failover. | restored in 3290a97 |
+| 3290a97 | yes | One stall of the host raised the limits of a whole test without bound, and excused a failover at any time. | narrowed in c8580d0 to the gap or failover that it overlaps, and to 2 s |
+| 60fb120 | no | The simulator accepted an old disk unless the store had proof, and asked the product's own election whether P4 applied. | replaced by independent checks in dde54cd |
+| 3a1bb46 | no | It reverted c97d6bc with its tests, by accident. | restored in 0e524a9 |
+
+These follow from a changed requirement or design, and stay:
+
+| commit | said | what became weaker | why |
+|---|---|---|---|
+| 3290a97, c8580d0 | yes | A stall of the host still raises a gap's limit, and repeats a scenario up to seven times. `test/e2e` allows 2 s in a re-parent. | A 20 ms stall now rightly causes a failover. No limit exceeds the old 2 s, and no test raises `failure_timeout`. Only a quiet machine tests these limits in full. |
+| 3290a97 | no | A paused primary may acknowledge once it is elected again. Planted frames need no rebuild if a failover discards them. Incident 17 has four steps, not five. | Failovers are frequent, and the election has fewer steps. |
+| 9cf6e15, 3032a1c | yes | Writes resume with three of five voters, not two. A seventh of the seeds may end blocked, not a tenth. | An election needs a quorum. |
+| 60fb120, 26586c6, 553ab81 | no | The simulator excuses P4 for more errant or unverifiable disks, and ends a run at a rollback that no answering witness knows. The primary need not hold a commit. Summarized epochs are compared as ranges. | The new fault model, rule and GTID sets. |
+| 60fb120 | no | Thirteen scenarios run only under the store's election. | They script its steps or its ack sets. Six were tried under the new one, and fail only their script's expectations. |
+| 60fb120 | no | `Append` may succeed after a failed fsync. | It only buffers, and `Sync` still fails. |
+| 4e8d822 | yes | A voter that cannot reach the store may lead. | Elections need no store. |
+| 0a4712b, e26874a | yes | The simulator counts no holders from a store recovery until the next commit. | The old ack set is void. The new primary must still hold every committed frame. |
+| 0b8755f | no | A dev cluster passes `--accept-data-loss` after a restore. | Restored disks cannot prove that nothing is lost. |
+| 5395782, 6a0fea5 | yes | A returning voter needs no `node_fenced` event. A version conflict is sought in the old node's log. | Peers tell the voter first. Any voter may be the one that refuses. |
+| 45b9810, 5c0b657, 0cf1194, 7dca417, 60f1660, c5ac066, b129a3e, d99ab99 | no | Tests of commands, compatibility and the page expect no exact epoch or event count, repeat requests after a failover, wait for a healthy status, or pause failovers. `rebalance` is tested on one named shard. | Epochs are frequent and not consecutive. |
+| 9ed76a1 | yes | The simulator excuses P4 if an election needs an errant log that another log contradicts. | No node can tell which is right. The reverse case was already excused. |
+| 208d53f, c83e8e8 | last only | Repeated stalls may cause three failovers, not two. | The timeout now rises at the third false alarm. |
+| 8c08373 | no | An outage that needs a snapshot may last 2 s, not 1.5 s. | It includes a search of 1 s. The test is new, and began at 4 s. |
+| 0e91c4f | yes | `cascade check` no longer covers `SET` and `INCR`. | The `payments` role forbids them. |
+| 3a1bb46 | no | The fuzzer lets any error with `INSUFFICIENT` write. A test of `bench` alters a token instead of repeating a payment. | `EXECABORT` stores a decline, and no payment executes again. |
+| b77de0b | no | `bench --allow-expiry` compares no GTIDs. | Expired records have none. Such a run does not check order. |
+| e648b7c, ad17d46 | no | `bench` allows a move 60 s, not 20 s, moves no voter while another is missing, and counts no reconnect of a node that is off its plan. | It requests only valid moves. Its counts of failed moves are not comparable with the first release's. |
+| 2197809, 633d84e, f992318 | last only | Damage need not stop the engine. A failed restore need not leave an empty directory. Packing may leave some garbage. | Repair, resumed restores and paced packing. |
+| 1a81796 | no | Blocked replies may delay others six times, not once. | Workers are now bounded. The test is new. |
+| c51f554, 5fd894b, 3f5b636 | partly | Tests wait for "converged" instead of "healthy". The page's files need no password. | "Converged" is the old "healthy". The sign-in form must load. |
+
+Four new tests or groups skip without root, namespaces or `pidfd_getfd`. No mutant was removed, and two that were argued redundant are now caught.
+
+## The first release
+
 A model that wrote none of the system listed the promises that clients can observe, compared them with `cascade check`,
 added the missing checks, and ran it on separate machines during faults.
 
-## The promises, and what checks them
+### The promises, and what checks them
 
 | Promise | Source | `cascade check` |
 |---|---|---|
@@ -32,7 +190,7 @@ added the missing checks, and ran it on separate machines during faults.
 The added checks share one workload. A transaction increments a string, a hash field and a score, each in `IDEMPOTENT`. The
 three must be equal in every reply, and the value places that reply in the history that the payments define.
 
-## Runs
+### Runs
 
 Two clusters of 33 virtual machines took the same faults at the same time: five voters (8 cores) in three zones, three
 controllers, a client, and 24 relays and readers (2 cores) at 70 and 140 ms with 0.1% loss. One had three shards. The other had
@@ -64,7 +222,7 @@ each. Its empty replacement matched after run 5.
 In run 5 the voters were down for 11 s. The election then waited its documented 5 s for the old primary, although four of five
 voters had replied. A node or controller that met a full disk exited with the error, and recovered when restarted with free space.
 
-### Repeated after the last fixes
+#### Repeated after the last fixes
 
 A model that wrote part of the system ran the same checker on three fresh clusters of one shard with TLS, `bench` beside it, and `verify` afterwards.
 
@@ -75,7 +233,7 @@ A model that wrote part of the system ran the same checker on three fresh cluste
 
 With seed 78080 the pause cost 2.5 s and an extra epoch, against 0.36 s with the other two. One voter was losing 10% of its packets at the time. The cause was not traced.
 
-## Findings
+### Findings
 
 **A corrected clock left replicas serving stale reads.** The primary's stamps were ordered by its wall clock, so it sent
 `max(now, previous + 1 ns)`. After a jump forward and back, every stamp was an hour ahead until the epoch ended. Replicas that were
@@ -94,7 +252,7 @@ under the clients' lock. A longer run would have failed P5 falsely. The recorder
 The controllers had just restarted, and the primary re-elected itself in 25 ms. The operation's step already waited up to 2 s for a
 primary, but the check at submission did not, and was removed.
 
-## As a new user
+### As a new user
 
 From a fresh clone on two cores, `go test ./...` passed in 4 min 5 s. The demo, its suggested commands and the rehearsal in
 [deployment.md](../docs/deployment.md) worked as written. The README did not say that the demo's cluster stays up only on a
