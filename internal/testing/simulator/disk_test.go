@@ -181,11 +181,10 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 func TestLogWithDamageInEarlierEpochIsChosen(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		behind, damaged := s.others[0], s.others[1]
-		s.runFor(200 * time.Millisecond)
+		s.waitUntilIdle(s.primary)
+		log := behind.process.log
+		lastFrame := log.ListFramesAfter(s.checker.previous[log.Last()], 1<<20)[0]
 		behind.powerOffIndefinitely()
-		s.runFor(100 * time.Millisecond)
-		directory := damaged.disk.find(damaged.getLayout().LogPath())
-		firstSegment := directory.entries[directory.listNames()[0]]
 		s.extendLog(s.primary, 100)
 		s.waitUntilIdle(s.primary)
 		s.requestSwitchover(damaged.id)
@@ -194,8 +193,10 @@ func TestLogWithDamageInEarlierEpochIsChosen(t *testing.T) {
 
 		s.primary.powerOffIndefinitely()
 		damaged.kill()
-		firstSegment.data = bytes.Replace(firstSegment.data, []byte(behind.id), []byte("DAMAGE"), 1) // In the first frame.
-		firstSegment.durableData = slices.Clone(firstSegment.data)
+		for _, segment := range damaged.disk.find(damaged.getLayout().LogPath()).entries {
+			segment.data = bytes.Replace(segment.data, lastFrame, make([]byte, len(lastFrame)), 1)
+			segment.durableData = slices.Clone(segment.data)
+		}
 		damaged.start()
 		behind.restorePower()
 		s.expectWrites()
