@@ -64,6 +64,29 @@ With the same faults, about 9% of the seeds now end without a quorum because of 
 Of the first 31 mutants of the new rules, random seeds and the first scenarios missed four: winning without previous quorums, keeping only the newest previous set, a truncation that
 keeps its configuration, and a lone voter's handover. The first two need a change that reaches only a minority, and then a second one. Each now has a scenario or an invariant.
 
+## Three runs of a million seeds
+
+The first run of seeds 1 to 1,000,000 had 13 failures, all of liveness.
+
+| seeds | fault | fix |
+|---|---|---|
+| 403598, 531395, 561670 | The only voter with the newest log had a damaged old segment, just where another voter's log ended. It could not compare the hashes, and never counted. | Damage before the log's last epoch is ignored, since that epoch's election gave it all older commits. Excluding the other voter instead would not have served 531395, which needed both. |
+| 336890, 485522, 556722 | A rebuild of the store restarted a voter, and a second one came before it had booted. Without a primary the controller did not tell it. | A node that waits for an earlier rebuild of the same generation is claimed too. |
+| 244796 | A paused primary had not adopted one rebuild when the next was numbered. Both got 1, and it kept the older. | The number is also above the time in milliseconds. |
+| 542102, 677720 | A voter that moved down the tree kept its 20 ms timeout, and suspected the primary until the next announcement. Its retraction overtook its pre-vote, and it then became the one elector of two members. | A voter outside the ack set uses the long timeout. Pre-votes still have no order, so a stale one counts for 150 ms. |
+| 164431, 895935 | A node without a plan ticked every 100 ms. Elected before its second tick, it measured that tick as an fsync, and handed over. | It ticks as a voter until it knows its role. |
+| 957328 | At a first start, a new shard's first primary was reported while the reader awaited an older reply of the store. It dropped that record. | The record is kept until then. |
+| 605460 | Under the store's election, the last member had copied forged frames, and two replaced voters contradicted it. | Not a fault. P4's condition excused the genuine side of such a conflict, and now the errant side too. |
+
+The new tick changed every seed, so the second run was a fresh sample. It had 8 failures, of four causes that the first had not shown.
+
+| seeds | fault | fix |
+|---|---|---|
+| 229818 | **Safety.** An fsync of the log's sync point failed in maintenance, which dropped the write. The log stayed idle, its end was then zeroed, and that passed as a torn tail. The voter inherited without nine acknowledged sequences. | The sync point is written and synced again. |
+| 76338, 511181, 733736, 814748, 976275 | The durability check resumed when a recovery of format version 1 was handed over to the voters, although the old ack set no longer counted. | A fault of the checker. The runs pass every other check to their end. |
+| 525522 | A paused primary woke with uncommitted frames whose GTIDs adopted forged frames had taken. As a verified log, it excluded every restarted voter. | With a verified log on each side, the larger side decides. |
+| 984873 | A voter needed a purged frame. A relay that also lacked it accepted its stream, and each failed election restarted the 3 s wait for progress, so it never took a snapshot. | Only a parent that delivers the frame ends that search. |
+
 ## What a review found
 
 Random seeds had reached none of the first seven. Each was found by reading, and then reproduced.
