@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -138,6 +139,11 @@ func TestLibrariesReadFromReplicas(t *testing.T) {
 
 func TestCommandLineTools(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 3, HasNoDelay: true})
+	// valkey-benchmark exits when a primary changes, which a stall of the host could cause.
+	for index := range cluster.Config.ShardCount {
+		_, err := cluster.Admin.Execute(t.Context(), adminapi.Request{Kind: adminapi.KindPause, Shard: &index}, nil)
+		requireNoError(t, err)
+	}
 	host, port, err := net.SplitHostPort(listSeeds(cluster)[1])
 	requireNoError(t, err)
 	for _, testCase := range []struct{ command, expected string }{
