@@ -1,0 +1,39 @@
+# Balances that are read from the disk
+
+## Problem
+
+Runs of two minutes held 100,000 payments/s with cold accounts, because the runs that hold the balances still fitted the page cache. Balances share their
+buckets with the pointers to payments, so after a few more minutes every miss of the cache is a disk read.
+
+| Offered | Cores | Accounts; share cached | Memory (MiB) | Result |
+|---|---|---|---|---|
+| 100,000/s | 8 | 16 million; 70% | 2,200 | 0.6% late for 6 minutes, then a backlog that never cleared, at 67,000 to 120,000/s. Stopped after 30 minutes. |
+| 50,000/s | 6 | 10 million; 60% | 1,550 | 0.2% late for 8 minutes, then saturated. It fell to 30,000/s once the filters outgrew their share of the budget. |
+| 100,000/s | 8 | 12 million; 80% | 1,750 | 22% late in the first 8 minutes. Stopped. |
+
+The first guess was the disk, but one of these disks gave 73,000 random reads a second, and the saturated primary made 17,000, with only two in flight on average. Its machine
+was 18% idle and 17% waiting for I/O. `pread` was 28% of its profile, 40 µs for each read that reached the disk. Up to 16 goroutines shared a group's reads, but a goroutine
+keeps its processor during a short system call, so few reads overlap, and heartbeats queue behind them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `readahead` for every key of the group, then read in order, with no other goroutine | 92,000 to 99,000/s against 38,000 and 48,000, on a busy machine. A replay of old payments would then wait for each record in turn. |
+| The same, with goroutines only once a payment's own key was slow (chosen) | 73,000, 163,000 and 144,000/s against 53,000, 48,000 and 91,000, alternating, on a busy host. |
+| `io_uring` with direct I/O | One system call for a group, and no page cache to reclaim. It bypasses the file system interface that the fault tests use. Not built. |
+| Balances in runs of their own | The page cache would hold several times as many. It is a new storage format. Not built. |
+
+Those figures are closed loops on 3 million accounts with a budget of 256 MiB, while the runs were evicted from the page cache ten times a second. With cached accounts,
+six pairs of runs gave ratios from 0.64 to 3.3, with a median of 0.91, so the noise could hide a cost.
+
+On the machines of the third run above, the next build, with this change, took the first 8 minutes from 22% late to 3.3%. [docs/performance.md](../docs/performance.md#cold-data) has the whole run.
+
+## What else the runs showed
+
+- In the saturated hour, 9,501 payments exhausted the client's retry timeout of a minute, while others succeeded. Overload is not shed fairly. Not investigated.
+- Filters grew by 2 bytes for each payment, but 10 million accounts added about 80 MB, because a balance has an entry in several runs.
+- The script that empties the backup's objects failed on a renamed file, and stopped the backup in the first two runs. Restarted 14 minutes later, the backup found the log
+  purged and began a new generation with a snapshot of 13 GB, as designed.
+- The quiet hour had 8 needless elections. In two, the primary itself heard nobody, which points at the network's tunnel. Three coincided with the start of a fleet
+  and with its zone loss, on what may be the same hosts. The others are unexplained; [fleet-under-load.md](fleet-under-load.md) has traces of similar ones.
