@@ -56,3 +56,14 @@ any case: it never returns above a rate that failed once.
 
 Commit ba66cb3 is the first that ran the whole system, with every key in Pebble. Its capacity was 66,000 to
 112,000/s, its highest rate at p99 <= 10 ms 21,000 to 36,000/s, and a voter took 1.4 to 1.5 cores at 40,000/s.
+
+## The same concurrency
+
+The first comparison gave Cascade 16,384 payments in flight and the peers at most 4,096. `compare.sh` gives all the same. The peers' scripts needed two changes: valkey-go's pool
+silently stopped at 1,024 connections, and the SQL servers allowed 600 and 1,100. Valkey gained from the deeper pipelines (87,000 to 95,000/s against
+53,000 to 83,000), and PostgreSQL lost (37,000 against 51,000).
+
+Pipelined for 20 s, this release gave 349,000 to 418,000/s and the first 364,000 to 506,000. The median latencies differ by only 9%. Every run below 420,000, of either
+release, had a p99 over 110 ms, and the two others 53 and 73 ms. That suggests stalls of the disk that five voters share, but was not confirmed, so a regression
+is not excluded. Two later attempts had hosts that withheld up to two thirds of the processor time. In the one that is not published, at 16 x 128 and 500 x 1, Cascade gave
+123,000 to 225,000 and 32,000 to 109,000, Valkey 30,000 to 46,000 and 15,000 to 27,000, and the commit barrier 42,000 to 51,000 and 6,700 to 12,000.
