@@ -35,5 +35,8 @@ On the machines of the third run above, the next build, with this change, took t
 - Filters grew by 2 bytes for each payment, but 10 million accounts added about 80 MB, because a balance has an entry in several runs.
 - The script that empties the backup's objects failed on a renamed file, and stopped the backup in the first two runs. Restarted 14 minutes later, the backup found the log
   purged and began a new generation with a snapshot of 13 GB, as designed.
+- With 1 GiB of log, about a minute's worth, one backup fell behind the purge during a snapshot. It then went through the snapshot of each further donor, for 2 to 4 minutes each, although
+  the donor's first answer had said that the log was gone. It should begin a new generation at once. Not fixed.
+- A disk near 20% free space changes between `ok` and `low` several times a minute, with a warning each time. The level has no hysteresis. Not fixed.
 - The quiet hour had 8 needless elections. In two, the primary itself heard nobody, which points at the network's tunnel. Three coincided with the start of a fleet
   and with its zone loss, on what may be the same hosts. The others are unexplained; [fleet-under-load.md](fleet-under-load.md) has traces of similar ones.
