@@ -87,6 +87,10 @@ The new tick changed every seed, so the second run was a fresh sample. It had 8 
 | 525522 | A paused primary woke with uncommitted frames whose GTIDs adopted forged frames had taken. As a verified log, it excluded every restarted voter. | With a verified log on each side, the larger side decides. |
 | 984873 | A voter needed a purged frame. A relay that also lacked it accepted its stream, and each failed election restarted the 3 s wait for progress, so it never took a snapshot. | Only a parent that delivers the frame ends that search. |
 
+These fixes changed few other seeds, and the third run had no failure. It shows that they broke nothing, not that no cause remains: none of the
+second run's causes had appeared in the first. 84,303 of its seeds were blocked by lost disks, 7,078 by errant voters and 1,256 by a conflict of logs.
+Still open: a needed voter does not count if its log is unreadable where another voter's ends, inside its last epoch.
+
 ## What a review found
 
 Random seeds had reached none of the first seven. Each was found by reading, and then reproduced.
