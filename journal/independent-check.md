@@ -60,7 +60,7 @@ and rolls one back and forward again. Power loss drops a machine's unsynced writ
 ### Runs
 
 Writes are the acknowledged requests of all shards, declines included. Each gap of over 6 s includes a time in which too few intact voters ran,
-or in which a shard at format version 1 had no controller. No process exited by itself, and `verify` found no difference in any run that it reached.
+or in which a shard at format version 1 had no working store. No process exited by itself, and `verify` found no difference in any run that it reached.
 
 | commit | seeds | faults | writes | longest gap | result |
 |---|---|---|---|---|---|
@@ -76,6 +76,15 @@ or in which a shard at format version 1 had no controller. No process exited by 
 | 9680a69 | 92041, 92042 | crashes, pauses and cuts during drains, moves of voters and changes of the rule | 1,366,529 | 4.1 s | held |
 | 3e3583a | 92052 | only re-parents | 182,742 | 0.06 s | held |
 | 3e3583a | 92053, 91041 | mixed; upgrade during faults and a power loss of all machines | 1,052,236 | 8.9 s | held |
+| d99ab99 | 93001, 94008 | mixed; faults during drains and changes of the rule | 1,373,055 | 9.1 s | held |
+| d99ab99 | 94002, 94003, 94005, 94007 | region, both ways; upgrade during faults, and with faults at the activation | 544,212 | 8.5 s | held |
+| e90fbdb | 93011 | Power loss of all machines three times, and of one once. A slow disk, 15% loss, 5 Mbit/s. Partitions and pauses. | 343,965 | 9.4 s | held |
+| e90fbdb | 93012, 94016 | mixed; disk faults | 882,207 | 9.4 s | held |
+| e90fbdb | 94011, 94012 | region, both ways. `inspect` listed all 7,903 lost payments. | 273,445 | 8.3 s | held |
+| e90fbdb | 94014, 94015 | upgrade during faults, and with faults at the activation | 261,462 | 12.5 s | held |
+| e90fbdb | 94017 | only re-parents | 161,336 | 0.14 s | held, but see the findings for P5 |
+
+From e90fbdb to a13547a, only documents and one test changed.
 
 ### The checker can fail
 
@@ -103,15 +112,17 @@ that in the new code. It remains possible on each node until that node is upgrad
 **After repeated short pauses, a real failure costs about 1 s.** Silent failures that followed such faults stopped writes for 0.8 to 1.1 s, against
 0.1 s otherwise. That matches the documented maximum of the adaptive election timeout. It is within P4, but slower than the first release's 0.4 s.
 
-**Small machines change primary without a fault.** With only re-parents, two shards on 2-core voters had six failovers in 45 s. No write gap exceeded 60 ms.
-The cause was not traced.
+**Small machines change primary without a fault.** Both runs with only re-parents had six failovers on two shards, in 45 and 40 s. Some came before
+the first move. The cause was not traced. The longest gaps were 60 and 140 ms. The checker did not keep the time of the latter, so that run neither shows nor
+excludes a gap of over 100 ms during a re-parent.
 
 The check's own mistakes: it took `DEL` of a payment that a forced failover had lost for a lost write (17 reports in seeds 92022, 92023 and 92025).
 It stopped one cluster before reading everything back, and once let two recorders share a cluster; those runs are not counted.
 
 ### Checks that became weaker
 
-The model read each hunk from cdf668b to d99ab99 that removes or changes a line of a test, a checker, the simulator or CI, or adds a skip.
+The model read each hunk from cdf668b to a13547a that removes or changes a line of a test, a checker, the simulator or CI, or adds a skip.
+Three commits of renames were compared word by word with a script. Most tests that were only added were not read.
 "Said" means that the commit's subject admits it.
 
 These were not justified:
@@ -123,7 +134,7 @@ These were not justified:
 | b2602f6 | no | A bulk datagram stream needed 80% of a link instead of 85%, and could overflow 10% instead of 5%. | restored in bdfcd0c, except 80% with a 3 ms queue, which gives 82% |
 | b2602f6 | no | Two bulk streams could share a link 1 to 5 instead of 1 to 2. | **not restored**: the transport fails it. The ratio stays between 0.22 and 0.45 for 130 s. The manual promises no share. |
 | 177bbfa | no | Three concurrent moves of voters passed if none was accepted. | restored in c8580d0 |
-| ebd72be | yes | A burst of reads could cause a failover. | restored in 3290a97 |
+| ebd72be, 5a6d4ea | yes | A burst of reads may cause a failover. | Restored in 3290a97, weakened again in 5a6d4ea, and **not restored**: the product sometimes fails it. The requirement stands, and the changelog admits the miss. |
 | 3290a97 | yes | One stall of the host raised the limits of a whole test without bound, and excused a failover at any time. | narrowed in c8580d0 to the gap or failover that it overlaps, and to 2 s |
 | 60fb120 | no | The simulator accepted an old disk unless the store had proof, and asked the product's own election whether P4 applied. | replaced by independent checks in dde54cd |
 | 3a1bb46 | no | It reverted c97d6bc with its tests, by accident. | restored in 0e524a9 |
@@ -139,10 +150,10 @@ These follow from a changed requirement or design, and stay:
 | 60fb120 | no | Thirteen scenarios run only under the store's election. | They script its steps or its ack sets. Six were tried under the new one, and fail only their script's expectations. |
 | 60fb120 | no | `Append` may succeed after a failed fsync. | It only buffers, and `Sync` still fails. |
 | 4e8d822 | yes | A voter that cannot reach the store may lead. | Elections need no store. |
-| 0a4712b, e26874a | yes | The simulator counts no holders from a store recovery until the next commit. | The old ack set is void. The new primary must still hold every committed frame. |
+| 0a4712b, e26874a, 725884c | yes | The simulator counts no holders from a store recovery until the next commit. | The old ack set is void. The new primary must still hold every committed frame. |
 | 0b8755f | no | A dev cluster passes `--accept-data-loss` after a restore. | Restored disks cannot prove that nothing is lost. |
 | 5395782, 6a0fea5 | yes | A returning voter needs no `node_fenced` event. A version conflict is sought in the old node's log. | Peers tell the voter first. Any voter may be the one that refuses. |
-| 45b9810, 5c0b657, 0cf1194, 7dca417, 60f1660, c5ac066, b129a3e, d99ab99 | no | Tests of commands, compatibility and the page expect no exact epoch or event count, repeat requests after a failover, wait for a healthy status, or pause failovers. `rebalance` is tested on one named shard. | Epochs are frequent and not consecutive. |
+| 45b9810, 5c0b657, 0cf1194, 7dca417, 60f1660, c5ac066, b129a3e, d99ab99, e90c27d | no | Tests of commands, compatibility and the page expect no exact epoch or event count, repeat requests after a failover, wait for a healthy status, or pause failovers. `rebalance` is tested on one named shard. | Epochs are frequent and not consecutive. |
 | 9ed76a1 | yes | The simulator excuses P4 if an election needs an errant log that another log contradicts. | No node can tell which is right. The reverse case was already excused. |
 | 208d53f, c83e8e8 | last only | Repeated stalls may cause three failovers, not two. | The timeout now rises at the third false alarm. |
 | 8c08373 | no | An outage that needs a snapshot may last 2 s, not 1.5 s. | It includes a search of 1 s. The test is new, and began at 4 s. |
