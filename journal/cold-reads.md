@@ -10,6 +10,7 @@ buckets with the pointers to payments, so after a few more minutes every miss of
 | 100,000/s | 8 | 16 million; 70% | 2,200 | 0.6% late for 6 minutes, then a backlog that never cleared, at 67,000 to 120,000/s. Stopped after 30 minutes. |
 | 50,000/s | 6 | 10 million; 60% | 1,550 | 0.2% late for 8 minutes, then saturated. It fell to 30,000/s once the filters outgrew their share of the budget. |
 | 100,000/s | 8 | 12 million; 80% | 1,750 | 22% late in the first 8 minutes. Stopped. |
+| 60,000/s | 8 | 10 million; 80% | 1,600 | Held for the hour. 0.008% late for 16 minutes; 37% in the last 4, without all filters. |
 
 The first guess was the disk, but one of these disks gave 73,000 random reads a second, and the saturated primary made 17,000, with only two in flight on average. Its machine
 was 18% idle and 17% waiting for I/O. `pread` was 28% of its profile, 40 µs for each read that reached the disk. Up to 16 goroutines shared a group's reads, but a goroutine
