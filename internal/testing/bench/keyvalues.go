@@ -44,7 +44,17 @@ func (k *keyValues) getValue(number int) string {
 
 func (k *keyValues) prepare(ctx context.Context) error {
 	err := forEachRange(ctx, k.options.AccountCount, k.options.MaxBatchSize, func(ctx context.Context, first, end int) error {
-		return k.execute(ctx, OperationSet, end-first, func(offset int) int { return first + offset }).Err
+		var commands [][]string
+		for number := first; number < end; number++ {
+			// SETNX is safe to repeat after a failover, even for an account that cannot replace keys.
+			commands = append(commands, []string{"SETNX", k.formatKey(number), k.getValue(number)})
+		}
+		for _, reply := range k.client.ReadBatch(ctx, commands) {
+			if err := reply.Error(); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil && k.options.Operation == OperationSet {
 		// An account may be allowed to create keys but not to replace them.
