@@ -20,6 +20,10 @@ const (
 	maxBatchSize           = 256 << 10
 )
 
+// deepPipelineSize is the size of a read from which a connection gets readAhead.
+// A batch takes a round trip, so the size of a read limits a connection's rate.
+const deepPipelineSize = 8 << 10
+
 const authenticationTimeout = 30 * time.Second
 
 // connection is one client.
@@ -28,6 +32,8 @@ type connection struct {
 	socket    net.Conn
 	output    *bufio.Writer
 	forwarder forwarder
+	// readAhead buffers a whole batch from socket. It is nil until the client pipelines deeply.
+	readAhead *bufio.Reader
 	// homeShard answers the commands that have no key.
 	homeShard int
 
@@ -78,12 +84,21 @@ func serveConnection(ctx context.Context, socket net.Conn, options *Options, poo
 
 // Read answers the requests parsed so far before it waits for more input.
 func (c *connection) Read(buffer []byte) (int, error) {
+	if c.readAhead != nil {
+		if c.readAhead.Buffered() == 0 {
+			c.finishBatch()
+		}
+		return c.readAhead.Read(buffer)
+	}
 	c.finishBatch()
 	if !c.isAuthenticated() && c.unfinishedSize > resp.MaxUnauthenticatedSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	count, err := c.socket.Read(buffer)
 	c.unfinishedSize += count
+	if count >= deepPipelineSize && c.isAuthenticated() {
+		c.readAhead = bufio.NewReaderSize(c.socket, maxBatchSize)
+	}
 	return count, err
 }
 

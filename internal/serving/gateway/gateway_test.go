@@ -36,6 +36,8 @@ const dialDuration = 100 * time.Millisecond
 // fakeCluster is two shards that share one in-memory store.
 type fakeCluster struct {
 	dialCount atomic.Int64
+	// answeredCount counts the requests that primaries have answered.
+	answeredCount atomic.Int64
 
 	mutex         sync.Mutex
 	electionCount int
@@ -86,6 +88,7 @@ func (f *fakeCluster) servePrimary(socket net.Conn) {
 		if kind == faultSilentAfterCommit {
 			_, _ = io.Copy(io.Discard, socket)
 		}
+		f.answeredCount.Add(1)
 		_, _ = socket.Write([]byte(reply))
 	}
 }
@@ -285,4 +288,22 @@ func TestIdentityFollowsHandshake(t *testing.T) {
 			t.Errorf("%s gives identity=%+v, expected %+v", request, actual, expected)
 		}
 	}
+}
+
+func TestDeepPipelineNeedsTwoBatches(t *testing.T) {
+	runGateway(t, Options{}, func(t *testing.T, cluster *fakeCluster, connect func() *testClient) {
+		const requestCount = 400
+		client := connect()
+		go func() {
+			_, _ = io.WriteString(client.socket, strings.Repeat("SET a "+strings.Repeat("v", 250)+"\r\n", requestCount))
+		}()
+		// The pipe is unbuffered, so the gateway blocks on the replies of the second batch.
+		if _, err := client.socket.Read(make([]byte, 4096)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * dialDuration)
+		if count := cluster.answeredCount.Load(); count < requestCount {
+			t.Errorf("answered_count=%d after two batches, expected at least %d", count, requestCount)
+		}
+	})
 }
