@@ -52,3 +52,17 @@ to between 440 and 950. The spare connections, the frames in votes, the client's
 
 A real-time probe on each voter's machine saw the whole machine stop for up to 46 ms. Traces of busier machines showed the kernel descheduling one of the primary's
 threads for 15 to 40 ms. Such a stall now ends in a needless election, with a gap of 24 to 54 ms. We did not find a cause in Cascade.
+
+## The gateway under churn
+
+An untuned valkey-go reached only 9,200 of 40,000 payments/s through the gateway, so every payment was late.
+The gateway answers one batch of a connection before it reads the next, and a batch was one read of 16 KiB: about 70 payments for each commit.
+
+A connection that pipelines deeply now gets a buffer for a whole batch of 512 requests. That reached 29,000/s, and is still saturated.
+We had expected 68,000/s, wrongly assuming that a full batch takes no longer than a small one. The next step is several batches in flight
+for each connection, which was not built. The write gaps were 60 ms at the median and 76 at worst before the change, and 62 and 72 after it.
+
+## Without controllers
+
+One run was 0.198% late. Its first fault, a one-way partition, had a gap of 228 ms and half of the late payments. We did not find the cause.
+No other gap exceeded 70 ms.
