@@ -11,6 +11,8 @@ const (
 	FormatVersion1 FormatVersion = 1
 	// FormatVersion2 adds elections among the voters, and payments' times and digests.
 	FormatVersion2 FormatVersion = 2
+	// FormatVersion3 adds numbered sessions and time-ordered payment ids.
+	FormatVersion3 FormatVersion = 3
 	// MaxFormatVersion is the highest version that this build supports.
-	MaxFormatVersion = FormatVersion2
+	MaxFormatVersion = FormatVersion3
 )

@@ -52,7 +52,7 @@ func TestRefusedChildLearnsBothVersions(t *testing.T) {
 	transport := &Transport{options: Options{NodeID: "parent", Format: &memoryFormat{version: 2}}}
 	for expected, greeting := range map[string]hello{
 		"node=child runs version=first-release, which supports format_version=1 but not format_version=2": {Version: 1},
-		"supports format_version=2 but not format_version=3":                                              {Version: 3, Build: shard.Build{MaxFormatVersion: 3}},
+		"supports format_version=3 but not format_version=4":                                              {Version: 4, Build: shard.Build{MaxFormatVersion: 4}},
 	} {
 		parent, child := newConnectionPair(t)
 		greeting.From, greeting.Subscription = "child", &protocol.Subscription{}
