@@ -189,13 +189,13 @@ func (r *Run) Inspect(id, sources string, flags ...string) string {
 	return r.RunCommand(append([]string{"inspect", "--dir", r.Directory, id, "--source", sources}, flags...)...)
 }
 
-// Connect returns a connection to a node that is not recorded.
+// Connect returns a connection to a node that is not recorded, and that the node does not forward.
 func (r *Run) Connect(id string) redis.Conn {
 	r.t.Helper()
 	connection, err := redis.Dial("tcp", r.GetNode(id).Client.Address, redis.DialReadTimeout(convergenceTimeout))
 	r.Require(err)
 	r.t.Cleanup(func() { _ = connection.Close() })
-	return connection
+	return checker.DisableForwarding(connection)
 }
 
 // SendToPrimary sends a command that is safe to repeat until a primary gives a result.

@@ -115,6 +115,8 @@ func TestConnectionCommands(t *testing.T) {
 		{"CLIENT SETNAME " + strings.Repeat("x", maxClientNameSize+1), "-ERR Client names"},
 		{"CLIENT ID", "1"},
 		{"CLIENT SETINFO lib-name test", "OK"},
+		{"CLIENT CAPA unknown redirect", "OK"},
+		{"CLIENT CAPA", "-ERR unknown subcommand"},
 		{"CLIENT TRACKING ON OPTIN", "OK"},
 		{"CLIENT TRACKING ON", "-ERR client-side caching is not supported"},
 		{"CLIENT CACHING YES", "-ERR client-side caching is not supported"},

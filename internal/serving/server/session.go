@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"example.com/cascade/internal/base/memorybudget"
@@ -29,12 +30,14 @@ type session struct {
 	name       string
 	isReadOnly bool
 	isQuitting bool
+	// acceptsRedirect is set by CLIENT CAPA redirect.
+	acceptsRedirect bool
 }
 
 // reset restores the state of a new connection.
 func (s *session) reset() {
 	s.Session, s.name, s.isReadOnly, s.replies.Version = command.Session{}, "", false, resp.Version2
-	s.role = ""
+	s.role, s.acceptsRedirect = "", false
 	if len(s.server.options.Users) == 0 {
 		s.role = config.RoleReadWrite
 	}
@@ -158,6 +161,10 @@ func (s *session) runClient(operands [][]byte) {
 		if s.setName(operands[0]) {
 			writeOK(s.replies)
 		}
+	case isKeyword(subcommand, "capa") && len(operands) > 0:
+		// As in Valkey, unknown capabilities are ignored.
+		s.acceptsRedirect = s.acceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
+		writeOK(s.replies)
 	case matches("getname", 0) && s.name == "":
 		s.replies.WriteNull()
 	case matches("getname", 0):

@@ -133,7 +133,7 @@ func (r *Recorder) dial(ctx context.Context, node Node, replyTimeout time.Durati
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: socket, recorder: r, id: int(r.connectionCount.Add(1)), nodeID: node.ID}, nil
+	return &connection{Conn: DisableForwarding(socket), recorder: r, id: int(r.connectionCount.Add(1)), nodeID: node.ID}, nil
 }
 
 // send buffers the request. A failure breaks the connection, so receive reports it.
