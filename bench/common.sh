@@ -51,6 +51,24 @@ start_process() {
 	pids+=($!)
 }
 
+# write_settings DIRECTORY KEY=VALUE... sets each key in the directory's cluster file.
+write_settings() {
+	local setting
+	for setting in "${@:2}"; do
+		sed -i -e "/^  ${setting%%=*}:/d" -e "s/^settings:/&\n  ${setting/=/: }/" "$1/cluster.yaml"
+	done
+}
+
+# start_gateway BINARY DIRECTORY NODE_ADDRESS runs a gateway until the script exits, and adds its address to extra_arguments.
+start_gateway() {
+	"$1" gateway --address "$3" --listen 127.0.0.1:7379 \
+		--ca-file "$2/tls/ca.crt" --user-password-file "$2/passwords/application" 2>"$2/gateway.log" &
+	pids+=($!)
+	trap 'kill "${pids[@]}"' EXIT
+	wait_until grep -q serving "$2/gateway.log"
+	extra_arguments+=(--gateway 127.0.0.1:7379)
+}
+
 # clean_up_on_exit SIGNAL makes the script stop the processes in pids when it
 # exits, and remove $data unless it failed.
 clean_up_on_exit() {

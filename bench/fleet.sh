@@ -63,13 +63,13 @@ generate_load() {
 	run_bench steady --shards "$1" --rate "$rate" "${extra_arguments[@]}"
 }
 
-# The lost zone is that of shard 0's primary.
+# The lost zone is that of a random shard's primary.
 run_machine() {
 	local index
 	for ((index = 0; index < ${#machines[@]}; index += group_size)); do
 		[[ ${machines[index]} != "$host" ]] || generate_load "$(list_shards "$index")"
 	done
-	run_bench churn --host "$host" --subnet "$subnet" --shards 0 --switchovers 0 --faults 1 --fault-kinds zone-loss
+	run_bench churn --host "$host" --subnet "$subnet" --real-disks --switchovers 0 --faults 1 --fault-kinds zone-loss
 }
 
 if [[ -z $host ]]; then prepare_directory; else run_machine; fi

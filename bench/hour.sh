@@ -15,12 +15,10 @@ IFS=, read -ra machines <<<"$hosts"
 ((${#machines[@]} == 6 || ${#machines[@]} == 7)) || fail "--hosts has ${#machines[@]} machines, expected 6 or 7"
 
 prepare_directory() {
-	local zones=(a b c a b) layout=() index setting
+	local zones=(a b c a b) layout=() index
 	for index in {0..4}; do layout+=(--voter "home/${zones[index]}/${machines[1 + index]}"); done
 	"$binary" init --dir "$dir" --by-host "${layout[@]}" --controller "home/c/${machines[0]}" >/dev/null
-	for setting in "${extra_arguments[@]}"; do
-		sed -i -e "/^  ${setting%%=*}:/d" -e "s/^settings:/&\n  ${setting/=/: }/" "$dir/cluster.yaml"
-	done
+	write_settings "$dir" "${extra_arguments[@]}"
 }
 
 generate_load() {

@@ -26,19 +26,12 @@ prepare_directory() {
 	done
 	"$server_binary" init --dir "$dir" "${layout[@]}" >/dev/null
 	# Three nodes share a disk.
-	sed -i 's/log_retention: .*/log_retention: 1GiB/' "$dir/cluster.yaml"
+	write_settings "$dir" log_retention=1GiB
 }
 
 generate_load() {
 	wait_until "$server_binary" bootstrap --dir "$dir"
-	if [[ $gateway == true ]]; then
-		"$server_binary" gateway --address "${machines[1]}:7000" --listen 127.0.0.1:7379 \
-			--ca-file "$dir/tls/ca.crt" --user-password-file "$dir/passwords/application" 2>"$dir/gateway.log" &
-		pids+=($!)
-		trap 'kill "${pids[@]}"' EXIT
-		wait_until grep -q serving "$dir/gateway.log"
-		extra_arguments+=(--gateway 127.0.0.1:7379)
-	fi
+	[[ $gateway != true ]] || start_gateway "$server_binary" "$dir" "${machines[1]}:7000"
 	"$binary" bench --dir "$dir" "${extra_arguments[@]}"
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/bench"
 	"example.com/cascade/internal/testing/bench/load"
 	"example.com/cascade/internal/testing/devcluster"
@@ -32,6 +33,8 @@ Scenarios:
             minute and two primary failures per minute
   gray      the same load and re-parents, with two impairments of 10 s per minute,
             on the primary and another voter in turn
+  direct    40,000/s for 120 s from 50 default go-redis cluster clients; every 30 s
+            a switchover to a voter that has not led, or with --fault-kinds a fault
 
 Faults need a dev cluster, or --start. With --start, run the same command on every
 machine, adding --host: it starts that machine's processes and injects their faults.`
@@ -59,12 +62,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn|gray]",
+		Use:       "bench [steady|capacity|search|cold|churn|gray|direct]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray", "direct"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -96,8 +99,11 @@ func newBenchCommand() *cobra.Command {
 	flags.TimeVar(&c.schedule.Start, "start", time.Time{}, []string{time.RFC3339}, "`time` at which measurement and faults start on separate machines")
 	flags.StringVar(&c.machine.Host, "host", "", "send no load, but run the processes of this `host` and inject their faults; needs root")
 	flags.TextVar(&c.machine.Subnet, "subnet", netip.Prefix{}, "IPv4 `prefix` of all machines, whose packets --host may delay or drop")
+	flags.BoolVar(&c.machine.HasRealDisks, "real-disks", false, "with --host, emulate no disk: a power loss keeps unsynced writes, and disk faults fail")
 	flags.StringVar(&c.machine.Binary, "binary", "", "`path` of the build that --host runs (default: this one)")
-	flags.StringVar(&c.options.GatewayAddress, "gateway", "", "send payments with an untuned valkey-go to the gateway at this loopback `address`")
+	flags.StringVar(&c.options.GatewayAddress, "gateway", "", "send payments to the gateway at this loopback `address`")
+	flags.StringVar((*string)(&c.options.Library), "library", "", "client of the payments: cascade, or an untuned valkey-go (default with --gateway) or go-redis")
+	flags.IntVar(&c.options.PoolCount, "pools", 50, "`number` of go-redis clients, each with a default pool")
 	flags.IntVar(&c.options.CheckInterval, "check-interval", 1, "read back every `N`th payment; balances always cover all")
 	flags.BoolVar(&c.options.AllowsExpiry, "allow-expiry", false, "accept payments that have expired, and do not check stored tokens")
 	flags.StringVar(&c.reportPath, "report", "", "also write the JSON report, with its time series, to `file`")
@@ -119,6 +125,9 @@ func (c *benchCommand) run(command *cobra.Command, scenario string) error {
 	if c.machine.Host != "" {
 		c.machine.Directory = c.admin.directory
 		return bench.RunMachine(ctx, c.options, c.machine, c.schedule)
+	}
+	if !c.schedule.Start.IsZero() {
+		c.schedule.EchoHosts = c.listVoterHosts()
 	}
 	environment, err := load.MeasureEnvironment(c.admin.directory)
 	if err != nil {
@@ -146,6 +155,16 @@ func (c *benchCommand) run(command *cobra.Command, scenario string) error {
 		_, err = fmt.Fprintln(command.OutOrStdout(), report.Check)
 	}
 	return errors.Join(err, c.writeReport(command, report))
+}
+
+// listVoterHosts returns the hosts of the first loaded shard's voters.
+func (c *benchCommand) listVoterHosts() (hosts []string) {
+	for _, node := range c.churn.Config.Nodes {
+		if node.Role == shard.RoleVoter && node.Shard == append(c.options.Shards, 0)[0] {
+			hosts = append(hosts, node.Host)
+		}
+	}
+	return hosts
 }
 
 // resolveCluster finds the controllers, and the supervisor of a dev cluster.
@@ -183,6 +202,9 @@ func (c *benchCommand) resolveCluster() error {
 
 // applyScenario fills in the defaults that depend on the scenario.
 func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
+	for _, kind := range c.faultKinds {
+		c.churn.FaultKinds = append(c.churn.FaultKinds, bench.EventKind(kind))
+	}
 	switch scenario {
 	case "steady":
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 5000)
@@ -196,11 +218,27 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 40_000)
 		c.schedule.Duration = cmp.Or(c.schedule.Duration, 600*time.Second)
 		c.schedule.Churn = &c.churn
+	case "direct":
+		c.applyDirectRun()
+		return
 	default:
 		c.schedule.Rate = 0
 	}
 	c.schedule.Duration = cmp.Or(c.schedule.Duration, 10*time.Second)
 	c.applyChurnDefaults(command, scenario)
+}
+
+func (c *benchCommand) applyDirectRun() {
+	const eventInterval = 30 * time.Second
+	c.options.Library = cmp.Or(c.options.Library, bench.LibraryGoRedis)
+	c.schedule.Rate = cmp.Or(c.schedule.Rate, 40_000)
+	c.schedule.Duration = cmp.Or(c.schedule.Duration, 4*eventInterval)
+	c.schedule.Churn, c.churn.RotatesPrimary, c.churn.ReparentInterval = &c.churn, true, 0
+	if eventCount := int(c.schedule.Duration / eventInterval); len(c.faultKinds) > 0 {
+		c.churn.FaultCount = cmp.Or(c.churn.FaultCount, eventCount)
+	} else {
+		c.churn.SwitchoverCount = cmp.Or(c.churn.SwitchoverCount, eventCount)
+	}
 }
 
 func (c *benchCommand) applyChurnDefaults(command *cobra.Command, scenario string) {
@@ -211,9 +249,6 @@ func (c *benchCommand) applyChurnDefaults(command *cobra.Command, scenario strin
 	}
 	if !command.Flags().Changed("faults") && (c.devCluster != nil || !c.schedule.Start.IsZero()) {
 		c.churn.FaultCount = int(2 * c.schedule.Duration / time.Minute)
-	}
-	for _, kind := range c.faultKinds {
-		c.churn.FaultKinds = append(c.churn.FaultKinds, bench.EventKind(kind))
 	}
 	switch {
 	case len(c.faultKinds) > 0:

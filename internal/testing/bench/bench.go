@@ -43,8 +43,12 @@ type Options struct {
 	// Client's Addresses default to those in the cluster's status, and its
 	// ConnectionCount to 8.
 	Client client.Options
-	// GatewayAddress, unless empty, is where a stock client sends the payments.
+	// GatewayAddress, unless empty, is where a stock library sends the payments.
 	GatewayAddress string
+	// Library defaults to LibraryValkeyGo with a gateway, and else to LibraryCascade.
+	Library Library
+	// PoolCount is the number of clients of LibraryGoRedis. The default is 50.
+	PoolCount int
 	// Admin enables token reads on every reader, resource figures, churn, and
 	// the comparison of replicas.
 	Admin *adminapi.Client
@@ -104,7 +108,7 @@ type stream struct {
 type Bench struct {
 	options     Options
 	client      *client.Client
-	stockClient *stockClient // Nil without Options.GatewayAddress.
+	stockClient paymentSender // Nil with LibraryCascade.
 	streams     []stream
 	mismatches  mismatchLog // Of token reads.
 
@@ -121,7 +125,7 @@ func Open(ctx context.Context, options Options) (*Bench, error) {
 		return nil, err
 	}
 	b := &Bench{options: options, client: clusterClient}
-	if options.GatewayAddress != "" {
+	if options.Library != LibraryCascade {
 		b.stockClient, err = connectStockClient(&options)
 	}
 	if err == nil {
@@ -145,9 +149,20 @@ func (o *Options) applyDefaults(ctx context.Context) error {
 	o.CheckInterval = cmp.Or(o.CheckInterval, 1)
 	o.Client.ConnectionCount = cmp.Or(o.Client.ConnectionCount, 8)
 	o.Log = cmp.Or(o.Log, io.Discard)
-	if o.AccountCount < 2 || min(o.ValueSize, o.MaxBatchSize, o.CheckInterval) < 1 {
-		return fmt.Errorf("accounts=%d must be at least 2, and value_size=%d, batch_size=%d and check_interval=%d positive",
-			o.AccountCount, o.ValueSize, o.MaxBatchSize, o.CheckInterval)
+	o.PoolCount = cmp.Or(o.PoolCount, 50)
+	switch {
+	case o.Library == LibraryGoRedis:
+		o.MaxBatchSize = 1
+	case o.GatewayAddress == "":
+		o.Library = cmp.Or(o.Library, LibraryCascade)
+	case o.Library == LibraryCascade:
+		return fmt.Errorf("library=%s does not use gateway=%s", o.Library, o.GatewayAddress)
+	default:
+		o.Library = cmp.Or(o.Library, LibraryValkeyGo)
+	}
+	if o.AccountCount < 2 || min(o.ValueSize, o.MaxBatchSize, o.PoolCount, o.CheckInterval) < 1 {
+		return fmt.Errorf("accounts=%d must be at least 2, and value_size=%d, batch_size=%d, pools=%d and check_interval=%d positive",
+			o.AccountCount, o.ValueSize, o.MaxBatchSize, o.PoolCount, o.CheckInterval)
 	}
 	if len(o.Client.Addresses) > 0 {
 		return nil
@@ -162,18 +177,18 @@ func (o *Options) applyDefaults(ctx context.Context) error {
 	return err
 }
 
-// selectShards applies the default of Options.Shards.
-func (b *Bench) selectShards() {
-	if len(b.options.Shards) == 0 {
-		for shard := range b.client.ShardCount() {
-			b.options.Shards = append(b.options.Shards, shard)
-		}
+func (b *Bench) listAllShards() (shards []int) {
+	for shard := range b.client.ShardCount() {
+		shards = append(shards, shard)
 	}
+	return shards
 }
 
 func (b *Bench) prepareStreams(ctx context.Context) error {
 	shardCount := b.client.ShardCount()
-	b.selectShards()
+	if len(b.options.Shards) == 0 {
+		b.options.Shards = b.listAllShards()
+	}
 	for _, shard := range b.options.Shards {
 		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
 			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
@@ -224,7 +239,7 @@ func (b *Bench) newSource(ctx context.Context, shard int) (source, error) {
 	case OperationPayment:
 		payments := newLedger(b.client, hashTag, seed, &b.options)
 		if b.stockClient != nil {
-			payments.transferBatch = b.stockClient.transferBatch
+			payments.transferBatch = b.stockClient.TransferBatch
 		}
 		return payments, nil
 	case OperationGet, OperationSet, OperationTokenRead:

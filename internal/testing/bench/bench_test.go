@@ -98,3 +98,18 @@ func TestMonitorCountsAcrossRestartsAndReportsOnlyUnnecessaryReconnects(t *testi
 		t.Errorf("ReconnectCount = %d, expected only the reader's", event.ReconnectCount)
 	}
 }
+
+func TestAttributeLatePeriodsGivesEachPeriodOneCause(t *testing.T) {
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	events := []Event{{Kind: EventKill, Time: at(10), end: at(18)}, {Kind: EventUnplanned, Time: at(60), recovered: at(61)}}
+	var periods []load.LatePeriod
+	for index, second := range []int{2, 10, 14, 20, 40, 60} {
+		periods = append(periods, load.LatePeriod{Start: at(second), End: at(second + 1), Count: 1 << index, MaxMs: float64(second)})
+	}
+	expected := []LateCause{
+		{"no fault, unplanned election", 1, 32, 60}, {"no fault", 2, 17, 40}, {"after kill", 1, 8, 20}, {"during kill", 1, 4, 14}, {"kill", 1, 2, 10},
+	}
+	if actual := attributeLatePeriods(events, periods); !slices.Equal(actual, expected) {
+		t.Errorf("attributeLatePeriods = %v, expected %v", actual, expected)
+	}
+}

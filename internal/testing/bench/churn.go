@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -23,7 +24,7 @@ type Injector interface {
 }
 
 // Churn describes the disruptions of a run. Events come one at a time, in
-// random order, at random times, each on a random shard.
+// random order, at random times, each on a random shard. A fault hits a whole host.
 type Churn struct {
 	// ReparentInterval is the time between re-parents, or 0 for none.
 	ReparentInterval time.Duration
@@ -31,6 +32,8 @@ type Churn struct {
 	// FaultCount faults are divided evenly over FaultKinds.
 	FaultCount int
 	FaultKinds []EventKind
+	// RotatesPrimary spaces the events evenly, and switches over to the voter that has not led for longest.
+	RotatesPrimary bool
 	// StopsControllers keeps every controller down during the run.
 	StopsControllers bool
 	// Config is required for faults.
@@ -46,18 +49,27 @@ type churner struct {
 	random *rand.Rand
 	plan   []plannedEvent
 	events []Event
+	// shards are those from which each event draws one.
+	shards []int
+	// ledAt is, by node ID, when an event last found the node to be primary.
+	ledAt map[string]time.Time
 }
 
-func newChurner(bench *Bench, churn Churn, duration time.Duration) (*churner, error) {
-	if churn.FaultCount > 0 && churn.Config == nil {
-		return nil, fmt.Errorf("faults=%d needs the cluster file", churn.FaultCount)
+func newChurner(bench *Bench, schedule Schedule) (*churner, error) {
+	churn := *schedule.Churn
+	if (churn.FaultCount > 0 || churn.RotatesPrimary) && churn.Config == nil {
+		return nil, errors.New("faults and the direct run need the cluster file")
 	}
 	random := rand.New(rand.NewPCG(bench.options.Seed, 0))
-	plan, err := planEvents(churn, duration, random)
+	plan, err := planEvents(churn, schedule.Duration, random)
 	if err != nil {
 		return nil, err
 	}
-	return &churner{bench: bench, churn: churn, random: random, plan: plan}, nil
+	c := &churner{bench: bench, churn: churn, random: random, plan: plan, shards: bench.options.Shards, ledAt: map[string]time.Time{}}
+	if !schedule.Start.IsZero() { // Other machines follow the same plan, whichever shards they load.
+		c.shards = bench.listAllShards()
+	}
+	return c, nil
 }
 
 // run follows the plan. Events are not delayed for the shard to recover.
@@ -70,7 +82,7 @@ func (c *churner) run(ctx context.Context, start, end time.Time) error {
 		if !sleepUntil(ctx, start.Add(planned.offset)) {
 			break
 		}
-		event := Event{Kind: planned.kind, Shard: pickRandom(c.random, c.bench.options.Shards), Time: start.Add(planned.offset)}
+		event := Event{Kind: planned.kind, Shard: pickRandom(c.random, c.shards), Time: start.Add(planned.offset)}
 		if err := c.runEvent(ctx, &event, planned.occurrence); err != nil {
 			event.Err = err.Error()
 			c.bench.logf("%s failed: %v", event.Kind, err)
@@ -91,17 +103,29 @@ func (c *churner) applyToControllers(ctx context.Context, at time.Time, action d
 
 func (c *churner) runEvent(ctx context.Context, event *Event, occurrence int) error {
 	if event.Kind == EventSwitchover {
-		if c.bench.options.Admin == nil {
-			return nil // The load generator requests it.
-		}
-		c.bench.logf("switchover")
-		return c.bench.executeOperation(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &event.Shard})
+		return c.switchOver(ctx, event)
 	}
 	if err := c.chooseTarget(ctx, event, occurrence%2 == 1); err != nil {
 		return err
 	}
 	c.bench.logf("%s of %s %s", event.Kind, event.Target, event.Detail)
 	return c.runSteps(ctx, event.Time.Add(faultDelay), event.listSteps())
+}
+
+func (c *churner) switchOver(ctx context.Context, event *Event) error {
+	if c.bench.findStream(event.Shard) == nil {
+		return nil // The shard's load generator requests it.
+	}
+	request := adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &event.Shard}
+	if c.churn.RotatesPrimary {
+		_, voters, err := c.findVoters(ctx, event.Shard)
+		if err != nil {
+			return err
+		}
+		request.To = slices.MinFunc(voters, func(a, b config.Node) int { return c.ledAt[a.ID].Compare(c.ledAt[b.ID]) }).ID
+	}
+	c.bench.logf("switchover")
+	return c.bench.executeOperation(ctx, request)
 }
 
 // chooseTarget sets the event's Target and Detail. The alternate of a partition has
@@ -112,7 +136,7 @@ func (c *churner) chooseTarget(ctx context.Context, event *Event, isAlternate bo
 	if err != nil {
 		return err
 	}
-	switch event.Target = primary.ID; {
+	switch event.Target = primary.Host; {
 	case event.Kind == EventZoneLoss:
 		event.Target = primary.Zone
 	case event.Kind == EventPartition && isAlternate:
@@ -120,7 +144,7 @@ func (c *churner) chooseTarget(ctx context.Context, event *Event, isAlternate bo
 	case event.Kind == EventPartition:
 		event.Detail = detailCannotSend
 	case event.Kind.isGray() && isAlternate:
-		event.Target, event.Detail = voters[voterNumber%len(voters)].ID, string(shard.RoleVoter)
+		event.Target, event.Detail = voters[voterNumber%len(voters)].Host, string(shard.RoleVoter)
 	case event.Kind.isGray():
 		event.Detail = string(shard.RolePrimary)
 	}
@@ -143,6 +167,7 @@ func (c *churner) findVoters(ctx context.Context, shardIndex int) (primary confi
 	if primary.ID == "" || len(others) == 0 {
 		return primary, nil, fmt.Errorf("the cluster file lacks primary=%s of shard=%d, or a second voter", route.Primary, shardIndex)
 	}
+	c.ledAt[primary.ID] = time.Now()
 	return primary, others, nil
 }
 

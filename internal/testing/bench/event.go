@@ -18,6 +18,9 @@ const (
 	EventPartition  EventKind = "partition"
 	EventZoneLoss   EventKind = "zone-loss"
 	EventSlowFsync  EventKind = "slow-fsync"
+	EventSlowReads  EventKind = "slow-reads"
+	EventStarvation EventKind = "starvation"
+	EventLightLoss  EventKind = "light-packet-loss"
 	EventSlowLink   EventKind = "slow-link"
 	EventCappedLink EventKind = "capped-link"
 	EventPacketLoss EventKind = "packet-loss"
@@ -32,7 +35,9 @@ const (
 var FaultKinds = []EventKind{EventKill, EventPowerLoss, EventPause, EventPartition, EventZoneLoss}
 
 // GrayKinds lists the faults of the gray run.
-var GrayKinds = []EventKind{EventSlowFsync, EventSlowLink, EventCappedLink, EventPacketLoss, EventStalls}
+var GrayKinds = []EventKind{
+	EventSlowFsync, EventSlowLink, EventCappedLink, EventPacketLoss, EventStalls, EventSlowReads, EventStarvation, EventLightLoss,
+}
 
 // postFailoverWindow is the time after a gap in which its effects are counted.
 const postFailoverWindow = 3 * time.Second
@@ -42,7 +47,7 @@ type Event struct {
 	Kind  EventKind `json:"kind"`
 	Shard int       `json:"shard"`
 	Time  time.Time `json:"time"`
-	// Target is a node or a zone, and Detail any variant of the fault.
+	// Target is a host or a zone, and Detail any variant of the fault.
 	Target string `json:"target,omitempty"`
 	Detail string `json:"detail,omitempty"`
 	// Err is why the event could not be caused or undone.
@@ -71,15 +76,19 @@ func attributeGaps(planned []Event, gaps []load.Gap) []Event {
 	for index := range events {
 		events[index].recovered = events[index].Time
 	}
+	isAffected := map[[2]int]bool{} // By planned event and shard: a fault of a machine explains one failover of each shard.
 	for _, gap := range gaps {
 		index := slices.IndexFunc(events[:len(planned)], func(event Event) bool {
-			return (event.Shard == gap.Stream || event.Kind == EventZoneLoss) &&
+			return (event.Shard == gap.Stream || event.Kind != EventSwitchover) &&
 				gap.End().After(event.Time) && gap.Start.Before(event.end)
 		})
 		event := Event{Kind: EventUnplanned, Shard: gap.Stream, Time: gap.Start}
 		switch {
 		case index >= 0 && events[index].Shard != gap.Stream:
-			event.Kind, event.Target = EventZoneLoss, events[index].Target
+			if !isAffected[[2]int{index, gap.Stream}] && gap.NewEpoch != 0 {
+				isAffected[[2]int{index, gap.Stream}] = true
+				event.Kind, event.Target = events[index].Kind, events[index].Target
+			}
 		case index >= 0 && events[index].NewEpoch == 0:
 			events[index].addGap(gap)
 			continue

@@ -16,8 +16,7 @@ const (
 	switchoverDuration = time.Second
 
 	slowFsyncDelay = 400 * time.Millisecond
-	stallDuration  = 200 * time.Millisecond
-	stallInterval  = time.Second
+	slowReadDelay  = 10 * time.Millisecond
 
 	detailCannotSend    = "cannot send"
 	detailCannotReceive = "cannot receive"
@@ -28,6 +27,13 @@ var grayLinks = map[EventKind]devcluster.Link{
 	EventSlowLink:   {Delay: 50 * time.Millisecond},
 	EventCappedLink: {BytesPerSecond: 5_000_000},
 	EventPacketLoss: {LossPercent: 10},
+	EventLightLoss:  {LossPercent: 1},
+}
+
+// repeatedPauses stop a machine's processes for duration in each interval.
+var repeatedPauses = map[EventKind]struct{ duration, interval time.Duration }{
+	EventStalls:     {200 * time.Millisecond, time.Second},
+	EventStarvation: {15 * time.Millisecond, 25 * time.Millisecond},
 }
 
 // faultStep is an action at an offset from the start of its event.
@@ -59,7 +65,7 @@ func (e *Event) listSteps() []faultStep {
 		start.Action, end.Action = devcluster.ActionKill, devcluster.ActionStart
 	case EventPowerLoss, EventZoneLoss:
 		start.Action, end.Action = devcluster.ActionPowerLoss, devcluster.ActionStart
-	case EventPause, EventStalls:
+	case EventPause, EventStalls, EventStarvation:
 		start.Action, end.Action = devcluster.ActionPause, devcluster.ActionResume
 	case EventPartition:
 		start.Action, end.Action = devcluster.ActionPartition, devcluster.ActionHeal
@@ -70,16 +76,20 @@ func (e *Event) listSteps() []faultStep {
 	case EventSlowFsync:
 		start.Action, end.Action = devcluster.ActionSlowDisk, devcluster.ActionSlowDisk
 		start.Disk.SyncDelay = slowFsyncDelay
+	case EventSlowReads:
+		start.Action, end.Action = devcluster.ActionSlowDisk, devcluster.ActionSlowDisk
+		start.Disk.ReadDelay = slowReadDelay
 	default:
 		start.Action, end.Action = devcluster.ActionLink, devcluster.ActionLink
 		start.Link = grayLinks[e.Kind]
 	}
-	if e.Kind != EventStalls {
+	pause, isRepeated := repeatedPauses[e.Kind]
+	if !isRepeated {
 		return []faultStep{{0, start}, {e.Kind.getDuration(), end}}
 	}
 	var steps []faultStep
-	for offset := time.Duration(0); offset < grayDuration; offset += stallInterval {
-		steps = append(steps, faultStep{offset, start}, faultStep{offset + stallDuration, end})
+	for offset := time.Duration(0); offset < grayDuration; offset += pause.interval {
+		steps = append(steps, faultStep{offset, start}, faultStep{offset + pause.duration, end})
 	}
 	return steps
 }

@@ -41,7 +41,11 @@ func planEvents(churn Churn, duration time.Duration, random *rand.Rand) ([]plann
 	// Sorted uniform offsets divide the idle time at random between events.
 	idleTimes := make([]time.Duration, len(kinds))
 	for index := range idleTimes {
-		idleTimes[index] = time.Duration(random.Float64() * float64(duration-busyTime))
+		fraction := random.Float64()
+		if churn.RotatesPrimary {
+			fraction = float64(index) / float64(len(kinds))
+		}
+		idleTimes[index] = time.Duration(fraction * float64(duration-busyTime))
 	}
 	slices.Sort(idleTimes)
 	var plan []plannedEvent

@@ -20,6 +20,7 @@ type Report struct {
 	Version     int              `json:"version"`
 	Scenario    string           `json:"scenario"`
 	Operation   Operation        `json:"operation"`
+	Library     Library          `json:"library"`
 	Seed        uint64           `json:"seed"`
 	Environment load.Environment `json:"environment"`
 	ShardCount  int              `json:"shards"`
@@ -41,6 +42,7 @@ func (b *Bench) NewReport(scenario string, environment load.Environment) *Report
 		Version:         ReportVersion,
 		Scenario:        scenario,
 		Operation:       b.options.Operation,
+		Library:         b.options.Library,
 		Seed:            b.options.Seed,
 		Environment:     environment,
 		ShardCount:      len(b.streams),
@@ -59,6 +61,15 @@ func (r *Result) WriteText(output io.Writer) error {
 		printf("last error: %s", r.LastError)
 	}
 	r.printEvents(printf)
+	if len(r.LateCauses) > 0 {
+		printf("\nCAUSE\tPERIODS\tLATE\tLONGEST WAIT MS")
+	}
+	for _, cause := range r.LateCauses {
+		printf("%s\t%d\t%d\t%.0f", cause.Cause, cause.PeriodCount, cause.LateCount, cause.MaxMs)
+	}
+	for _, echo := range r.Echoes {
+		printf("echo of %s: p50 %.2f ms, late %.3f%%", echo.Host, echo.P50Ms, 100*echo.LateFraction)
+	}
 	if moves := r.Reparents; moves != nil {
 		printf("\nre-parents: %v, %d refused as invalid, %d failed, median %.0f ms, longest %.0f ms; p99 %.2f ms during, %.2f ms without, ratio %.2f",
 			strings.TrimPrefix(fmt.Sprint(moves.CountByRole), "map"), len(moves.Refusals), len(moves.Failures), moves.MedianDurationMs, moves.MaxDurationMs,

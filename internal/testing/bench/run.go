@@ -17,6 +17,8 @@ const (
 	// openLoopWorkerCount bounds the batches in flight per shard. Beyond it,
 	// due requests wait in the schedule and then leave in full batches.
 	openLoopWorkerCount = 1024
+	// pooledWorkerCount bounds the payments per shard that are in flight or wait for a connection of a pool.
+	pooledWorkerCount = 16_384
 	// defaultPipelineDepth is the number of batches per connection in a closed loop.
 	defaultPipelineDepth = 16
 	// unlimitedDuration stands for a run that lasts until it is stopped.
@@ -38,6 +40,8 @@ type Schedule struct {
 	Start time.Time
 	// TokenReadRate is the total rate of token reads on the readers.
 	TokenReadRate float64
+	// EchoHosts are machines that run RunMachine, and get a plain echo beside the load.
+	EchoHosts []string
 	// Churn, unless nil, rearranges and disrupts the cluster during the run.
 	Churn *Churn
 }
@@ -47,7 +51,9 @@ type Result struct {
 	load.Result
 	TokenReads []RegionReads `json:"token_reads,omitempty"`
 	// Events holds the planned disruptions and every other change of primary.
-	Events []Event `json:"events,omitempty"`
+	Events     []Event     `json:"events,omitempty"`
+	LateCauses []LateCause `json:"late_causes,omitempty"`
+	Echoes     []Echo      `json:"echoes,omitempty"`
 	// PrimaryChangeCount counts the new epochs in which a request was acknowledged.
 	PrimaryChangeCount int        `json:"primary_changes"`
 	Reparents          *Reparents `json:"reparents,omitempty"`
@@ -65,6 +71,7 @@ type Run struct {
 	reparenter *reparenter
 	churnErr   error
 	regions    []regionRun
+	echoes     []*load.Recorder // Parallel to Schedule.EchoHosts.
 
 	stop      context.CancelFunc
 	stopTime  chan time.Time
@@ -118,6 +125,7 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		r.senders.Go(func() { r.sendLoad(ctx, scheduleCtx, stream) })
 	}
 	r.observers.Go(func() { r.logProgress(scheduleCtx) })
+	r.startEchoes(scheduleCtx)
 	if r.monitor != nil {
 		r.observers.Go(func() { r.monitor.poll(scheduleCtx, r.recorder.Start()) })
 		r.startTokenReads(ctx, scheduleCtx)
@@ -162,7 +170,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 			return errors.New("faults need a running dev cluster, or a start time that all machines share")
 		}
 		r.reparenter = newReparenter(r.bench, r.monitor)
-		r.churner, err = newChurner(r.bench, *r.schedule.Churn, r.schedule.Duration)
+		r.churner, err = newChurner(r.bench, r.schedule)
 	}
 	return err
 }
@@ -170,6 +178,8 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 func (r *Run) countWorkers() int {
 	options := &r.bench.options
 	switch {
+	case options.Library == LibraryGoRedis:
+		return pooledWorkerCount
 	case options.MaxBatchSize == 1:
 		return options.Client.ConnectionCount
 	case r.schedule.Rate == 0:
@@ -189,6 +199,18 @@ func (r *Run) startTokenReads(ctx, scheduleCtx context.Context) {
 		r.regions = append(r.regions, regionRun{region, len(readers[region]), recorder})
 		generator := r.bench.newTokenReadGenerator(ctx, readers[region])
 		r.senders.Go(func() { generator.Run(scheduleCtx, r.schedule.TokenReadRate/float64(len(readers)), recorder) })
+	}
+}
+
+func (r *Run) startEchoes(ctx context.Context) {
+	for _, host := range r.schedule.EchoHosts {
+		recorder := load.NewRecorder(r.schedule.Warmup, r.schedule.Duration)
+		r.echoes = append(r.echoes, recorder)
+		r.observers.Go(func() {
+			if err := sendEchoes(ctx, host, recorder); err != nil {
+				r.bench.logf("no echo of host=%s: %v", host, err)
+			}
+		})
 	}
 }
 
@@ -230,14 +252,21 @@ func (r *Run) Stop() Result {
 		planned = r.churner.events
 	}
 	result.Events = attributeGaps(planned, result.Gaps)
+	result.LateCauses = attributeLatePeriods(result.Events, result.LatePeriods)
 	for index := range result.Events {
 		if result.Events[index].countLate(result.Result); result.Events[index].NewEpoch != 0 {
 			result.PrimaryChangeCount++
 		}
 	}
+	for index, recorder := range r.echoes {
+		if echoes := recorder.Summarize(echoRate); echoes.Latency.Count > 0 {
+			result.Echoes = append(result.Echoes, summarizeEchoes(r.schedule.EchoHosts[index], echoes, planned))
+		}
+	}
 	if r.churner != nil {
 		result.Reparents = r.reparenter.summarize(r.recorder, result.Events)
 	}
+	result.Events = slices.DeleteFunc(result.Events, func(event Event) bool { return r.bench.findStream(event.Shard) == nil })
 	if r.monitor != nil {
 		result.Resources = r.monitor.summarize()
 		for index := range result.Events {

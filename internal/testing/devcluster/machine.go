@@ -25,10 +25,13 @@ type MachineOptions struct {
 	Subnet netip.Prefix
 	// Binary defaults to this executable.
 	Binary string
+	// HasRealDisks runs the processes without any emulation. A power loss then
+	// keeps their unsynced writes, and ActionSlowDisk fails.
+	HasRealDisks bool
 }
 
 // Machine runs the processes of one host of a cluster on separate machines.
-// Their disks are emulated. Faults of links act on the machine's real packets.
+// Faults of links act on the machine's real packets.
 type Machine struct {
 	supervisor  *supervisor
 	interceptor *packetlink.Interceptor
@@ -52,7 +55,7 @@ func StartMachine(options MachineOptions) (*Machine, error) {
 	if s.children = s.selectChildren(emulation.Selectors{options.Host}); len(s.children) == 0 {
 		return nil, fmt.Errorf("host=%q: expected a host in the cluster file of %s", options.Host, s.directory)
 	}
-	s.conditions.HasRealLinks = true
+	s.conditions.HasRealLinks, s.isUnemulated = true, options.HasRealDisks
 	if err := s.prepareDirectory(); err != nil {
 		return nil, err
 	}
@@ -94,6 +97,9 @@ func (m *Machine) Inject(fault Fault) ([]string, error) {
 	err := m.interceptor.SetConditions(outbound, inbound)
 	if err != nil || slices.Contains([]Action{ActionPartition, ActionLink, ActionHeal}, fault.Action) {
 		return fault.Targets, err
+	}
+	if m.supervisor.isUnemulated && fault.Action == ActionSlowDisk {
+		return nil, fmt.Errorf("action=%s needs emulated disks", fault.Action)
 	}
 	return m.supervisor.applyFault(fault)
 }

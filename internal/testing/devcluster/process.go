@@ -180,15 +180,20 @@ func (c *child) buildCommand() *exec.Cmd {
 	arguments = slices.Concat(arguments, []string{
 		s.options.Binary, string(c.kind), "--id", c.process.ID,
 		"--config", filepath.Join(s.directory, config.FileName),
-		"--emulation-dir", filepath.Join(s.directory, EmulationDirectoryName),
 	})
+	if !s.isUnemulated {
+		arguments = append(arguments, "--emulation-dir", filepath.Join(s.directory, EmulationDirectoryName))
+	}
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// Later entries win: the caller's GOMAXPROCS overrides this one.
 	maxProcs := 8
 	if c.isCrowded() {
 		maxProcs = 1
 	}
-	defaults := []string{fmt.Sprint("GOMAXPROCS=", min(maxProcs, runtime.GOMAXPROCS(0)))}
+	var defaults []string
+	if maxProcs < runtime.GOMAXPROCS(0) {
+		defaults = []string{fmt.Sprint("GOMAXPROCS=", maxProcs)}
+	}
 	command.Env = slices.Concat(defaults, os.Environ(), s.options.Environment)
 	command.SysProcAttr = newProcessAttributes()
 	return command
@@ -287,8 +292,8 @@ func (c *child) cutPower() error {
 		return nil
 	}
 	defer current.signal(syscall.SIGSTOP)
-	if c.kind == KindController {
-		return nil // etcd does not write through the emulated filesystem.
+	if c.kind == KindController || c.supervisor.isUnemulated {
+		return nil // The process does not write through the emulated filesystem.
 	}
 	isConfirmed := func() bool { return c.supervisor.environment.TakePowerLossConfirmation(c.process.ID) }
 	isConfirmed() // Discard the confirmation of an interrupted attempt.

@@ -50,6 +50,8 @@ type supervisor struct {
 	// because idle Ps spin at every wakeup, and a lower priority than the
 	// controllers, which would otherwise starve the store.
 	isCrowded bool
+	// isUnemulated is set if the processes use the real disk and network.
+	isUnemulated bool
 	// isStaggered is set if start leaves the nodes to Cluster.startShards.
 	isStaggered bool
 

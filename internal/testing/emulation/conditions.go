@@ -61,6 +61,8 @@ func (r Rule) match(sender, receiver config.Process) bool {
 type Disk struct {
 	// SyncDelay is added to every fsync.
 	SyncDelay time.Duration `json:"sync_delay,omitempty"`
+	// ReadDelay is added to each read at an offset, even one that the page cache answers.
+	ReadDelay time.Duration `json:"read_delay,omitempty"`
 	// BytesPerSecond limits writes. Zero means unlimited.
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	// IsFrozen blocks every write and fsync until it is cleared.

@@ -85,6 +85,11 @@ type emulatedFile struct {
 	undo *undoFile
 }
 
+func (f *emulatedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	time.Sleep(f.fs.environment.loadConditions().Disks[f.fs.nodeID].ReadDelay)
+	return f.File.ReadAt(buffer, offset)
+}
+
 func (f *emulatedFile) Write(data []byte) (int, error) {
 	offset, err := unix.Seek(int(f.Fd()), 0, io.SeekCurrent)
 	if err != nil {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -45,13 +46,15 @@ type Result struct {
 	AchievedRate float64 `json:"achieved_rate"`
 	Latency      Latency `json:"latency"`
 	// Failed operations, and those that an overloaded run never sent, are late.
-	FailedCount  int64    `json:"failed"`
-	UnsentCount  int64    `json:"unsent"`
-	LateCount    int64    `json:"late"`
-	LateFraction float64  `json:"late_fraction"`
-	LastError    string   `json:"last_error,omitempty"`
-	Gaps         []Gap    `json:"gaps"`
-	Series       []Second `json:"series,omitempty"`
+	FailedCount  int64   `json:"failed"`
+	UnsentCount  int64   `json:"unsent"`
+	LateCount    int64   `json:"late"`
+	LateFraction float64 `json:"late_fraction"`
+	LastError    string  `json:"last_error,omitempty"`
+	Gaps         []Gap   `json:"gaps"`
+	// LatePeriods holds every late operation that was sent.
+	LatePeriods []LatePeriod `json:"late_periods,omitempty"`
+	Series      []Second     `json:"series,omitempty"`
 }
 
 // bucket holds one second. Its histograms are allocated on first use.
@@ -70,6 +73,7 @@ type Recorder struct {
 	failedCount, unsentCount int64
 	lastError                error
 	gaps                     []Gap
+	latePeriods              map[int]latePeriods // By stream.
 	openMarkCount            int
 	lastMarkEnd              time.Time
 }
@@ -80,6 +84,7 @@ func NewRecorder(warmup, duration time.Duration) *Recorder {
 	now := time.Now()
 	return &Recorder{
 		warmupStart: now,
+		latePeriods: map[int]latePeriods{},
 		start:       now.Add(warmup),
 		end:         now.Add(warmup + duration),
 		buckets:     make([]bucket, countSeconds(duration)),
@@ -150,14 +155,14 @@ func (r *Recorder) record(due dueTimes, outcome Outcome, gaps *gapDetector) {
 		if bucket == nil {
 			continue
 		}
-		if index < outcome.FailedCount {
-			r.failedCount++
+		latency, hasFailed := now.Sub(scheduled), index < outcome.FailedCount
+		if hasFailed || latency > LateThreshold {
 			bucket.lateCount++
-			continue
+			r.latePeriods[gaps.stream] = r.latePeriods[gaps.stream].addOperation(gaps.stream, scheduled, now)
 		}
-		latency := now.Sub(scheduled)
-		if latency > LateThreshold {
-			bucket.lateCount++
+		if hasFailed {
+			r.failedCount++
+			continue
 		}
 		histogram := &bucket.unmarked
 		if r.openMarkCount > 0 || r.lastMarkEnd.After(scheduled) {
@@ -216,6 +221,9 @@ func (r *Recorder) Summarize(offeredRate float64) Result {
 		FailedCount: r.failedCount,
 		UnsentCount: r.unsentCount,
 		Gaps:        r.gaps,
+	}
+	for _, stream := range slices.Sorted(maps.Keys(r.latePeriods)) {
+		result.LatePeriods = append(result.LatePeriods, r.latePeriods[stream]...)
 	}
 	total, acknowledgedCount := newHistogram(), int64(0)
 	for _, bucket := range r.buckets {
