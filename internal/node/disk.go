@@ -23,6 +23,11 @@ const (
 	// The log's in-memory tail takes a share of the memory budget, up to a limit.
 	logCacheShare   = 16
 	maxLogCacheSize = 64 << 20
+	// Whatever log_retention says, a log takes at most 1/logAvailableShare of the space that
+	// is still available, or 1/logTotalShare of the file system if that is more. Any
+	// number of logs thus converge on equal shares, and shrink as the data grows.
+	logAvailableShare = 3
+	logTotalShare     = 32
 )
 
 // disk is a replica's open data.
@@ -49,21 +54,28 @@ func (n *node) openDisk() (disk, error) {
 	}
 	budget := int64(n.Cluster.Settings.MemoryBudget)
 	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
+	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
 	engine, err := storage.Open(storage.Options{
 		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger,
 		GetAvailableSize: func() int64 { return int64(n.diskReport.get().AvailableBytes) },
+		SyncLog:          func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) },
 	})
 	if err != nil {
 		return disk{}, err
 	}
-	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: min(int64(n.Cluster.Settings.LogRetention), int64(usage.TotalBytes/logShare))}
-	log, err := lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
+	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
 		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
 	}
 	return disk{engine, log, &diskUse{}}, nil
+}
+
+// getLogRetention returns how many bytes of log to keep on a file system of these sizes.
+func (n *node) getLogRetention(totalSize, availableSize uint64) int64 {
+	return min(int64(n.Cluster.Settings.LogRetention), int64(max(availableSize/logAvailableShare, totalSize/logTotalShare)))
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
@@ -109,6 +121,9 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence())
 		if held := i.heldSequence.Load(); held != nil {
 			purgeLimit = min(purgeLimit, *held)
+		}
+		if report := i.diskReport.get(); report.TotalBytes > 0 {
+			i.log.SetRetentionSize(i.getLogRetention(report.TotalBytes, report.AvailableBytes))
 		}
 		if err := lifecycle.MaintainLog(i.log, i.getProgress(), purgeLimit); err != nil {
 			i.Logger.Warn("maintain the log", "error", err)

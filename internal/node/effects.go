@@ -135,7 +135,7 @@ func (i *instance) publishProgress(progress shard.Progress) {
 		i.committed.Notify()
 	}
 	i.executor.Observe(progress)
-	if progress.Synced < progress.Last && (progress.Last != old.Last || progress.IsVoter != old.IsVoter) {
+	if progress.Synced < progress.Last {
 		if progress.IsVoter {
 			i.urgentSync.Notify()
 		} else {

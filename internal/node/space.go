@@ -21,8 +21,6 @@ const (
 	maxReserveSize = 4 << 30
 	// Its space is low when no more than 1/lowSpaceShare is.
 	lowSpaceShare = 5
-	// The log takes at most 1/logShare of the disk, whatever log_retention says.
-	logShare = 4
 	// toleratedFullVoterCount other voters may fill up while the primary accepts writes.
 	toleratedFullVoterCount = 1
 )

@@ -76,14 +76,14 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return ReadRange(file, 0, int(info.Size()))
 }
 
-// ReadRange returns size bytes from offset, or fewer at the end of the file.
+// ReadRange returns size bytes from offset, or fewer at the end of the file or with an error.
 func ReadRange(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	buffer := make([]byte, size)
 	readSize, err := file.ReadAt(buffer, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+	if errors.Is(err, io.EOF) {
+		err = nil
 	}
-	return buffer[:readSize], nil
+	return buffer[:readSize], err
 }
 
 // WriteAtomically durably replaces the file at path with what write produces.

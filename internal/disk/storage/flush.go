@@ -64,6 +64,9 @@ func (e *Engine) runFlushes() error {
 // flushMemtable writes the frozen memtable of source, which stays alive until
 // the commit here replaces it.
 func (e *Engine) flushMemtable(source *view) error {
+	if err := e.options.SyncLog(source.frozenCheckpoint.Position().Sequence); err != nil {
+		return err
+	}
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	firstAddress := e.records.nextAddress

@@ -32,6 +32,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/model/gtid"
 )
 
 const (
@@ -62,6 +64,9 @@ type Options struct {
 	MemoryBudget int64
 	// GetAvailableSize returns the free bytes of the disk. The default is no limit.
 	GetAvailableSize func() int64
+	// SyncLog, unless nil, returns once the log is durable up to sequence. A flush
+	// calls it first, because a log that ends before storage cannot be continued.
+	SyncLog func(sequence gtid.Sequence) error
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 
@@ -93,6 +98,9 @@ func (o Options) withDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.GetAvailableSize == nil {
 		o.GetAvailableSize = func() int64 { return math.MaxInt64 }
+	}
+	if o.SyncLog == nil {
+		o.SyncLog = func(gtid.Sequence) error { return nil }
 	}
 	o.tuning = tuning{
 		// The cap bounds the log that a restart replays.

@@ -215,7 +215,7 @@ func (c *Cursor) readDisk(limit gtid.Sequence, maxSize int) ([]frame.Frame, erro
 func (l *location) readFrames(file vfs.File, limit gtid.Sequence, maxSize int) ([]frame.Frame, error) {
 	var frames []frame.Frame
 	for readSize := min(max(maxSize, minReadSize), maxReadSize); ; {
-		data, err := fsutil.ReadRange(file, l.offset, readSize)
+		data, err := markUnreadable(fsutil.ReadRange(file, l.offset, readSize))
 		if err != nil {
 			return nil, err
 		}

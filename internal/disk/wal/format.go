@@ -8,6 +8,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -51,6 +52,14 @@ var order = binary.LittleEndian
 // errShortRecord means that the bytes end inside a record.
 var errShortRecord = fmt.Errorf("%w: incomplete record", ErrCorrupt)
 
+// markUnreadable makes the error of a read wrap ErrCorrupt if the disk has lost the data.
+func markUnreadable(data []byte, err error) ([]byte, error) {
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return data, err
+}
+
 // segmentNumber orders segments by creation, from 1.
 type segmentNumber uint64
 
@@ -90,7 +99,7 @@ func (h header) encode() []byte {
 // readHeader returns the header of segment number and its encoded size. The
 // error wraps ErrCorrupt if the file has no valid header for that number.
 func readHeader(file io.ReaderAt, number segmentNumber) (header, int64, error) {
-	encoded, err := fsutil.ReadRange(file, 0, fixedHeaderSize)
+	encoded, err := markUnreadable(fsutil.ReadRange(file, 0, fixedHeaderSize))
 	if err != nil {
 		return header{}, 0, err
 	}
@@ -98,7 +107,7 @@ func readHeader(file io.ReaderAt, number segmentNumber) (header, int64, error) {
 		order.Uint32(encoded[historySizeOffset:]) > maxHistorySize {
 		return header{}, 0, fmt.Errorf("%w: no header", ErrCorrupt)
 	}
-	history, err := fsutil.ReadRange(file, fixedHeaderSize, int(order.Uint32(encoded[historySizeOffset:])))
+	history, err := markUnreadable(fsutil.ReadRange(file, fixedHeaderSize, int(order.Uint32(encoded[historySizeOffset:]))))
 	if err != nil {
 		return header{}, 0, err
 	}

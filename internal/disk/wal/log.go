@@ -38,7 +38,7 @@ var (
 	ErrTruncated = errors.New("cursor position was truncated")
 	// ErrNotSuccessor means that a frame does not follow the log's last frame.
 	ErrNotSuccessor = errors.New("frame does not follow the end of the log")
-	// ErrCorrupt marks file contents that fail validation.
+	// ErrCorrupt marks file contents that fail validation, or that the disk cannot read.
 	ErrCorrupt = errors.New("corrupt log")
 	// ErrClosed means that the log is closed.
 	ErrClosed = errors.New("log is closed")

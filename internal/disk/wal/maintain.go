@@ -61,6 +61,13 @@ func (l *Log) Maintain(limit gtid.Sequence) error {
 	return nil
 }
 
+// SetRetentionSize replaces Options.RetentionSize.
+func (l *Log) SetRetentionSize(size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.options.RetentionSize = size
+}
+
 func (l *Log) purge(limit gtid.Sequence) error {
 	l.mutex.Lock()
 	l.releaseConfigurations(limit)

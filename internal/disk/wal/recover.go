@@ -105,11 +105,11 @@ func (l *Log) recover() error {
 	// Files above the newest header are spares, unless one was ever synced.
 	for _, number := range numbers {
 		if !l.damaged && (newest == nil || number > newest.number) {
-			data, err := fsutil.ReadFile(l.options.FS, l.getPath(number))
+			data, isComplete, err := l.readSegment(number)
 			if err != nil {
 				return err
 			}
-			l.damaged = (&location{number: number}).containsMarker(data)
+			l.damaged = !isComplete || (&location{number: number}).containsMarker(data)
 		}
 	}
 	hasLostPrefix := l.linkSegments(newest, numbers, valid)
@@ -168,6 +168,15 @@ func (l *Log) loadSegment(number segmentNumber) (*segment, error) {
 	return &segment{header: parsed, seekPoints: []location{start}, fileSize: info.Size()}, err
 }
 
+// readSegment returns the contents of a file, up to its first unreadable sector.
+func (l *Log) readSegment(number segmentNumber) (data []byte, isComplete bool, err error) {
+	data, err = markUnreadable(fsutil.ReadFile(l.options.FS, l.getPath(number)))
+	if errors.Is(err, ErrCorrupt) {
+		return data, false, nil
+	}
+	return data, true, err
+}
+
 // findNewest returns the valid segment with the highest number below limit, or nil.
 func findNewest(numbers []segmentNumber, valid map[segmentNumber]*segment, limit segmentNumber) *segment {
 	for _, number := range slices.Backward(numbers) {
@@ -221,7 +230,7 @@ func (l *Log) verifySegments(synced syncPoint) error {
 				continue
 			}
 		}
-		data, err := fsutil.ReadFile(l.options.FS, l.getPath(s.number))
+		data, isComplete, err := l.readSegment(s.number)
 		if err != nil {
 			return err
 		}
@@ -233,7 +242,7 @@ func (l *Log) verifySegments(synced syncPoint) error {
 				l.extend(f)
 			}
 		}
-		if isNewest && !l.isTornTail(next, data, synced) || !isNewest && next.position != end {
+		if isNewest && (!isComplete || !l.isTornTail(next, data, synced)) || !isNewest && next.position != end {
 			l.damaged, l.segments = true, l.segments[:index+1]
 			return nil
 		}

@@ -20,6 +20,14 @@ func (l *Log) Sync() error {
 	return l.syncTail()
 }
 
+// SyncThrough is Sync, unless the log is already durable up to sequence.
+func (l *Log) SyncThrough(sequence gtid.Sequence) error {
+	if l.Synced() >= sequence {
+		return nil
+	}
+	return l.Sync()
+}
+
 // Truncate durably removes the frames that end after sequence, and first saves
 // them to a discard file (F6). Afterwards Synced equals Last, which is before
 // sequence if that was inside an errant frame. The caller must not append meanwhile.

@@ -44,7 +44,7 @@ func (l *Log) getSyncPointPath() string {
 
 // readSyncPoint returns an error that wraps ErrCorrupt if the file is invalid.
 func (l *Log) readSyncPoint() (syncPoint, error) {
-	encoded, err := fsutil.ReadFile(l.options.FS, l.getSyncPointPath())
+	encoded, err := markUnreadable(fsutil.ReadFile(l.options.FS, l.getSyncPointPath()))
 	if errors.Is(err, fs.ErrNotExist) {
 		return syncPoint{}, nil
 	}
@@ -57,10 +57,11 @@ func (l *Log) readSyncPoint() (syncPoint, error) {
 	return syncPoint{segmentNumber(order.Uint64(encoded)), int64(order.Uint64(encoded[8:]))}, nil
 }
 
-// openSyncPoint opens the file for writing. A new file gets the zero sync point.
+// openSyncPoint opens the file for writing. A new or corrupt file is replaced
+// by one with the zero sync point, since a part of a bad sector cannot be written.
 func (l *Log) openSyncPoint() error {
-	exists, err := fsutil.Exists(l.options.FS, l.getSyncPointPath())
-	if err == nil && !exists {
+	current, err := l.readSyncPoint()
+	if err == nil && current == (syncPoint{}) || errors.Is(err, ErrCorrupt) {
 		err = fsutil.WriteFile(l.options.FS, l.getSyncPointPath(), syncPoint{}.encode())
 	}
 	if err != nil {
