@@ -52,6 +52,15 @@ const (
 	// AdvanceHorizon expires every record up to a sequence: see Write.Horizon.
 	// It needs format version 2.
 	AdvanceHorizon
+	// PutTimedRecord is a PutRecord whose Key has a KeyTime that is not before the
+	// time horizon. AdvanceHorizon does not affect it. It needs format version 3.
+	PutTimedRecord
+	// ExpireTimedRecord sets the timed record at Key to ExpiredValue, until the time
+	// horizon passes it. It needs format version 3.
+	ExpireTimedRecord
+	// AdvanceTimeHorizon removes the timed records before a time, and leaves no
+	// digest: see Write.TimeHorizon. It needs format version 3.
+	AdvanceTimeHorizon
 )
 
 var kinds = [...]struct {
@@ -67,6 +76,9 @@ var kinds = [...]struct {
 	DeleteElementRange: {"delete_element_range", 2},
 	ExpireRecord:       {"expire_record", 1},
 	AdvanceHorizon:     {"advance_horizon", 1},
+	PutTimedRecord:     {"put_timed_record", 2},
+	ExpireTimedRecord:  {"expire_timed_record", 1},
+	AdvanceTimeHorizon: {"advance_time_horizon", 1},
 }
 
 func (k Kind) String() string {
