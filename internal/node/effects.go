@@ -65,25 +65,9 @@ func (e effects) ReadBoot() {
 	})
 }
 
-func (e effects) SwapBoot(record shard.BootRecord) {
-	handle := func(replica *protocol.Replica, current shard.BootRecord) {
-		replica.HandleBootRecord(current)
-		e.i.viewChanged.Notify() // The replica ignored records until it had read its BootView.
-	}
-	callStore(e.i, handle, func(ctx context.Context) (shard.BootRecord, error) {
-		return e.i.store.SwapBoot(ctx, e.i.spec.Shard, e.i.NodeID, record)
-	})
-}
-
 func (e effects) SwapShard(record shard.Record) {
 	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (shard.Record, error) {
 		return e.i.store.SwapShard(ctx, e.i.spec.Shard, record)
-	})
-}
-
-func (e effects) RaiseWatermarks(record shard.Record, watermarks shard.Watermarks) {
-	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, e.i.store.RaiseWatermarks(ctx, e.i.spec.Shard, record, watermarks)
 	})
 }
 

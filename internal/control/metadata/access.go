@@ -22,7 +22,7 @@ import (
 // record. A demoted voter does until it has left the ack set.
 func MayVote(node NodeSpec, record shard.Record) bool {
 	isNode := func(member durability.Member) bool { return member.ID == node.ID }
-	return node.Role == shard.RoleVoter || slices.ContainsFunc(record.ListRevokers(), isNode)
+	return node.Role == shard.RoleVoter || slices.ContainsFunc(record.GetMembership().ListMembers(), isNode)
 }
 
 // Grant is what one node may do in the store: read the routes and its shard's

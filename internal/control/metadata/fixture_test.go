@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -24,11 +25,7 @@ func TestReadsRecordsOfVersion2(t *testing.T) {
 	if err := json.Unmarshal(must(os.ReadFile("testdata/version2.json")), &values); err != nil {
 		t.Fatal(err)
 	}
-	writer := must(clientv3.New(clientv3.Config{Endpoints: cluster.ListStoreAddresses()}))
-	defer writer.Close()
-	for key, value := range values {
-		must(writer.Put(t.Context(), key, string(value)))
-	}
+	putValues(t, cluster, values)
 
 	stored := must(store.ReadShard(t.Context(), 0))
 	record := stored.Record
@@ -43,4 +40,12 @@ func TestReadsRecordsOfVersion2(t *testing.T) {
 	}
 	waitForRoutes := collect(t, func(ctx context.Context, onChange func(*metadata.Routes)) { store.WatchRoutes(ctx, nil, onChange) })
 	waitForRoutes(func(routes *metadata.Routes) bool { return len(routes.Shards[0].Nodes) == len(stored.Layout.Nodes) })
+}
+
+func putValues(t *testing.T, cluster *config.Cluster, values map[string][]byte) {
+	writer := must(clientv3.New(clientv3.Config{Endpoints: cluster.ListStoreAddresses()}))
+	defer writer.Close()
+	for key, value := range values {
+		must(writer.Put(t.Context(), key, string(value)))
+	}
 }

@@ -42,12 +42,14 @@ func (s *Store) RaiseMarks(ctx context.Context, shardID int, marks shard.StoredM
 
 // ReadMarks returns the shard's marks, and its watermarks as marks.
 func (s *Store) ReadMarks(ctx context.Context, shardID int) (shard.Marks, error) {
-	response, err := s.run(ctx, clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, marksName)))
+	response, err := s.run(ctx,
+		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, marksName)),
+		clientv3.OpGet(s.formatKey(watermarksPrefix, shardID, "")))
 	if err != nil {
 		return nil, fmt.Errorf("read marks of shard=%d: %w", shardID, err)
 	}
 	var stored shard.StoredMarks
-	watermarks, err := s.ReadWatermarks(ctx, shardID)
-	err = errors.Join(err, decode(getEntry(response, 0), &stored))
+	var watermarks shard.Watermarks
+	err = errors.Join(decode(getEntry(response, 0), &stored), decode(getEntry(response, 1), &watermarks))
 	return append(watermarks.ConvertToMarks(), stored.Marks...), err
 }

@@ -30,7 +30,7 @@ type primaryRoute struct {
 }
 
 // ReadBoot returns, from one linearizable read, what a starting node needs (D1, D2).
-// It and SwapBoot fail at once while either is in flight or backing off.
+// It fails at once while another call is in flight or backing off.
 func (s *Store) ReadBoot(ctx context.Context, shard int, nodeID string) (view shard.BootView, err error) {
 	err = s.bootThrottle.call(func() error {
 		view, err = s.readBoot(ctx, shard, nodeID)
@@ -48,28 +48,14 @@ func (s *Store) readBoot(ctx context.Context, shardID int, nodeID string) (shard
 	if err != nil {
 		return shard.BootView{}, fmt.Errorf("read boot record of node=%s: %w", nodeID, err)
 	}
+	var boot shard.BootRecord
 	var watermarks shard.Watermarks
 	var marks shard.StoredMarks
 	record, recordErr := decodeShardRecord(getEntry(response, 0), response.Header)
-	boot, bootErr := decodeBootRecord(getEntry(response, 1))
-	if err := errors.Join(recordErr, bootErr, decode(getEntry(response, 2), &watermarks), decode(getEntry(response, 3), &marks)); err != nil {
+	if err := errors.Join(recordErr, decode(getEntry(response, 1), &boot), decode(getEntry(response, 2), &watermarks), decode(getEntry(response, 3), &marks)); err != nil {
 		return shard.BootView{}, fmt.Errorf("read shard=%d: %w", shardID, err)
 	}
 	return shard.BootView{Record: record, Boot: boot, Watermark: watermarks[nodeID], Marks: marks}, nil
-}
-
-// SwapBoot writes record if the stored one is at record.Revision, and returns
-// the current record in either case. After an error the outcome is unknown.
-func (s *Store) SwapBoot(ctx context.Context, shardID int, nodeID string, record shard.BootRecord) (shard.BootRecord, error) {
-	var response *clientv3.TxnResponse
-	err := s.bootThrottle.call(func() (err error) {
-		response, err = s.commit(ctx, routine, buildSwap(s.formatKey(bootPrefix, shardID, nodeID), record.Revision, encode(record)))
-		return err
-	})
-	if err != nil {
-		return shard.BootRecord{}, fmt.Errorf("swap boot record of node=%s: %w", nodeID, err)
-	}
-	return decodeBootRecord(getSwapResult(response))
 }
 
 // SwapShard writes record if the stored one is at record.Revision and has its
@@ -129,10 +115,4 @@ func decodeShardRecord(entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHead
 		return record, ErrRestoredStore
 	}
 	return record, nil
-}
-
-func decodeBootRecord(entry *mvccpb.KeyValue) (shard.BootRecord, error) {
-	record := shard.BootRecord{Revision: entry.GetModRevision()}
-	err := decode(entry, &record)
-	return record, err
 }

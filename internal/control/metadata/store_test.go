@@ -123,16 +123,14 @@ func TestConcurrentSwapsHaveOneWinner(t *testing.T) {
 }
 
 func TestBootViewAndReplacement(t *testing.T) {
-	_, store, _ := startStore(t)
+	cluster, store, _ := startStore(t)
 	record := createShard(t, store, "first")
-	boot := must(store.SwapBoot(t.Context(), 0, "a", shard.BootRecord{Incarnation: "x", BootCounter: 1}))
-	if late := must(store.SwapBoot(t.Context(), 0, "a", shard.BootRecord{Incarnation: "y"})); late != boot {
-		t.Errorf("a late SwapBoot returned %+v; expected %+v", late, boot)
-	}
-	watermark := shard.Watermark{Incarnation: "x", Sequence: 7}
-	if err := store.RaiseWatermarks(t.Context(), 0, record, shard.Watermarks{"a": watermark}); err != nil {
-		t.Fatal(err)
-	}
+	prefix := "/cascade/v1/" + cluster.ID
+	putValues(t, cluster, map[string][]byte{
+		prefix + "/boot/0/a":      []byte(`{"incarnation":"x","boot_counter":1}`),
+		prefix + "/watermarks/0/": []byte(`{"a":{"incarnation":"x","epoch":1,"sequence":7}}`),
+	})
+	boot, watermark := shard.BootRecord{Incarnation: "x", BootCounter: 1}, shard.Watermark{Incarnation: "x", Epoch: 1, Sequence: 7}
 	if view := must(store.ReadBoot(t.Context(), 0, "a")); view.Boot != boot || view.Watermark != watermark || view.Record.Revision != record.Revision {
 		t.Errorf("ReadBoot() = %+v; expected %+v and %+v", view, boot, watermark)
 	}

@@ -16,9 +16,7 @@ const (
 	EventInherited      EventKind = "incarnations_inherited"
 	EventSlowPrimary    EventKind = "primary_slow"
 	EventPrimaryLost    EventKind = "primary_lost"
-	EventAllocated      EventKind = "epoch_allocated"
 	EventRevoked        EventKind = "primary_revoked"
-	EventNominated      EventKind = "nominated"
 	EventEstablished    EventKind = "epoch_established"
 	EventFailover       EventKind = "failover"   // published by the new primary
 	EventSwitchover     EventKind = "switchover" // published by the new primary

@@ -14,10 +14,9 @@ type Record struct {
 	Revision int64 `json:"-" cbor:"revision"`
 	// StoreID identifies the store. A rebuilt store has a new identity (S3).
 	StoreID string `json:"store_id"`
-	// Epoch is the highest allocated epoch, and AttemptID its owner (F1).
-	Epoch     gtid.Epoch `json:"epoch"`
-	AttemptID string     `json:"attempt_id,omitempty"`
-	// PrimaryEpoch is the epoch of the published Configuration (F5).
+	// Epoch is the highest epoch known to the store.
+	Epoch gtid.Epoch `json:"epoch"`
+	// PrimaryEpoch is the epoch of Configuration.
 	PrimaryEpoch gtid.Epoch `json:"primary_epoch"`
 	durability.Configuration
 	// RecoverySource is set, in place of a primary and an ack set, by store
@@ -28,32 +27,30 @@ type Record struct {
 	Origin *Origin `json:"origin,omitempty"`
 }
 
-// HandOver returns the record that gives the authority to the voters' logs,
+// SetOrigin returns the record that gives the authority to the voters' logs,
 // starting from configuration (E13).
-func (r Record) HandOver(configuration durability.Configuration) Record {
+func (r Record) SetOrigin(configuration durability.Configuration) Record {
 	r.Origin, r.RecoverySource = &Origin{Epoch: r.Epoch, StoreID: r.StoreID, Configuration: configuration}, nil
 	return r
 }
 
-// ListRevokers returns the members whose replies a failover counts (F2). A
-// RecoverySource stands in for the ack set, whatever its planned role.
-func (r Record) ListRevokers() []durability.Member {
+// GetMembership returns the members that the record names. A RecoverySource
+// stands in for the ack set, whatever its planned role.
+func (r Record) GetMembership() durability.Membership {
 	if r.RecoverySource != nil {
-		return []durability.Member{*r.RecoverySource}
+		r.AckSet = []durability.Member{*r.RecoverySource}
 	}
-	return r.AckSet
+	return durability.Membership{Epoch: r.PrimaryEpoch, Current: r.Configuration}
 }
 
-// BootRecord is the store's record of a node's latest start (D1).
+// BootRecord is the store's record of a node's last start at format version 1 (D2).
 type BootRecord struct {
-	// Revision is the store's revision of this record, or 0 if it is absent.
-	Revision    int64  `json:"-"`
 	Incarnation string `json:"incarnation"`
 	BootCounter uint64 `json:"boot_counter"`
 }
 
-// Watermark is a committed GTID that an incarnation has acknowledged (D2). The
-// sequence alone would not do: an old disk may hold a longer, discarded suffix.
+// Watermark is a committed GTID that an incarnation acknowledged at format version 1 (D2).
+// The sequence alone would not do: an old disk may hold a longer, discarded suffix.
 type Watermark struct {
 	Incarnation string        `json:"incarnation"`
 	Epoch       gtid.Epoch    `json:"epoch"`

@@ -16,9 +16,9 @@ const (
 	StateConnecting   State = "connecting"   // without a stream
 	StateCatchingUp   State = "catching_up"  // streaming, but behind its parent
 	StateStreaming    State = "streaming"    // streaming and current
-	StateEstablishing State = "establishing" // nominated, not yet published (F3, F4)
-	StateLeading      State = "leading"      // the published primary
-	StateBlocked      State = "blocked"      // the published primary, unable to meet the rule
+	StateEstablishing State = "establishing" // elected, and copying the winning log (E8)
+	StateLeading      State = "leading"      // the primary
+	StateBlocked      State = "blocked"      // the primary, unable to meet the rule
 	StateErrant       State = "errant"       // holds frames outside the history (T4)
 	StateRebuilding   State = "rebuilding"   // fetching a snapshot (T6)
 )

@@ -29,7 +29,7 @@ func (r *Replica) buildAckSetView() ackSetView {
 		view.followers = append(view.followers, followerHealth{
 			member:     f.Member,
 			placement:  r.getPlacement(f.Member.ID),
-			isMember:   slices.ContainsFunc(r.authority.getMembership().Current.AckSet, f.AnswersFor),
+			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
 			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
 			isAwaited:  f.synced < l.probe.last && r.log.Synced() >= l.probe.last,
 			silence:    r.now - f.heardAt,
@@ -66,7 +66,7 @@ func (r *Replica) newConfiguration(primary string, members []durability.Member) 
 	slices.SortStableFunc(ackSet, func(a, b durability.Member) int { return cmp.Compare(a.ID, b.ID) })
 	ackSet = slices.CompactFunc(ackSet, func(a, b durability.Member) bool { return a.ID == b.ID })
 	rule := cmp.Or(r.plan.Rule, r.record.Rule)
-	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: rule, IsPrimaryOptional: rule == durability.Majority && r.state.Election != nil}
+	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: rule, IsPrimaryOptional: rule == durability.Majority}
 }
 
 // isViable reports whether configuration may be published (A1).

@@ -12,27 +12,25 @@ import (
 type bootPhase uint8
 
 const (
-	bootReading   bootPhase = iota // waiting for an acceptable BootView
-	bootRecording                  // saving the boot counter, then recording it in the store
-	bootSaving                     // saving a new incarnation, which needs no store (E10)
+	bootReading bootPhase = iota // waiting for an acceptable BootView
+	bootSaving                   // saving the incarnation
 	bootDone
 )
 
 // bootProgress tracks D1 and D2. Until bootDone the node sends nothing to other nodes.
 type bootProgress struct {
-	phase    bootPhase
-	request  pacer
-	revision int64  // of the boot record to replace
-	refusal  string // why the store was refused (S3)
-	doneAt   time.Duration
+	phase   bootPhase
+	request pacer
+	refusal string // why the store was refused (S3)
+	doneAt  time.Duration
 	// earlyRecord is the last record that arrived before the BootView, which may be older.
 	earlyRecord shard.Record
 }
 
 // HandleBootView takes the result of ReadBoot.
 func (r *Replica) HandleBootView(view shard.BootView) {
-	if r.isActive() && r.elector != nil {
-		r.elector.witness.handleStoreAnswer(view)
+	if r.isActive() {
+		r.witness.handleStoreAnswer(view)
 		r.advance()
 	}
 	if r.boot.phase != bootReading {
@@ -40,43 +38,22 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 	}
 	origin, stateLoss := view.Record.Origin, r.findStateLoss(view)
 	if origin != nil && origin.StoreID == r.state.StoreID && origin.StoreID != view.Record.StoreID {
-		// The node was down from before the handover until after a rebuild of the store.
+		// The node was down from before the origin was set until after a rebuild of the store.
 		r.adoptStore(view.Record.StoreID)
 		stateLoss = "the store that could check this disk is lost"
 	}
 	if r.boot.refusal = r.findStoreMismatch(view.Record); r.boot.refusal != "" {
 		return
 	}
+	r.state.StoreID, r.state.FormatVersion = view.Record.StoreID, max(r.state.FormatVersion, shard.FormatVersion2)
 	if origin != nil {
-		r.state.StoreID, r.state.Election = view.Record.StoreID, &shard.ElectionState{Origin: *origin}
+		r.state.Election = &shard.ElectionState{Origin: *origin}
 		r.startIncarnation(stateLoss)
-		r.observeRecord(view.Record)
-		r.HandleRecord(r.boot.earlyRecord)
-		return
-	}
-	if stateLoss != "" {
-		r.state.Incarnation = r.generateID()
-		r.report(shard.EventNewIncarnation, view.Record.Epoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
-	}
-	r.state.BootCounter = max(r.state.BootCounter, view.Boot.BootCounter) + 1
-	r.state.StoreID, r.state.SnapshotFrom = view.Record.StoreID, 0
-	r.boot = bootProgress{phase: bootRecording, revision: view.Boot.Revision}
-	r.observeRecord(view.Record)
-	r.raisePromise(view.Record.Epoch) // D1
-	r.advance()
-}
-
-// HandleBootRecord takes the result of SwapBoot.
-func (r *Replica) HandleBootRecord(record shard.BootRecord) {
-	if r.boot.phase != bootRecording || record.Revision <= r.boot.revision {
-		return
-	}
-	if record.Incarnation == r.savedState.Incarnation && record.BootCounter == r.state.BootCounter {
-		r.finishBoot()
 	} else {
-		r.boot = bootProgress{} // A swap of an earlier process landed late.
+		r.resumeIncarnation(view.Boot, stateLoss)
 	}
-	r.advance()
+	r.observeRecord(view.Record)
+	r.HandleRecord(r.boot.earlyRecord)
 }
 
 func (r *Replica) advanceBoot() {
@@ -88,12 +65,10 @@ func (r *Replica) advanceBoot() {
 		r.startElector()
 	case r.boot.phase == bootReading && r.state.Election != nil:
 		r.startIncarnation(r.findLocalStateLoss())
-	case r.boot.phase == bootSaving && r.savedState.Incarnation == r.state.Incarnation && r.savedState.SnapshotFrom == 0 && len(r.plan.Peers) > 0:
+	case r.boot.phase == bootSaving && r.savedState.BootCounter == r.state.BootCounter && r.savedState.SnapshotFrom == 0 && len(r.plan.Peers) > 0:
 		r.finishBoot()
-	case r.boot.phase == bootReading && r.boot.request.isDue(r.now, StoreTimeout):
+	case r.boot.phase == bootReading && r.boot.request.tryAcquire(r.now, StoreTimeout):
 		r.effects.ReadBoot()
-	case r.boot.phase == bootRecording && r.savedState.BootCounter == r.state.BootCounter && r.boot.request.isDue(r.now, StoreTimeout):
-		r.effects.SwapBoot(shard.BootRecord{Revision: r.boot.revision, Incarnation: r.state.Incarnation, BootCounter: r.state.BootCounter})
 	}
 }
 
@@ -106,12 +81,23 @@ func (r *Replica) startIncarnation(stateLoss string) {
 	r.state.Incarnation, r.state.PromisedEpoch, r.state.SnapshotFrom = r.generateID(), epoch, 0
 	r.state.BootCounter++
 	r.startElector()
-	predecessors := election.AddPredecessor(*r.state.Election, latest, r.elector.membership.ListMembers())
+	predecessors := election.AddPredecessor(*r.state.Election, latest, r.membership.ListMembers())
 	if stateLoss != "" {
 		predecessors = nil
 		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
 	}
-	r.elector.witness.setPredecessors(predecessors)
+	r.witness.setPredecessors(predecessors)
+}
+
+// resumeIncarnation keeps the identity by which a record without an origin names
+// this node, unless the disk has lost state. No process votes or acknowledges without an origin (E13).
+func (r *Replica) resumeIncarnation(lastBoot shard.BootRecord, stateLoss string) {
+	r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
+	r.state.BootCounter = max(r.state.BootCounter, lastBoot.BootCounter) + 1
+	if stateLoss != "" {
+		r.state.Incarnation = r.generateID()
+		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
+	}
 }
 
 func (r *Replica) finishBoot() {
@@ -134,6 +120,7 @@ func (r *Replica) findStoreMismatch(record shard.Record) string {
 }
 
 // findStateLoss returns why the disk may have lost durable state, or "" (D2).
+// Only a shard of format version 1 has boot records and watermarks.
 func (r *Replica) findStateLoss(view shard.BootView) string {
 	if reason := r.findLocalStateLoss(); reason != "" {
 		return reason

@@ -41,80 +41,80 @@ type campaign struct {
 	lackedVotesAt time.Duration
 }
 
-func (e *elector) isCampaigning(epoch gtid.Epoch) bool {
-	return e.campaign != nil && e.campaign.request.Epoch == epoch
+func (r *Replica) isCampaigning(epoch gtid.Epoch) bool {
+	return r.elector.campaign != nil && r.elector.campaign.request.Epoch == epoch
 }
 
-func (e *elector) startCampaign(isSwitchover bool) {
-	rank := max(slices.Index(e.orderSuccessors(), e.options.ID), 0)
+func (r *Replica) startCampaign(isSwitchover bool) {
+	rank := max(slices.Index(r.orderSuccessors(), r.options.ID), 0)
 	request := VoteRequest{
-		Epoch:       election.GetNextEpoch(max(e.highestEpoch, e.state.PromisedEpoch), rank),
-		Incarnation: e.state.Incarnation, Last: e.log.Last(), ReplacedEpoch: e.leader.epoch,
+		Epoch:       election.GetNextEpoch(max(r.elector.highestEpoch, r.state.PromisedEpoch), rank),
+		Incarnation: r.state.Incarnation, Last: r.log.Last(), ReplacedEpoch: r.leader.epoch,
 	}
-	preVoters := durability.ListIDs(e.preVote.ballots.ListMembers())
-	e.handleVoteRequest(e.options.ID, request)
-	e.campaign = &campaign{
+	preVoters := durability.ListIDs(r.elector.preVote.ballots.ListMembers())
+	r.handleVoteRequest(r.options.ID, request)
+	r.elector.campaign = &campaign{
 		request: request, isSwitchover: isSwitchover, preVoters: preVoters,
-		progress: -1, frames: map[string][]frame.Frame{}, lackedVotesAt: e.now,
+		progress: -1, frames: map[string][]frame.Frame{}, lackedVotesAt: r.now,
 	}
 }
 
-func (e *elector) handleVote(from string, vote Vote) {
-	if !e.isCampaigning(vote.Epoch) || vote.Candidate != e.state.Incarnation {
+func (r *Replica) handleVote(from string, vote Vote) {
+	if !r.isCampaigning(vote.Epoch) || vote.Candidate != r.state.Incarnation {
 		return
 	}
 	// Nobody has written in this epoch yet, so a log that ends in it is errant.
-	if ballot, isValid := e.readBallot(from, vote.Ballot); isValid && ballot.Log.History.Last().Epoch < vote.Epoch {
-		e.campaign.votes.Add(ballot)
-		e.campaign.frames[from] = vote.Frames
+	if ballot, isValid := r.readBallot(from, vote.Ballot); isValid && ballot.Log.History.Last().Epoch < vote.Epoch {
+		r.elector.campaign.votes.Add(ballot)
+		r.elector.campaign.frames[from] = vote.Frames
 		// The candidate's own vote is marked only if it wins. The mark of an epoch that
 		// no voter knows could outlive this disk, and would then disprove its replacement (E12).
-		if from != e.options.ID {
-			e.witness.observeMarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
+		if from != r.options.ID {
+			r.witness.observeMarks(shard.Marks{{Node: from, Incarnation: ballot.Member.Incarnation, Reached: gtid.GTID{Epoch: vote.Epoch}}})
 		}
 	}
 }
 
-func (e *elector) advanceCampaign() {
-	c := e.campaign
+func (r *Replica) advanceCampaign() {
+	c := r.elector.campaign
 	if c == nil {
 		return
 	}
 	progress := len(c.votes)
-	if e.copy != nil {
-		progress += int(e.log.Last().Sequence)
+	if r.copy != nil {
+		progress += int(r.log.Last().Sequence)
 	}
 	if progress != c.progress {
-		c.progress, c.deadline = progress, max(c.deadline, e.now+e.backOff(campaignTimeout, maxCampaignTimeout))
+		c.progress, c.deadline = progress, max(c.deadline, r.now+r.backOff(campaignTimeout, maxCampaignTimeout))
 	}
-	if e.now >= c.deadline || e.needsSnapshot() {
-		e.abandonCandidacy(fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.votes.ListMembers())))
+	if r.now >= c.deadline || r.needsSnapshot() {
+		r.abandonCandidacy(fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.votes.ListMembers())))
 		return
 	}
-	if c.resend.isDue(e.now, requestInterval) {
-		e.requestVotes()
+	if c.resend.tryAcquire(r.now, requestInterval) {
+		r.requestVotes()
 	}
-	if e.copy == nil {
-		chosen, found := e.chooseLog()
+	if r.copy == nil {
+		chosen, found := r.chooseLog()
 		if !found {
 			return
 		}
-		e.report(shard.EventRevoked, c.request.Epoch, "primary=%s by %v source=%s last=%s",
-			e.leader.id, durability.ListIDs(c.votes.ListMembers()), chosen.Member.ID, chosen.Log.Position())
-		if e.startCopy(chosen.Member.ID, chosen.Log); e.copy == nil {
+		r.report(shard.EventRevoked, c.request.Epoch, "primary=%s by %v source=%s last=%s",
+			r.leader.id, durability.ListIDs(c.votes.ListMembers()), chosen.Member.ID, chosen.Log.Position())
+		if r.startCopy(chosen.Member.ID, chosen.Log); r.copy == nil {
 			return
 		}
-		e.copyFrames(c.frames[chosen.Member.ID])
+		r.copyFrames(c.frames[chosen.Member.ID])
 	}
-	if e.advanceCopy() {
-		e.becomePrimary()
+	if r.advanceCopy() {
+		r.becomePrimary()
 	}
 }
 
 // requestVotes asks the voters of this log, and those that the logs of others name.
-func (e *elector) requestVotes() {
-	c := e.campaign
-	ids, voted := append(e.listVoters(), c.preVoters...), durability.ListIDs(c.votes.ListMembers())
+func (r *Replica) requestVotes() {
+	c := r.elector.campaign
+	ids, voted := append(r.listVoters(), c.preVoters...), durability.ListIDs(c.votes.ListMembers())
 	for _, vote := range c.votes {
 		ids = append(ids, durability.ListIDs(vote.Membership.ListMembers())...)
 	}
@@ -122,40 +122,40 @@ func (e *elector) requestVotes() {
 	for _, id := range slices.Compact(ids) {
 		request := c.request
 		request.IsAnswered = slices.Contains(voted, id)
-		e.send(id, Message{VoteRequest: &request})
+		r.send(id, Message{VoteRequest: &request})
 	}
 	c.comparison.Retry()
 }
 
 // chooseLog returns the log to lead with, once the votes win and could satisfy the rule (E7).
-func (e *elector) chooseLog() (election.Ballot, bool) {
-	c := e.campaign
+func (r *Replica) chooseLog() (election.Ballot, bool) {
+	c := r.elector.campaign
 	trusted := c.comparison.ListTrusted(c.votes)
 	best, isWon := trusted.FindWinningLog()
-	if !isWon || !trusted.Includes(e.getMember()) || !e.isViable(e.newConfiguration(e.options.ID, c.votes.ListMembers())) {
-		c.lackedVotesAt = e.now
+	if !isWon || !trusted.Includes(r.getMember()) || !r.isViable(r.newConfiguration(r.options.ID, c.votes.ListMembers())) {
+		c.lackedVotesAt = r.now
 		return election.Ballot{}, false
 	}
-	if e.shouldAwaitMembers(best.Membership.Current) {
+	if r.shouldAwaitMembers(best.Membership.Current) {
 		return election.Ballot{}, false
 	}
 	// No primary has verified the log of a restarted voter, so it is used only if the others do not suffice.
 	if verified, found := trusted.Filter(func(vote election.Ballot) bool { return !vote.IsRestarted }).FindWinningLog(); found {
 		return verified, true
 	}
-	if len(e.listMissingMembers(c.votes.ListMembers())) > 0 && e.now < c.lackedVotesAt+unverifiedVoteWait {
-		c.deadline = max(c.deadline, e.now+campaignTimeout)
+	if len(r.listMissingMembers(c.votes.ListMembers())) > 0 && r.now < c.lackedVotesAt+unverifiedVoteWait {
+		c.deadline = max(c.deadline, r.now+campaignTimeout)
 		return election.Ballot{}, false
 	}
 	if !c.comparison.IsAccepted(best) {
-		e.requestLogComparison(&c.comparison, best, c.votes)
+		r.requestLogComparison(&c.comparison, best, c.votes)
 	}
 	return best, c.comparison.IsAccepted(best)
 }
 
-func (e *elector) abandonCandidacy(reason string) {
-	e.report(shard.EventAbandoned, e.state.PromisedEpoch, "%s", reason)
-	e.campaign = nil
-	e.failCopy()
-	e.detector.ObserveLoss()
+func (r *Replica) abandonCandidacy(reason string) {
+	r.report(shard.EventAbandoned, r.state.PromisedEpoch, "%s", reason)
+	r.elector.campaign = nil
+	r.failCopy()
+	r.elector.detector.ObserveLoss()
 }

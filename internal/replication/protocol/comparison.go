@@ -12,7 +12,7 @@ func (r *Replica) requestLogComparison(comparison *election.Comparison, owner el
 	}
 	query := LogQuery{Epoch: owner.Epoch}
 	for _, vote := range comparison.ListTrusted(votes) {
-		query.Witnesses = append(query.Witnesses, Witness{vote.Member.ID, vote.Log.Position()})
+		query.Positions = append(query.Positions, VoterPosition{vote.Member.ID, vote.Log.Position()})
 	}
 	r.send(owner.Member.ID, Message{LogQuery: &query})
 }
@@ -25,27 +25,27 @@ func (r *Replica) finishLogComparison(comparison *election.Comparison, owner str
 
 func (r *Replica) handleLogQuery(coordinator string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil {
-		conflicts := listConflicts(r.options.ID, r.log, query.Witnesses)
+		conflicts := listConflicts(r.options.ID, r.log, query.Positions)
 		r.send(coordinator, Message{LogReport: &LogReport{Epoch: query.Epoch, Conflicts: conflicts}})
 	}
 }
 
-// listConflicts returns the witnesses that hold a GTID of owner's log under
+// listConflicts returns the voteres that hold a GTID of owner's log under
 // another hash, or owner alone if its log cannot be read (F3).
-func listConflicts(owner string, log Log, witnesses []Witness) (conflicts []string) {
-	for _, witness := range witnesses {
-		if !log.History().Contains(witness.Position.GTID) {
+func listConflicts(owner string, log Log, voteres []VoterPosition) (conflicts []string) {
+	for _, voter := range voteres {
+		if !log.History().Contains(voter.Position.GTID) {
 			continue
 		}
-		switch isContained, err := log.Contains(witness.Position); {
-		case err != nil && witness.Position.Sequence < log.Base():
+		switch isContained, err := log.Contains(voter.Position); {
+		case err != nil && voter.Position.Sequence < log.Base():
 			// Only frames that have matched a primary's history are purged (T6).
-		case err != nil && witness.Position.Epoch < log.Last().Epoch:
+		case err != nil && voter.Position.Epoch < log.Last().Epoch:
 			// The election of the log's last epoch gave it every committed frame of older ones (E7).
 		case err != nil:
 			return []string{owner}
 		case !isContained:
-			conflicts = append(conflicts, witness.ID)
+			conflicts = append(conflicts, voter.ID)
 		}
 	}
 	return conflicts

@@ -20,7 +20,7 @@ func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
 	r.upstream.closeAllStreams()
 	r.upstream.retryNow()
 	if !r.discardSuffix(r.state.PromisedEpoch, chosen.History) {
-		r.authority.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", chosen.History, r.commit))
+		r.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", chosen.History, r.commit))
 	}
 }
 
@@ -44,7 +44,7 @@ func (r *Replica) advanceCopy() bool {
 		r.copy = nil
 		return true
 	case last.Sequence >= chosen.Sequence:
-		r.authority.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
+		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
 	default:
 		r.upstream.follow(r.now, source{parent: r.copy.source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
 	}

@@ -42,12 +42,9 @@ type Effects interface {
 
 	// ReadBoot leads to HandleBootView.
 	ReadBoot()
-	// SwapBoot and SwapShard replace a record if its revision is still the
-	// argument's, and pass the current one to HandleBootRecord or HandleRecord.
-	SwapBoot(shard.BootRecord)
+	// SwapShard replaces the record if its revision is still the argument's,
+	// and passes the current one to HandleRecord.
 	SwapShard(shard.Record)
-	// RaiseWatermarks merges watermarks into the stored ones, if record is still the current one.
-	RaiseWatermarks(record shard.Record, watermarks shard.Watermarks)
 	// RaiseMarks merges marks into the stored ones, if the store is the one that they name (E11).
 	RaiseMarks(marks shard.StoredMarks)
 

@@ -5,19 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 )
 
-// elector is the authority of a shard that has an origin: the voters decide
-// epochs, ack sets and the primary among themselves (E1 to E14).
+// elector is the state with which a node detects the loss of a primary, votes and runs (E5 to E9, E14).
 type elector struct {
-	*Replica
-	// membership is the one in force in the log, since a frame at or before membershipEnd.
-	membership    durability.Membership
-	membershipEnd gtid.Sequence
 	// highestEpoch is the highest promise known of any node.
 	highestEpoch gtid.Epoch
 	// attemptCount counts the epochs promised since one was last seen to commit.
@@ -28,155 +22,120 @@ type elector struct {
 	preVote  preVote
 	vote     vote
 	campaign *campaign // non-nil while this node is a candidate
-	primary  primaryState
 	health   healthMonitor
-	witness  witness
 }
 
 // startElector starts afresh from the origin in the node's state.
 func (r *Replica) startElector() {
-	e := &elector{Replica: r, timeout: election.Timeout{Base: r.options.ElectionTimeout}}
-	e.witness = witness{Replica: r, marks: &r.state.Election.Marks}
-	r.authority, r.elector, r.inherited = e, e, nil
-	r.state.FormatVersion = max(r.state.FormatVersion, shard.FormatVersion2)
+	r.elector = elector{timeout: election.Timeout{Base: r.options.ElectionTimeout}}
+	r.witness = witness{Replica: r, marks: &r.state.Election.Marks}
+	r.primary, r.inherited = primaryState{}, nil
 	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
-	e.loadMembership()
-	if e.membership.Current.Primary != "" {
-		e.detector.Postpone(r.options.FailureTimeout)
+	r.loadMembership()
+	if r.membership.Current.Primary != "" {
+		r.elector.detector.Postpone(r.options.FailureTimeout)
 	}
 }
 
 // loadMembership follows each change of the log's last configuration frame (E1).
-func (e *elector) loadMembership() {
-	log := e.log.Checkpoint()
-	membership, err := e.getOrigin().GetMembership(log)
+func (r *Replica) loadMembership() {
+	log := r.log.Checkpoint()
+	membership, err := r.getOrigin().GetMembership(log)
 	if err != nil {
 		panic(fmt.Sprintf("read the configuration of the log at %s: %v", log.Position(), err))
 	}
-	e.membership, e.membershipEnd = membership, log.Position().Sequence
-	e.followLeader(membership.Current.Primary, membership.Epoch)
+	r.membership, r.membershipEnd = membership, log.Position().Sequence
+	r.followLeader(membership.Current.Primary, membership.Epoch)
 }
 
 // isMembershipFinal reports whether the last change is complete and committed (E4).
-func (e *elector) isMembershipFinal() bool {
-	return len(e.membership.Previous) == 0 && e.commit >= e.membershipEnd
+func (r *Replica) isMembershipFinal() bool {
+	return len(r.membership.Previous) == 0 && r.commit >= r.membershipEnd
 }
 
-func (e *elector) tick(elapsed time.Duration) {
-	e.detector.Tick(elapsed, e.TickInterval())
-	if e.leadership != nil {
-		e.tickPrimary()
-	} else if e.isBusy() && !e.detector.IsSuspecting(false) {
-		e.repeatAck(e.upstream.current)
+func (r *Replica) tickElection(elapsed time.Duration) {
+	r.elector.detector.Tick(elapsed, r.TickInterval())
+	if r.leadership != nil {
+		r.tickPrimary()
+	} else if r.isBusy() && !r.elector.detector.IsSuspecting(false) {
+		r.repeatAck(r.upstream.current)
 	}
-	e.tickHealth(min(elapsed, maxTickStep))
+	r.tickHealth(min(elapsed, maxTickStep))
 }
 
-func (e *elector) advance() {
-	e.witness.advance(e.membership, e.isMembershipFinal(), e.isVoter() || e.preVote.hasMember(e.options.ID))
+func (r *Replica) advanceElection() {
+	r.witness.advance(r.membership, r.isMembershipFinal(), r.isVoter() || r.elector.preVote.hasMember(r.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
-	if e.leadership != nil {
-		e.advancePrimary()
+	if r.leadership != nil {
+		r.advancePrimary()
 	}
-	e.advancePreVote()
-	e.advanceVote()
-	e.advanceCampaign()
-	e.measureLags()
-}
-
-func (e *elector) handleMessage(from string, message Message) {
-	switch c := e.campaign; {
-	case message.isPartOfElection() && e.witness.isAwaiting(from):
-		e.witness.sendQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
-	case message.Suspicion != nil:
-		if ballot, isValid := e.readBallot(from, message.Suspicion.Ballot); isValid {
-			e.preVote.record(ballot, message.Suspicion.IsRetracted, e.now)
-		}
-	case message.VoteRequest != nil:
-		e.handleVoteRequest(from, *message.VoteRequest)
-	case message.Vote != nil:
-		e.handleVote(from, *message.Vote)
-	case message.LogReport != nil && e.isCampaigning(message.LogReport.Epoch):
-		e.finishLogComparison(&c.comparison, from, *message.LogReport, c.votes)
-	case message.TakeOver != nil:
-		e.handleTakeOver(*message.TakeOver)
-	case message.Ping != nil:
-		e.handlePing(from, *message.Ping)
-	case message.Pong != nil:
-		e.handlePong(from, *message.Pong)
-	case message.MarkQuery != nil:
-		e.recordProgress()
-		e.send(from, Message{MarkReport: &MarkReport{Incarnation: message.MarkQuery.Incarnation, Marks: *e.witness.marks}})
-	case message.MarkReport != nil:
-		e.witness.handleAnswer(from, *message.MarkReport)
-	}
+	r.advancePreVote()
+	r.advanceVote()
+	r.advanceCampaign()
+	r.measureLags()
 }
 
 // readBallot completes a received ballot, and reports whether it is a voter's own.
-func (e *elector) readBallot(from string, ballot election.Ballot) (election.Ballot, bool) {
-	if ballot.Epoch.Generation() == e.state.PromisedEpoch.Generation() {
-		e.highestEpoch = max(e.highestEpoch, ballot.Epoch)
+func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ballot, bool) {
+	if ballot.Epoch.Generation() == r.state.PromisedEpoch.Generation() {
+		r.elector.highestEpoch = max(r.elector.highestEpoch, ballot.Epoch)
 	}
 	var err error
-	ballot.Membership, err = e.getOrigin().GetMembership(ballot.Log)
-	isVoter := e.isPlannedVoter(from) || e.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)
+	ballot.Membership, err = r.getOrigin().GetMembership(ballot.Log)
+	isVoter := r.isPlannedVoter(from) || r.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)
 	return ballot, err == nil && ballot.Member.ID == from && isVoter
 }
 
-func (e *elector) observeRecordChange(shard.Record) { e.primary.publish = pacer{} }
-
-func (e *elector) observePromise() {
-	e.campaign, e.vote, e.primary = nil, vote{}, primaryState{}
-	e.preVote.clear()
-	e.attemptCount++
-	e.detector.ObserveLoss()
-	e.observeCandidate()
+func (r *Replica) observePromise() {
+	r.elector.campaign, r.elector.vote, r.primary = nil, vote{}, primaryState{}
+	r.elector.preVote.clear()
+	r.elector.attemptCount++
+	r.elector.detector.ObserveLoss()
+	r.observeCandidate()
 }
 
 // recordProgress turns what the leader has counted into marks (E11).
-func (e *elector) recordProgress() {
-	l := e.leadership
+func (r *Replica) recordProgress() {
+	l := r.leadership
 	if l == nil {
 		return
 	}
 	var marks shard.Marks
 	// A follower that does not count yet gets a mark once it has lasted, so that a crash loop evicts none.
 	needsMark := func(f *follower) bool {
-		return (f.synced > 0 || f.round > 0) && (e.now-f.subscribedAt >= markInterval || slices.ContainsFunc(e.membership.ListMembers(), f.AnswersFor))
+		return (f.synced > 0 || f.round > 0) && (r.now-f.subscribedAt >= markInterval || slices.ContainsFunc(r.membership.ListMembers(), f.AnswersFor))
 	}
-	for _, member := range e.selectConfiguration(needsMark).AckSet {
+	for _, member := range r.selectConfiguration(needsMark).AckSet {
 		mark := shard.Mark{Node: member.ID, Incarnation: member.Incarnation, Reached: gtid.GTID{Epoch: l.epoch}}
-		synced := e.getSynced(member)
+		synced := r.getSynced(member)
 		if synced >= l.epochStart {
 			mark.Reached.Sequence = synced
 		}
-		if committed := min(synced, e.commit); l.isPublished {
-			mark.Committed = gtid.GTID{Epoch: e.log.History().EpochAt(committed), Sequence: committed}
+		if committed := min(synced, r.commit); l.isPublished {
+			mark.Committed = gtid.GTID{Epoch: r.log.History().EpochAt(committed), Sequence: committed}
 		}
 		marks = append(marks, mark)
 	}
-	e.witness.observeMarks(marks)
+	r.witness.observeMarks(marks)
 }
 
-func (e *elector) getMembership() durability.Membership { return e.membership }
+func (r *Replica) getPrimary() (string, gtid.Epoch) { return r.leader.id, r.leader.epoch }
 
-func (e *elector) getPrimary() (string, gtid.Epoch) { return e.leader.id, e.leader.epoch }
-
-func (e *elector) getPromisedLeader() string {
-	if e.leader.epoch == e.state.PromisedEpoch {
-		return e.leader.id
+func (r *Replica) getPromisedLeader() string {
+	if r.leader.epoch == r.state.PromisedEpoch {
+		return r.leader.id
 	}
-	return e.vote.candidate
+	return r.elector.vote.candidate
 }
 
-func (e *elector) annotate(progress shard.Progress, state FeedState) (shard.Progress, FeedState) {
-	state.Marks = e.witness.marks
-	if e.leadership != nil {
-		progress.NeedsControlFrame = e.needsControlFrame()
-		state.Timeout, state.IsBusy = e.timeout.Get(e.now), e.isBusy()
-	} else if progress.IsVoter && (e.state.PromisedEpoch > e.leader.epoch || e.detector.IsSuspecting(false)) {
+func (r *Replica) annotate(progress shard.Progress, state FeedState) (shard.Progress, FeedState) {
+	state.Marks = r.witness.marks
+	if r.leadership != nil {
+		progress.NeedsControlFrame = r.needsControlFrame()
+		state.Timeout, state.IsBusy = r.elector.timeout.Get(r.now), r.isBusy()
+	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.detector.IsSuspecting(false)) {
 		progress.PrimaryLost = true
 	}
-	progress.IsVoter = progress.IsVoter || e.vote.isPending
+	progress.IsVoter = progress.IsVoter || r.elector.vote.isPending
 	return progress, state
 }

@@ -80,7 +80,7 @@ func (r *Replica) advanceFeeds() {
 			r.deferFeed(f)
 			continue
 		}
-		if f.Mode == ModeTail && r.elector != nil && r.elector.isCampaigning(f.Epoch) {
+		if f.Mode == ModeTail && r.isCampaigning(f.Epoch) {
 			continue // The voter subscribed as it voted (E6).
 		}
 		if !r.canServe(f) {
@@ -136,7 +136,7 @@ func (r *Replica) admitFeed(f *feed) {
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
 			isUrgent = !l.isPublished || r.mayCount(f)
-			r.authority.recordProgress()
+			r.recordProgress()
 			l.followers.reset(f.Child, r.startProbe())
 		}
 		f.isStarted = true
@@ -146,7 +146,7 @@ func (r *Replica) admitFeed(f *feed) {
 
 // deferFeed keeps the child waiting.
 func (r *Replica) deferFeed(f *feed) {
-	if f.notice.isDue(r.now, FeedHeartbeatInterval) {
+	if f.notice.tryAcquire(r.now, FeedHeartbeatInterval) {
 		r.effects.SendRefusal(f.id, Refusal{Reason: RefusalBehind})
 	}
 }
@@ -163,7 +163,7 @@ func (r *Replica) shouldRedirect(f *feed) bool {
 // mayCount reports whether f's child is in the ack set, or may inherit a member of it (E12).
 func (r *Replica) mayCount(f *feed) bool {
 	voter := election.Voter{Member: f.Child, Inherited: f.Predecessors}
-	return slices.ContainsFunc(r.authority.getMembership().ListMembers(), voter.AnswersFor)
+	return slices.ContainsFunc(r.membership.ListMembers(), voter.AnswersFor)
 }
 
 func (r *Replica) markConflict(f *feed) {

@@ -74,12 +74,8 @@ func (f *freshness) observe(end historyEnd, commit gtid.Sequence) {
 func (r *Replica) readClock() Instant { return ClockOrigin.add(r.options.ReadClock()) }
 
 // observeHistoryEnd takes the time at which the sender of shipment was last current.
-func (r *Replica) observeHistoryEnd(s *stream, shipment Shipment) {
+func (r *Replica) observeHistoryEnd(shipment Shipment) {
 	at := shipment.CurrentAt
-	if !shipment.HasClock && shipment.Stamp.isAfter(s.stamp) && shipment.Stamp.isAfter(r.stamp) {
-		// A parent of format version 1 forwards only the primary's wall clock.
-		at = r.tickClock.add(min(time.Unix(0, shipment.Stamp.UnixNano).Sub(r.wallTime), 0))
-	}
 	r.freshness.observe(historyEnd{commit: shipment.Commit, at: min(at, r.readClock())}, r.commit)
 	if at != 0 {
 		r.primaryClockOffset = time.Unix(0, shipment.Stamp.UnixNano).Sub(r.convertToTime(at))

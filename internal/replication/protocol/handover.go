@@ -15,32 +15,34 @@ type handover struct {
 	resend    pacer
 }
 
-func (e *elector) startSwitchover(target string) {
-	e.primary.handover = &handover{target: target, drainedBy: e.now + drainTimeout}
+func (r *Replica) startSwitchover(target string) {
+	r.primary.handover = &handover{target: target, drainedBy: r.now + drainTimeout}
 }
 
-func (e *elector) isHoldingRequests() bool { return e.primary.handover != nil }
+func (r *Replica) isHoldingRequests() bool { return r.primary.handover != nil }
 
-func (e *elector) isCoordinating() bool { return e.primary.handover != nil || e.campaign != nil }
+func (r *Replica) isCoordinating() bool {
+	return r.primary.handover != nil || r.elector.campaign != nil
+}
 
-func (e *elector) advanceHandover() {
-	h := e.primary.handover
-	if h == nil || e.now < h.drainedBy && !e.isDrained(h.target) {
+func (r *Replica) advanceHandover() {
+	h := r.primary.handover
+	if h == nil || r.now < h.drainedBy && !r.isDrained(h.target) {
 		return
 	}
-	h.drainedBy = min(h.drainedBy, e.now)
-	if e.now >= h.drainedBy+e.options.FailureTimeout {
-		e.report(shard.EventAbandoned, e.leadership.epoch, "target=%s did not take over", h.target)
-		e.primary.handover = nil
-	} else if h.resend.isDue(e.now, requestInterval) {
-		e.send(h.target, Message{TakeOver: &TakeOver{Epoch: e.leadership.epoch, HighestEpoch: e.highestEpoch, Timeout: e.timeout.Get(e.now)}})
+	h.drainedBy = min(h.drainedBy, r.now)
+	if r.now >= h.drainedBy+r.options.FailureTimeout {
+		r.report(shard.EventAbandoned, r.leadership.epoch, "target=%s did not take over", h.target)
+		r.primary.handover = nil
+	} else if h.resend.tryAcquire(r.now, requestInterval) {
+		r.send(h.target, Message{TakeOver: &TakeOver{Epoch: r.leadership.epoch, HighestEpoch: r.elector.highestEpoch, Timeout: r.elector.timeout.Get(r.now)}})
 	}
 }
 
-func (e *elector) handleTakeOver(request TakeOver) {
-	if request.Epoch == e.state.PromisedEpoch && !e.needsSnapshot() {
-		e.highestEpoch = max(e.highestEpoch, request.HighestEpoch)
-		e.timeout.Adopt(e.now, request.Timeout)
-		e.startCampaign(true)
+func (r *Replica) handleTakeOver(request TakeOver) {
+	if request.Epoch == r.state.PromisedEpoch && !r.needsSnapshot() {
+		r.elector.highestEpoch = max(r.elector.highestEpoch, request.HighestEpoch)
+		r.elector.timeout.Adopt(r.now, request.Timeout)
+		r.startCampaign(true)
 	}
 }

@@ -30,102 +30,102 @@ type healthMonitor struct {
 	estimates map[string]time.Duration
 }
 
-func (e *elector) measureLags() {
-	e.health.syncLag.Observe(e.now, uint64(e.log.Last().Sequence), uint64(e.log.Synced()))
-	if l := e.leadership; l != nil && l.isPublished {
-		e.health.roundLag.Observe(e.now, l.round, l.confirmedRound)
+func (r *Replica) measureLags() {
+	r.elector.health.syncLag.Observe(r.now, uint64(r.log.Last().Sequence), uint64(r.log.Synced()))
+	if l := r.leadership; l != nil && l.isPublished {
+		r.elector.health.roundLag.Observe(r.now, l.round, l.confirmedRound)
 	} else {
-		e.health.roundLag = election.LagMeter{}
+		r.elector.health.roundLag = election.LagMeter{}
 	}
 }
 
-func (e *elector) tickHealth(elapsed time.Duration) {
-	h := &e.health
-	h.applyLag.Observe(e.now, uint64(e.commit), uint64(e.options.GetApplied()))
-	if h.syncLag.Get(e.now) > e.timeout.Base || h.applyLag.Get(e.now) > maxApplyLag/2 {
-		e.penalize(unhealthyDuration)
+func (r *Replica) tickHealth(elapsed time.Duration) {
+	h := &r.elector.health
+	h.applyLag.Observe(r.now, uint64(r.commit), uint64(r.options.GetApplied()))
+	if h.syncLag.Get(r.now) > r.elector.timeout.Base || h.applyLag.Get(r.now) > maxApplyLag/2 {
+		r.penalize(unhealthyDuration)
 	}
-	if e.leadership != nil {
-		e.reviewAlarm(elapsed)
-		e.checkSlowness(elapsed)
+	if r.leadership != nil {
+		r.reviewAlarm(elapsed)
+		r.checkSlowness(elapsed)
 	}
-	if e.now >= h.pingUntil {
+	if r.now >= h.pingUntil {
 		h.roundTrips, h.estimates = election.RoundTrips{}, nil
-	} else if h.ping.isDue(e.now, pingInterval) {
-		sentAt := e.options.ReadClock()
-		for _, member := range e.membership.Current.AckSet {
-			if member.ID != e.options.ID {
+	} else if h.ping.tryAcquire(r.now, pingInterval) {
+		sentAt := r.options.ReadClock()
+		for _, member := range r.membership.Current.AckSet {
+			if member.ID != r.options.ID {
 				h.roundTrips.RecordPing(member.ID, sentAt)
-				e.send(member.ID, Message{Ping: &Ping{SentAt: sentAt}})
+				r.send(member.ID, Message{Ping: &Ping{SentAt: sentAt}})
 			}
 		}
 	}
 }
 
 // reviewAlarm restores the timeout once the replaced primary has proved to be faulty (E9).
-func (e *elector) reviewAlarm(elapsed time.Duration) {
-	p, maxLag := &e.primary, 2*e.timeout.Base
-	previous := e.leadership.followers.findNode(p.previous.ID)
+func (r *Replica) reviewAlarm(elapsed time.Duration) {
+	p, maxLag := &r.primary, 2*r.elector.timeout.Base
+	previous := r.leadership.followers.findNode(p.previous.ID)
 	// A primary that stays silent has raised nothing, so any raise is owed to earlier alarms.
 	isPreviousLagging := (p.isPreviousBack || p.isSwitchover) && previous != nil &&
-		e.now-previous.currentAt > maxLag && e.getPlacement(p.previous.ID) == placementDirect
-	if p.alarmReview.Tick(elapsed, isPreviousLagging, max(elapsed, e.getBlockedDuration()) > maxLag) {
-		e.timeout.Reset()
+		r.now-previous.currentAt > maxLag && r.getPlacement(p.previous.ID) == placementDirect
+	if p.alarmReview.Tick(elapsed, isPreviousLagging, max(elapsed, r.getBlockedDuration()) > maxLag) {
+		r.elector.timeout.Reset()
 	}
 }
 
 // checkSlowness hands over once this primary has been slow for long enough, if a voter is measurably faster.
-func (e *elector) checkSlowness(elapsed time.Duration) {
-	l, p, h := e.leadership, &e.primary, &e.health
-	timeout := e.getSuspicionTimeout(true)
-	syncLag, applyLag, roundLag := h.syncLag.Get(e.now), h.applyLag.Get(e.now), h.roundLag.Get(e.now)
-	isDiskSlow := syncLag > 2*timeout && (!e.membership.Current.IsPrimaryOptional || syncLag > maxOptionalSyncLag)
+func (r *Replica) checkSlowness(elapsed time.Duration) {
+	l, p, h := r.leadership, &r.primary, &r.elector.health
+	timeout := r.getSuspicionTimeout(true)
+	syncLag, applyLag, roundLag := h.syncLag.Get(r.now), h.applyLag.Get(r.now), h.roundLag.Get(r.now)
+	isDiskSlow := syncLag > 2*timeout && (!r.membership.Current.IsPrimaryOptional || syncLag > maxOptionalSyncLag)
 	p.slowness.Tick(elapsed, l.proposedSize, isDiskSlow, roundLag > timeout || applyLag > maxApplyLag)
 	if l.proposedSize = 0; p.slowness.IsSuspected() {
-		h.pingUntil = e.now + pingInterval
+		h.pingUntil = r.now + pingInterval
 	}
-	if !p.slowness.ShouldHandOver() || p.handover != nil || e.plan.FailoverPaused {
+	if !p.slowness.ShouldHandOver() || p.handover != nil || r.plan.FailoverPaused {
 		return
 	}
 	maxEstimate := (roundLag - timeout) / 2
 	if isDiskSlow || applyLag > maxApplyLag {
 		maxEstimate = roundLag + timeout
 	}
-	if target := e.findHealthySuccessor(maxEstimate); target != "" {
-		e.report(shard.EventSlowPrimary, l.epoch, "target=%s round_trip=%s sync_lag=%s apply_lag=%s", target, roundLag, syncLag, applyLag)
-		e.timeout.RecordFalseAlarm(e.now, max(roundLag, syncLag/2)) // If the successor is as slow, it stays.
-		e.penalize(penaltyDuration)
-		p.handover = &handover{target: target, drainedBy: e.now + busyTickInterval}
+	if target := r.findHealthySuccessor(maxEstimate); target != "" {
+		r.report(shard.EventSlowPrimary, l.epoch, "target=%s round_trip=%s sync_lag=%s apply_lag=%s", target, roundLag, syncLag, applyLag)
+		r.elector.timeout.RecordFalseAlarm(r.now, max(roundLag, syncLag/2)) // If the successor is as slow, it stays.
+		r.penalize(penaltyDuration)
+		p.handover = &handover{target: target, drainedBy: r.now + busyTickInterval}
 	}
 }
 
 // findHealthySuccessor returns a member whose disk is fast, and whose commits would take at most maxEstimate, or "".
-func (e *elector) findHealthySuccessor(maxEstimate time.Duration) string {
-	hasAnswered := func(f *follower) bool { _, found := e.health.estimates[f.Member.ID]; return found }
-	if !e.membership.IsWonBy(e.selectFollowers(hasAnswered)) {
+func (r *Replica) findHealthySuccessor(maxEstimate time.Duration) string {
+	hasAnswered := func(f *follower) bool { _, found := r.elector.health.estimates[f.Member.ID]; return found }
+	if !r.membership.IsWonBy(r.selectFollowers(hasAnswered)) {
 		return ""
 	}
-	for _, id := range e.orderSuccessors() {
-		f := e.leadership.followers.findNode(id)
-		if f != nil && hasAnswered(f) && e.health.estimates[id] <= maxEstimate && f.isCurrentKnown &&
-			f.penalty == election.PenaltyNone && e.canLead(id, e.selectConfiguration(hasAnswered).AckSet) {
+	for _, id := range r.orderSuccessors() {
+		f := r.leadership.followers.findNode(id)
+		if f != nil && hasAnswered(f) && r.elector.health.estimates[id] <= maxEstimate && f.isCurrentKnown &&
+			f.penalty == election.PenaltyNone && r.canLead(id, r.selectConfiguration(hasAnswered).AckSet) {
 			return id
 		}
 	}
 	return ""
 }
 
-func (e *elector) handlePing(from string, ping Ping) {
-	if from == e.leader.id {
-		e.health.pingUntil = e.now + pingDuration
+func (r *Replica) handlePing(from string, ping Ping) {
+	if from == r.leader.id {
+		r.elector.health.pingUntil = r.now + pingDuration
 	}
-	estimate := e.health.roundTrips.EstimateCommit(e.newConfiguration(e.options.ID, e.membership.Current.AckSet), e.options.ReadClock())
-	e.send(from, Message{Pong: &Pong{SentAt: ping.SentAt, CommitRoundTrip: estimate}})
+	estimate := r.elector.health.roundTrips.EstimateCommit(r.newConfiguration(r.options.ID, r.membership.Current.AckSet), r.options.ReadClock())
+	r.send(from, Message{Pong: &Pong{SentAt: ping.SentAt, CommitRoundTrip: estimate}})
 }
 
-func (e *elector) handlePong(from string, pong Pong) {
-	h := &e.health
-	h.roundTrips.RecordAnswer(from, pong.SentAt, e.options.ReadClock())
+func (r *Replica) handlePong(from string, pong Pong) {
+	h := &r.elector.health
+	h.roundTrips.RecordAnswer(from, pong.SentAt, r.options.ReadClock())
 	if h.estimates == nil {
 		h.estimates = map[string]time.Duration{}
 	}

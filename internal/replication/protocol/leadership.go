@@ -59,10 +59,10 @@ func (r *Replica) Propose(proposed frame.Frame) error {
 // Progress.NeedsControlFrame asks for. If none is needed any more, or under the
 // conditions of Propose, it returns ErrNotPrimary.
 func (r *Replica) ProposeControlFrame(epoch gtid.Epoch, sequence gtid.Sequence) error {
-	if r.elector == nil || !r.elector.needsControlFrame() || epoch != r.leadership.epoch || sequence != r.log.Last().Sequence+1 {
+	if !r.needsControlFrame() || epoch != r.leadership.epoch || sequence != r.log.Last().Sequence+1 {
 		return shard.ErrNotPrimary
 	}
-	r.elector.appendNextMembership()
+	r.appendNextMembership()
 	r.publish()
 	return nil
 }
@@ -96,18 +96,18 @@ func (r *Replica) HandleAck(id FeedID, ack Ack) {
 	r.advance()
 }
 
-// isPrimary reports whether this node may execute requests. An elected leader
+// isPrimary reports whether this node may execute requests. It
 // ships them right behind its first frame (E8).
 func (r *Replica) isPrimary() bool {
-	return r.leadership != nil && (r.leadership.isPublished || r.state.Election != nil)
+	return r.leadership != nil
 }
 
-func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.authority.isHoldingRequests() }
+func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.isHoldingRequests() }
 
-// startEpoch appends the first frame of the promised epoch (E8, F4).
-func (r *Replica) startEpoch(kind frame.Kind, payload []byte) {
+// startEpoch appends the first frame of the promised epoch (E8).
+func (r *Replica) startEpoch(first durability.Membership) {
 	epoch := r.state.PromisedEpoch
-	r.appendControlFrame(kind, payload)
+	r.appendMembership(first)
 	r.leadership = &leadership{
 		epoch: epoch, epochStart: r.log.Last().Sequence, appliedAt: r.now,
 		policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout},
@@ -117,8 +117,9 @@ func (r *Replica) startEpoch(kind frame.Kind, payload []byte) {
 	r.followLeader(r.options.ID, epoch)
 }
 
-func (r *Replica) appendControlFrame(kind frame.Kind, payload []byte) {
-	r.appendFrame(frame.Build(r.log.Last(), frame.Header{Kind: kind, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}, payload))
+func (r *Replica) appendMembership(membership durability.Membership) {
+	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}
+	r.appendFrame(frame.Build(r.log.Last(), header, membership.Encode(r.options.Identity)))
 }
 
 // startLeading follows the commit of the epoch's first frame.
@@ -142,7 +143,7 @@ func (r *Replica) reportPromotion(previous string, isSwitchover bool) {
 	if r.primaryHeardAt != 0 {
 		event.Duration = r.readClock().subtract(r.primaryHeardAt)
 	}
-	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, previous, durability.ListIDs(r.authority.getMembership().Current.AckSet))
+	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, previous, durability.ListIDs(r.membership.Current.AckSet))
 	r.effects.Report(event)
 }
 
@@ -151,13 +152,11 @@ func (r *Replica) stepDown(reason string) {
 	if r.leadership == nil {
 		return
 	}
-	r.authority.recordProgress()
-	if r.isPrimary() {
-		r.publish()               // Frames that committed in this step still get their replies.
-		r.readableFrom = r.commit // Its clients have seen those frames, which storage may still lack (P3).
-		r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
-		r.primaryHeardAt = r.readClock()
-	}
+	r.recordProgress()
+	r.publish()               // Frames that committed in this step still get their replies.
+	r.readableFrom = r.commit // Its clients have seen those frames, which storage may still lack (P3).
+	r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
+	r.primaryHeardAt = r.readClock()
 	r.leadership = nil
 	r.closeUncommittedFeeds()
 }
@@ -206,7 +205,7 @@ func (r *Replica) confirmProbe(stampIndex uint64) {
 
 func (r *Replica) tickLeadership() {
 	l := r.leadership
-	if r.isBusy() || l.heartbeat.isDue(r.now, idleHeartbeatInterval) {
+	if r.isBusy() || l.heartbeat.tryAcquire(r.now, idleHeartbeatInterval) {
 		l.round++
 		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
 			r.confirmProbe(r.stamp.Index + 1)
@@ -214,14 +213,11 @@ func (r *Replica) tickLeadership() {
 		}
 	}
 	l.followers.updateLags(r.startProbe(), r.options.FailureTimeout)
-	if !r.isPrimary() {
-		return
-	}
 	l.requestsFailover = r.shouldRequestFailover()
 	if l.requestsFailover {
 		r.penalize(penaltyDuration) // Its longer log would get this node elected again.
 	}
-	if l.announce.isDue(r.now, resendInterval) {
+	if l.announce.tryAcquire(r.now, resendInterval) {
 		// A voter that is to leave the ack set must be notified that it may move.
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
@@ -271,7 +267,7 @@ func (r *Replica) announce(isSelected func(id string) bool) {
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
 			own := announcement
-			own.NeedsVoters = own.NeedsVoters || r.elector != nil && r.isMember(id) // Its log may not show that yet.
+			own.NeedsVoters = own.NeedsVoters || r.isMember(id) // Its log may not show that yet.
 			r.send(id, Message{Announcement: &own})
 		}
 	}

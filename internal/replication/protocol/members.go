@@ -49,7 +49,7 @@ func (r *Replica) isVoter() bool {
 
 // isMember reports whether some incarnation of node id counts in commits or elections.
 func (r *Replica) isMember(id string) bool {
-	return slices.ContainsFunc(r.authority.getMembership().ListMembers(), func(member durability.Member) bool { return member.ID == id })
+	return slices.ContainsFunc(r.membership.ListMembers(), func(member durability.Member) bool { return member.ID == id })
 }
 
 // listMissingMembers returns the IDs of the members that are not present.
@@ -85,5 +85,5 @@ func (r *Replica) isPlannedVoter(id string) bool {
 
 // ListMemberIDs returns the nodes of the membership in force, which the store's record may not show yet.
 func (r *Replica) ListMemberIDs() []string {
-	return durability.ListIDs(r.authority.getMembership().ListMembers())
+	return durability.ListIDs(r.membership.ListMembers())
 }

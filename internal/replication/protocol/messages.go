@@ -29,12 +29,6 @@ type Message struct {
 	MarkQuery    *MarkQuery    `cbor:",omitempty"`
 	MarkReport   *MarkReport   `cbor:",omitempty"`
 	Introduction *Introduction `cbor:",omitempty"`
-
-	// These belong to the election through the store.
-	PreVote    *PreVote    `cbor:",omitempty"`
-	Fence      *Fence      `cbor:",omitempty"`
-	FenceReply *FenceReply `cbor:",omitempty"`
-	Nomination *Nomination `cbor:",omitempty"`
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each
@@ -101,15 +95,14 @@ type MarkReport struct {
 	Marks       shard.Marks
 }
 
-// Introduction says that Member has seen the record of Revision, and has
-// neither led nor followed a primary since it started (E13).
+// Introduction says that Member has seen the record of Revision, which has no origin (E13).
 type Introduction struct {
 	Revision int64
 	Member   durability.Member
 }
 
-// Witness is the end of another voter's log.
-type Witness struct {
+// VoterPosition is the end of another voter's log.
+type VoterPosition struct {
 	ID       string
 	Position gtid.Position
 }
@@ -117,10 +110,10 @@ type Witness struct {
 // LogQuery asks the owner of the most advanced log to compare it with others.
 type LogQuery struct {
 	Epoch     gtid.Epoch
-	Witnesses []Witness
+	Positions []VoterPosition `cbor:"Witnesses"`
 }
 
-// LogReport names the witnesses that hold a GTID of the queried log under
+// LogReport names the voters that hold a GTID of the queried log under
 // another hash. One side of each such conflict is errant. A sender that cannot
 // read its log names only itself, and is then not counted.
 type LogReport struct {

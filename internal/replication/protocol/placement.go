@@ -20,7 +20,7 @@ func (r *Replica) advanceUpstream() {
 }
 
 func (r *Replica) getTreeView() treeView {
-	primary, epoch := r.authority.getPrimary()
+	primary, epoch := r.getPrimary()
 	return treeView{
 		self: r.self, peers: r.plan.Peers, primary: primary, hasHistory: epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
@@ -30,12 +30,12 @@ func (r *Replica) getTreeView() treeView {
 // getPlannedSource returns where the node should stream from. Its parent is
 // empty if there is no such node now (T1).
 func (r *Replica) getPlannedSource() source {
-	primary, primaryEpoch := r.authority.getPrimary()
+	primary, primaryEpoch := r.getPrimary()
 	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isMember(r.options.ID) ||
 		r.leader.needsVoters || r.leader.epoch > primaryEpoch
 	planned := source{parent: cmp.Or(r.self.Parent, primary)}
 	if r.isVoter() && isTailNeeded {
-		planned = source{parent: r.authority.getPromisedLeader(), mode: ModeTail, epoch: r.state.PromisedEpoch}
+		planned = source{parent: r.getPromisedLeader(), mode: ModeTail, epoch: r.state.PromisedEpoch}
 	}
 	if planned.parent == r.options.ID || planned.parent == "" {
 		return source{}

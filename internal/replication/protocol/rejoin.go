@@ -31,16 +31,16 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.raisePromise(announcement.Epoch)
 	if announcement.History.Last().Epoch != announcement.Epoch {
-		r.authority.observeCandidate() // The candidate is still copying.
+		r.observeCandidate() // The candidate is still copying.
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
 	r.leader.needsVoters = announcement.NeedsVoters
-	if announcement.NeedsVoters && r.elector != nil {
+	if announcement.NeedsVoters {
 		r.leader.recalledUntil = r.now + parentTimeout
 	}
-	if s := r.upstream.current; r.elector == nil || s == nil || s.mode != ModeTail || announcement.RequestsFailover {
-		r.authority.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
+	if s := r.upstream.current; s == nil || s.mode != ModeTail || announcement.RequestsFailover {
+		r.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
 	}
 	// If the suffix cannot be discarded, the leader's refusal says what to do.
 	r.discardSuffix(announcement.Epoch, announcement.History)
@@ -49,7 +49,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 	if epoch > r.leader.epoch {
 		r.leader = leader{id: id, epoch: epoch}
-		r.authority.observeCandidate()
+		r.observeCandidate()
 	}
 }
 
@@ -91,9 +91,7 @@ func (r *Replica) advanceTruncation() {
 // HandleTruncated reports that TruncateLog has finished.
 func (r *Replica) HandleTruncated() {
 	r.truncation = nil
-	if r.elector != nil {
-		r.elector.loadMembership()
-	}
+	r.loadMembership()
 	r.upstream.retryNow()
 	r.advance()
 }
@@ -112,7 +110,7 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	isHashConflict := refusal.History.Contains(s.start.GTID)
 	common, isKnown := findForkPoint(r.log.History(), refusal.History, r.commit, refusal.IsConfirmed)
 	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) {
-		if r.elector != nil && common < r.log.History().MaxCommonPrefix(refusal.History) {
+		if common < r.log.History().MaxCommonPrefix(refusal.History) {
 			// Without its committed configuration frames, the node could vote in a quorum that they replaced (D2).
 			r.startIncarnation(fmt.Sprintf("the fork point is unknown, so the discard after sequence=%d may include committed frames", common))
 		}

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -89,10 +90,15 @@ type Replica struct {
 	isRebuilding bool
 	truncation   *truncation
 
-	// authority is elector once the shard has an origin. elector is nil before.
-	authority authority
-	elector   *elector
-	founder   founder
+	// membership is the one in force in the log, since a frame at or before membershipEnd.
+	// Until the shard has an origin, it is the record's.
+	membership    durability.Membership
+	membershipEnd gtid.Sequence
+
+	bootstrapper bootstrapper
+	elector      elector
+	primary      primaryState
+	witness      witness
 	// inherited lists the predecessors that this process answers for (E12).
 	inherited []string
 
@@ -126,7 +132,6 @@ func New(options Options) *Replica {
 	}
 	r.upstream = upstream{dialer: r, random: options.Random}
 	r.startedAt = r.readClock()
-	r.authority, r.founder = &legacyElection{Replica: r}, founder{Replica: r}
 	return r
 }
 
@@ -139,7 +144,7 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 		r.tickLeadership()
 	}
 	if r.isActive() {
-		r.authority.tick(elapsed)
+		r.tickElection(elapsed)
 	}
 	r.advance()
 }
@@ -156,7 +161,7 @@ func (r *Replica) TickInterval() time.Duration {
 }
 
 // isBusy reports whether the shard is being written, so that a failure must be noticed quickly (E9).
-func (r *Replica) isBusy() bool { return r.now < r.busyUntil && r.elector != nil }
+func (r *Replica) isBusy() bool { return r.now < r.busyUntil }
 
 // HandlePlan replaces the plan.
 func (r *Replica) HandlePlan(plan shard.Plan) {
@@ -182,7 +187,7 @@ func (r *Replica) HandleMessage(from string, message Message) {
 	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
 		return
 	}
-	if r.reconcileAuthority(from, message) {
+	if r.reconcileOrigin(from, message) {
 		r.dispatch(from, message)
 	}
 	r.advance()
@@ -199,9 +204,9 @@ func (r *Replica) HandleSynced() { r.advance() }
 
 func (r *Replica) advance() {
 	r.advanceBoot()
+	r.advanceBootstrap()
 	if r.isActive() {
-		r.founder.advance()
-		r.authority.advance()
+		r.advanceElection()
 		r.advanceTruncation()
 		r.advanceUpstream()
 	}
@@ -215,15 +220,38 @@ func (r *Replica) advance() {
 }
 
 func (r *Replica) dispatch(from string, message Message) {
-	switch {
+	switch c := r.elector.campaign; {
+	case r.getOrigin() == nil:
+		if message.Introduction != nil && message.Introduction.Member.ID == from {
+			r.bootstrapper.record(*message.Introduction)
+		}
 	case message.Announcement != nil:
 		r.handleAnnouncement(from, *message.Announcement)
 	case message.LogQuery != nil:
 		r.handleLogQuery(from, *message.LogQuery)
-	case message.Introduction != nil && message.Introduction.Member.ID == from:
-		r.founder.handleIntroduction(*message.Introduction)
-	default:
-		r.authority.handleMessage(from, message)
+	case message.isPartOfElection() && r.witness.isAwaiting(from):
+		r.witness.sendQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
+	case message.Suspicion != nil:
+		if ballot, isValid := r.readBallot(from, message.Suspicion.Ballot); isValid {
+			r.elector.preVote.record(ballot, message.Suspicion.IsRetracted, r.now)
+		}
+	case message.VoteRequest != nil:
+		r.handleVoteRequest(from, *message.VoteRequest)
+	case message.Vote != nil:
+		r.handleVote(from, *message.Vote)
+	case message.LogReport != nil && r.isCampaigning(message.LogReport.Epoch):
+		r.finishLogComparison(&c.comparison, from, *message.LogReport, c.votes)
+	case message.TakeOver != nil:
+		r.handleTakeOver(*message.TakeOver)
+	case message.Ping != nil:
+		r.handlePing(from, *message.Ping)
+	case message.Pong != nil:
+		r.handlePong(from, *message.Pong)
+	case message.MarkQuery != nil:
+		r.recordProgress()
+		r.send(from, Message{MarkReport: &MarkReport{Incarnation: message.MarkQuery.Incarnation, Marks: *r.witness.marks}})
+	case message.MarkReport != nil:
+		r.witness.handleAnswer(from, *message.MarkReport)
 	}
 }
 
@@ -250,17 +278,18 @@ func (r *Replica) observeRecord(record shard.Record) {
 		record.Revision <= r.record.Revision || record.Revision < r.state.StoreRevision {
 		return
 	}
-	if record.Origin != nil && r.isActive() {
+	if record.Origin != nil && (r.isActive() || r.getOrigin() == nil) {
 		r.adoptOrigin(*record.Origin)
 	}
-	if origin := r.getOrigin(); origin != nil && !origin.IsSame(record.Origin) {
+	if origin := r.getOrigin(); origin == nil {
+		r.membership = record.GetMembership()
+	} else if !origin.IsSame(record.Origin) {
 		return
 	}
-	previous := r.record
 	r.record, r.state.StoreRevision = record, record.Revision
 	r.raisePromise(record.PrimaryEpoch)
 	r.followLeader(record.Primary, record.PrimaryEpoch)
-	r.authority.observeRecordChange(previous)
+	r.primary.publish = pacer{}
 }
 
 // raisePromise stops everything that this node does on behalf of epochs below
@@ -272,7 +301,7 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	r.stepDown(fmt.Sprintf("promised epoch=%d", epoch))
 	r.state.PromisedEpoch = epoch
 	r.copy = nil
-	r.authority.observePromise()
+	r.observePromise()
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}
@@ -295,7 +324,9 @@ func (r *Replica) advanceCommit(sequence gtid.Sequence) {
 func (r *Replica) isPromiseSaved() bool { return r.savedState.PromisedEpoch == r.state.PromisedEpoch }
 
 // isActive reports whether the node takes part in replication.
-func (r *Replica) isActive() bool { return r.boot.phase == bootDone && !r.state.Errant }
+func (r *Replica) isActive() bool {
+	return r.boot.phase == bootDone && r.getOrigin() != nil && !r.state.Errant
+}
 
 func (r *Replica) appendFrame(f frame.Frame) {
 	if f.Epoch() > r.state.PromisedEpoch || r.truncation != nil {
@@ -304,8 +335,8 @@ func (r *Replica) appendFrame(f frame.Frame) {
 	if err := r.log.Append(f); err != nil {
 		panic(fmt.Sprintf("append frame=%s to log=%s: %v", f.Position(), r.log.Last(), err))
 	}
-	if f.Kind() == frame.KindConfiguration && r.elector != nil {
-		r.elector.loadMembership()
+	if f.Kind() == frame.KindConfiguration {
+		r.loadMembership()
 	}
 }
 

@@ -15,7 +15,7 @@ func (u *upstream) advanceStandby(now time.Duration, tree treeView, isWorking bo
 	if s := u.standby; s != nil && (s.parent != sibling || s.isSilent(now)) {
 		u.closeStream(s)
 	}
-	if u.standby == nil && sibling != "" && isWorking && !u.current.isBehind && u.standbyRetry.isDue(now, returnInterval) {
+	if u.standby == nil && sibling != "" && isWorking && !u.current.isBehind && u.standbyRetry.tryAcquire(now, returnInterval) {
 		u.standby = u.openStream(now, source{parent: sibling, isStandby: true})
 	}
 }

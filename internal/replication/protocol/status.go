@@ -8,7 +8,7 @@ import (
 )
 
 func (r *Replica) publish() {
-	primary, primaryEpoch := r.authority.getPrimary()
+	primary, primaryEpoch := r.getPrimary()
 	progress := shard.Progress{
 		FormatVersion: r.savedState.FormatVersion,
 		Accepting:     r.isAccepting(),
@@ -36,12 +36,12 @@ func (r *Replica) publish() {
 	} else {
 		progress.PrimaryLost = primary == "" || primary == r.options.ID
 	}
-	r.effects.Publish(r.authority.annotate(progress, state))
+	r.effects.Publish(r.annotate(progress, state))
 }
 
 // GetStatus describes the replica to an operator.
 func (r *Replica) GetStatus() shard.Status {
-	primary, primaryEpoch := r.authority.getPrimary()
+	primary, primaryEpoch := r.getPrimary()
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
@@ -56,8 +56,8 @@ func (r *Replica) GetStatus() shard.Status {
 		LogBase:            r.log.Base(),
 		CurrentAt:          r.convertToTime(r.freshness.currentAt),
 	}
-	if e := r.elector; e != nil && r.isVoter() {
-		status.Membership, status.Inherited, status.ElectionTimeout = e.membership, r.inherited, e.timeout.Get(r.now)
+	if r.getOrigin() != nil && r.isVoter() {
+		status.Membership, status.Inherited, status.ElectionTimeout = r.membership, r.inherited, r.elector.timeout.Get(r.now)
 	}
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {
@@ -75,20 +75,22 @@ func (r *Replica) GetStatus() shard.Status {
 }
 
 func (r *Replica) describeState() (shard.State, string) {
-	switch current, failover := r.upstream.current, r.authority.describeFailover(); {
+	switch current, failover := r.upstream.current, r.describeFailover(); {
 	case r.boot.phase != bootDone:
 		return shard.StateStarting, cmp.Or(r.boot.refusal, "waiting for the store and the shard record")
 	case r.state.Errant:
 		return shard.StateErrant, "the log holds transactions outside the primary's history; fetching a snapshot"
 	case r.isRebuilding:
 		return shard.StateRebuilding, ""
-	case r.copy != nil || r.leadership != nil && !r.isPrimary():
+	case r.getOrigin() == nil && r.isVoter():
+		return shard.StateConnecting, fmt.Sprintf("the first election is missing ack set members %v", r.listMissingMembers(r.bootstrapper.listMembers(r.record.Revision)))
+	case r.copy != nil:
 		return shard.StateEstablishing, ""
 	case r.isPrimary() && r.getBlockedDuration() > r.options.FailureTimeout:
 		l := r.leadership
 		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.probe.round && f.synced >= l.probe.last })
 		return shard.StateBlocked, fmt.Sprintf("rule=%s is not met: synced sequence=%d of %d here, missing ack set members %v",
-			r.authority.getMembership().Current.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
+			r.membership.Current.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
 	case r.isPrimary():
 		return shard.StateLeading, ""
 	case failover != "":

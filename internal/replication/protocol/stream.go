@@ -28,14 +28,12 @@ type stream struct {
 	startStamp Stamp
 	// received is the end of the stream so far. Once isAccepted, the log
 	// equals the parent's up to it.
-	received   gtid.Position
-	isAccepted bool
-	isBehind   bool      // received is short of the parent's commit sequence
-	stamp      Stamp     // the newest received
-	heartbeat  FeedState // the latest of a ModeTail stream
-	lastAck    Ack
-	// hasClock is true if the parent takes samples of this node's clock.
-	hasClock    bool
+	received    gtid.Position
+	isAccepted  bool
+	isBehind    bool      // received is short of the parent's commit sequence
+	stamp       Stamp     // the newest received
+	heartbeat   FeedState // the latest of a ModeTail stream
+	lastAck     Ack
 	clockSample pacer
 
 	openedAt, heardAt, progressAt time.Duration
@@ -77,7 +75,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 			return err
 		}
 	}
-	s.isAccepted, s.heardAt, s.hasClock = true, r.now, shipment.HasClock
+	s.isAccepted, s.heardAt = true, r.now
 	if s.mode == ModeCopy {
 		return nil
 	}
@@ -85,7 +83,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
 		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
 		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
-		r.observeHistoryEnd(s, shipment)
+		r.observeHistoryEnd(shipment)
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
 			r.markCurrent(shipment.Stamp)
 		}
@@ -96,10 +94,10 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	if s.mode == ModeTail {
 		s.heartbeat, s.progressAt = shipment.FeedState, r.now
 		r.followLeader(s.parent, s.epoch)
-		r.authority.observeHeartbeat(s.heartbeat)
+		r.observeHeartbeat(s.heartbeat)
 	}
-	if shipment.Marks != nil && r.elector != nil {
-		r.elector.witness.observeMarks(*shipment.Marks)
+	if shipment.Marks != nil {
+		r.witness.observeMarks(*shipment.Marks)
 	}
 	return nil
 }
@@ -139,7 +137,7 @@ func (r *Replica) HandleStreamActivity(id StreamID) {
 	}
 	s.heardAt, s.progressAt = r.now, r.now
 	if s.mode == ModeTail {
-		r.authority.observeHeartbeat(s.heartbeat)
+		r.observeHeartbeat(s.heartbeat)
 		r.effects.SendAck(s.id, s.lastAck)
 	}
 }
@@ -154,11 +152,11 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	switch {
 	case s.isStandby || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
 	case s.mode == ModeCopy:
-		r.authority.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
+		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
 	case s.mode == ModeTail && refusal.Reason != RefusalPurged:
-		r.authority.observeLeaderLost()
+		r.observeLeaderLost()
 	}
 	r.advance()
 }
@@ -173,7 +171,7 @@ func (r *Replica) HandleStreamClosed(id StreamID) {
 	}
 	r.upstream.failStream(s, "connection closed")
 	if s.mode == ModeTail && !s.isSuperseded {
-		r.authority.observeLeaderLost()
+		r.observeLeaderLost()
 	}
 	r.advance()
 }
@@ -185,7 +183,7 @@ func (r *Replica) acknowledge(s *stream) {
 		return
 	}
 	ack := Ack{Clock: s.lastAck.Clock}
-	if s.hasClock && s.clockSample.isDue(r.now, clockSampleInterval) {
+	if s.clockSample.tryAcquire(r.now, clockSampleInterval) {
 		ack.Clock = r.readClock()
 	}
 	if s.mode == ModeTail && r.isPromiseSaved() {

@@ -78,7 +78,7 @@ type FeedState struct {
 	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
 	// SentAt is shortly before the shipment left. It is translated too.
 	SentAt Instant `cbor:"20,keyasint,omitempty"`
-	// HasClock is false from a build of format version 1, which lacks CurrentAt and Ack.Clock.
+	// HasClock is always true. Without it, a build of format version 2 ignores CurrentAt.
 	HasClock     bool          `cbor:"8,keyasint,omitempty"`
 	ClockSamples []ClockSample `cbor:"-"`
 	// Timeout is the leader's election timeout. IsBusy promises the heartbeats that it needs (E9).
@@ -102,7 +102,7 @@ type Ack struct {
 	// Round was the latest seen while the stream's epoch was still the promised one.
 	Round   uint64                    `cbor:"2,keyasint,omitempty"`
 	Penalty election.CandidatePenalty `cbor:"3,keyasint,omitempty"`
-	// Clock is a recent reading of the child's clock (T7). It is set if the parent's FeedState.HasClock is.
+	// Clock is a recent reading of the child's clock (T7).
 	Clock Instant `cbor:"4,keyasint,omitempty"`
 	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (E12).
 	InheritedCount int `cbor:"8,keyasint,omitempty"`

@@ -33,16 +33,16 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if err := r.checkSuccessor(target); err != nil {
 		return "", fmt.Errorf("%w: target=%s %w", ErrSwitchoverRefused, target, err)
 	}
-	if r.elector != nil && !r.elector.canBeReplaced() {
+	if !r.canBeReplaced() {
 		return "", fmt.Errorf("%w: an election is missing ack set members %v", ErrSwitchoverRefused, r.listMissingMembers(r.selectConfiguration(r.isReachable).AckSet))
 	}
-	r.authority.startSwitchover(target)
+	r.startSwitchover(target)
 	r.advance()
 	return target, nil
 }
 
 // IsCoordinating reports whether this node is running a failover or switchover.
-func (r *Replica) IsCoordinating() bool { return r.authority.isCoordinating() }
+func (r *Replica) IsCoordinating() bool { return r.isCoordinating() }
 
 func (r *Replica) chooseSuccessor() string {
 	var best *follower

@@ -20,7 +20,7 @@ const (
 
 	// idleHeartbeatInterval paces the primary's confirmation rounds when idle.
 	idleHeartbeatInterval = 25 * time.Millisecond
-	// resendInterval paces pre-votes, fences, nominations and announcements.
+	// resendInterval paces pre-votes, introductions and announcements.
 	resendInterval = 50 * time.Millisecond
 	// preVoteLifetime is how long a pre-vote counts after it arrives.
 	preVoteLifetime = 3 * resendInterval
@@ -69,8 +69,8 @@ const (
 // pacer spaces the repetitions of an action. Its zero value is due at once.
 type pacer struct{ dueAt time.Duration }
 
-// isDue reports whether the action is due, and if so schedules the next one.
-func (p *pacer) isDue(now, interval time.Duration) bool {
+// tryAcquire reports whether the action is due, and if so schedules the next one.
+func (p *pacer) tryAcquire(now, interval time.Duration) bool {
 	if now < p.dueAt {
 		return false
 	}

@@ -102,7 +102,7 @@ func (u *upstream) suspend(now time.Duration) { u.search.startedAt = now }
 
 // follow keeps a stream from one source open, while the upstream is suspended.
 func (u *upstream) follow(now time.Duration, from source) {
-	if u.current == nil && u.retry.isDue(now, reconnectInterval) {
+	if u.current == nil && u.retry.tryAcquire(now, reconnectInterval) {
 		u.current = u.openStream(now, from)
 	}
 }

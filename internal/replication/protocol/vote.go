@@ -12,26 +12,26 @@ type vote struct {
 }
 
 // handleVoteRequest votes only by raising the promise, and so once in each epoch (E6).
-func (e *elector) handleVoteRequest(candidate string, request VoteRequest) {
-	isRepeated := request.Epoch == e.vote.request.Epoch && request.Incarnation == e.vote.request.Incarnation
+func (r *Replica) handleVoteRequest(candidate string, request VoteRequest) {
+	isRepeated := request.Epoch == r.elector.vote.request.Epoch && request.Incarnation == r.elector.vote.request.Incarnation
 	// The candidate's pre-votes concerned an older leader than this node's working one.
-	isOutdated := request.ReplacedEpoch < e.leader.epoch && e.leader.epoch == e.state.PromisedEpoch && !e.preVote.isSuspecting
-	if !isRepeated && (request.Epoch <= e.state.PromisedEpoch || isOutdated) {
+	isOutdated := request.ReplacedEpoch < r.leader.epoch && r.leader.epoch == r.state.PromisedEpoch && !r.elector.preVote.isSuspecting
+	if !isRepeated && (request.Epoch <= r.state.PromisedEpoch || isOutdated) {
 		return
 	}
-	e.raisePromise(request.Epoch)
-	e.vote = vote{candidate: candidate, request: request, isPending: !request.IsAnswered}
-	e.observeCandidate()
+	r.raisePromise(request.Epoch)
+	r.elector.vote = vote{candidate: candidate, request: request, isPending: !request.IsAnswered}
+	r.observeCandidate()
 }
 
 // advanceVote replies once the promise and the log are durable (E6).
-func (e *elector) advanceVote() {
-	v := &e.vote
-	if !v.isPending || !e.isPromiseSaved() || e.truncation != nil || e.log.Synced() < e.log.Last().Sequence {
+func (r *Replica) advanceVote() {
+	v := &r.elector.vote
+	if !v.isPending || !r.isPromiseSaved() || r.truncation != nil || r.log.Synced() < r.log.Last().Sequence {
 		return
 	}
 	v.isPending = false
-	e.send(v.candidate, Message{Vote: &Vote{
-		Ballot: e.buildBallot(), Candidate: v.request.Incarnation, Frames: e.log.ListFramesAfter(v.request.Last, maxVoteFramesSize),
+	r.send(v.candidate, Message{Vote: &Vote{
+		Ballot: r.buildBallot(), Candidate: v.request.Incarnation, Frames: r.log.ListFramesAfter(v.request.Last, maxVoteFramesSize),
 	}})
 }

@@ -73,7 +73,7 @@ func (w *witness) handleStoreAnswer(view shard.BootView) {
 
 // advance takes the log's membership, whether that is final, and whether an election may need this node.
 func (w *witness) advance(membership durability.Membership, isFinal, isNeeded bool) {
-	if w.isUnsaved && w.save.isDue(w.now, markInterval) {
+	if w.isUnsaved && w.save.tryAcquire(w.now, markInterval) {
 		state := *w.state.Election
 		state.Marks, w.state.Election, w.isUnsaved = *w.marks, &state, false
 	}
@@ -91,12 +91,12 @@ func (w *witness) advanceInquiry(members []durability.Member) {
 	if w.inquiry.Self.ID == "" {
 		w.inquiry = election.Inquiry{Self: w.self, StartedAt: w.now}
 	}
-	if w.query.isDue(w.now, min(resendInterval+(w.now-w.inquiry.StartedAt)/8, maxQueryInterval)) {
+	if w.query.tryAcquire(w.now, min(resendInterval+(w.now-w.inquiry.StartedAt)/8, maxQueryInterval)) {
 		for _, id := range w.listUnanswered() {
 			w.sendQuery(id)
 		}
 	}
-	if !w.inquiry.HasStoreAnswered() && w.askStore.isDue(w.now, StoreTimeout) {
+	if !w.inquiry.HasStoreAnswered() && w.askStore.tryAcquire(w.now, StoreTimeout) {
 		w.effects.ReadBoot()
 	}
 	if !w.isTrusted && w.refusedBy == "" && w.inquiry.IsComplete(w.now, w.plan.Peers, members) {

@@ -19,7 +19,7 @@ func TestMajorityBoundToFailedCandidateRejoins(t *testing.T) {
 		s.network.heal()
 		s.waitUntil("the primary starts a new epoch", func() bool { return s.checker.commitEpoch > s.epoch })
 		s.expectRecovery()
-	}, useVoterElection, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
+	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
 }
 
 func TestFailedCandidacyOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
@@ -38,21 +38,7 @@ func TestFailedCandidacyOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
 			candidate.losePower(0)
 			s.runFor(time.Second)
 		})
-	}, useVoterElection, useOnlyVoters)
-}
-
-func TestStoreRebuiltRightAfterMigrationIsWitness(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		backup := s.store.takeBackup()
-		s.activateFormat()
-		s.waitUntil("the primary has an origin", func() bool { return s.primary.getStatus().Durable.Election != nil })
-		s.store.restore(backup)
-		s.store.recover()
-		s.runFor(300 * time.Millisecond)
-		s.primary.losePowerEverywhere(0)
-		s.primary.powerOffIndefinitely()
-		s.expectWrites()
-	}, useStoreElection, useOnlyVoters)
+	}, useOnlyVoters)
 }
 
 func TestMovingLastLocalVoterCausesNoElection(t *testing.T) {
@@ -66,7 +52,7 @@ func TestMovingLastLocalVoterCausesNoElection(t *testing.T) {
 				s.runFor(500 * time.Millisecond)
 			}
 		})
-	}, useVoterElection, useOnlyVoters, useThreeVoters, func(c *config) { c.hasRemoteVoter, c.regionLatency = true, 70*time.Millisecond })
+	}, useOnlyVoters, useThreeVoters, func(c *config) { c.hasRemoteVoter, c.regionLatency = true, 70*time.Millisecond })
 }
 
 func TestFarBehindNonMemberCausesNoElection(t *testing.T) {
@@ -94,5 +80,5 @@ func TestFarBehindNonMemberCausesNoElection(t *testing.T) {
 			}
 		})
 		s.expectRecovery()
-	}, useVoterElection, useOnlyVoters, func(c *config) { c.rule, c.minAckSetSize = durability.All, 4 })
+	}, useOnlyVoters, func(c *config) { c.rule, c.minAckSetSize = durability.All, 4 })
 }

@@ -13,8 +13,7 @@ import (
 )
 
 // checker sees every node at once, and checks the safety promises at each step.
-// It keeps the one committed history, which only a primary's commit or a
-// publication in the store may extend.
+// It keeps the one committed history, which only a primary's commit may extend.
 type checker struct {
 	*simulation
 	// history holds the end of each committed frame at the index of its
@@ -34,8 +33,6 @@ type checker struct {
 	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
-	// record is the last shard record with a primary.
-	record shard.Record
 	// configuration is the one by which the primary of commitEpoch committed last.
 	configuration durability.Configuration
 	commitEpoch   gtid.Epoch
@@ -47,8 +44,6 @@ type checker struct {
 type epochOwner struct {
 	process *process
 	start   gtid.Position
-	// isPublished is true from the start if the voters elected the process.
-	isPublished bool
 }
 
 type incarnationKey struct{ id, incarnation string }
@@ -96,13 +91,10 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 		c.configurations[position] = string(f.Payload())
 	}
 	if owner := c.epochs[position.Epoch]; owner == nil {
-		owner = &epochOwner{process: p, start: position, isPublished: f.Kind() == frame.KindConfiguration}
+		owner = &epochOwner{process: p, start: position}
 		c.epochs[position.Epoch] = owner
-		if owner.isPublished {
-			c.checkElected(owner)
-		}
-		c.checkCandidate()
-	} else if owner.process != p || f.Kind() == frame.KindEpochStart {
+		c.checkElected(owner)
+	} else if owner.process != p {
 		c.failf("P2", "node=%s built frame=%s in an epoch that node=%s started at %s", p.id, position, owner.process.id, owner.start)
 	}
 }
@@ -124,29 +116,6 @@ func (c *checker) commit(id string, position gtid.Position) {
 	}
 }
 
-// checkRecord takes each write of the shard record. A publication commits the epoch's first frame (F5).
-func (c *checker) checkRecord(record shard.Record) {
-	if record.Origin != nil {
-		c.checkReportedRecord(record)
-	}
-	if record.Primary == "" || record.Origin != nil {
-		return
-	}
-	if record.PrimaryEpoch != c.record.PrimaryEpoch {
-		owner := c.epochs[record.PrimaryEpoch]
-		if owner == nil || owner.process.id != record.Primary || record.PrimaryEpoch < c.record.PrimaryEpoch {
-			c.failf("P2", "the store publishes %s after primary_epoch=%d", formatRecord(record), c.record.PrimaryEpoch)
-		}
-		owner.isPublished = true
-		c.commit(record.Primary, owner.start)
-	}
-	if len(record.AckSet) < c.config.minAckSetSize {
-		c.failf("A1", "the store publishes %s with min_ack_set_size=%d", formatRecord(record), c.config.minAckSetSize)
-	}
-	c.record, c.configuration, c.commitEpoch = record, record.Configuration, record.PrimaryEpoch
-	c.checkDurability()
-}
-
 // checkDurability checks the invariant from which P1 follows: the members whose
 // disks hold the whole history satisfy the published rule. An incarnation that
 // is lost can answer no fence, and so keeps the log that it last had.
@@ -161,16 +130,6 @@ func (c *checker) checkDurability() {
 	})
 	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
-	}
-}
-
-// checkCandidate checks that the one candidate that can still be published has
-// the whole history, and so that its predecessor is revoked (F2, F3).
-func (c *checker) checkCandidate() {
-	last, owner := c.getLastCommitted(), c.epochs[c.store.record.Epoch]
-	if owner != nil && !owner.isPublished && !c.store.isRestored && c.store.record.Origin == nil &&
-		c.findAncestor(owner.start, last.Sequence) != last {
-		c.failf("F3", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
 	}
 }
 
@@ -198,8 +157,8 @@ func isRuleMet(configuration durability.Configuration, holders []durability.Memb
 // checkProgress compares what a replica publishes with the history.
 func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 	if epoch := progress.LeaderEpoch; epoch != 0 && epoch != p.progress.LeaderEpoch {
-		if owner := c.epochs[epoch]; owner == nil || owner.process != p || !owner.isPublished {
-			c.failf("P2", "node=%s acts as the primary of epoch=%d, which the store has not published for this process", p.id, epoch)
+		if owner := c.epochs[epoch]; owner == nil || owner.process != p {
+			c.failf("P2", "node=%s acts as the primary of epoch=%d, which this process has not started", p.id, epoch)
 		}
 	}
 	isNewlyReadable := progress.Readable && !p.progress.Readable
@@ -223,7 +182,6 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 		c.commit(p.id, position)
 		c.checkElectedCommit(p, progress.LeaderEpoch)
 		c.checkDurability()
-		c.checkCandidate()
 	default:
 		c.failf("P3", "node=%s takes frame=%s as committed, but the history ends at %s without it", p.id, position, c.getLastCommitted())
 	}

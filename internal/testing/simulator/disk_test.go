@@ -63,20 +63,6 @@ func TestRemovedVoterKeepsItsWatermark(t *testing.T) {
 	})
 }
 
-func TestLateRequestLowersNoWatermark(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		voter := s.others[0]
-		incarnation, oldWatermarks := voter.incarnation, s.store.watermarks
-		s.captureImage(voter)
-		s.runFor(2 * time.Second)
-		voter.replaceDisk(voter.image.root, 10*time.Millisecond)
-		s.primary.process.RaiseWatermarks(s.store.record, oldWatermarks)
-		s.primary.powerOffIndefinitely()
-		s.waitUntilBooted(voter)
-		s.expect(voter.incarnation != incarnation, "the voter takes a new incarnation")
-	})
-}
-
 func TestRolledBackVoterCatchesUpBeforeItIsAdded(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
@@ -114,26 +100,6 @@ func TestVoterAcknowledgesNothingUntilBootIsRecorded(t *testing.T) {
 		voter.replaceDisk(image, 0)
 		s.expectRecovery()
 	}, useThreeVoters)
-}
-
-func TestStartRestoresLostPromise(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		voter, candidate := s.others[0], s.others[1]
-		s.allowPromotionOf(candidate)
-		s.separateFromStore(s.primary)
-		s.separate(s.primary, s.others...)
-		s.runFor(100 * time.Millisecond)
-		s.captureImage(voter)
-		s.interruptAtEvent(shard.EventNominated, func() {}, func(*node) {
-			// No check of D2 can notice a disk that has lost only the promise.
-			voter.replaceDisk(voter.image.root, 0)
-			s.network.heal()
-			s.separateFromStore(s.primary)
-			s.separate(candidate, s.primary, voter)
-		})
-		s.runFor(time.Second)
-		s.expectRecovery()
-	}, useThreeVoters, useStoreElection)
 }
 
 func TestOlderSnapshotCostsIncarnation(t *testing.T) {
@@ -200,5 +166,5 @@ func TestLogWithDamageInEarlierEpochIsChosen(t *testing.T) {
 		damaged.start()
 		behind.restorePower()
 		s.expectWrites()
-	}, useThreeVoters, useVoterElection, useOnlyVoters)
+	}, useThreeVoters, useOnlyVoters)
 }

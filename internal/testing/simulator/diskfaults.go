@@ -53,23 +53,8 @@ func (n *node) emptyDisk(duration time.Duration) bool {
 	return true
 }
 
-// restoreOldDisk rolls the disk back, if the store has the evidence that D2 needs.
 func (n *node) restoreOldDisk(duration time.Duration) bool {
-	if n.image == nil {
-		return false
-	}
-	if n.store.record.Origin != nil {
-		return n.rollBack(duration)
-	}
-	watermark := n.store.watermarks[n.id]
-	isBehindWatermark := watermark.Incarnation == n.image.state.Incarnation &&
-		!n.image.history.Contains(gtid.GTID{Epoch: watermark.Epoch, Sequence: watermark.Sequence})
-	if !isBehindWatermark && n.image.state.BootCounter >= n.store.boots[n.index].BootCounter {
-		return false
-	}
-	n.hasOldDisk = isBehindWatermark
-	n.replaceDisk(n.image.root, duration)
-	return true
+	return n.image != nil && n.store.record.Origin != nil && n.rollBack(duration)
 }
 
 // cloneDisk moves the node to another machine with a copy of any node's disk.

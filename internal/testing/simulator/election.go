@@ -109,8 +109,11 @@ func (c *checker) checkElectedCommit(p *process, epoch gtid.Epoch) {
 	}
 }
 
-// checkReportedRecord checks that the store hears only of epochs that have committed.
-func (c *checker) checkReportedRecord(record shard.Record) {
+// checkRecord checks that the store hears only of epochs that have committed.
+func (c *checker) checkRecord(record shard.Record) {
+	if record.Origin == nil {
+		return
+	}
 	if record.PrimaryEpoch <= record.Origin.Epoch {
 		c.statistics["origin"]++
 	} else if owner := c.epochs[record.PrimaryEpoch]; owner == nil || owner.process.id != record.Primary || !c.isCommitted(owner.start) {

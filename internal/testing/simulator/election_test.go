@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +58,7 @@ func TestWriteGapWithoutStore(t *testing.T) {
 				s.expectWriteWithin(80 * time.Millisecond)
 				s.expect(len(s.checker.configuration.AckSet) == 5, "the new epoch keeps every member")
 				s.expectRecovery()
-			}, useVoterElection, useSteadyLoad)
+			}, useSteadyLoad)
 		})
 	}
 }
@@ -74,7 +73,7 @@ func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
 			s.waitUntil("the voter is added again", func() bool { return len(s.checker.configuration.AckSet) == 5 })
 		}
 		s.expectRecovery()
-	}, useVoterElection)
+	})
 }
 
 func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
@@ -87,7 +86,7 @@ func TestSequentialFailuresLeaveTwoVotersWriting(t *testing.T) {
 			s.expectWrites()
 		}
 		s.expect(len(s.store.record.AckSet) == 3, "the last dead voter stays a member (A1)")
-	}, useVoterElection)
+	})
 }
 
 func TestOneBadLinkChangesNoPrimary(t *testing.T) {
@@ -98,7 +97,7 @@ func TestOneBadLinkChangesNoPrimary(t *testing.T) {
 				s.runFor(2 * time.Second)
 			}
 		})
-	}, useVoterElection)
+	})
 }
 
 func TestSustainedJitterChangesPrimaryRarely(t *testing.T) {
@@ -112,7 +111,7 @@ func TestSustainedJitterChangesPrimaryRarely(t *testing.T) {
 		before := s.countElections()
 		pausePrimaries(time.Minute)
 		s.expect(s.countElections() <= before+1, "the primary changes at most once a minute")
-	}, useVoterElection, useThreeVoters)
+	}, useThreeVoters)
 }
 
 func TestSlowPrimaryHandsOver(t *testing.T) {
@@ -129,7 +128,7 @@ func TestSlowPrimaryHandsOver(t *testing.T) {
 				s.expect(s.getPrimary() != s.primary, "another voter leads")
 				s.expectNoEvent(shard.EventEstablished, func() { s.runFor(2 * time.Second) })
 				s.expectRecovery()
-			}, useVoterElection)
+			})
 		})
 	}
 }
@@ -144,7 +143,7 @@ func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
 				s.runFor(650 * time.Millisecond)
 			}
 		})
-	}, useVoterElection)
+	})
 }
 
 func TestVoteWaitsForDurablePromise(t *testing.T) {
@@ -155,32 +154,6 @@ func TestVoteWaitsForDurablePromise(t *testing.T) {
 		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(time.Second) })
 		s.expectRecovery()
 	}, useThreeVoters)
-}
-
-func TestRunningShardMigratesWithinItsEpoch(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.clients.maxWriteLatency = 0
-		s.activateFormat()
-		s.expectRecovery()
-		s.expect(s.store.record.PrimaryEpoch == s.epoch && s.clients.maxWriteLatency < 20*time.Millisecond, "no write waits")
-		s.store.disconnect(forever)
-		s.primary.powerOffIndefinitely()
-		s.expectWrites()
-	}, useStoreElection)
-}
-
-func TestStoppedShardMigratesWithoutStoreElection(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		// It stops in the middle of a failover.
-		s.interruptAtEvent(shard.EventEstablished, s.primary.kill, func(n *node) {
-			s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.PreVote != nil || message.Fence != nil }
-			n.losePowerEverywhere(time.Second)
-			s.activateFormat()
-		})
-		s.runFor(time.Second)
-		s.expectWrites()
-		s.expect(!slices.ContainsFunc(s.listVoters(), func(n *node) bool { return n.getStatus().Durable.Election == nil }), "every voter has an origin")
-	}, useStoreElection)
 }
 
 func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
@@ -205,19 +178,7 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 		s.primary.process.step(func() { s.primary.process.replica.HandlePlan(s.store.plan) })
 		s.runFor(5 * time.Second)
 		s.expectRecovery()
-	}, useVoterElection, useOnlyVoters)
-}
-
-func TestOneRestartedVoterDoesNotMigrateRunningShard(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.separateFromStore(s.primary)
-		s.separate(s.primary, s.others[0])
-		s.others[0].losePower(0)
-		s.activateFormat()
-		s.runFor(time.Second)
-		s.expect(s.store.record.Origin == nil, "the store is still the authority (E13)")
-		s.expectRecovery()
-	}, useStoreElection)
+	}, useOnlyVoters)
 }
 
 // The frames that a voter drops without a known fork point may include the one
@@ -250,7 +211,7 @@ func TestTruncationAtUnknownForkPointRestoresNoOldQuorum(t *testing.T) {
 		})
 		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
 		s.expectRecovery()
-	}, useVoterElection, useOnlyVoters)
+	}, useOnlyVoters)
 }
 
 func (s *scenario) switchOverTo(target *node) {
@@ -270,7 +231,7 @@ func TestSwitchoverIsRefusedWithoutQuorum(t *testing.T) {
 		s.requestSwitchover(target.id)
 		s.runFor(time.Second)
 		s.expectWriteWithin(time.Second)
-	}, useVoterElection, func(c *config) { c.rule = durability.CrossZone })
+	}, func(c *config) { c.rule = durability.CrossZone })
 }
 
 func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
@@ -291,7 +252,7 @@ func TestVoteOfEarlierCampaignDoesNotCount(t *testing.T) {
 		s.primary.powerOffIndefinitely()
 		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(3 * time.Second) })
 		s.expectRecovery()
-	}, useVoterElection, useThreeVoters)
+	}, useThreeVoters)
 }
 
 func TestVoterThatMovesDownTheTreeDoesNotSuspectThePrimary(t *testing.T) {
@@ -302,7 +263,7 @@ func TestVoterThatMovesDownTheTreeDoesNotSuspectThePrimary(t *testing.T) {
 			s.runFor(time.Millisecond)
 			s.expect(!moved.process.progress.PrimaryLost, "the moved voter does not suspect the primary")
 		}
-	}, useVoterElection, useSteadyLoad)
+	}, useSteadyLoad)
 }
 
 func TestFirstStartUsesInputsThatPrecedeTheBootView(t *testing.T) {
@@ -320,5 +281,5 @@ func TestFirstStartUsesInputsThatPrecedeTheBootView(t *testing.T) {
 		replica.HandleBootView(shard.BootView{Record: shard.Record{Revision: record.Revision - 1, StoreID: record.StoreID, Origin: record.Origin}})
 		s.waitUntilBooted(voter)
 		s.expect(voter.getStatus().PrimaryEpoch == record.PrimaryEpoch, "the voter knows the primary of the newer record")
-	}, useVoterElection)
+	})
 }

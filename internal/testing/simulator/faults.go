@@ -67,9 +67,6 @@ func (s *simulation) injectFaults() {
 		s.checkReparenting()
 		return
 	}
-	if s.drawChance(0.7) {
-		s.schedule(s.drawDuration(0, 4*time.Second), s.activateFormat)
-	}
 	share := drawElement(s.random, 0.15, 0.3, 0.6)
 	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !s.drawChance(share) })
 	enabled = append(enabled, drawElement(s.random, faults...))

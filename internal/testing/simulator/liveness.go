@@ -77,10 +77,8 @@ func (s *simulation) checkConvergence() bool {
 		return s.findPlanDeviation()
 	}
 	if !s.runUntil(convergenceTimeout, func() bool { return findDeviation() == "" }) {
-		primary := s.findNode(s.store.record.Primary)
-		isFailingOver := primary == nil || primary.getRunningProcess() == nil || primary.process.progress.LeaderEpoch != s.store.record.Epoch
-		// Under an origin, a change of the ack set needs the same quorums as a failover.
-		if (isFailingOver || s.store.record.Origin != nil) && s.findBlocker() != "" {
+		// A change of the ack set needs the same quorums as a failover.
+		if s.findBlocker() != "" {
 			return false
 		}
 		s.failf("convergence", "after timeout=%s, %s%s", convergenceTimeout, findDeviation(), s.describeShard())
@@ -96,9 +94,6 @@ func (s *simulation) findPlanDeviation() string {
 	record := s.store.record
 	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
 		return "the record has an unpublished epoch or another rule than the plan"
-	}
-	if s.store.plan.FormatVersion >= shard.FormatVersion2 && record.Origin == nil {
-		return "the store is still the authority"
 	}
 	floor := s.config.getReparentFloor()
 	if len(record.AckSet) < floor {

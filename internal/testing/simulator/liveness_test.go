@@ -8,20 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
 )
-
-func TestCoordinatorDiesWhilePrimaryIsHealthy(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Fence != nil }
-		s.interruptAtEvent(shard.EventAllocated, func() { s.separate(s.primary, s.others...) }, func(coordinator *node) {
-			coordinator.powerOffIndefinitely()
-			s.network.heal()
-		})
-		s.waitUntil("the allocated epoch is superseded", func() bool { return s.store.record.Epoch == s.store.record.PrimaryEpoch })
-		s.expectRecovery()
-	}, useStoreElection)
-}
 
 func TestCompetingCoordinatorsElectOnePrimary(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -44,23 +31,16 @@ func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
 		best := owner.process.log.Last()
 		s.expectWrites()
 		s.expect(s.checker.isCommitted(best), "the new primary has the owner's log")
-		s.expect(s.getPrimary() != owner || s.store.record.Origin != nil, "another voter leads if the election needs the store")
 	})
 }
 
 func TestFailoverSurvivesDeathAfterEachStep(t *testing.T) {
-	for _, kind := range []shard.EventKind{
-		shard.EventAllocated, shard.EventRevoked, shard.EventNominated, shard.EventEstablished, shard.EventFailover,
-	} {
+	for _, kind := range []shard.EventKind{shard.EventPrimaryLost, shard.EventRevoked, shard.EventEstablished, shard.EventFailover} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.interruptAtEvent(kind, s.primary.powerOffIndefinitely, (*node).powerOffIndefinitely)
 				s.expectWrites()
 				s.expectRecovery()
-			}, func(c *config) {
-				if kind == shard.EventAllocated || kind == shard.EventNominated {
-					useStoreElection(c)
-				}
 			})
 		})
 	}
@@ -110,26 +90,12 @@ func TestWritesAreRefusedUntilRevocationIsPossible(t *testing.T) {
 			n.powerOffIndefinitely()
 		}
 		diedAt := s.now
-		s.expectNoEvent(shard.EventAllocated, func() { s.runFor(10 * time.Second) })
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
 		detail := s.others[2].getStatus().Detail
 		s.expect(s.clients.lastWriteSentAt <= diedAt && strings.Contains(detail, s.others[0].id), "the status names a missing voter")
 		s.others[0].restorePower()
 		s.expectWrites()
 	})
-}
-
-func TestAckSetShrinksToTwoVoters(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		survivor := s.findVoterInOtherZone(s.primary)
-		s.expectNoEvent(shard.EventAllocated, func() {
-			for _, n := range removeNodes(s.others, survivor) {
-				n.powerOffIndefinitely()
-				s.runFor(3 * time.Second)
-				s.expectWrites()
-			}
-		})
-		s.expect(len(s.store.record.AckSet) == 2, "the ack set has two members")
-	}, useStoreElection)
 }
 
 func TestStoreOutageStopsNoWrites(t *testing.T) {
@@ -142,35 +108,13 @@ func TestStoreOutageStopsNoWrites(t *testing.T) {
 	})
 }
 
-func TestShortStallsCauseNoFailover(t *testing.T) {
-	const stall = 200 * time.Millisecond
-	for name, inject := range map[string]func(*node){
-		"process": func(n *node) { n.pause(stall) },
-		"disk":    func(n *node) { n.diskStalledUntil = n.now + stall },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				s.expectNoEvent(shard.EventAllocated, func() {
-					for range 20 {
-						for _, n := range drawElement(s.random, []*node{s.primary}, s.others, s.others[:1], s.nodes) {
-							inject(n)
-						}
-						s.runFor(stall + s.drawDuration(50*time.Millisecond, 500*time.Millisecond))
-					}
-					s.expectRecovery()
-				})
-			})
-		})
-	}
-}
-
 func TestOneBadLinkCausesNoFailover(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
 			t.Run(fmt.Sprintf("%s_of_%d", rule, voterCount), func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
 					primary, voter := s.primary.index, drawElement(s.random, s.others...).index
-					s.expectNoEvent(shard.EventAllocated, func() {
+					s.expectNoEvent(shard.EventFailover, func() {
 						for _, links := range [][][2]int{{{primary, voter}}, {{voter, primary}}, {{primary, voter}, {voter, primary}}} {
 							for _, link := range links {
 								s.network.cut(link[0], link[1], forever)
@@ -190,7 +134,7 @@ func TestSwitchoverToLaggingVoterIsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.others[0].diskStalledUntil = forever
 		s.runFor(time.Second)
-		s.expectNoEvent(shard.EventAllocated, func() {
+		s.expectNoEvent(shard.EventEstablished, func() {
 			s.requestSwitchover(s.others[0].id)
 			s.expectWrites()
 		})

@@ -112,18 +112,10 @@ func (n *node) deliverMessage(from string, message protocol.Message) {
 
 func formatMessage(m protocol.Message) string {
 	switch {
-	case m.PreVote != nil:
-		return fmt.Sprintf("PreVote revision=%d", m.PreVote.Record.Revision)
-	case m.Fence != nil:
-		return fmt.Sprintf("Fence %+v", *m.Fence)
-	case m.FenceReply != nil:
-		return fmt.Sprintf("FenceReply %+v", *m.FenceReply)
 	case m.LogQuery != nil:
 		return fmt.Sprintf("LogQuery %+v", *m.LogQuery)
 	case m.LogReport != nil:
 		return fmt.Sprintf("LogReport %+v", *m.LogReport)
-	case m.Nomination != nil:
-		return fmt.Sprintf("Nomination epoch=%d source=%s gtid_set=%s", m.Nomination.Record.Epoch, m.Nomination.Source, m.Nomination.Log.History)
 	case m.Announcement != nil:
 		a := m.Announcement
 		return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t requests_failover=%t", a.Epoch, a.History, a.NeedsVoters, a.RequestsFailover)

@@ -33,11 +33,6 @@ func (s *simulation) requestSwitchover(target string) {
 	}
 }
 
-// activateFormat ends an upgrade, so that the voters begin to elect among themselves (E13).
-func (s *simulation) activateFormat() {
-	s.store.updatePlan(func(plan *shard.Plan) { plan.FormatVersion = shard.MaxFormatVersion })
-}
-
 func (n *node) changeRule(time.Duration) {
 	n.store.updatePlan(func(plan *shard.Plan) { plan.Rule = drawElement(n.random, n.config.listRules()...) })
 }

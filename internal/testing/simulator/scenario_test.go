@@ -41,27 +41,13 @@ func useThreeVoters(c *config) { c.voterCount = 3 }
 
 func useOnlyVoters(c *config) { c.relayCount, c.readerCount = 0, 0 }
 
-func useStoreElection(c *config) { c.formatVersion = shard.FormatVersion1 }
-
-func useVoterElection(c *config) { c.formatVersion = shard.FormatVersion2 }
-
-// runScenario runs script on a converged shard, under both elections unless edits select one.
+// runScenario runs script on a converged shard.
 func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 	t.Helper()
-	for _, version := range []shard.FormatVersion{shard.FormatVersion2, shard.FormatVersion1} {
-		config := newScenarioConfig()
-		config.formatVersion = version
-		for _, edit := range edits {
-			edit(&config)
-		}
-		if config.formatVersion == version {
-			runScenarioSeeds(t, config, script)
-		}
+	config := newScenarioConfig()
+	for _, edit := range edits {
+		edit(&config)
 	}
-}
-
-func runScenarioSeeds(t *testing.T, config config, script func(*scenario)) {
-	t.Helper()
 	for seed := range *scenarioSeedCount {
 		s := &scenario{simulation: newSimulation(config, newRandom(seed), getTrace())}
 		err := s.run(func() {
@@ -71,7 +57,7 @@ func runScenarioSeeds(t *testing.T, config config, script func(*scenario)) {
 			script(s)
 		})
 		if err != nil {
-			t.Fatalf("format_version=%d seed=%d: %v", config.formatVersion, seed, err)
+			t.Fatalf("seed=%d: %v", seed, err)
 		}
 	}
 }

@@ -113,22 +113,6 @@ func (p *process) ReadBoot() {
 	})
 }
 
-// SwapBoot implements protocol.Effects.
-func (p *process) SwapBoot(record shard.BootRecord) {
-	p.requestStore(func() func() {
-		if stored := &p.store.boots[p.index]; stored.Revision == record.Revision {
-			p.store.revision++
-			*stored = record
-			stored.Revision = p.store.revision
-		}
-		current := p.store.boots[p.index]
-		return func() {
-			p.replica.HandleBootRecord(current)
-			p.watchStore() // The replica ignored records until it had read its BootView.
-		}
-	})
-}
-
 // SwapShard implements protocol.Effects.
 func (p *process) SwapShard(record shard.Record) {
 	p.requestStore(func() func() {
@@ -137,17 +121,6 @@ func (p *process) SwapShard(record shard.Record) {
 		}
 		current := p.store.record
 		return func() { p.replica.HandleRecord(current) }
-	})
-}
-
-// RaiseWatermarks implements protocol.Effects.
-func (p *process) RaiseWatermarks(record shard.Record, watermarks shard.Watermarks) {
-	p.requestStore(func() func() {
-		if p.store.isCurrent(record) {
-			p.store.revision++
-			p.store.watermarks = p.store.watermarks.Merge(watermarks)
-		}
-		return nil
 	})
 }
 
@@ -173,8 +146,8 @@ func (s *store) disconnect(duration time.Duration) {
 }
 
 func formatRecord(record shard.Record) string {
-	text := fmt.Sprintf("revision=%d epoch=%d attempt=%s primary_epoch=%d primary=%s rule=%s ack_set=",
-		record.Revision, record.Epoch, record.AttemptID, record.PrimaryEpoch, record.Primary, record.Rule)
+	text := fmt.Sprintf("revision=%d epoch=%d primary_epoch=%d primary=%s rule=%s ack_set=",
+		record.Revision, record.Epoch, record.PrimaryEpoch, record.Primary, record.Rule)
 	for _, member := range record.AckSet {
 		text += fmt.Sprintf("%s/%.4s ", member.ID, member.Incarnation)
 	}

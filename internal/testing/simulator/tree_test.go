@@ -193,7 +193,7 @@ func TestReturningVoterCatchesUpFromAnotherNode(t *testing.T) {
 						s.schedule(0, func() { firstParent = cmp.Or(firstParent, voter.getStatus().Parent) })
 					}
 				}
-				s.expectNoEvent(shard.EventAllocated, func() {
+				s.expectNoEvent(shard.EventEstablished, func() {
 					voter.restorePower()
 					s.waitUntil("the voter is a member again", func() bool { return len(s.store.record.AckSet) == 5 })
 				})

@@ -29,7 +29,7 @@ func TestRestartedShardWaitsForStoreOrEveryMember(t *testing.T) {
 				s.expectNoWriteFor(10 * time.Second)
 				restore(s)
 				s.expectWriteWithin(3 * time.Second)
-			}, useVoterElection)
+			})
 		})
 	}
 }
@@ -39,7 +39,7 @@ func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
 		s.primary.losePowerEverywhere(0)
 		s.primary.powerOffIndefinitely()
 		s.expectWriteWithin(time.Second)
-	}, useVoterElection)
+	})
 }
 
 func TestDistantWitnessRefusesRolledBackShard(t *testing.T) {
@@ -54,7 +54,7 @@ func TestDistantWitnessRefusesRolledBackShard(t *testing.T) {
 			voter.replaceDisk(voter.image.root, 0)
 		}
 		s.expectNoWriteFor(10 * time.Second)
-	}, useVoterElection)
+	})
 }
 
 func TestLostUncommittedAcknowledgementIsWitnessed(t *testing.T) {
@@ -68,7 +68,7 @@ func TestLostUncommittedAcknowledgementIsWitnessed(t *testing.T) {
 		s.extendLog(s.primary, 1)
 		s.runFor(20 * time.Millisecond)
 		s.expectDiskRefused(voter)
-	}, useVoterElection)
+	})
 }
 
 func TestLostVoteIsWitnessed(t *testing.T) {
@@ -81,7 +81,7 @@ func TestLostVoteIsWitnessed(t *testing.T) {
 		s.captureImage(voter)
 		s.interruptAtEvent(shard.EventAbandoned, s.primary.powerOffIndefinitely, func(*node) {})
 		s.expectDiskRefused(voter)
-	}, useVoterElection)
+	})
 }
 
 func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
@@ -99,7 +99,7 @@ func TestReaderOfLaterGenerationRefusesButDeposesNobody(t *testing.T) {
 		}
 		s.primary.losePowerEverywhere(0)
 		s.expectNoWriteFor(10 * time.Second)
-	}, useVoterElection)
+	})
 }
 
 func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
@@ -114,7 +114,7 @@ func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
 					s.network.heal()
 				}
 				s.expectRecovery()
-			}, useVoterElection, useThreeVoters, useOnlyVoters)
+			}, useThreeVoters, useOnlyVoters)
 		})
 	}
 }
@@ -137,7 +137,7 @@ func TestLateWitnessIsAskedBeforeElection(t *testing.T) {
 			s.runFor(5 * time.Second)
 		})
 		s.expectRecovery()
-	}, useVoterElection, useThreeVoters, useOnlyVoters)
+	}, useThreeVoters, useOnlyVoters)
 }
 
 func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
@@ -145,5 +145,5 @@ func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
 		s.primary.losePowerEverywhere(0)
 		s.store.record = shard.Record{StoreID: "other", Revision: 1, Epoch: s.epoch.NextGeneration()}
 		s.expectNoEvent(shard.EventInherited, func() { s.runFor(10 * time.Second) })
-	}, useVoterElection)
+	})
 }

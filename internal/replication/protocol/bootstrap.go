@@ -1,0 +1,54 @@
+package protocol
+
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/replication/election"
+)
+
+// bootstrapper collects the voters that can give an origin to a shard without one
+// (E13): a new shard, one after a forced failover, or a stopped one of format version 1.
+type bootstrapper struct {
+	introductions   []Introduction
+	introduce, swap pacer
+}
+
+func (b *bootstrapper) record(introduction Introduction) {
+	b.introductions = slices.DeleteFunc(b.introductions, func(old Introduction) bool { return old.Member.ID == introduction.Member.ID })
+	b.introductions = append(b.introductions, introduction)
+}
+
+// listMembers returns the voters that have seen the record of revision.
+func (b *bootstrapper) listMembers(revision int64) (members []durability.Member) {
+	for _, introduction := range b.introductions {
+		if introduction.Revision == revision {
+			members = append(members, introduction.Member)
+		}
+	}
+	return members
+}
+
+func (r *Replica) advanceBootstrap() {
+	if r.boot.phase != bootDone || r.state.Errant || r.getOrigin() != nil || !r.isVoter() {
+		return
+	}
+	if r.bootstrapper.introduce.tryAcquire(r.now, resendInterval) {
+		r.sendToVoters(Message{Introduction: &Introduction{Revision: r.record.Revision, Member: r.getMember()}})
+	}
+	if configuration, isReady := r.chooseOrigin(); isReady && r.bootstrapper.swap.tryAcquire(r.now, StoreTimeout) {
+		r.effects.SwapShard(r.record.SetOrigin(configuration))
+	}
+}
+
+// chooseOrigin returns the configuration by which the first election is won.
+func (r *Replica) chooseOrigin() (configuration durability.Configuration, isReady bool) {
+	introduced := r.bootstrapper.listMembers(r.record.Revision)
+	if r.record.PrimaryEpoch > 0 {
+		return election.ChooseOrigin(r.record, introduced)
+	}
+	configuration = r.newConfiguration(r.options.ID, introduced)
+	isReady = r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.boot.doneAt >= firstElectionWait)
+	configuration.Primary = ""
+	return configuration, isReady
+}

@@ -1,0 +1,65 @@
+package protocol
+
+import "example.com/cascade/internal/model/shard"
+
+func (r *Replica) getOrigin() *shard.Origin {
+	if r.state.Election == nil {
+		return nil
+	}
+	return &r.state.Election.Origin
+}
+
+// reconcileOrigin brings whichever of this node and a message's sender has
+// the older origin up to date, and reports whether the message is valid here (S3, E13).
+func (r *Replica) reconcileOrigin(from string, message Message) bool {
+	switch origin := message.Origin; {
+	case origin == nil || origin.Epoch < r.record.Epoch:
+	case r.isPlannedVoter(from) || r.isMember(from):
+		if r.adoptOrigin(*origin) {
+			r.adoptStore(message.StoreID)
+		}
+	case r.getOrigin() != nil && origin.Epoch > r.getOrigin().Epoch:
+		// A reader may not say who the voters are. As a witness, it may refuse.
+		r.witness.refusedBy = "node=" + from
+	}
+	switch own := r.getOrigin(); {
+	case own == nil:
+		return message.Origin == nil && message.StoreID == r.state.StoreID
+	case message.Origin == nil || message.Origin.Epoch < own.Epoch:
+		r.send(from, Message{})
+		return false
+	default:
+		return own.IsSame(message.Origin)
+	}
+}
+
+// adoptOrigin moves to origin if it is newer than this node's, and reports whether it was.
+func (r *Replica) adoptOrigin(origin shard.Origin) bool {
+	state := shard.ElectionState{}
+	if r.state.Election != nil {
+		if state = *r.state.Election; origin.Epoch <= state.Origin.Epoch {
+			return false
+		}
+	}
+	r.stepDown("the shard has a new origin")
+	r.raisePromise(origin.Epoch)
+	r.copy = nil
+	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	state.Origin, r.state.Election = origin, &state
+	r.startElector()
+	return true
+}
+
+// AdoptStore makes a node that has an origin trust the rebuilt store storeID (E13).
+func (r *Replica) AdoptStore(storeID string) {
+	if r.getOrigin() != nil {
+		r.adoptStore(storeID)
+		r.advance()
+	}
+}
+
+func (r *Replica) adoptStore(storeID string) {
+	if storeID != r.state.StoreID {
+		r.state.StoreID, r.state.StoreRevision, r.record = storeID, 0, shard.Record{}
+	}
+}
