@@ -20,13 +20,15 @@ import (
 )
 
 const (
-	// releaseVariable names a build of the previous release. `.ci/run upgrade` sets it.
-	releaseVariable = "CASCADE_RELEASE_BINARY"
-	releaseVersion  = "first-release"
+	// releaseDirectoryVariable names a directory with cascade-COMMIT for each release. `.ci/run upgrade` sets it.
+	releaseDirectoryVariable = "CASCADE_RELEASE_DIRECTORY"
+	// A running cluster upgrades from previousRelease, and a stopped one also from firstRelease.
+	firstRelease    = "cdf668b"
+	previousRelease = "7024824"
 	scenarioTimeout = 8 * time.Minute
 )
 
-// mixedCluster is a dev cluster with TLS and accounts that the previous release
+// mixedCluster is a dev cluster with TLS and accounts that an earlier release
 // created. Each process runs the binary that a symbolic link with its ID names.
 type mixedCluster struct {
 	*devcluster.Cluster
@@ -36,12 +38,17 @@ type mixedCluster struct {
 	directory, linkDirectory string
 }
 
-func startReleaseCluster(t *testing.T) *mixedCluster {
-	t.Parallel()
-	c := &mixedCluster{t: t, release: os.Getenv(releaseVariable), current: devtest.BuildBinary(t), directory: t.TempDir(), linkDirectory: t.TempDir()}
-	if c.release == "" {
-		t.Fatalf("%s is not set; run `.ci/run upgrade`", releaseVariable)
+func findRelease(t *testing.T, commit string) string {
+	directory := os.Getenv(releaseDirectoryVariable)
+	if directory == "" {
+		t.Fatalf("%s is not set; run `.ci/run upgrade`", releaseDirectoryVariable)
 	}
+	return filepath.Join(directory, "cascade-"+commit)
+}
+
+func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
+	t.Parallel()
+	c := &mixedCluster{t: t, release: findRelease(t, commit), current: devtest.BuildBinary(t), directory: t.TempDir(), linkDirectory: t.TempDir()}
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	c.ctx = ctx
@@ -119,11 +126,11 @@ func (c *mixedCluster) waitForShard(isExpected func(adminapi.ShardStatus) bool) 
 	return status
 }
 
-// waitForDelay waits until status gives reason for keeping format version 1.
+// waitForDelay waits until status gives reason for keeping the previous format version.
 func (c *mixedCluster) waitForDelay(reason string) adminapi.ShardStatus {
 	c.t.Helper()
 	return c.waitForShard(func(status adminapi.ShardStatus) bool {
-		return status.Healthy && status.FormatVersion == shard.FormatVersion1 && strings.Contains(status.FormatDetail, reason)
+		return status.Healthy && status.FormatVersion == shard.MaxFormatVersion-1 && strings.Contains(status.FormatDetail, reason)
 	})
 }
 

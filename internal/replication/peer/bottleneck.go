@@ -55,7 +55,7 @@ func (m *linkMeter) describeCause(socket net.Conn) string {
 	case network.IsDatagram(socket):
 		return "over UDP: it lacks bandwidth, or loses more than 10% of its packets"
 	case m.isDistant:
-		return fmt.Sprintf("over TCP, which packet loss slows down, because UDP address=%s does not answer: open it in the firewall, or upgrade that node", socket.RemoteAddr())
+		return fmt.Sprintf("over TCP, which packet loss slows down, because UDP address=%s does not answer: open it in the firewall", socket.RemoteAddr())
 	}
 	return "over TCP: it lacks bandwidth, or loses packets"
 }

@@ -106,9 +106,9 @@ func (t *Transport) serveFeed(ctx context.Context, cancel context.CancelFunc, c 
 
 	t.goroutines.Go(func() {
 		defer cancel()
-		var ack receivedAck
-		handleAck := func(replica *protocol.Replica) { replica.HandleAck(id, ack.Ack) }
-		for c.readPacket(&ack) == nil {
+		var ack protocol.Ack
+		handleAck := func(replica *protocol.Replica) { replica.HandleAck(id, ack) }
+		for ; c.readPacket(&ack) == nil; ack = (protocol.Ack{}) {
 			t.options.Step(handleAck)
 		}
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -19,7 +18,7 @@ type spare struct {
 // connection, whose pings show that the node is still the same process.
 func (t *Transport) offerSpares(ctx context.Context, id string, spares chan<- spare) {
 	for ctx.Err() == nil {
-		if t.options.Format.FormatVersion() < shard.FormatVersion2 || !t.offerSpare(ctx, id, spares) {
+		if !t.offerSpare(ctx, id, spares) {
 			wakeup.Sleep(ctx, idleRedialInterval)
 		}
 	}

@@ -74,7 +74,7 @@ func (s *stream) sendAcks(ctx context.Context, c *connection) {
 	for {
 		select {
 		case ack := <-s.latestAck:
-			if c.writePacket(encodeAck(ack), nil) != nil {
+			if c.writePacket(ack, nil) != nil {
 				s.cancel()
 			}
 		case <-ctx.Done():

@@ -9,8 +9,7 @@ import (
 )
 
 // packetVersionShift is the offset, in a packet's size field, of the byte that
-// holds the sender's format version. That byte is 0 in a hello and at version 1.
-// The first release takes any other value for an excessive size and disconnects.
+// holds the sender's format version. That byte is 0 in a hello.
 const packetVersionShift = 24
 
 // Format is a node's durable record of its shard's format version.
@@ -22,10 +21,11 @@ type Format interface {
 }
 
 // checkVersions returns an error unless each end supports the format version of
-// the other. A refused child is sent that error, and shows it in its status.
+// the other, and elections among the voters. A refused child is sent that error,
+// and shows it in its status.
 func (t *Transport) checkVersions(c *connection, greeting hello) error {
 	err := cmp.Or(
-		greeting.Build.CheckFormat(fmt.Sprintf("node=%.128s", greeting.From), t.options.Format.FormatVersion()),
+		greeting.Build.CheckFormat(fmt.Sprintf("node=%.128s", greeting.From), max(t.options.Format.FormatVersion(), shard.FormatVersion2)),
 		shard.CurrentBuild.CheckFormat("node="+t.options.NodeID, greeting.Version),
 	)
 	if err != nil && greeting.Subscription != nil {
@@ -38,9 +38,7 @@ func (t *Transport) checkVersions(c *connection, greeting hello) error {
 // encodeSize returns the size field of a packet.
 func (c *connection) encodeSize(size int) uint32 {
 	if c.format != nil {
-		if version := c.format.FormatVersion(); version > shard.FormatVersion1 {
-			size |= int(version) << packetVersionShift
-		}
+		size |= int(c.format.FormatVersion()) << packetVersionShift
 	}
 	return uint32(size)
 }

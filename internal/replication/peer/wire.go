@@ -46,7 +46,7 @@ type identity struct {
 
 type hello struct {
 	identity
-	// Version is the sender's format version. The first release accepts only 1.
+	// Version is the sender's format version.
 	Version shard.FormatVersion
 	Build   shard.Build
 	// Subscription is nil on a control connection.

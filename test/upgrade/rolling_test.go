@@ -9,22 +9,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/model/shard"
 )
 
-const versionConflict = "runs version=" + releaseVersion + ", which supports format_version=1 but not format_version=2"
-
-var peerRefusalPattern = regexp.MustCompile(`refused peer connection.*Version:2.*Version:1`)
+const versionConflict = "which supports format_version=2 but not format_version=3"
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	c := startReleaseCluster(t)
+	c := startReleaseCluster(t, previousRelease)
 	load := c.startPayments()
 	c.rollOut(c.current)
 	c.waitForActivation()
@@ -39,18 +35,19 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestRollbackWhileFormatIsHeld(t *testing.T) {
-	c := startReleaseCluster(t)
+	c := startReleaseCluster(t, previousRelease)
 	load := c.startPayments()
-	c.expectFailure("newer than the first release", c.current, "hold-format")
-	c.rollOut(c.current, "--only", "controller")
 	c.runCommand(c.current, "hold-format")
-	c.rollOut(c.current, "--only", "node")
+	c.rollOut(c.current)
+	c.writeSampleData("upgraded")
 	c.failOver()
 	c.waitForDelay("on hold")
 	t.Log(c.runCommand(c.current, "status"))
 
+	expected := c.readKeys("{upgraded}*")
 	c.rollOut(c.release)
 	c.failOver()
+	c.expectKeys("{upgraded}*", expected)
 	c.runCommand(c.release, "verify")
 
 	// The hold outlasts the rollback, and nodes may also go first.
@@ -65,7 +62,7 @@ func TestRollbackWhileFormatIsHeld(t *testing.T) {
 }
 
 func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
-	c := startReleaseCluster(t)
+	c := startReleaseCluster(t, previousRelease)
 	load := c.startPayments()
 	c.rollOut(c.current, "--only", "controller")
 	for _, id := range []string{"s0-voter1", "s0-voter3", "s0-relay1", "s0-voter5", "s0-voter2"} {
@@ -77,10 +74,10 @@ func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
 	requireNoError(t, c.Stop("s0-voter4"))
 	c.eraseData("s0-voter4")
 	c.restartProcess(c.release, "s0-voter4")
-	status := c.waitForDelay("node=s0-reader1 " + versionConflict)
-	for id, isRelease := range map[string]bool{"s0-voter1": false, "s0-voter4": true} {
-		if node, _ := status.FindNode(id); node.Version == "" || (node.Version == releaseVersion) != isRelease {
-			t.Errorf("node=%s has version=%q, expected is_release=%t", id, node.Version, isRelease)
+	status := c.waitForDelay(versionConflict)
+	for id, expected := range map[string]shard.FormatVersion{"s0-voter1": shard.MaxFormatVersion, "s0-voter4": shard.MaxFormatVersion - 1} {
+		if node, _ := status.FindNode(id); node.MaxFormatVersion != expected {
+			t.Errorf("node=%s has max_format_version=%d, expected %d", id, node.MaxFormatVersion, expected)
 		}
 	}
 	load.stop()
@@ -88,7 +85,7 @@ func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
 }
 
 func TestReleaseIsRefusedAfterActivation(t *testing.T) {
-	c := startReleaseCluster(t)
+	c := startReleaseCluster(t, previousRelease)
 	load := c.startPayments()
 	backup := c.buildCommand(c.release, "backup", "--to", t.TempDir(), "--follow")
 	requireNoError(t, backup.Start())
@@ -106,7 +103,7 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 	requireNoError(t, err)
 	before := hashFiles(t, process.DataDirectory)
 	output, err := exec.CommandContext(c.ctx, c.release, "node", "--id", nodeID, "--config", filepath.Join(c.directory, "cluster.yaml")).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), `unsupported format version="2", expected 1`) {
+	if err == nil || !strings.Contains(string(output), versionConflict) {
 		t.Errorf("the release opened an activated directory with error %v:\n%s", err, output)
 	}
 	if !maps.Equal(before, hashFiles(t, process.DataDirectory)) {
@@ -115,10 +112,9 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 
 	c.eraseData(nodeID)
 	c.restartProcess(c.release, nodeID)
-	expected := "node=" + nodeID + " " + versionConflict
 	c.waitForShard(func(status adminapi.ShardStatus) bool {
 		node, _ := status.FindNode(nodeID)
-		return strings.Contains(strings.Join(status.Warnings, "\n"), expected) && peerRefusalPattern.MatchString(process.ReadLogTail(100)) &&
+		return strings.Contains(strings.Join(status.Warnings, "\n")+process.ReadLogTail(20), versionConflict) &&
 			node.GTIDSet.Last().Sequence == 0 && !slices.Contains(status.AckSet, nodeID)
 	})
 	t.Log(c.runCommand(c.current, "status"))
@@ -128,71 +124,10 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 	load.verifyCluster(c.Cluster)
 }
 
-func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
-	t.Parallel()
-	for _, action := range []devcluster.Action{devcluster.ActionStop, devcluster.ActionPowerLoss} {
-		t.Run(string(action), func(t *testing.T) {
-			c := startReleaseCluster(t)
-			load := c.startPayments()
-			c.failOver()
-			load.stop()
-			_, err := c.Inject(devcluster.Fault{Action: action, Targets: []string{devcluster.TargetAll}})
-			requireNoError(t, err)
-			for _, process := range c.Config.ListProcesses() {
-				c.installBinary(c.current, process.ID)
-			}
-			requireNoError(t, c.StartProcesses(devcluster.TargetAll))
-			c.waitForActivation()
-			c.failOver()
-			load.verifyCluster(c.Cluster)
-			for _, node := range c.Config.Nodes {
-				if _, err := os.Stat(filepath.Join(node.DataDirectory, "quarantine")); err == nil || c.hasRebuilt(node.ID) {
-					t.Errorf("node=%s did not keep its data", node.ID)
-				}
-			}
-		})
-	}
-}
-
-func TestBackupOfReleaseIsRestoredAndContinued(t *testing.T) {
-	t.Parallel()
-	for name, isContinued := range map[string]bool{"restored": false, "continued": true} {
-		t.Run(name, func(t *testing.T) {
-			c := startReleaseCluster(t)
-			load, location := c.startPayments(), t.TempDir()
-			c.runCommand(c.release, "backup", "--to", location)
-			archiver := c.release
-			if isContinued {
-				archiver = c.current
-				c.rollOut(c.current)
-				c.waitForActivation()
-			}
-			c.failOver()
-			load.stop()
-			c.runCommand(archiver, "verify") // Every possible donor then has the last payment.
-			c.runCommand(archiver, "backup", "--to", location)
-			c.Close()
-
-			c.directory = t.TempDir()
-			c.runCommand(c.current, "dev", "--prepare", "--secure", "--no-delay")
-			c.runCommand(c.current, "restore", "--from", location)
-			load.verifyCluster(devtest.Start(t, devcluster.Options{Directory: c.directory}))
-		})
-	}
-}
-
 func (c *mixedCluster) eraseData(id string) {
 	node, err := c.Config.FindNode(id)
 	requireNoError(c.t, err)
 	requireNoError(c.t, os.RemoveAll(node.DataDirectory))
-}
-
-func (c *mixedCluster) hasRebuilt(id string) bool {
-	process, err := c.GetProcess(id)
-	requireNoError(c.t, err)
-	contents, err := os.ReadFile(process.LogPath)
-	requireNoError(c.t, err)
-	return strings.Contains(string(contents), "snapshot received")
 }
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {

@@ -1,0 +1,116 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{firstRelease, previousRelease} {
+		t.Run(commit+"/stopped", func(t *testing.T) {
+			startReleaseCluster(t, commit).upgradeStopped(devcluster.ActionStop, false)
+		})
+		t.Run(commit+"/power loss, without the primary and a reader", func(t *testing.T) {
+			startReleaseCluster(t, commit).upgradeStopped(devcluster.ActionPowerLoss, true)
+		})
+	}
+}
+
+// upgradeStopped ends every process by action, and starts the cluster on this build.
+func (c *mixedCluster) upgradeStopped(action devcluster.Action, hasMissingNodes bool) {
+	c.writeSampleData("first")
+	c.failOver()
+	c.writeSampleData("second")
+	expected := c.readKeys("*")
+	var missingIDs []string
+	if status := c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Healthy }); hasMissingNodes {
+		missingIDs = []string{status.Primary, "s0-reader1"}
+	}
+	_, err := c.Inject(devcluster.Fault{Action: action, Targets: []string{devcluster.TargetAll}})
+	requireNoError(c.t, err)
+
+	var presentIDs []string
+	for _, process := range c.Config.ListProcesses() {
+		if c.installBinary(c.current, process.ID); !slices.Contains(missingIDs, process.ID) {
+			presentIDs = append(presentIDs, process.ID)
+		}
+	}
+	requireNoError(c.t, c.StartProcesses(presentIDs...))
+	c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Writable })
+	c.expectKeys("*", expected)
+	c.writeSampleData("first") // No payment executes again.
+	c.expectKeys("*", expected)
+	c.writeSampleData("third")
+	expected = c.readKeys("*")
+
+	requireNoError(c.t, c.StartProcesses(devcluster.TargetAll))
+	c.waitForActivation()
+	c.failOver()
+	c.expectKeys("*", expected)
+	c.runCommand(c.current, "verify")
+	for _, node := range c.Config.Nodes {
+		if _, err := os.Stat(filepath.Join(node.DataDirectory, "quarantine")); err == nil || c.hasRebuilt(node.ID) {
+			c.t.Errorf("node=%s did not keep its data", node.ID)
+		}
+	}
+}
+
+func (c *mixedCluster) hasRebuilt(id string) bool {
+	process, err := c.GetProcess(id)
+	requireNoError(c.t, err)
+	contents, err := os.ReadFile(process.LogPath)
+	requireNoError(c.t, err)
+	return strings.Contains(string(contents), "snapshot received")
+}
+
+func TestBackupOfReleaseIsRestored(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{firstRelease, previousRelease} {
+		t.Run(commit, func(t *testing.T) {
+			c, location := startReleaseCluster(t, commit), t.TempDir()
+			c.backUpSampleData(c.release, location, "snapshot")
+			c.failOver()
+			c.backUpSampleData(c.release, location, "log")
+			c.restoreAndCompare(location)
+		})
+	}
+}
+
+func TestBackupOfReleaseIsContinued(t *testing.T) {
+	c, location := startReleaseCluster(t, previousRelease), t.TempDir()
+	c.backUpSampleData(c.release, location, "snapshot")
+	c.rollOut(c.current)
+	c.waitForActivation()
+	c.backUpSampleData(c.current, location, "log")
+	c.restoreAndCompare(location)
+}
+
+func (c *mixedCluster) backUpSampleData(binary, location, tag string) {
+	c.writeSampleData(tag)
+	c.runCommand(binary, "verify") // Every possible donor then has the last write.
+	c.runCommand(binary, "backup", "--to", location)
+}
+
+// restoreAndCompare replaces the cluster by one of this build, from the backup at location.
+func (c *mixedCluster) restoreAndCompare(location string) {
+	expected := c.readKeys("*")
+	c.Close()
+	c.directory = c.t.TempDir()
+	c.runCommand(c.current, "dev", "--prepare", "--secure", "--no-delay")
+	c.runCommand(c.current, "restore", "--from", location)
+	c.Cluster = devtest.Start(c.t, devcluster.Options{Directory: c.directory})
+	c.expectKeys("*", expected)
+	c.writeSampleData("log") // No payment executes again.
+	c.expectKeys("*", expected)
+	c.runCommand(c.current, "verify")
+}
