@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 
 	"example.com/cascade/internal/model/writeset"
 )
@@ -47,14 +47,15 @@ type elementPoint struct {
 }
 
 func newElementOverlay() *elementOverlay {
+	options := btree.Options{Degree: btreeDegree, NoLocks: true}
 	return &elementOverlay{
-		points:        btree.NewG(btreeDegree, func(a, b elementPoint) bool { return a.key < b.key }),
-		deletedRanges: btree.NewG(btreeDegree, func(a, b elementRange) bool { return a.end < b.end }),
+		points:        btree.NewBTreeGOptions(func(a, b elementPoint) bool { return a.key < b.key }, options),
+		deletedRanges: btree.NewBTreeGOptions(func(a, b elementRange) bool { return a.end < b.end }, options),
 	}
 }
 
 func (o *elementOverlay) clone() *elementOverlay {
-	return &elementOverlay{o.points.Clone(), o.deletedRanges.Clone(), o.memorySize}
+	return &elementOverlay{o.points.Copy(), o.deletedRanges.Copy(), o.memorySize}
 }
 
 func (o *elementOverlay) applyWrite(write *writeset.Write) {
@@ -62,9 +63,9 @@ func (o *elementOverlay) applyWrite(write *writeset.Write) {
 	o.memorySize += elementOverheadSize + 2*(len(write.Key)+len(write.Value))
 	switch key := encodeElementKey(write.Key); write.Kind {
 	case writeset.PutElement:
-		o.points.ReplaceOrInsert(elementPoint{key, append([]byte{}, write.Value...)})
+		o.points.Set(elementPoint{key, append([]byte{}, write.Value...)})
 	case writeset.DeleteElement:
-		o.points.ReplaceOrInsert(elementPoint{key, nil})
+		o.points.Set(elementPoint{key, nil})
 	default:
 		if end := encodeElementKey(write.Value); key < end {
 			o.deleteRange(elementRange{key, end})
@@ -80,12 +81,12 @@ func (o *elementOverlay) deleteRange(deleted elementRange) {
 		o.deletedRanges.Delete(overlap)
 		deleted = elementRange{min(deleted.start, overlap.start), max(deleted.end, overlap.end)}
 	}
-	o.deletedRanges.ReplaceOrInsert(deleted)
+	o.deletedRanges.Set(deleted)
 }
 
 // findDeletedRanges returns the deleted ranges that overlap bounds, in order.
 func (o *elementOverlay) findDeletedRanges(bounds elementRange) (overlaps []elementRange) {
-	o.deletedRanges.AscendGreaterOrEqual(elementRange{end: bounds.start}, func(deleted elementRange) bool {
+	o.deletedRanges.Ascend(elementRange{end: bounds.start}, func(deleted elementRange) bool {
 		if deleted.end > bounds.start && deleted.start < bounds.end {
 			overlaps = append(overlaps, deleted)
 		}
@@ -114,10 +115,10 @@ func (o *elementOverlay) findVisibleRanges(bounds elementRange, reverse bool) (v
 func (o *elementOverlay) iteratePoints(bounds elementRange, reverse bool) iter.Seq[elementPoint] {
 	return func(yield func(elementPoint) bool) {
 		if !reverse {
-			o.points.AscendRange(elementPoint{key: bounds.start}, elementPoint{key: bounds.end}, yield)
+			o.points.Ascend(elementPoint{key: bounds.start}, func(point elementPoint) bool { return point.key < bounds.end && yield(point) })
 			return
 		}
-		o.points.DescendLessOrEqual(elementPoint{key: bounds.end}, func(point elementPoint) bool {
+		o.points.Descend(elementPoint{key: bounds.end}, func(point elementPoint) bool {
 			return point.key == bounds.end || point.key >= bounds.start && yield(point)
 		})
 	}

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/google/btree"
+	"github.com/tidwall/btree"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
@@ -39,7 +39,8 @@ type layer struct {
 }
 
 func newLayer() *layer {
-	return &layer{elements: btree.NewG(elementTreeDegree, func(a, b element) bool { return bytes.Compare(a.key, b.key) < 0 })}
+	isLess := func(a, b element) bool { return bytes.Compare(a.key, b.key) < 0 }
+	return &layer{elements: btree.NewBTreeGOptions(isLess, btree.Options{Degree: elementTreeDegree, NoLocks: true})}
 }
 
 // add copies encoded writes. It skips range deletions: commands use them only on
@@ -55,14 +56,14 @@ func (l *layer) add(encoded []byte) {
 			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
 		case writeset.PutElement, writeset.DeleteElement:
 			copied, keySize := slices.Concat(writes.Key, writes.Value), len(writes.Key)
-			l.elements.ReplaceOrInsert(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})
+			l.elements.Set(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})
 		}
 	}
 }
 
 func (l *layer) reset() {
 	l.keys.reset()
-	l.elements.Clear(true)
+	l.elements.Clear()
 	l.size = 0
 }
 
@@ -71,7 +72,7 @@ func (l *layer) listElements(lower, upper []byte, reverse bool) iter.Seq[element
 	isBelowUpper := func(item element) bool { return upper == nil || bytes.Compare(item.key, upper) < 0 }
 	return func(yield func(element) bool) {
 		if !reverse {
-			l.elements.AscendGreaterOrEqual(element{key: lower}, func(item element) bool {
+			l.elements.Ascend(element{key: lower}, func(item element) bool {
 				return isBelowUpper(item) && yield(item)
 			})
 			return
@@ -80,9 +81,9 @@ func (l *layer) listElements(lower, upper []byte, reverse bool) iter.Seq[element
 			return !isBelowUpper(item) || bytes.Compare(item.key, lower) >= 0 && yield(item)
 		}
 		if upper == nil {
-			l.elements.Descend(visit)
+			l.elements.Reverse(visit)
 		} else {
-			l.elements.DescendLessOrEqual(element{key: upper}, visit)
+			l.elements.Descend(element{key: upper}, visit)
 		}
 	}
 }
