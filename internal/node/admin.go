@@ -95,6 +95,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
+		status.Disk.IsWarming = !i.engine.IsWarm()
 		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()

@@ -140,6 +140,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 
 func (i *instance) start(peerListener, clientListener net.Listener) {
 	i.viewChanged.Notify()
+	i.spawn(i.engine.Supervise)
 	i.spawn(i.runClock)
 	i.spawn(i.runSyncer)
 	i.spawn(i.runApplier)

@@ -28,6 +28,8 @@ type DiskStatus struct {
 	Damage string `json:"damage,omitempty"`
 	// RebuildError says why a snapshot cannot be received now.
 	RebuildError string `json:"rebuild_error,omitempty"`
+	// IsWarming is set after a start, until storage can serve at full speed.
+	IsWarming bool `json:"is_warming,omitempty"`
 	// ScrubbedAt is when this process last finished reading all its data without an error.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 }

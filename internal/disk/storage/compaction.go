@@ -25,6 +25,9 @@ func (e *Engine) runCompactions() error {
 		if err != nil {
 			return false, err
 		}
+		if !hasLoaded {
+			e.isWarm.Store(true)
+		}
 		hasCompacted, err := e.compactNextNode()
 		return hasLoaded || hasCompacted, err
 	})

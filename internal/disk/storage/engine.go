@@ -24,6 +24,8 @@ type Engine struct {
 	files     *fileStore
 	catalog   *catalog
 	memtables memtablePool
+	// spaceWaiter is options.FS.
+	spaceWaiter spaceWaiter
 
 	// ctx ends at the first failure or at Close; its cause is the sticky error.
 	ctx    context.Context
@@ -35,6 +37,7 @@ type Engine struct {
 
 	current  atomic.Pointer[view]
 	isClosed atomic.Bool
+	isWarm   atomic.Bool
 	// flushWaiterCount is the number of goroutines that wait for a flush.
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
@@ -71,6 +74,7 @@ type Engine struct {
 func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New(), commitLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.spaceWaiter.FS, e.spaceWaiter.logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
 	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
 	e.changed.L = &e.mutex
 	e.memtables.arenaCapacity = e.options.tuning.memtableSize
@@ -253,6 +257,10 @@ func (e *Engine) AppliedSequence() gtid.Sequence { return e.current.Load().seque
 // after it. It trails AppliedSequence by at most two memtables, and a write
 // starts to be flushed within 30 seconds.
 func (e *Engine) Durable() gtid.Sequence { return e.current.Load().disk.checkpoint.Position().Sequence }
+
+// IsWarm reports whether the engine has loaded, since Open, what it keeps in
+// memory. Until then lookups are correct, but read the disk far more often.
+func (e *Engine) IsWarm() bool { return e.isWarm.Load() }
 
 // View calls read with a Reader of one committed prefix, which is valid until
 // read returns. A View costs two atomic operations and blocks nothing.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -205,4 +207,54 @@ func requireNoOrphans(t *testing.T, closed *Engine) {
 	if !slices.Equal(slices.Sorted(slices.Values(actual)), slices.Sorted(slices.Values(expected))) {
 		t.Errorf("directory holds files=%v, expected %v", actual, expected)
 	}
+}
+
+// superviseWithFault returns an engine whose operations of kind on files with suffix fail with
+// fault while isFailing is set, and the channel that receives the result of Supervise.
+func superviseWithFault(t *testing.T, kind errorfs.OpKind, suffix string, fault error, isFailing *atomic.Bool) (*Engine, <-chan error) {
+	engine := openEngine(t, newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == kind && strings.HasSuffix(operation.Path, suffix) {
+			return fault
+		}
+		return nil
+	})), 0))
+	failure := make(chan error, 1)
+	go func() { failure <- engine.Supervise(t.Context()) }()
+	synctest.Wait()
+	return engine, failure
+}
+
+func TestFlushWaitsForSpaceOnAFullDisk(t *testing.T) {
+	for _, suffix := range []string{runSuffix, recordSuffix, tableSuffix} {
+		for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite} {
+			synctest.Test(t, func(t *testing.T) {
+				var isFull atomic.Bool
+				engine, failure := superviseWithFault(t, kind, suffix, syscall.ENOSPC, &isFull)
+				load, expected := newWorkload(3, 150), newModel()
+				isFull.Store(true)
+				load.applyFrames(t, engine, expected, 3)
+				time.Sleep(time.Minute)
+				if engine.Durable() != 0 || len(failure) > 0 {
+					t.Errorf("suffix=%s kind=%v: durable=%d failure_count=%d on a full disk, expected 0 and 0", suffix, kind, engine.Durable(), len(failure))
+				}
+				isFull.Store(false)
+				load.applyFrames(t, engine, expected, 50)
+				requireNoError(t, errors.Join(load.compareEngine(t, engine, expected), engine.Close()))
+			})
+		}
+	}
+}
+
+func TestFailedSyncIsReportedWithoutAFurtherApply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		engine, failure := superviseWithFault(t, errorfs.OpFileSyncData, runSuffix, syscall.ENOSPC, &isFailing)
+		isFailing.Store(true)
+		newWorkload(3, 150).applyFrames(t, engine, newModel(), 3)
+		for name, err := range map[string]error{"Supervise": <-failure, "Close": engine.Close()} {
+			if !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("%s() = %v, expected ENOSPC", name, err)
+			}
+		}
+	})
 }
