@@ -87,10 +87,8 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 				a.insertPending(next.cache, next.sequence)
 			}
 		case writeset.PutElement, writeset.DeleteElement, writeset.DeleteElementRange:
-			if hasElements = true; a.elements == nil {
-				a.elements = newElementOverlay()
-			}
-			a.elements.applyWrite(&write)
+			hasElements = true
+			a.ensureElements().applyWrite(&write)
 		case writeset.AdvanceHorizon:
 			horizon, err := write.Horizon()
 			if err != nil {
@@ -114,6 +112,13 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 		next.active.memorySize += a.elements.memorySize
 	}
 	return nil
+}
+
+func (a *activeMemtable) ensureElements() *elementOverlay {
+	if a.elements == nil {
+		a.elements = newElementOverlay()
+	}
+	return a.elements
 }
 
 func (a *activeMemtable) insertPending(values *cache, sequence gtid.Sequence) {

@@ -147,7 +147,7 @@ func (c *catalog) checkVersion(ctx context.Context) (hasExpiry bool, err error) 
 
 // visitRecords visits the records within bounds until visit returns false.
 func visitRecords[Record any](reader pebbleReader, bounds elementRange, reverse bool, visit func(Record) bool) (decodeErr error) {
-	_, err := reader.iterateElements(bounds, reverse, func(key, value []byte) bool {
+	_, err := reader.iterateElements(bounds, &elementScan{isReverse: reverse}, func(key, value []byte) bool {
 		var record Record
 		if err := json.Unmarshal(value, &record); err != nil {
 			decodeErr = fmt.Errorf("%w: catalog key=%s: %w", ErrCorrupt, key, err)

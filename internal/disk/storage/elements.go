@@ -26,7 +26,7 @@ func encodeElementKey(key []byte) string { return elementPrefix + string(key) }
 type elementReader interface {
 	getElement(key string, buffer []byte) (value []byte, found bool, err error)
 	// iterateElements returns false if visit did.
-	iterateElements(bounds elementRange, reverse bool, visit func(key, value []byte) bool) (bool, error)
+	iterateElements(bounds elementRange, scan *elementScan, visit func(key, value []byte) bool) (bool, error)
 }
 
 // elementOverlay holds the writes to elements since the last flush. They
@@ -74,9 +74,7 @@ func (o *elementOverlay) applyWrite(write *writeset.Write) {
 }
 
 func (o *elementOverlay) deleteRange(deleted elementRange) {
-	for _, point := range slices.Collect(o.iteratePoints(deleted, false)) {
-		o.points.Delete(point)
-	}
+	o.points.DeleteRange(elementPoint{key: deleted.start}, elementPoint{key: deleted.end}, &btree.DeleteRangeOptions{NoReturn: true})
 	for _, overlap := range o.findDeletedRanges(deleted) {
 		o.deletedRanges.Delete(overlap)
 		deleted = elementRange{min(deleted.start, overlap.start), max(deleted.end, overlap.end)}
@@ -147,17 +145,18 @@ func (l elementLayer) getElement(key string, buffer []byte) ([]byte, bool, error
 	return l.below.getElement(key, buffer)
 }
 
-func (l elementLayer) iterateElements(bounds elementRange, reverse bool, visit func(key, value []byte) bool) (bool, error) {
-	pullPoint, stop := iter.Pull(l.iteratePoints(bounds, reverse))
+func (l elementLayer) iterateElements(bounds elementRange, scan *elementScan, visit func(key, value []byte) bool) (bool, error) {
+	pullPoint, stop := iter.Pull(l.iteratePoints(bounds, scan.isReverse))
 	defer stop()
 	point, hasPoint := pullPoint()
 	visitPoint := func() bool {
 		current := point
+		scan.stepCount++
 		point, hasPoint = pullPoint()
 		return current.value == nil || visit([]byte(current.key), current.value)
 	}
 	visitBelow := func(key, value []byte) bool {
-		for hasPoint && point.key != string(key) && (point.key < string(key)) != reverse {
+		for hasPoint && point.key != string(key) && (point.key < string(key)) != scan.isReverse {
 			if !visitPoint() {
 				return false
 			}
@@ -167,8 +166,8 @@ func (l elementLayer) iterateElements(bounds elementRange, reverse bool, visit f
 		}
 		return visit(key, value)
 	}
-	for _, visible := range l.findVisibleRanges(bounds, reverse) {
-		if isComplete, err := l.below.iterateElements(visible, reverse, visitBelow); !isComplete || err != nil {
+	for _, visible := range l.findVisibleRanges(bounds, scan.isReverse) {
+		if isComplete, err := l.below.iterateElements(visible, scan, visitBelow); !isComplete || err != nil {
 			return false, err
 		}
 	}

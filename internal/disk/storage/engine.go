@@ -44,6 +44,7 @@ type Engine struct {
 	applyRate       atomic.Int64
 	stallTime       atomic.Int64
 	cacheUndersized wakeup.Signal
+	gaps            chan elementGaps
 
 	// pebbleDamage is the damage that a read has found in Pebble's files.
 	pebbleDamage atomic.Pointer[error]
@@ -73,6 +74,7 @@ type Engine struct {
 
 func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New(), commitLock: make(chan struct{}, 1)}
+	e.gaps = make(chan elementGaps, gapQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.spaceWaiter.FS, e.spaceWaiter.logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
 	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
@@ -145,6 +147,7 @@ func (e *Engine) publishFirstView(contents diskContents) {
 		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
 		active:     e.startMemtable(0),
 		disk:       e.newDiskState(contents),
+		gaps:       e.gaps,
 	}
 	e.retainTables(first)
 	e.current.Store(first)

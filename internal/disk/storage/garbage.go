@@ -52,7 +52,7 @@ func (s addressSet) contains(address int64) bool {
 // which known holds any subset.
 func (d *diskState) findDeadRecords(ctx context.Context, file *recordFile, known addressSet, hasher keyHasher) (addressSet, error) {
 	dead := slices.Clone(known)
-	_, err := d.elements.iterateElements(getPrefixRange(formatGarbagePrefix(file.Number)), false, func(_, encoded []byte) bool {
+	_, err := d.elements.iterateElements(getPrefixRange(formatGarbagePrefix(file.Number)), &elementScan{}, func(_, encoded []byte) bool {
 		for address := int64(0); len(encoded) > 0; {
 			distance, size := binary.Uvarint(encoded)
 			address, encoded = address+int64(distance), encoded[size:]

@@ -19,6 +19,10 @@ func (e *Engine) runMaintenance() error {
 			e.expireMemtable()
 		case <-e.cacheUndersized:
 			e.growCache()
+		case gaps := <-e.gaps:
+			for _, gap := range gaps.ranges {
+				e.coverGap(gaps.table, gap)
+			}
 		}
 	}
 }

@@ -101,18 +101,24 @@ func (r pebbleReader) getElement(key string, buffer []byte) ([]byte, bool, error
 	return buffer, found, markCorruption(iterator.Close())
 }
 
-func (r pebbleReader) iterateElements(bounds elementRange, reverse bool, visit func(key, value []byte) bool) (bool, error) {
+func (r pebbleReader) iterateElements(bounds elementRange, scan *elementScan, visit func(key, value []byte) bool) (bool, error) {
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: []byte(bounds.start), UpperBound: []byte(bounds.end)})
 	if err != nil {
 		return false, markCorruption(err)
 	}
 	start, advance := iterator.First, iterator.Next
-	if reverse {
+	if scan.isReverse {
 		start, advance = iterator.Last, iterator.Prev
 	}
-	hasElement := start()
+	var countedSteps uint64
+	move := func(operation func() bool) bool {
+		hasElement, stepCount := operation(), iterator.Stats().InternalStats.PointCount
+		scan.stepCount, countedSteps = scan.stepCount+int(stepCount-countedSteps), stepCount
+		return hasElement
+	}
+	hasElement := move(start)
 	for hasElement && visit(iterator.Key(), iterator.Value()) {
-		hasElement = advance()
+		hasElement = move(advance)
 	}
 	return !hasElement, markCorruption(iterator.Close())
 }

@@ -28,6 +28,7 @@ type view struct {
 	frozenCheckpoint gtid.Checkpoint
 	frozenHorizon    gtid.Sequence
 	disk             *diskState
+	gaps             chan<- elementGaps
 }
 
 // pinnedView is a view whose tables stay alive until release.
@@ -186,8 +187,5 @@ func (v *view) IterateElements(lower, upper []byte, reverse bool, visit func(key
 	if bounds.start >= bounds.end {
 		return nil
 	}
-	_, err := v.getElementReader().iterateElements(bounds, reverse, func(key, value []byte) bool {
-		return visit(key[len(elementPrefix):], value)
-	})
-	return err
+	return v.scanElements(bounds, reverse, func(key, value []byte) bool { return visit(key[len(elementPrefix):], value) })
 }
