@@ -295,6 +295,26 @@ func (e *Engine) Prefetch(keys [][]byte) {
 	}
 }
 
+// GetResident visits the result of Get for each of keys that needs no file, and skips
+// the others. Their CPU cache misses overlap. A value is valid until visit returns.
+func (e *Engine) GetResident(keys [][]byte, visit func(index int, value []byte, found bool)) {
+	current, err := e.acquireView()
+	if err != nil {
+		return
+	}
+	defer current.release()
+	buffers := lookupBufferPool.Get().(*lookupBuffers)
+	defer lookupBufferPool.Put(buffers)
+	for index, key := range keys {
+		if index%prefetchBatchSize == 0 {
+			current.prefetchKeys(keys[index:min(index+prefetchBatchSize, len(keys))])
+		}
+		if value, found, err := current.findValue(key, buffers.value[:0], false); err == nil {
+			visit(index, value, found)
+		}
+	}
+}
+
 // GetElement implements Reader.
 func (e *Engine) GetElement(key, buffer []byte) (value []byte, found bool, err error) {
 	err = e.View(func(reader Reader) error {

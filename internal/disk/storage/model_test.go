@@ -196,12 +196,31 @@ func newMismatchError(format string, args ...any) error {
 	return mismatchError{fmt.Sprintf(format, args...)}
 }
 
-// compareReader checks every method of reader against expected.
-func (w *workload) compareReader(reader Reader, expected *model) error {
-	values := maps.Clone(expected.keys)
-	for key := range expected.expired {
+// listValues returns what Get finds for each key.
+func (m *model) listValues() map[string]string {
+	values := maps.Clone(m.keys)
+	for key := range m.expired {
 		values[key] = writeset.ExpiredValue
 	}
+	return values
+}
+
+func (w *workload) compareResident(engine *Engine, expected *model) (err error) {
+	keys, values := make([][]byte, w.keyCount+10), expected.listValues()
+	for index := range keys {
+		keys[index] = formatKey(index)
+	}
+	engine.GetResident(keys, func(index int, actual []byte, found bool) {
+		if value, exists := values[string(keys[index])]; found != exists || string(actual) != value {
+			err = newMismatchError("GetResident(%q) = %.40q, %t; expected %.40q, %t", keys[index], actual, found, value, exists)
+		}
+	})
+	return err
+}
+
+// compareReader checks every method of reader against expected.
+func (w *workload) compareReader(reader Reader, expected *model) error {
+	values := expected.listValues()
 	for index := range w.keyCount + 10 {
 		if err := comparePoint("Get", reader.Get, formatKey(index), values); err != nil {
 			return err
@@ -282,7 +301,9 @@ func (w *workload) compareEngine(t *testing.T, engine *Engine, expected *model) 
 	if actual := engine.Applied(); actual.Hash != expected.checkpoint.Hash || !actual.History.Equal(expected.checkpoint.History) {
 		return newMismatchError("Applied() = %v, expected %v", actual, expected.checkpoint)
 	}
-	engine.Prefetch([][]byte{formatKey(0), formatKey(1), formatKey(w.keyCount)})
+	if err := w.compareResident(engine, expected); err != nil {
+		return err
+	}
 	if err := w.compareReader(engine, expected); err != nil {
 		return err
 	}

@@ -64,6 +64,11 @@ func TestReadAheadStartsTheFirstReadOfGet(t *testing.T) {
 		for index := range keyCount {
 			for _, expectedCount := range []int{1, 0} { // The first Get caches the key.
 				fs.reads, fs.readAheads = nil, nil
+				skippedCount := 1
+				engine.GetResident([][]byte{formatKey(index)}, func(int, []byte, bool) { skippedCount-- })
+				if skippedCount != expectedCount || len(fs.reads) > 0 {
+					t.Errorf("key_index=%d: GetResident has skipped_count=%d reads=%v, expected %d and none", index, skippedCount, fs.reads, expectedCount)
+				}
 				engine.ReadAhead(formatKey(index))
 				_, _, err := engine.Get(formatKey(index), nil)
 				requireNoError(t, err)

@@ -68,7 +68,12 @@ func (v *view) prefetchKeys(keys [][]byte) {
 }
 
 // Get implements Reader.
-func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
+func (v *view) Get(key, buffer []byte) ([]byte, bool, error) { return v.findValue(key, buffer, true) }
+
+// errNotResident ends a lookup that would have to read a file.
+var errNotResident = errors.New("the key is not in memory")
+
+func (v *view) findValue(key, buffer []byte, mayReadFiles bool) ([]byte, bool, error) {
 	hash := v.hasher.hashKey(key)
 	if value, found := v.cache.get(hash, key, v.sequence, buffer); found {
 		return value, true, nil
@@ -82,6 +87,9 @@ func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
 	}
 	collisionCount := v.active.countCollisions(hash) + v.frozen.countCollisions(hash)
 	if candidates := v.disk.tree.appendCandidates(make([]*run, 0, 8), hash); len(candidates) > 0 {
+		if !mayReadFiles {
+			return buffer, false, errNotResident
+		}
 		return v.getFromRuns(candidates, hash, key, buffer, collisionCount)
 	}
 	return buffer, false, checkCollisions(collisionCount)
@@ -108,7 +116,10 @@ func (v *view) appendValue(hash uint64, write *writeset.Write, buffer []byte) ([
 	return append(buffer, write.Value...), write.Kind != writeset.Delete, nil
 }
 
-type lookupBuffers struct{ entries, record bucketReader }
+type lookupBuffers struct {
+	entries, record bucketReader
+	value           [cacheSetSize]byte
+}
 
 var lookupBufferPool = sync.Pool{New: func() any { return new(lookupBuffers) }}
 
