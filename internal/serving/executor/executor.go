@@ -60,7 +60,7 @@ type Replicator interface {
 type Engine interface {
 	storage.Reader
 	View(read func(storage.Reader) error) error
-	Prefetch(keys [][]byte)
+	GetResident(keys [][]byte, visit func(index int, value []byte, found bool))
 	ReadAhead(key []byte)
 	Applied() gtid.Checkpoint
 	AppliedSequence() gtid.Sequence

@@ -87,6 +87,8 @@ type Group struct {
 	// and batchKeys is its scratch memory.
 	deferred  []int
 	batchKeys [][]byte
+	// onResident is keepResident, bound once because that allocates.
+	onResident func(position int, value []byte, exists bool)
 
 	// readEpoch, if not 0, says that Replies is already filled from committed
 	// state. It then needs only a confirmation of that epoch.

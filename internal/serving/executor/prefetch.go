@@ -18,8 +18,6 @@ const (
 	// maxDeferredValueSize covers a balance and a usual payment record. Values up
 	// to this size count as part of keyOverhead.
 	maxDeferredValueSize = 256
-	// deferredBatchSize keys are announced to the engine together.
-	deferredBatchSize = 30
 	// A payment's three keys take about 1 us from memory. Above slowReadDuration
 	// they came from the disk, and the reads of the rest of the group must overlap.
 	keysPerPayment     = 3
@@ -137,8 +135,34 @@ func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byt
 	return reader.Get(key, buffer)
 }
 
-// FinishPrefetch does the reads that Add has deferred, in batches, so that their
-// waits for memory or for the disk overlap. Call it before Submit.
+// PrefetchResident does those of the reads that Add has deferred which need no file, and
+// reports whether that was all. It never blocks. Call it before Submit.
+func (e *Executor) PrefetchResident(group *Group) (isComplete bool) {
+	if len(group.deferred) == 0 {
+		return true
+	}
+	group.batchKeys = group.batchKeys[:0]
+	for _, index := range group.deferred {
+		group.batchKeys = append(group.batchKeys, group.prefetched[index].key)
+	}
+	if group.onResident == nil {
+		group.onResident = group.keepResident
+	}
+	e.engine.GetResident(group.batchKeys, group.onResident)
+	if slices.ContainsFunc(group.deferred, func(index int) bool { return !group.prefetched[index].isLoaded }) {
+		return false
+	}
+	group.deferred = group.deferred[:0]
+	return true
+}
+
+func (g *Group) keepResident(position int, value []byte, exists bool) {
+	if target := &g.prefetched[g.deferred[position]]; len(value) <= maxDeferredValueSize {
+		target.entry, target.isLoaded = entry{append(target.balance[:0], value...), exists}, true
+	}
+}
+
+// FinishPrefetch does the reads that PrefetchResident has left, so that their waits for the disk overlap.
 func (e *Executor) FinishPrefetch(group *Group) {
 	if len(group.deferred) == 0 {
 		return
@@ -146,13 +170,6 @@ func (e *Executor) FinishPrefetch(group *Group) {
 	start := time.Now()
 	var previousElapsed time.Duration
 	for position, index := range group.deferred {
-		if position%deferredBatchSize == 0 {
-			group.batchKeys = group.batchKeys[:0]
-			for _, index := range group.deferred[position:min(position+deferredBatchSize, len(group.deferred))] {
-				group.batchKeys = append(group.batchKeys, group.prefetched[index].key)
-			}
-			e.engine.Prefetch(group.batchKeys)
-		}
 		e.loadDeferred(&group.prefetched[index])
 		if position%keysPerPayment == keysPerPayment-1 {
 			elapsed := time.Since(start)
@@ -167,6 +184,9 @@ func (e *Executor) FinishPrefetch(group *Group) {
 }
 
 func (e *Executor) loadDeferred(target *prefetchedValue) {
+	if target.isLoaded {
+		return
+	}
 	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
 		target.entry, target.isLoaded = entry{value, exists}, true
 	}

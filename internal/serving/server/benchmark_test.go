@@ -35,6 +35,12 @@ func (n *nullNode) Get(key, buffer []byte) ([]byte, bool, error) {
 	return buffer, false, nil
 }
 
+func (n *nullNode) GetResident(keys [][]byte, visit func(int, []byte, bool)) {
+	for index, key := range keys {
+		visit(index, n.value, bytes.HasPrefix(key, []byte("{a}a")))
+	}
+}
+
 func (n *nullNode) AppliedSequence() gtid.Sequence { return gtid.Sequence(n.last.Load()) }
 
 func (n *nullNode) Propose(_ gtid.Epoch, _ gtid.Sequence, count int, _ []byte) error {

@@ -83,7 +83,9 @@ func (p *pipeline) flush() {
 		if group.Len() == 0 {
 			group.recycle()
 		} else {
-			p.executor.FinishPrefetch(&group.Group)
+			if !p.executor.PrefetchResident(&group.Group) {
+				p.executor.FinishPrefetch(&group.Group)
+			}
 			p.output.addExchange(group, p.turn.queue)
 			p.executor.Submit(&group.Group)
 		}

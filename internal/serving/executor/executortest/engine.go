@@ -77,8 +77,14 @@ func (e *Engine) AppliedSequence() gtid.Sequence { return e.Applied().Position()
 // View implements executor.Engine.
 func (e *Engine) View(read func(storage.Reader) error) error { return read(e.getState()) }
 
-// Prefetch implements executor.Engine. It is only a hint.
-func (e *Engine) Prefetch([][]byte) {}
+// GetResident implements executor.Engine. With a ReadDelay, no key is resident.
+func (e *Engine) GetResident(keys [][]byte, visit func(index int, value []byte, found bool)) {
+	for index, key := range keys {
+		if value, found, err := e.getState().Get(key, nil); err == nil && e.ReadDelay == 0 {
+			visit(index, value, found)
+		}
+	}
+}
 
 // ReadAhead implements executor.Engine. It only counts its calls.
 func (e *Engine) ReadAhead([]byte) { e.ReadAheadCount.Add(1) }
