@@ -170,13 +170,14 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `cascade init` and copy the new files."
 
       - alert: CascadeBackupStale
-        expr: time() - max by (shard) (cascade_node_backup_timestamp_seconds) > 300
+        # A time in the future comes from a wrong clock, and must not silence the alert.
+        expr: min by (shard) (abs(time() - cascade_node_backup_timestamp_seconds)) > 300
         labels: {severity: critical}
         annotations:
           summary: "The last five minutes of shard {{ $labels.shard }} cannot be restored. See the log of cascade-backup."
 
       - alert: CascadeBackupSnapshotOld
-        expr: time() - max by (shard) (cascade_node_backup_snapshot_timestamp_seconds > 0) > 2 * 86400
+        expr: min by (shard) (abs(time() - (cascade_node_backup_snapshot_timestamp_seconds > 0))) > 2 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The newest snapshot of shard {{ $labels.shard }} is over two days old. See the log of cascade-backup."

@@ -56,11 +56,13 @@ tests:
       - {series: 'cascade_node_backup_timestamp_seconds{instance="n2", shard="0"}', values: 0x70}
       - {series: 'cascade_node_backup_timestamp_seconds{instance="n3", shard="1"}', values: 0x70}
       - {series: 'cascade_node_commit_sequence{instance="n4", shard="2"}', values: 1x70}
+      - {series: 'cascade_node_backup_timestamp_seconds{instance="n5", shard="3"}', values: 86400x70} # In the future.
     promql_expr_test:
       - expr: count by (alertname, shard) (ALERTS{alertstate="firing", alertname=~"CascadeBackup.*"})
         eval_time: 65m
         exp_samples:
           - {labels: '{alertname="CascadeBackupStale", shard="1"}', value: 1}
+          - {labels: '{alertname="CascadeBackupStale", shard="3"}', value: 1}
           - {labels: '{alertname="CascadeBackupMissing", shard="2"}', value: 1}
 
   - name: a partitioned controller neither hides a risk nor invents one

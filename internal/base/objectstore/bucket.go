@@ -6,16 +6,38 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const defaultEndpoint = "https://s3.amazonaws.com"
+const (
+	defaultEndpoint = "https://s3.amazonaws.com"
+	// stallTimeout ends any request on whose connection no byte moves.
+	stallTimeout = time.Minute
+)
+
+// timeoutConnection is a connection that fails after timeout without a read or a write.
+type timeoutConnection struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c timeoutConnection) Read(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // The read reports a closed connection.
+	return c.Conn.Read(buffer)
+}
+
+func (c timeoutConnection) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // The write reports a closed connection.
+	return c.Conn.Write(data)
+}
 
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
 type bucketStore struct {
@@ -26,7 +48,7 @@ type bucketStore struct {
 
 // openBucket takes credentials from the AWS environment variables or the AWS
 // credentials file, so that they appear in no command line.
-func openBucket(location *url.URL) (*bucketStore, error) {
+func openBucket(location *url.URL, timeout time.Duration) (*bucketStore, error) {
 	query := location.Query()
 	for key := range query {
 		if key != "endpoint" && key != "region" {
@@ -37,10 +59,20 @@ func openBucket(location *url.URL) (*bucketStore, error) {
 	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
 		return nil, errors.New("invalid endpoint: expected https://HOST[:PORT] or http://HOST[:PORT]")
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		return timeoutConnection{connection, timeout}, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")),
+		Transport: transport,
+		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure:    endpoint.Scheme == "https",
+		Region:    cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")),
 	})
 	prefix := strings.Trim(path.Clean("/"+location.Path), "/")
 	if prefix != "" {
@@ -61,8 +93,9 @@ func (s *bucketStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 	return object, s.annotateError("get", name, err)
 }
 
-func (s *bucketStore) List(ctx context.Context, directory string) (objects []Object, err error) {
-	for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + directory + "/", Recursive: true}) {
+func (s *bucketStore) List(ctx context.Context, directory, startAfter string) (objects []Object, err error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/", StartAfter: s.prefix + startAfter, Recursive: true}
+	for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, s.annotateError("list", directory, info.Err)
 		}

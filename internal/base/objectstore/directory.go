@@ -49,9 +49,9 @@ func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, erro
 	return os.Open(path)
 }
 
-func (s directoryStore) List(_ context.Context, directory string) (objects []Object, err error) {
+func (s directoryStore) List(_ context.Context, directory, startAfter string) (objects []Object, err error) {
 	err = fs.WalkDir(os.DirFS(s.root), directory, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && !strings.HasSuffix(name, fsutil.TemporarySuffix) {
+		if err == nil && !entry.IsDir() && name > startAfter && !strings.HasSuffix(name, fsutil.TemporarySuffix) {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
 				objects = append(objects, Object{name, info.Size(), info.ModTime()})

@@ -27,8 +27,8 @@ type Store interface {
 	Put(ctx context.Context, name string, size int64, contents io.Reader) error
 	// Get opens an object. If it is missing, Get or the first read fails.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
-	// List returns the objects below directory, at any depth, sorted by name.
-	List(ctx context.Context, directory string) ([]Object, error)
+	// List returns the objects below directory, at any depth, whose names sort after startAfter, in that order.
+	List(ctx context.Context, directory, startAfter string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
 }
@@ -53,7 +53,7 @@ func Open(location string) (Store, error) {
 		// The location is not quoted, because it may hold a secret.
 		return nil, errors.New("invalid backup location: expected a directory, or s3://BUCKET[/PREFIX] without credentials")
 	}
-	store, err := openBucket(parsed)
+	store, err := openBucket(parsed, stallTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("open bucket=%s: %w", parsed.Host, err)
 	}

@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"example.com/cascade/internal/base/objectstore/s3test"
 )
@@ -47,13 +52,34 @@ func TestStores(t *testing.T) {
 			if _, err := readObject(t, store, "a/deleted"); err == nil {
 				t.Error("a deleted object is readable")
 			}
+			if objects, err := store.List(t.Context(), "a", "a/b/large"); err != nil || len(objects) != 1 || objects[0].Name != "a/empty" {
+				t.Errorf("List after a/b/large = %v, %v; expected a/empty", objects, err)
+			}
 			for directory, expected := range map[string][]string{"a": {"a/b/large", "a/empty"}, "missing": nil} {
-				objects, err := store.List(t.Context(), directory)
+				objects, err := store.List(t.Context(), directory, "")
 				if err != nil || !slices.EqualFunc(objects, expected, func(o Object, name string) bool { return o.Name == name }) {
 					t.Errorf("List(%s) = %v, %v; expected %v", directory, objects, err, expected)
 				}
 			}
 		})
+	}
+}
+
+func TestStalledListingFails(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, "<ListBucketResult>")
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	store, err := openBucket(&url.URL{Host: "backups", RawQuery: "region=us-east-1&endpoint=" + server.URL}, 200*time.Millisecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := store.List(t.Context(), "a", ""); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("List returned %v, expected a timeout", err)
 	}
 }
 

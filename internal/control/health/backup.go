@@ -13,10 +13,15 @@ import (
 const maxBackupAge = 5 * time.Minute
 
 // describeBackup returns the newest progress that a node knows, or nil if none knows of a backup.
+// A time in the future proves nothing, so it counts as being that far in the past.
 func describeBackup(view planner.Shard, now time.Time) (newest *adminapi.BackupStatus) {
 	for _, observed := range view.Health {
-		if progress := observed.Status.Backup; progress != nil && !progress.IsZero() && (newest == nil || progress.CurrentAt.After(newest.CurrentAt)) {
-			newest = &adminapi.BackupStatus{BackupProgress: *progress, AgeMs: max(0, now.Sub(progress.CurrentAt).Milliseconds())}
+		progress := observed.Status.Backup
+		if progress == nil || progress.IsZero() {
+			continue
+		}
+		if ageMs := now.Sub(progress.CurrentAt).Abs().Milliseconds(); newest == nil || ageMs < newest.AgeMs {
+			newest = &adminapi.BackupStatus{BackupProgress: *progress, AgeMs: ageMs}
 		}
 	}
 	return newest

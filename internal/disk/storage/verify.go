@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -23,14 +24,15 @@ import (
 // error that wraps ErrCorrupt. It changes no file. A limiter, in bytes, paces it
 // unless it is nil.
 func VerifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
-	return verifyExport(ctx, fs, directory, limiter, func(string) {})
+	return verifyExport(ctx, fs, directory, limiter, nil, func(string) {})
 }
 
 // VerifyExport is the function of that name for a directory of e.Export. It also
 // checks the engine's own link to a file that is damaged, which Damage then reports.
 // It fails after a repair, because a copy made before that may hold the damage.
-func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error) {
-	checkpoint, err := verifyExport(ctx, e.options.FS, directory, limiter, func(name string) {
+// It does not read the files in skippedNames.
+func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter, skippedNames ...string) (gtid.Checkpoint, error) {
+	checkpoint, err := verifyExport(ctx, e.options.FS, directory, limiter, skippedNames, func(name string) {
 		scan := verification{engine: e, ctx: ctx, limiter: limiter}
 		_ = scan.verifyFile(name) // Damage reports the result.
 	})
@@ -40,9 +42,9 @@ func (e *Engine) VerifyExport(ctx context.Context, directory string, limiter *ra
 	return checkpoint, err
 }
 
-func verifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter, onDamage func(name string)) (gtid.Checkpoint, error) {
+func verifyExport(ctx context.Context, fs vfs.FS, directory string, limiter *rate.Limiter, skippedNames []string, onDamage func(name string)) (gtid.Checkpoint, error) {
 	return readExport(fs, directory, func(export *Engine) error {
-		scan := verification{engine: export, ctx: ctx, limiter: limiter}
+		scan := verification{engine: export, ctx: ctx, limiter: limiter, skippedNames: slices.Sorted(slices.Values(skippedNames))}
 		return scan.verifyFiles(onDamage)
 	})
 }
@@ -82,6 +84,8 @@ type verification struct {
 	engine  *Engine
 	ctx     context.Context
 	limiter *rate.Limiter
+	// skippedNames is sorted.
+	skippedNames []string
 	// bypassesCache evicts each file from the page cache, which would hide damage on the disk.
 	bypassesCache bool
 	// pendingSize counts the bytes read since the last wait.
@@ -119,6 +123,9 @@ func (v *verification) verifyFiles(onDamage func(name string)) (damage error) {
 	// A node that restarts during every pass still covers all files over time.
 	rand.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 	for _, name := range names {
+		if _, isSkipped := slices.BinarySearch(v.skippedNames, name); isSkipped {
+			continue
+		}
 		if err := v.verifyFile(name); errors.Is(err, ErrCorrupt) {
 			damage = cmp.Or(damage, err)
 			onDamage(name)

@@ -35,8 +35,8 @@ type Exporter interface {
 	AppliedSequence() gtid.Sequence
 	// Export creates directory as a copy at AppliedSequence or later.
 	Export(directory string) (gtid.Checkpoint, error)
-	// VerifyExport checks every byte of such a copy.
-	VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter) (gtid.Checkpoint, error)
+	// VerifyExport checks every byte of such a copy, except in the files of skippedNames.
+	VerifyExport(ctx context.Context, directory string, limiter *rate.Limiter, skippedNames ...string) (gtid.Checkpoint, error)
 }
 
 // DonorOptions configures a Donor.
@@ -222,7 +222,7 @@ func listFiles(fileSystem vfs.FS, root, subdirectory string) (files []File, err 
 		if err != nil {
 			return nil, err
 		}
-		found := []File{{name, info.Size()}}
+		found := []File{{name, info.Size(), info.ModTime().UnixNano()}}
 		if info.IsDir() {
 			if found, err = listFiles(fileSystem, root, name); err != nil {
 				return nil, err

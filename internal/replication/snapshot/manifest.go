@@ -49,6 +49,9 @@ type File struct {
 	// Name is a relative path with forward slashes.
 	Name string `json:"name"`
 	Size int64  `json:"size"`
+	// ModifiedAtNs changes with the contents, so it tells two exports of one donor apart
+	// without reading them. Donors of format version 2 send none.
+	ModifiedAtNs int64 `json:"modified_at_ns,omitempty"`
 }
 
 func (m Manifest) validate() error {

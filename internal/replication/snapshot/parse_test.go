@@ -9,8 +9,8 @@ import (
 
 func TestManifestRefusesUnsafeFiles(t *testing.T) {
 	for _, files := range [][]File{
-		nil, {{"", 1}}, {{"..", 1}}, {{"../state.0", 1}}, {{"a/../../b", 1}}, {{"/absolute", 1}}, {{"a//b", 1}},
-		{{`a\b`, 1}}, {{"a\x00", 1}}, {{"a\n", 1}}, {{"a/", 1}}, {{"negative", -1}}, {{"huge", 1 << 62}}, {{"twice", 1}, {"twice", 1}},
+		nil, {{Name: "", Size: 1}}, {{Name: "..", Size: 1}}, {{Name: "../state.0", Size: 1}}, {{Name: "a/../../b", Size: 1}}, {{Name: "/absolute", Size: 1}}, {{Name: "a//b", Size: 1}},
+		{{Name: `a\b`, Size: 1}}, {{Name: "a\x00", Size: 1}}, {{Name: "a\n", Size: 1}}, {{Name: "a/", Size: 1}}, {{Name: "negative", Size: -1}}, {{Name: "huge", Size: 1 << 62}}, {{Name: "twice", Size: 1}, {Name: "twice", Size: 1}},
 	} {
 		if (Manifest{SessionID: "id", Files: files}).validate() == nil {
 			t.Errorf("manifest with files=%+v is valid", files)

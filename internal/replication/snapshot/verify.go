@@ -2,15 +2,24 @@ package snapshot
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/jsonhttp"
 )
 
-// verificationPollTimeout is how long a donor holds a request for an unfinished verification.
-const verificationPollTimeout = 10 * time.Second
+const (
+	// verificationPollTimeout is how long a donor holds a request for an unfinished verification.
+	verificationPollTimeout = 10 * time.Second
+	// maxNameListSize bounds a request that names an export's files.
+	maxNameListSize = 64 << 20
+)
 
 // verification is a donor's check of one export against storage's own checksums.
 type verification struct {
@@ -20,13 +29,15 @@ type verification struct {
 	err  error
 }
 
-// Verify has the donor read and check the whole export. The checksums of a
-// transfer prove only that the receiver has the donor's bytes; a Verify after
-// the transfer proves that those were intact.
-func (s *Session) Verify(ctx context.Context) error {
+// Verify has the donor read and check the export, except for the files of skippedNames.
+// The checksums of a transfer prove only that the receiver has the donor's bytes; a Verify
+// after the transfer proves that those were intact.
+func (s *Session) Verify(ctx context.Context, skippedNames []string) error {
 	for isDone := false; !isDone; {
 		err := retry(ctx, func() (_ bool, err error) {
-			isDone, err = call[bool](ctx, s.client, http.MethodPost, s.getPath()+"/verification", nil)
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			isDone, err = jsonhttp.Call[bool](ctx, s.client.HTTPClient, http.MethodPost, s.client.formatURL(s.getPath()+"/verification", nil), skippedNames)
 			return false, err
 		})
 		if err != nil {
@@ -39,7 +50,11 @@ func (s *Session) Verify(ctx context.Context) error {
 // pollVerification starts the session's verification unless it is running, and
 // reports whether it has succeeded.
 func (d *Donor) pollVerification(request *http.Request) (isDone bool, err error) {
-	started, err := d.startVerification(request.PathValue("session"))
+	var skippedNames []string
+	if err := json.NewDecoder(io.LimitReader(request.Body, maxNameListSize)).Decode(&skippedNames); err != nil && !errors.Is(err, io.EOF) {
+		return false, jsonhttp.Errorf(http.StatusBadRequest, "parse the names to skip: %v", err)
+	}
+	started, err := d.startVerification(request.PathValue("session"), skippedNames)
 	if err != nil {
 		return false, err
 	}
@@ -53,7 +68,7 @@ func (d *Donor) pollVerification(request *http.Request) (isDone bool, err error)
 	}
 }
 
-func (d *Donor) startVerification(id string) (*verification, error) {
+func (d *Donor) startVerification(id string, skippedNames []string) (*verification, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	found, err := d.findExport(id)
@@ -72,7 +87,7 @@ func (d *Donor) startVerification(id string) (*verification, error) {
 	started := &verification{cancel: cancel, done: make(chan struct{})}
 	d.work.Go(func() {
 		defer close(started.done)
-		_, started.err = d.options.Engine.VerifyExport(ctx, d.getPath(id, ""), limiter)
+		_, started.err = d.options.Engine.VerifyExport(ctx, d.getPath(id, ""), limiter, skippedNames...)
 	})
 	found.verification = started
 	return started, nil

@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -13,13 +11,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
-// auditIntervalCount is after how many archive intervals Follow lists the
-// repository again, to notice objects that have gone missing.
+// auditIntervalCount is the number of archive intervals between two audits of Follow.
 const auditIntervalCount = 120
 
 // Source is the running shard that an Archiver backs up. Nodes implements it.
@@ -50,153 +47,151 @@ type Options struct {
 // Archiver backs up one shard. A repository must have one at a time.
 type Archiver struct {
 	options Options
-	// generation is the newest one. Its number is 0 in an empty repository.
+
+	// mutex guards state, and is held while the generation is extended. It is never held during a listing.
+	mutex sync.Mutex
+	state archiveState
+
+	// auditMutex serializes audits and pruning, and guards recentScope.
+	auditMutex  sync.Mutex
+	recentScope catalogScope
+
+	// exportedAt is when this process began its last stored snapshot, by the monotonic clock.
+	exportedAt time.Time
+	// reusableParts holds the parts of the newest snapshot, and of attempts that failed since.
+	reusableParts sync.Map // snapshot.Part -> reusablePart
+}
+
+// archiveState is what an archiver knows about its repository.
+type archiveState struct {
+	// generation is the newest one. Its number is 0 if that is missing or unreadable.
 	generation Generation
 	// highestNumber is that of any generation, damaged ones included.
 	highestNumber int
-	// newest is the newest snapshot, or zero if its parts or its log are incomplete.
+	// isEnded is set if no donor can continue generation.
+	isEnded bool
+	// newest is the newest snapshot, or zero if its parts or its log are incomplete. It is unknown until isAudited is set.
 	newest    Snapshot
-	auditedAt time.Time
-
-	// storedParts holds the parts that the next snapshot may share, from the
-	// newest snapshot and from attempts that failed since.
-	storedParts sync.Map // snapshot.Part -> StoredPart
+	isAudited bool
 }
+
+// isRestorable reports whether a verified snapshot leads to the end of the archive.
+func (s archiveState) isRestorable() bool {
+	return s.newest.IsVerified && s.newest.Generation == s.generation.Number
+}
+
+func (s archiveState) needsGeneration() bool { return s.generation.Number == 0 || s.isEnded }
 
 // NewArchiver returns an archiver that continues what the repository holds.
 func NewArchiver(ctx context.Context, options Options) (*Archiver, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("shard", options.Repository.Shard)
-	a := &Archiver{options: options}
-	return a, a.audit(ctx)
+	var catalog Catalog
+	err := catalog.readGenerations(ctx, options.Repository)
+	generation, _ := catalog.FindGeneration(catalog.highestNumber)
+	return &Archiver{options: options, state: archiveState{generation: generation, highestNumber: catalog.highestNumber}}, err
 }
 
-// audit replaces what the archiver remembers with what the repository holds.
-func (a *Archiver) audit(ctx context.Context) error {
-	catalog, err := a.options.Repository.ReadCatalog(ctx)
-	if err != nil {
-		return err
-	}
-	for _, damage := range catalog.Damage {
-		a.options.Logger.Warn("the backup location is damaged", "damage", damage)
-	}
-	a.auditedAt, a.highestNumber, a.newest = time.Now(), catalog.highestNumber, Snapshot{}
-	a.generation, _ = catalog.FindGeneration(catalog.highestNumber)
-	if count := len(catalog.Snapshots); count > 0 {
-		newest := catalog.Snapshots[count-1]
-		a.rememberParts(newest)
-		if newest.Generation == a.generation.Number && catalog.findReach(newest) == a.generation.getSequence() {
-			a.newest = newest
+func (a *Archiver) getState() archiveState {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.state
+}
+
+// BackUp takes a snapshot and archives the log up to now.
+func (a *Archiver) BackUp(ctx context.Context) error {
+	for _, runStep := range []func(context.Context) error{a.extendGeneration, a.audit, a.addSnapshot, a.archiveAndReport} {
+		if err := runStep(ctx); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// isRestorable reports whether a verified snapshot leads to the end of the archive.
-func (a *Archiver) isRestorable() bool {
-	return a.newest.IsVerified && a.newest.Generation == a.generation.Number
+// Follow archives the log, audits the repository and takes snapshots until ctx ends.
+// The log waits for neither of the others. A failed step is logged and tried again.
+func (a *Archiver) Follow(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { a.repeatStep(ctx, "archive the log", 1, a.archiveAndReport) })
+	loops.Go(func() { a.repeatStep(ctx, "audit the location", auditIntervalCount, a.audit) })
+	loops.Go(func() { a.repeatStep(ctx, "take a snapshot", 1, a.addSnapshotIfDue) })
+	loops.Wait()
 }
 
-// BackUp takes a snapshot and archives the log up to now.
-func (a *Archiver) BackUp(ctx context.Context) error {
-	isContinuous, err := a.extendGeneration(ctx)
-	if err != nil {
-		return err
+// repeatStep calls runStep every intervalCount archive intervals, and one interval after a failure.
+func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount time.Duration, runStep func(context.Context) error) {
+	for ctx.Err() == nil {
+		nextAt := time.Now().Add(intervalCount * a.options.ArchiveInterval)
+		if err := runStep(ctx); err != nil && ctx.Err() == nil {
+			a.options.Logger.Error("backup failed; retrying", "step", name, "error", err)
+			nextAt = time.Now().Add(a.options.ArchiveInterval)
+		}
+		wakeup.Sleep(ctx, time.Until(nextAt))
 	}
-	if err := a.addSnapshot(ctx, !isContinuous); err != nil {
-		return err
-	}
-	if _, err := a.extendGeneration(ctx); err != nil {
-		return err
-	}
-	if err := a.audit(ctx); err != nil {
-		return err
-	}
-	if a.reportProgress(ctx); !a.isRestorable() {
-		return fmt.Errorf("%w: an object that the new snapshot needs is missing", ErrDamaged)
-	}
-	return nil
 }
 
-// reportProgress tells the nodes how far a restore would get. One that misses a
-// report only expires payments later, and shows an older backup in its metrics.
-func (a *Archiver) reportProgress(ctx context.Context) {
+// archiveAndReport extends the generation, and tells the nodes how far a restore would get.
+// One that misses a report only expires payments later, and shows an older backup in its metrics.
+func (a *Archiver) archiveAndReport(ctx context.Context) error {
+	archiveErr := a.extendGeneration(ctx)
+	state := a.getState()
+	if !state.isAudited && state.generation.Number > 0 {
+		return archiveErr
+	}
 	progress := nodeapi.BackupProgress{CurrentAt: time.Unix(0, 0), SnapshotAt: time.Unix(0, 0)}
-	if a.isRestorable() {
-		progress = nodeapi.BackupProgress{Archived: a.generation.End.Position().GTID, CurrentAt: a.generation.CurrentAt, SnapshotAt: a.newest.Time}
+	if state.isRestorable() {
+		progress = nodeapi.BackupProgress{Archived: state.generation.End.Position().GTID, CurrentAt: state.generation.CurrentAt, SnapshotAt: state.newest.Time}
 	}
 	repository := a.options.Repository
 	if err := a.options.Source.Report(ctx, nodeapi.BackupReport{ClusterID: repository.ClusterID, Shard: repository.Shard, Progress: progress}); err != nil {
 		a.options.Logger.Debug("cannot report the backup's progress to every node", "error", err)
 	}
+	return archiveErr
 }
 
-// Follow archives the log and takes snapshots until ctx ends. It logs failures
-// and tries again at the next interval.
-func (a *Archiver) Follow(ctx context.Context) {
-	for ticks := time.Tick(a.options.ArchiveInterval); ; {
-		if err := a.runInterval(ctx); err != nil && ctx.Err() == nil {
-			a.options.Logger.Error("backup failed; retrying", "error", err, "current_at", a.generation.CurrentAt)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-	}
-}
-
-func (a *Archiver) runInterval(ctx context.Context) error {
-	if time.Since(a.auditedAt) > auditIntervalCount*a.options.ArchiveInterval {
+func (a *Archiver) addSnapshotIfDue(ctx context.Context) error {
+	if !a.getState().isAudited {
 		if err := a.audit(ctx); err != nil {
 			return err
 		}
 	}
-	isContinuous, err := a.extendGeneration(ctx)
-	a.reportProgress(ctx)
-	hasRecentSnapshot := a.isRestorable() && time.Since(a.newest.Time) < a.options.SnapshotInterval
-	if err != nil || isContinuous && hasRecentSnapshot {
-		return err
+	state := a.getState()
+	isRecent := time.Since(cmp.Or(a.exportedAt, state.newest.Time)).Abs() < a.options.SnapshotInterval
+	if isRecent && state.isRestorable() && !state.needsGeneration() {
+		return nil
 	}
 	if limit := a.options.SnapshotLimit; limit != nil {
-		if !limit.TryAcquire(1) {
-			return nil
+		if err := limit.Acquire(ctx, 1); err != nil {
+			return err
 		}
 		defer limit.Release(1)
 	}
-	return a.addSnapshot(ctx, !isContinuous)
+	return a.addSnapshot(ctx)
 }
 
-// extendGeneration archives the log up to now. It returns false if there is no
-// generation, or if no donor can ever continue it.
-func (a *Archiver) extendGeneration(ctx context.Context) (isContinuous bool, err error) {
-	if a.generation.Number == 0 {
-		return false, nil
-	}
-	attemptCount, discontinuityCount := 0, 0
-	err = a.tryDonors(ctx, func(donor Donor) error {
-		err := a.archiveLog(ctx, donor)
-		if attemptCount++; snapshot.IsDiscontinuity(err) {
-			discontinuityCount++
+// addSnapshot stores a snapshot, audits the whole repository, and then deletes what has passed the retention.
+func (a *Archiver) addSnapshot(ctx context.Context) error {
+	err := a.tryDonors(ctx, func(donor Donor) error {
+		err := a.takeSnapshot(ctx, donor)
+		if snapshot.IsDiscontinuity(err) {
+			// The log was purged during the upload. Only this donor shares the uploaded parts.
+			err = a.takeSnapshot(ctx, donor)
 		}
 		return err
 	})
-	if attemptCount == 0 || discontinuityCount < attemptCount || ctx.Err() != nil {
-		return true, err
+	if err != nil {
+		return err
 	}
-	a.options.Logger.Warn("no node can continue the archived log; a new generation is needed", "error", err)
-	return false, nil
-}
-
-// addSnapshot stores a snapshot, and then deletes what has passed the retention.
-func (a *Archiver) addSnapshot(ctx context.Context, needsGeneration bool) error {
-	oldNumber := a.generation.Number
-	err := a.tryDonors(ctx, func(donor Donor) error {
-		return a.takeSnapshot(ctx, donor, needsGeneration && a.generation.Number == oldNumber)
-	})
+	a.auditMutex.Lock()
+	defer a.auditMutex.Unlock()
+	a.recentScope = catalogScope{}
+	catalog, err := a.auditLocked(ctx)
+	if err == nil && !a.getState().isRestorable() {
+		err = fmt.Errorf("%w: an object that the new snapshot needs is missing", ErrDamaged)
+	}
 	if err != nil || a.options.Retention == 0 {
 		return err
 	}
-	return a.options.Repository.prune(ctx, time.Now().Add(-a.options.Retention))
+	return a.options.Repository.prune(ctx, catalog, a.options.Retention-time.Since(a.exportedAt), a.options.SnapshotInterval)
 }
 
 // tryDonors calls attempt with each donor until it succeeds.
@@ -220,61 +215,4 @@ func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) err
 func (a *Archiver) newClient(donor Donor) snapshot.Client {
 	repository := a.options.Repository
 	return snapshot.Client{HTTPClient: a.options.HTTPClient, URL: donor.URL, ClusterID: repository.ClusterID, Shard: repository.Shard}
-}
-
-// archiveLog extends the generation with the frames that donor knows to be committed.
-func (a *Archiver) archiveLog(ctx context.Context, donor Donor) error {
-	var pending []byte
-	extended := a.generation
-	extended.FormatVersion = max(extended.FormatVersion, donor.FormatVersion)
-	storePending := func() error {
-		err := a.storeChunk(ctx, pending, extended)
-		pending = pending[:0]
-		return err
-	}
-	var storeErr error
-	readErr := a.newClient(donor).ReadLog(ctx, extended.End.Position(), func(next frame.Frame) error {
-		pending, extended.End = append(pending, next...), next.Extend(extended.End)
-		extended.CurrentAt = chooseLater(extended.CurrentAt, next.Time())
-		if len(pending) >= maxChunkSize {
-			storeErr = storePending()
-		}
-		return storeErr
-	})
-	if storeErr != nil || readErr != nil && len(pending) == 0 {
-		return readErr
-	}
-	if readErr == nil {
-		extended.CurrentAt = chooseLater(extended.CurrentAt, donor.CurrentAt)
-	}
-	return errors.Join(readErr, storePending())
-}
-
-// storeChunk stores the frames that extend the generation to extended, and then extended.
-func (a *Archiver) storeChunk(ctx context.Context, frames []byte, extended Generation) error {
-	repository := a.options.Repository
-	if len(frames) > 0 {
-		encoder, err := getEncoder()
-		if err != nil {
-			return err
-		}
-		compressed := encoder.EncodeAll(frames, nil)
-		name := fmt.Sprintf(chunkNameFormat, a.generation.End.Position().Sequence+1, extended.End.Position().Sequence)
-		err = repository.Store.Put(ctx, repository.formatLogName(extended.Number, name), int64(len(compressed)), bytes.NewReader(compressed))
-		if err != nil {
-			return err
-		}
-	}
-	if err := repository.writeDocument(ctx, repository.formatGenerationName(extended.Number), extended.FormatVersion, extended); err != nil {
-		return err
-	}
-	a.generation, a.highestNumber = extended, extended.Number
-	return nil
-}
-
-func chooseLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b.UTC()
 }

@@ -68,8 +68,22 @@ func (f *fixture) newArchiver() *Archiver {
 func (f *fixture) backUp()      { require(f.t, f.newArchiver().BackUp(f.t.Context())) }
 func (f *fixture) runInterval() { require(f.t, f.newArchiver().runInterval(f.t.Context())) }
 
+// runInterval runs each step of Follow once, without its periodic audit.
+func (a *Archiver) runInterval(ctx context.Context) error {
+	if err := a.archiveAndReport(ctx); err != nil {
+		return err
+	}
+	return a.addSnapshotIfDue(ctx)
+}
+
+func (f *fixture) prune(retention time.Duration) {
+	catalog, err := f.repository.ReadCatalog(f.t.Context())
+	require(f.t, err)
+	require(f.t, f.repository.prune(f.t.Context(), catalog, retention, time.Hour))
+}
+
 func (f *fixture) listObjects(directory string) []objectstore.Object {
-	objects, err := f.repository.Store.List(f.t.Context(), directory)
+	objects, err := f.repository.Store.List(f.t.Context(), directory, "")
 	require(f.t, err)
 	return objects
 }
@@ -275,12 +289,17 @@ func TestPruneKeepsTheRetentionWindow(t *testing.T) {
 		f.backUp()
 	}
 	fileCount := len(f.listObjects(filesDirectory))
-	require(t, f.repository.prune(t.Context(), cutoff))
+	catalog, err := f.repository.ReadCatalog(t.Context())
+	require(t, err)
+	for index, s := range catalog.Snapshots {
+		catalog.Snapshots[index].storedAt = s.Time // File times are coarser than these intervals.
+	}
+	require(t, f.repository.prune(t.Context(), catalog, catalog.getLastSnapshot().Time.Sub(cutoff), time.Hour))
 	f.requireRestore(Target{Time: cutoff}, newGTID(1, 30))
 	f.requireRestore(Target{GTID: newGTID(1, 21)}, newGTID(1, 21))
 	f.requireNotCovered(Target{GTID: newGTID(1, 19)})
 
-	require(t, f.repository.prune(t.Context(), time.Now().Add(time.Hour)))
+	f.prune(0)
 	f.requireRestore(Target{}, newGTID(1, 40))
 	if chunks, files := f.listObjects(logDirectory), f.listObjects(filesDirectory); len(chunks) > 0 || len(files) >= fileCount {
 		t.Fatalf("pruning left chunk_count=%d and file_count=%d of %d", len(chunks), len(files), fileCount)

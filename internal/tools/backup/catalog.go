@@ -9,24 +9,57 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/base/objectstore"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
-// Catalog lists what a repository can restore from, oldest first. It relies on
-// the names and sizes of the snapshots' parts and the log's chunks, and reads none.
+// Catalog lists what a repository can restore from, oldest first. It relies on listings
+// and on the result of the last audit, and reads no part or chunk.
 type Catalog struct {
 	Generations []Generation
 	// Snapshots omits those that lack a part or their generation.
 	Snapshots []Snapshot
 	// Damage describes each missing or unreadable piece.
 	Damage []string
-	// incomplete holds the snapshots that Snapshots omits.
-	incomplete []Snapshot
-	// chunks holds each generation's, by its number.
+	// chunks holds each generation's intact chunks, by its number.
 	chunks map[int][]chunk
 	// highestNumber is that of any generation, unreadable ones included.
 	highestNumber int
+	// storeTime is when the newest generation was last written, by the store's clock.
+	storeTime time.Time
+
+	// The listed values include incomplete and damaged ones. listedParts is indexed by StoredPart.Object.
+	listedSnapshots []Snapshot
+	listedChunks    []chunk
+	listedParts     map[string]objectstore.Object
+	// damagedNames names the damaged parts and chunks, and documentDamage describes the unreadable documents.
+	damagedNames, documentDamage []string
+}
+
+// catalogScope limits a catalog to one snapshot, and to the chunks of its generation that
+// start at firstSequence or later. The zero value is the whole repository.
+type catalogScope struct {
+	snapshotID    string
+	generation    int
+	firstSequence gtid.Sequence
+}
+
+// getScope returns the scope of s and the log after it.
+func (c *Catalog) getScope(s Snapshot) catalogScope {
+	scope := catalogScope{s.ID, s.Generation, s.getSequence() + 1}
+	if chunks, _ := selectContiguous(c.chunks[s.Generation], s.getSequence()); len(chunks) > 0 {
+		scope.firstSequence = chunks[0].first
+	}
+	return scope
+}
+
+// getLastSnapshot returns the newest snapshot even if it is incomplete, or zero.
+func (c *Catalog) getLastSnapshot() Snapshot {
+	if len(c.listedSnapshots) == 0 {
+		return Snapshot{}
+	}
+	return c.listedSnapshots[len(c.listedSnapshots)-1]
 }
 
 // FindGeneration returns the generation with the given number.
@@ -38,58 +71,114 @@ func (c *Catalog) FindGeneration(number int) (Generation, bool) {
 	return c.Generations[index], true
 }
 
-// ReadCatalog lists the repository. It goes from the objects that are written
-// last to those written first, so a running backup never looks damaged.
+// ReadCatalog lists the whole repository.
 func (r Repository) ReadCatalog(ctx context.Context) (*Catalog, error) {
-	c := &Catalog{chunks: map[int][]chunk{}}
-	snapshots, _, err := readDocuments[Snapshot](ctx, r, snapshotsDirectory, &c.Damage)
-	if err != nil {
-		return nil, err
-	}
-	var lastName string
-	if c.Generations, lastName, err = readDocuments[Generation](ctx, r, generationsDirectory, &c.Damage); err != nil {
-		return nil, err
-	}
-	_, _ = fmt.Sscanf(path.Base(lastName), generationNameFormat, &c.highestNumber) // An empty repository has none.
-	for _, generation := range c.Generations {
-		if c.chunks[generation.Number], err = r.listChunks(ctx, generation.Number); err != nil {
-			return nil, err
-		}
-	}
-	objects, err := r.Store.List(ctx, r.formatName(filesDirectory))
-	if err != nil {
-		return nil, err
-	}
-	partSizes := make(map[string]int64, len(objects))
-	for _, object := range objects {
-		partSizes[path.Base(object.Name)] = object.Size
-	}
-	slices.SortFunc(snapshots, func(a, b Snapshot) int {
-		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.getSequence(), b.getSequence()), a.Time.Compare(b.Time))
-	})
-	for _, s := range snapshots {
-		c.addSnapshot(s, partSizes)
-	}
-	return c, nil
+	return r.readCatalog(ctx, catalogScope{})
 }
 
-func (c *Catalog) addSnapshot(s Snapshot, partSizes map[string]int64) {
-	c.highestNumber = max(c.highestNumber, s.Generation)
-	generation, hasGeneration := c.FindGeneration(s.Generation)
-	missingIndex := slices.IndexFunc(s.Parts, func(part StoredPart) bool { return partSizes[part.Object] != part.Size })
-	switch {
-	case !hasGeneration:
-		c.incomplete = append(c.incomplete, s)
-		c.Damage = append(c.Damage, fmt.Sprintf("snapshot=%s lacks its generation=%d", s.ID, s.Generation))
-	case missingIndex >= 0:
-		c.incomplete = append(c.incomplete, s)
-		c.Damage = append(c.Damage, fmt.Sprintf("snapshot=%s lacks its part object=%s", s.ID, s.Parts[missingIndex].Object))
-	default:
-		c.Snapshots = append(c.Snapshots, s)
-		if reached := c.findReach(s); reached < generation.getSequence() {
-			c.Damage = slices.Compact(append(c.Damage, fmt.Sprintf("the log of generation=%d has a gap after sequence=%d", s.Generation, reached)))
+// readCatalog goes from the objects that are written last to those written
+// first, so a running backup never looks damaged.
+func (r Repository) readCatalog(ctx context.Context, scope catalogScope) (*Catalog, error) {
+	c := &Catalog{listedParts: map[string]objectstore.Object{}}
+	if err := c.readSnapshots(ctx, r, scope); err != nil {
+		return nil, err
+	}
+	if err := c.readGenerations(ctx, r); err != nil {
+		return nil, err
+	}
+	var lastAudit Audit
+	for _, generation := range c.Generations {
+		if lastAudit = generation.Audit; scope.generation != 0 && generation.Number != scope.generation {
+			continue
+		}
+		chunks, err := r.listChunks(ctx, generation.Number, scope.firstSequence)
+		if err != nil {
+			return nil, err
+		}
+		c.listedChunks = append(c.listedChunks, chunks...)
+	}
+	objects, err := r.Store.List(ctx, r.formatName(filesDirectory), "")
+	for _, object := range objects {
+		c.listedParts[path.Base(object.Name)] = object
+	}
+	c.classifyObjects(lastAudit.DamagedNames)
+	return c, err
+}
+
+func (c *Catalog) readSnapshots(ctx context.Context, r Repository, scope catalogScope) error {
+	objects, err := r.Store.List(ctx, r.formatName(snapshotsDirectory), "")
+	if err != nil {
+		return err
+	}
+	objects = slices.DeleteFunc(objects, func(object objectstore.Object) bool {
+		return scope.snapshotID != "" && object.Name != r.formatSnapshotName(scope.snapshotID)
+	})
+	err = readDocuments(ctx, r, objects, &c.documentDamage, func(s Snapshot, storedAt time.Time) {
+		s.storedAt = storedAt
+		c.listedSnapshots, c.highestNumber = append(c.listedSnapshots, s), max(c.highestNumber, s.Generation)
+	})
+	slices.SortFunc(c.listedSnapshots, compareSnapshots)
+	return err
+}
+
+func compareSnapshots(a, b Snapshot) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.getSequence(), b.getSequence()), a.Time.Compare(b.Time))
+}
+
+func (c *Catalog) readGenerations(ctx context.Context, r Repository) error {
+	objects, err := r.Store.List(ctx, r.formatName(generationsDirectory), "")
+	if err != nil {
+		return err
+	}
+	for _, object := range objects {
+		var number int
+		if _, err := fmt.Sscanf(path.Base(object.Name), generationNameFormat, &number); err == nil {
+			c.highestNumber = max(c.highestNumber, number)
 		}
 	}
+	return readDocuments(ctx, r, objects, &c.documentDamage, func(generation Generation, storedAt time.Time) {
+		c.Generations, c.storeTime = append(c.Generations, generation), storedAt
+	})
+}
+
+// addChunk records a chunk that was stored after the listing.
+func (c *Catalog) addChunk(added chunk) {
+	c.listedChunks = append(c.listedChunks, added)
+	slices.SortFunc(c.listedChunks, func(a, b chunk) int { return cmp.Compare(a.Name, b.Name) })
+	c.classifyObjects(slices.DeleteFunc(c.damagedNames, func(name string) bool { return name == added.Name }))
+}
+
+// classifyObjects derives what can be restored from the listed objects without those in damagedNames.
+func (c *Catalog) classifyObjects(damagedNames []string) {
+	c.damagedNames, c.Snapshots, c.Damage, c.chunks = damagedNames, nil, slices.Clone(c.documentDamage), map[int][]chunk{}
+	for _, stored := range c.listedChunks {
+		if slices.Contains(damagedNames, stored.Name) {
+			c.Damage = append(c.Damage, fmt.Sprintf("log object=%s is damaged", stored.Name))
+		} else {
+			c.chunks[stored.generation] = append(c.chunks[stored.generation], stored)
+		}
+	}
+	for _, s := range c.listedSnapshots {
+		generation, hasGeneration := c.FindGeneration(s.Generation)
+		missingIndex := slices.IndexFunc(s.Parts, func(part StoredPart) bool { return !c.hasPart(part) })
+		switch {
+		case !hasGeneration:
+			c.Damage = append(c.Damage, fmt.Sprintf("snapshot=%s lacks its generation=%d", s.ID, s.Generation))
+		case missingIndex >= 0:
+			c.Damage = append(c.Damage, fmt.Sprintf("snapshot=%s lacks its part object=%s", s.ID, s.Parts[missingIndex].Object))
+		default:
+			c.Snapshots = append(c.Snapshots, s)
+			if reached := c.findReach(s); reached < generation.getSequence() {
+				c.Damage = slices.Compact(append(c.Damage, fmt.Sprintf("the log of generation=%d has a gap after sequence=%d", s.Generation, reached)))
+			}
+		}
+	}
+}
+
+// hasPart reports whether part's object is listed with its size, and is not known to be damaged.
+func (c *Catalog) hasPart(part StoredPart) bool {
+	object := c.listedParts[part.Object]
+	return object.Size == part.Size && !slices.Contains(c.damagedNames, object.Name)
 }
 
 // findReach returns the last sequence that s and the log after it can restore.
@@ -99,23 +188,20 @@ func (c *Catalog) findReach(s Snapshot) gtid.Sequence {
 	return min(reached, generation.getSequence())
 }
 
-// readDocuments returns the valid documents in directory and the last name
-// there. It describes the invalid ones in damage.
-func readDocuments[Value any](ctx context.Context, r Repository, directory string, damage *[]string) (values []Value, lastName string, err error) {
-	objects, err := r.Store.List(ctx, r.formatName(directory))
+// readDocuments calls add with each valid one of objects. It describes the invalid ones in damage.
+func readDocuments[Value any](ctx context.Context, r Repository, objects []objectstore.Object, damage *[]string, add func(value Value, storedAt time.Time)) error {
 	for _, object := range objects {
 		var value Value
 		switch err := r.readDocument(ctx, object.Name, &value); {
 		case errors.Is(err, ErrDamaged):
 			*damage = append(*damage, err.Error())
 		case err != nil:
-			return nil, "", err
+			return err
 		default:
-			values = append(values, value)
+			add(value, object.ModifiedAt)
 		}
-		lastName = object.Name
 	}
-	return values, lastName, err
+	return nil
 }
 
 // Window is an unbroken range of targets that can be restored.

@@ -75,20 +75,21 @@ func TestFollowReplacesMissingObjects(t *testing.T) {
 		f := newFixture(t, t.TempDir())
 		archiver := f.newArchiver()
 		for range 3 {
-			f.Commit(1, 10)
+			f.Commit(1, 20)
 			require(t, archiver.runInterval(t.Context()))
 		}
-		f.deleteObject(f.findLargestObject(directory))
+		f.deleteObject(f.listObjects(directory)[0].Name)
 		f.requireNotCovered(Target{})
-		archiver.auditedAt = time.Time{}
+		f.Purge() // The log cannot be repaired.
+		require(t, archiver.audit(t.Context()))
 		// Nothing counts as archived until the new snapshot is stored.
-		for _, expected := range []int{0, 30} {
+		for _, expected := range []int{0, 60} {
 			require(t, archiver.runInterval(t.Context()))
 			if int(f.reported.Archived.Sequence) != expected || f.reported.IsZero() {
 				t.Fatalf("without an object of %s, reported %+v, expected sequence=%d", directory, f.reported, expected)
 			}
 		}
-		f.requireRestore(Target{}, newGTID(1, 30))
+		f.requireRestore(Target{}, newGTID(1, 60))
 	}
 }
 
@@ -113,7 +114,7 @@ func TestPruneKeepsTheLastCompleteSnapshot(t *testing.T) {
 	f.Commit(1, 500)
 	f.backUp()
 	f.deleteObject(f.findLargestObject(filesDirectory))
-	require(t, f.repository.prune(t.Context(), time.Now()))
+	f.prune(0)
 	f.requireRestore(Target{}, newGTID(1, 510))
 }
 

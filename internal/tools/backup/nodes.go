@@ -26,8 +26,6 @@ type Donor struct {
 	// CurrentAt is a time at which it had every committed transaction.
 	CurrentAt     time.Time
 	FormatVersion shard.FormatVersion
-	// IsFirstRelease is set if its build cannot verify a snapshot.
-	IsFirstRelease bool
 }
 
 // Nodes reaches the nodes of one shard directly. The controllers only tell it
@@ -75,7 +73,7 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 		member.Role, member.State = status.Role, status.State
 		donorsByID.Store(member.ID, Donor{
 			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-time.Duration(status.LagMs * float64(time.Millisecond))),
-			FormatVersion: status.Durable.FormatVersion, IsFirstRelease: status.MaxFormatVersion < shard.FormatVersion2,
+			FormatVersion: status.Durable.FormatVersion,
 		})
 		return err
 	})

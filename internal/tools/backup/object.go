@@ -20,11 +20,9 @@ import (
 const (
 	// maxObjectSize bounds the objects that are read into memory.
 	maxObjectSize = 256 << 20
-	// readTimeout ends a download whose connection has gone silent.
-	readTimeout = 10 * time.Minute
 	// A failed download is repeated for retryTimeout, at growing intervals.
 	firstRetryDelay = 50 * time.Millisecond
-	retryTimeout    = readTimeout + time.Minute
+	retryTimeout    = 10 * time.Minute
 	maxAttemptCount = 16
 )
 
@@ -35,8 +33,6 @@ var ErrDamaged = errors.New("damaged backup")
 // error but ErrDamaged or one that is marked with backoff.Permanent.
 func (r Repository) readObject(ctx context.Context, name string, read func(io.Reader) error) error {
 	attempt := func() error {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
 		contents, err := r.Store.Get(ctx, name)
 		if err != nil {
 			return err

@@ -2,78 +2,60 @@ package backup
 
 import (
 	"context"
-	"math"
-	"path"
-	"slices"
 	"time"
-
-	"example.com/cascade/internal/model/gtid"
 )
 
-// prune deletes what no restore to cutoff or later needs. It keeps the newest
-// complete and verified snapshot before cutoff, and all that follows it. It
-// deletes a description before the objects described, so an interruption leaves
-// only garbage.
-func (r Repository) prune(ctx context.Context, cutoff time.Time) error {
-	catalog, err := r.ReadCatalog(ctx)
-	if err != nil || len(catalog.Snapshots) == 0 {
-		return err
-	}
-	firstKept := 0
-	for index, s := range catalog.Snapshots {
-		if s.IsVerified && s.Time.Before(cutoff) {
-			firstKept = index
-		}
-	}
-	kept := catalog.Snapshots[firstKept:]
-	// An incomplete snapshot stays while it is of use if its objects are recovered.
-	for _, s := range slices.Concat(catalog.Snapshots[:firstKept], catalog.incomplete) {
-		if s.Time.After(kept[0].Time) && s.getSequence() >= kept[0].getSequence() {
-			kept = append(kept, s)
-		} else if err := r.Store.Delete(ctx, r.formatSnapshotName(s.ID)); err != nil {
-			return err
-		}
-	}
-	for _, generation := range catalog.Generations {
-		switch {
-		case generation.Number == kept[0].Generation:
-			err = r.deleteChunks(ctx, generation.Number, kept[0].getSequence())
-		case generation.Number < kept[0].Generation:
-			if err = r.deleteChunks(ctx, generation.Number, math.MaxUint64); err == nil {
-				err = r.Store.Delete(ctx, r.formatGenerationName(generation.Number))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.deleteUnusedFiles(ctx, kept, cutoff)
-}
-
-func (r Repository) deleteChunks(ctx context.Context, generation int, last gtid.Sequence) error {
-	chunks, err := r.listChunks(ctx, generation)
-	for _, chunk := range chunks {
-		if err == nil && chunk.last <= last {
-			err = r.Store.Delete(ctx, chunk.name)
-		}
-	}
-	return err
-}
-
-// deleteUnusedFiles spares files newer than cutoff, in case another process is
-// taking a snapshot.
-func (r Repository) deleteUnusedFiles(ctx context.Context, kept []Snapshot, cutoff time.Time) error {
+// prune deletes what is not needed to restore to retention before the newest snapshot, or later.
+// catalog must be of the whole repository. It deletes a description before the objects described,
+// so an interruption leaves only garbage.
+func (r Repository) prune(ctx context.Context, catalog *Catalog, retention, snapshotInterval time.Duration) error {
+	oldest := findOldestNeeded(catalog.Snapshots, retention, snapshotInterval)
+	var names []string
 	isUsed := map[string]bool{}
-	for _, s := range kept {
+	for _, s := range catalog.listedSnapshots {
+		if compareSnapshots(s, oldest) < 0 {
+			names = append(names, r.formatSnapshotName(s.ID))
+			continue
+		}
+		// An incomplete snapshot stays too: it is of use if its objects are recovered.
 		for _, part := range s.Parts {
 			isUsed[part.Object] = true
 		}
 	}
-	objects, err := r.Store.List(ctx, r.formatName(filesDirectory))
-	for _, object := range objects {
-		if err == nil && !isUsed[path.Base(object.Name)] && object.ModifiedAt.Before(cutoff) {
-			err = r.Store.Delete(ctx, object.Name)
+	for _, stored := range catalog.listedChunks {
+		if stored.generation < oldest.Generation || stored.generation == oldest.Generation && stored.last <= oldest.getSequence() {
+			names = append(names, stored.Name)
 		}
 	}
-	return err
+	for _, generation := range catalog.Generations {
+		if generation.Number < oldest.Generation {
+			names = append(names, r.formatGenerationName(generation.Number))
+		}
+	}
+	for name, object := range catalog.listedParts {
+		// A recent part stays, in case another process is taking a snapshot.
+		if !isUsed[name] && catalog.storeTime.Sub(object.ModifiedAt) >= retention {
+			names = append(names, object.Name)
+		}
+	}
+	for _, name := range names {
+		if err := r.Store.Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findOldestNeeded returns the newest verified one of snapshots that is at least retention older
+// than the last, or else the first. The time between two snapshots is the lesser of what the donors'
+// and the store's clocks show, so no single clock can age them. It counts for at most two snapshot
+// intervals, which bounds what a jump of all clocks together can delete.
+func findOldestNeeded(snapshots []Snapshot, retention, snapshotInterval time.Duration) Snapshot {
+	var age time.Duration
+	index := len(snapshots) - 1
+	for ; index > 0 && (age < retention || !snapshots[index].IsVerified); index-- {
+		newer, older := snapshots[index], snapshots[index-1]
+		age += max(min(newer.Time.Sub(older.Time), newer.storedAt.Sub(older.storedAt), 2*snapshotInterval), 0)
+	}
+	return snapshots[index]
 }

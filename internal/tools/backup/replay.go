@@ -23,7 +23,7 @@ func (p Plan) replayLog(ctx context.Context, engine *storage.Engine) error {
 			return err
 		}
 		if err := p.applyFrames(engine, frames); err != nil {
-			return fmt.Errorf("apply backup object=%s: %w", chunks[0].name, err)
+			return fmt.Errorf("apply backup object=%s: %w", chunks[0].Name, err)
 		}
 	}
 	actual, end := engine.Applied().Position(), p.Generation.End.Position()

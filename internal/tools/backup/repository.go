@@ -52,6 +52,16 @@ type Generation struct {
 	CurrentAt time.Time `json:"current_at"`
 	// FormatVersion is the highest that the shard has had.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
+	// Audit is the repository's last one while this generation was the newest.
+	Audit Audit `json:"audit,omitzero"`
+}
+
+// Audit is the result of a search for damage.
+type Audit struct {
+	// StoreTime is a time before its listings, by the store's clock.
+	StoreTime time.Time `json:"store_time"`
+	// DamagedNames names the parts and chunks that fail their checksums.
+	DamagedNames []string `json:"damaged_names,omitempty"`
 }
 
 // Snapshot describes a stored copy of a replica's storage.
@@ -65,6 +75,10 @@ type Snapshot struct {
 	Parts []StoredPart    `json:"parts"`
 	// IsVerified is set if the donor has checked the files. The first release did not.
 	IsVerified bool `json:"is_verified"`
+	// DonorURL names the node on which Files had their modification times.
+	DonorURL string `json:"donor_url,omitempty"`
+	// storedAt is when this description was written, by the store's clock.
+	storedAt time.Time
 }
 
 // StoredPart is a range of a snapshot's file.
@@ -88,7 +102,7 @@ type Repository struct {
 
 // ListRepositories returns the shards that store has backups of, in order.
 func ListRepositories(ctx context.Context, store objectstore.Store) ([]Repository, error) {
-	objects, err := store.List(ctx, generationsDirectory)
+	objects, err := store.List(ctx, generationsDirectory, "")
 	var repositories []Repository
 	for _, object := range objects {
 		if parts := strings.Split(object.Name, "/"); len(parts) == 4 {
