@@ -1,12 +1,17 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"os"
+	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"example.com/cascade/internal/model/config"
 )
@@ -17,41 +22,47 @@ const (
 	minFreePort      = 10000
 	maxFreePort      = 32767
 	portAttemptCount = 100
-	portBlockSize    = 32
 )
 
-// reservations holds a UDP socket on the first port of each block that this
-// process has chosen, until it exits. Other clusters therefore avoid the block's
-// other ports even before their processes listen, and while they are down.
+var errPortsReserved = errors.New("another dev cluster has reserved some of them")
+
+// openReservationFile returns the file in which a process locks one byte for each of its clusters' ports,
+// until it exits. That keeps other dev clusters off them before a node listens, and while it is down.
+var openReservationFile = sync.OnceValues(func() (*os.File, error) {
+	return os.OpenFile(fmt.Sprintf("/tmp/cascade-dev-ports-%d.lock", os.Getuid()), os.O_WRONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+})
+
+type portRange struct{ first, end int }
+
+// reservations lists the ranges that this process chose, which its own locks do not exclude.
 var reservations struct {
 	sync.Mutex
-	sockets []net.PacketConn
+	chosen []portRange
 }
 
 func formatAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
 }
 
+func countPorts(cluster *config.Cluster) int {
+	return 3*len(cluster.Nodes) + 4*len(cluster.Controllers)
+}
+
 // assignPorts gives out consecutive ports, starting with the nodes' client ports.
 func assignPorts(cluster *config.Cluster, basePort int) error {
-	portCount := 3*len(cluster.Nodes) + 4*len(cluster.Controllers)
-	isReserved := basePort == 0
-	if isReserved {
-		portCount += portCount/(portBlockSize-1) + 1
+	portCount := countPorts(cluster)
+	if basePort == 0 {
 		var err error
-		if basePort, err = findFreePorts(portCount); err != nil {
+		if basePort, err = reserveFreePorts(portCount); err != nil {
 			return err
 		}
 	} else if basePort < 1 || basePort > math.MaxUint16-portCount+1 {
 		return fmt.Errorf("base_port=%d: expected 1 to %d, as the cluster needs %d ports", basePort, math.MaxUint16-portCount+1, portCount)
-	} else if err := checkPortsFree(basePort, portCount); err != nil {
+	} else if err := lockFreePorts(basePort, portCount); err != nil {
 		return fmt.Errorf("base_port=%d: the cluster needs %d consecutive ports: %w", basePort, portCount, err)
 	}
 	nextPort := basePort
 	allocate := func() config.Endpoint {
-		if isReserved && (nextPort-basePort)%portBlockSize == 0 {
-			nextPort++ // Nodes listen on UDP too.
-		}
 		nextPort++
 		return config.NewEndpoint(formatAddress(nextPort - 1))
 	}
@@ -70,45 +81,50 @@ func assignPorts(cluster *config.Cluster, basePort int) error {
 	return nil
 }
 
-// findFreePorts returns the first of portCount consecutive free ports.
-func findFreePorts(portCount int) (basePort int, err error) {
+// reserveFreePorts returns the first of portCount consecutive ports.
+func reserveFreePorts(portCount int) (basePort int, err error) {
 	if portCount > maxFreePort-minFreePort {
 		return 0, fmt.Errorf("the cluster needs %d ports, more than the range %d to %d has", portCount, minFreePort, maxFreePort)
 	}
+	reservations.Lock()
+	defer reservations.Unlock()
 	for range portAttemptCount {
-		basePort = minFreePort + rand.N(maxFreePort-minFreePort-portCount+1)/portBlockSize*portBlockSize
-		if err = reservePorts(basePort, portCount); err == nil {
+		basePort = minFreePort + rand.N(maxFreePort-minFreePort-portCount+1)
+		if slices.ContainsFunc(reservations.chosen, func(ports portRange) bool { return ports.first < basePort+portCount && basePort < ports.end }) {
+			err = errPortsReserved
+		} else if err = lockFreePorts(basePort, portCount); err == nil {
+			reservations.chosen = append(reservations.chosen, portRange{basePort, basePort + portCount})
 			return basePort, nil
 		}
 	}
 	return 0, fmt.Errorf("find %d consecutive free ports: %w", portCount, err)
 }
 
-func reservePorts(basePort, portCount int) (err error) {
-	var sockets []net.PacketConn
-	for port := basePort; port < basePort+portCount && err == nil; port += portBlockSize {
-		var socket net.PacketConn
-		if socket, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
-			sockets = append(sockets, socket)
-		}
-	}
-	// The check binds each port briefly, so it must not touch another cluster's block.
-	if err == nil {
-		err = checkPortsFree(basePort, portCount)
-	}
+// lockAssignedPorts reserves the ports that assignPorts gave to cluster in an earlier process.
+func lockAssignedPorts(cluster *config.Cluster) error {
+	first, err := netip.ParseAddrPort(cluster.Nodes[0].Client.Address)
 	if err != nil {
-		for _, socket := range sockets {
-			_ = socket.Close()
-		}
 		return err
 	}
-	reservations.Lock()
-	defer reservations.Unlock()
-	reservations.sockets = append(reservations.sockets, sockets...)
+	return lockPorts(int(first.Port()), countPorts(cluster))
+}
+
+func lockPorts(basePort, portCount int) error {
+	file, err := openReservationFile()
+	if err != nil {
+		return err
+	}
+	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK, Start: int64(basePort), Len: int64(portCount)}); err != nil {
+		return fmt.Errorf("lock ports %d to %d: %w: %w", basePort, basePort+portCount-1, errPortsReserved, err)
+	}
 	return nil
 }
 
-func checkPortsFree(basePort, portCount int) error {
+// lockFreePorts locks first, because its check binds each port briefly.
+func lockFreePorts(basePort, portCount int) error {
+	if err := lockPorts(basePort, portCount); err != nil {
+		return err
+	}
 	for port := basePort; port < basePort+portCount; port++ {
 		listener, err := net.Listen("tcp", formatAddress(port))
 		if err != nil {

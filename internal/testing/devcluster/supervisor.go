@@ -89,7 +89,10 @@ func startSupervisor(options Options) (*supervisor, error) {
 	if s.lockFile, err = lockDirectory(s.directory); err != nil {
 		return nil, err
 	}
-	if err := s.start(); err != nil {
+	if err = lockAssignedPorts(s.cluster); err == nil {
+		err = s.start()
+	}
+	if err != nil {
 		s.close()
 		return nil, err
 	}
