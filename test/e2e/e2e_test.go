@@ -67,7 +67,7 @@ func TestWritesAreRefusedUntilRuleCanBeMet(t *testing.T) {
 func TestReaderMovesUnderLaggingRelay(t *testing.T) {
 	r := faulttest.Start(t, lightLoad)
 	// Other packages share the machine. test/faults runs this scenario with the limit of P5.
-	r.Limits.MaxReparentGap = faulttest.MaxScaledLimit
+	r.Limits.MaxReparentGap = 2 * time.Second
 	r.MoveReaderUnderLaggingRelay()
 	r.Finish()
 	r.ExpectSnapshots()

@@ -7,12 +7,8 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
@@ -27,7 +23,6 @@ const (
 	RecoveryTimeout = 30 * time.Second
 	// convergenceTimeout bounds each wait for something that has no promised time.
 	convergenceTimeout = 2 * time.Minute
-	defaultCoreCount   = 4
 )
 
 // The ids of the distant nodes in the small topology.
@@ -37,19 +32,13 @@ const (
 	OtherReader = "s0-reader2"
 )
 
-var (
-	// totalCoreCount lets two small clusters run at once on any machine, as they mostly wait.
-	totalCoreCount = max(runtime.GOMAXPROCS(0), 2*defaultCoreCount)
-	cores          = semaphore.NewWeighted(int64(totalCoreCount))
-)
-
 // Options configures Start. The zero value gives the small topology with default settings.
 type Options struct {
 	Cluster devcluster.Options
 	// Rate, MemoSize and Seed are those of history.Options.
 	Rate, MemoSize int
 	Seed           uint64
-	// CoreCount is the share of the machine that the test reserves.
+	// CoreCount is the number of cores that the cluster has to itself.
 	CoreCount int
 	// IsSerial runs the test alone, before the parallel ones.
 	IsSerial bool
@@ -66,7 +55,6 @@ type Run struct {
 
 	t            *testing.T
 	restoreLinks []func()
-	host         hostMonitor
 }
 
 // Start makes t parallel, waits for free cores, and returns once writes reach the last replica.
@@ -77,10 +65,7 @@ func Start(t *testing.T, options Options) *Run {
 	}
 	r := &Run{t: t, Limits: checker.DefaultLimits}
 	options.Cluster.Binary = devtest.BuildBinary(t)
-	coreCount := int64(min(cmp.Or(options.CoreCount, defaultCoreCount), totalCoreCount))
-	r.Require(cores.Acquire(t.Context(), coreCount))
-	t.Cleanup(func() { cores.Release(coreCount) })
-
+	options.Cluster.Cores = reserveCores(t, cmp.Or(options.CoreCount, defaultCoreCount))
 	r.Cluster = devtest.Start(t, options.Cluster)
 	r.NodeAPI = nodeapi.NewClient(r.Network.HTTPClient(), r.Network.URL)
 	recorderOptions := checker.Options{ShardCount: r.Config.ShardCount, Rate: options.Rate, MemoSize: options.MemoSize, Seed: options.Seed}
@@ -91,9 +76,6 @@ func Start(t *testing.T, options Options) *Run {
 	r.Recorder, err = checker.StartRecorder(r.NewContext(RecoveryTimeout), recorderOptions)
 	r.Require(err)
 	t.Cleanup(r.StopLoad)
-	var monitor errgroup.Group
-	monitor.Go(func() error { return r.monitorHost(t.Context()) })
-	t.Cleanup(func() { r.Require(monitor.Wait()) })
 	r.WaitForOutcome(r.ListNodes()[len(r.ListNodes())-1].ID, checker.KindTokenRead, checker.OutcomeOK)
 	r.WaitForPrimary()
 	return r
@@ -152,12 +134,7 @@ func (r *Run) Finish() (*checker.Record, *checker.Report) {
 	r.Recover()
 	record, err := r.Recorder.Finish(r.NewContext(2*convergenceTimeout), convergenceTimeout)
 	r.Require(err)
-	limits := r.Limits
-	if limits.MaxReparentGap > 0 {
-		r.expectGapsWithin(limits.MaxReparentGap, record.ListReparentGaps())
-		limits.MaxReparentGap = MaxScaledLimit
-	}
-	report := checker.Check(record, limits)
+	report := checker.Check(record, r.Limits)
 	r.t.Log(report)
 	if len(report.Violations) > 0 || len(report.UnverifiedNodes) > 0 {
 		path := filepath.Join(r.Directory, "record.json.gz")

@@ -40,6 +40,8 @@ type Options struct {
 	Binary string
 	// CommandPrefix may return a wrapper that execs a process, such as taskset.
 	CommandPrefix func(config.Process) []string
+	// Cores, unless empty, are the only processors on which the processes run.
+	Cores []int
 	// Environment holds extra NAME=VALUE entries for every process.
 	Environment []string
 	// SkipWait returns from Start without Bootstrap and WaitUntilHealthy.

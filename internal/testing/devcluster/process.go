@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -191,7 +192,7 @@ func (c *child) buildCommand() *exec.Cmd {
 		maxProcs = 1
 	}
 	var defaults []string
-	if maxProcs < runtime.GOMAXPROCS(0) {
+	if maxProcs < cmp.Or(len(s.options.Cores), runtime.GOMAXPROCS(0)) {
 		defaults = []string{fmt.Sprint("GOMAXPROCS=", maxProcs)}
 	}
 	command.Env = slices.Concat(defaults, os.Environ(), s.options.Environment)
@@ -204,10 +205,9 @@ func (c *child) isCrowded() bool { return c.kind == KindNode && c.supervisor.isC
 // run starts command, reports the outcome on started, and waits for the exit.
 func (c *child) run(command *exec.Cmd, started chan<- error) {
 	// The parent-death signal is tied to the thread that forked, so that thread
-	// must live as long as the process.
+	// must live as long as the process. It then exits, as its affinity has changed.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
+	if err := startOnCores(command, c.supervisor.options.Cores); err != nil {
 		started <- err
 		return
 	}

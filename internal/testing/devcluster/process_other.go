@@ -2,7 +2,15 @@
 
 package devcluster
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
+
+// ListCores returns none, because only Linux can restrict a process to some.
+func ListCores() []int { return nil }
+
+func startOnCores(command *exec.Cmd, _ []int) error { return command.Start() }
 
 // newProcessAttributes keeps the terminal's signals away from a child. Without
 // a parent-death signal, children outlive a supervisor that gets SIGKILL.
