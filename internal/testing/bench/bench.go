@@ -63,6 +63,8 @@ type Options struct {
 	AccountCount int
 	// IsCold selects the workload with declines and old duplicates.
 	IsCold bool
+	// HasTimeOrderedIDs ends each payment key in a UUIDv7.
+	HasTimeOrderedIDs bool
 	// AllowsExpiry accepts a payment whose record has expired if a retry is
 	// refused. The tokens of the stored records are then not checked.
 	AllowsExpiry bool

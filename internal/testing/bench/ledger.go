@@ -31,6 +31,7 @@ type ledger struct {
 	transferBatch func(context.Context, []client.Payment) []client.TransferResult
 	hashTag       string
 	workload      *load.Workload
+	formatID      func(*load.Payment) string
 	checkInterval uint64
 	allowsExpiry  bool
 
@@ -46,7 +47,12 @@ type ledger struct {
 func newLedger(clusterClient *client.Client, hashTag string, seed uint64, options *Options) *ledger {
 	workload := load.NewWorkload(seed, options.AccountCount)
 	workload.IsCold = options.IsCold
+	formatID := (*load.Payment).HexID
+	if options.HasTimeOrderedIDs {
+		formatID = new(idClock).formatID
+	}
 	return &ledger{
+		formatID:      formatID,
 		client:        clusterClient,
 		transferBatch: clusterClient.TransferBatch,
 		hashTag:       hashTag,
@@ -63,7 +69,7 @@ func (l *ledger) formatAccountKey(account int) string {
 func (l *ledger) buildPayment(index uint64) client.Payment {
 	payment := l.workload.Payment(index)
 	return client.Payment{
-		Key:    "p:" + l.hashTag + ":" + payment.HexID(),
+		Key:    "p:" + l.hashTag + ":" + l.formatID(&payment),
 		From:   l.formatAccountKey(payment.From),
 		To:     l.formatAccountKey(payment.To),
 		Amount: payment.Amount,

@@ -32,6 +32,8 @@ const (
 
 // Payment is a transfer between two numbered accounts.
 type Payment struct {
+	// Index is that of the original in its workload.
+	Index    uint64
 	ID       [16]byte
 	From, To int
 	Amount   int64
@@ -76,6 +78,7 @@ func (w *Workload) Payment(index uint64) Payment {
 		index -= distance
 	}
 	payment := w.drawTransfer(&source)
+	payment.Index = index
 	FillRandom(&source, payment.ID[:])
 	FillRandom(&source, payment.Memo[:])
 	return payment
