@@ -116,7 +116,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	counter("storage_written_bytes_total", "Bytes that the storage engine has written.", float64(usage.WrittenBytes))
 	counter("storage_scrubbed_bytes_total", "Bytes of storage that scrubs have read.", float64(usage.ScrubbedBytes))
 	counter("storage_damage_total", "Times that a storage file was found damaged.", float64(usage.DamageCount))
-	counter("storage_repairs_total", "Damaged records restored from other replicas.", float64(usage.RepairCount))
+	counter("storage_repairs_total", "Damaged ranges of storage files that were overwritten in place.", float64(usage.RepairCount))
 	counter("storage_stall_seconds_total", "Time for which applying waited for background work.", usage.StallSeconds)
 }
 

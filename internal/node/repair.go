@@ -35,7 +35,7 @@ func (i *instance) runRepairs(ctx context.Context) error {
 	}
 }
 
-// repairStorage copies single records from other replicas. If that fails, it
+// repairStorage overwrites only the damaged bytes. If that fails, it
 // starts to copy a whole snapshot too, and the first to succeed ends the other.
 func (i *instance) repairStorage(ctx context.Context) {
 	var replacement sync.WaitGroup
@@ -47,7 +47,7 @@ func (i *instance) repairStorage(ctx context.Context) {
 		i.diskReport.update(func(status *nodeapi.DiskStatus) { status.Damage = formatError(damage) })
 		err := i.engine.Repair(ctx, i.fetchRecord)
 		if err == nil {
-			i.Logger.Info("repaired the storage from other replicas")
+			i.Logger.Info("repaired the storage in place")
 			return
 		}
 		i.Logger.Error("the storage could not be repaired in place, and needs a snapshot", "error", err)

@@ -35,12 +35,21 @@ func waitForStorageFile(r *faulttest.Run, id, suffix string) (path string) {
 }
 
 func flipStoredBit(r *faulttest.Run, path string, percent int) {
+	flipStoredBits(r, path, percent, percent)
+}
+
+// flipStoredBits inverts one bit in each byte from firstPercent to lastPercent of the file's length.
+func flipStoredBits(r *faulttest.Run, path string, firstPercent, lastPercent int) {
 	contents, err := os.ReadFile(path)
 	r.Require(err)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	r.Require(err)
-	offset := len(contents) * percent / 100
-	_, err = file.WriteAt([]byte{contents[offset] ^ 1}, int64(offset))
+	offset := len(contents) * firstPercent / 100
+	damaged := contents[offset : len(contents)*lastPercent/100+1]
+	for index := range damaged {
+		damaged[index] ^= 1
+	}
+	_, err = file.WriteAt(damaged, int64(offset))
 	r.Require(err)
 	r.Require(file.Close())
 }
@@ -62,7 +71,7 @@ func expectSameIncarnations(t *testing.T, r *faulttest.Run, ids ...string) func(
 	}
 }
 
-func TestDamagedRecordOnEveryVoterIsRepaired(t *testing.T) {
+func TestDamagedRecordAndRunOnEveryVoterAreRepaired(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	voters := listVoters(r)
 	checkIncarnations := expectSameIncarnations(t, r, voters...)
@@ -72,6 +81,7 @@ func TestDamagedRecordOnEveryVoterIsRepaired(t *testing.T) {
 	}
 	for index, path := range paths {
 		flipStoredBit(r, path, 10+10*index)
+		flipStoredBit(r, waitForStorageFile(r, voters[index], ".run"), 40)
 	}
 	_, err := r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)})
 	r.Require(err)
@@ -85,13 +95,13 @@ func TestDamagedRecordOnEveryVoterIsRepaired(t *testing.T) {
 	}
 }
 
-// Only the distant nodes have good copies.
+// The damage exceeds the runs' parity, and only the distant nodes have good copies.
 func TestDamagedRunOnEveryVoterIsReplacedWithoutTheLog(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	voters := listVoters(r)
 	checkIncarnations := expectSameIncarnations(t, r, voters...)
 	for _, id := range voters {
-		flipStoredBit(r, waitForStorageFile(r, id, ".run"), 40)
+		flipStoredBits(r, waitForStorageFile(r, id, ".run"), 40, 50)
 	}
 	_, _ = r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)}) // Finds the damage, unless a read has.
 	for _, id := range voters {

@@ -20,6 +20,7 @@ const (
 //	header
 //	buckets    each: entries, CRC-32C
 //	summary    the filter, if any; then the offset of each bucket and of the summary
+//	parity     see parity.go
 //
 // A lookup computes its bucket and searches no index. It takes one read, or two
 // if the summary is not in memory.
@@ -29,13 +30,22 @@ type bucketLayout struct {
 	FilterBlockCount int    `json:"filter_block_count"`
 	SummaryOffset    int64  `json:"summary_offset"`
 	SummaryHash      uint64 `json:"summary_hash,string"`
+	// ParitySize is 0 in the files of earlier releases.
+	ParitySize int    `json:"parity_size,omitempty"`
+	ParityHash uint64 `json:"parity_hash,string,omitempty"`
 }
 
 func (l *bucketLayout) getFilterSize() int { return l.FilterBlockCount * filterBlockSize }
 
 func (l *bucketLayout) getSummarySize() int { return l.getFilterSize() + (l.BucketCount+1)*offsetSize }
 
-func (l *bucketLayout) getFileSize() int64 { return l.SummaryOffset + int64(l.getSummarySize()) }
+func (l *bucketLayout) getOffsetsOffset() int64 { return l.SummaryOffset + int64(l.getFilterSize()) }
+
+func (l *bucketLayout) getParityOffset() int64 { return l.SummaryOffset + int64(l.getSummarySize()) }
+
+func (l *bucketLayout) getFileSize() int64 { return l.getParityOffset() + int64(l.ParitySize) }
+
+func (l *bucketLayout) hasParity() bool { return l.ParitySize > 0 }
 
 // getMaxReadCount returns the number of buckets in a sequential read.
 func (l *bucketLayout) getMaxReadCount() int {
@@ -46,11 +56,24 @@ func (l *bucketLayout) computeBucketCRC(index int, entries []byte) uint32 {
 	return computeCRC(l.Number<<20+uint64(index), entries)
 }
 
+// isBucketIntact checks a bucket's entries against the CRC that follows them.
+func (l *bucketLayout) isBucketIntact(index int, bucket []byte) bool {
+	size := len(bucket) - checksumSize
+	return l.computeBucketCRC(index, bucket[:size]) == binary.LittleEndian.Uint32(bucket[size:])
+}
+
+// bucketOffsets holds the file offsets of consecutive buckets.
+type bucketOffsets []byte
+
+func (o bucketOffsets) get(index int) int64 {
+	return int64(binary.LittleEndian.Uint64(o[index*offsetSize:]))
+}
+
 type summary struct {
 	resource
 	encoded []byte
 	filter  filter
-	offsets []byte
+	offsets bucketOffsets
 }
 
 func newSummary(layout *bucketLayout) *summary {
@@ -91,7 +114,10 @@ func (f bucketFile) scanBuckets(visit func(index int, entries []byte) error) (er
 	for index := 0; index < f.BucketCount && err == nil; index += f.getMaxReadCount() {
 		err = reader.visitBuckets(f, index, min(f.getMaxReadCount(), f.BucketCount-index), visit)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.verifyParity()
 }
 
 // bucketReader reads buckets into buffers that it reuses.
@@ -113,23 +139,22 @@ func (b *bucketReader) visitBuckets(source bucketFile, firstIndex, count int, vi
 	if err != nil {
 		return err
 	}
-	getOffset := func(index int) uint64 { return binary.LittleEndian.Uint64(offsets[index*offsetSize:]) }
 	for index := range count {
-		if start, end := getOffset(index), getOffset(index+1); start >= end || end-start < checksumSize || end > uint64(source.SummaryOffset) {
+		if start, end := offsets.get(index), offsets.get(index+1); start < 0 || end < start || end-start < checksumSize || end > source.SummaryOffset {
 			return source.file.reportCorruption("bucket=%d has invalid bounds start=%d end=%d", firstIndex+index, start, end)
 		}
 	}
-	base := getOffset(0)
-	b.data = resizeBuffer(b.data, int(getOffset(count)-base))
-	if err := source.file.readAt(b.data, int64(base)); err != nil {
+	base := offsets.get(0)
+	b.data = resizeBuffer(b.data, int(offsets.get(count)-base))
+	if err := source.file.readAt(b.data, base); err != nil {
 		return err
 	}
 	for index := range count {
-		start, end := getOffset(index)-base, getOffset(index+1)-base-checksumSize
-		if source.computeBucketCRC(firstIndex+index, b.data[start:end]) != binary.LittleEndian.Uint32(b.data[end:]) {
-			return source.file.reportCorruption("checksum mismatch in bucket=%d at offset=%d", firstIndex+index, base+start)
+		bucket := b.data[offsets.get(index)-base : offsets.get(index+1)-base]
+		if !source.isBucketIntact(firstIndex+index, bucket) {
+			return source.file.reportCorruption("checksum mismatch in bucket=%d at offset=%d", firstIndex+index, offsets.get(index))
 		}
-		if err := visit(firstIndex+index, b.data[start:end]); err != nil {
+		if err := visit(firstIndex+index, bucket[:len(bucket)-checksumSize]); err != nil {
 			return err
 		}
 	}
@@ -137,12 +162,12 @@ func (b *bucketReader) visitBuckets(source bucketFile, firstIndex, count int, vi
 }
 
 // readOffsets needs no checksum of its own: a wrong offset fails the bucket's.
-func (b *bucketReader) readOffsets(source bucketFile, firstIndex, count int) ([]byte, error) {
+func (b *bucketReader) readOffsets(source bucketFile, firstIndex, count int) (bucketOffsets, error) {
 	if source.summary != nil {
 		return source.summary.offsets[firstIndex*offsetSize:], nil
 	}
 	b.offsets = resizeBuffer(b.offsets, count*offsetSize)
-	return b.offsets, source.file.readAt(b.offsets, source.SummaryOffset+int64(source.getFilterSize()+firstIndex*offsetSize))
+	return b.offsets, source.file.readAt(b.offsets, source.getOffsetsOffset()+int64(firstIndex*offsetSize))
 }
 
 // bucketWriter writes the buckets of one file in order.
@@ -150,6 +175,7 @@ type bucketWriter struct {
 	*bucketLayout
 	summary *summary
 	output  *fileWriter
+	sum     stripeSum
 	// bucket holds the entries of the bucket at bucketIndex.
 	bucket      []byte
 	bucketIndex int
@@ -163,7 +189,8 @@ func (s *fileStore) writeBuckets(suffix string, layout *bucketLayout, pacer *pac
 		return bucketFile{}, err
 	}
 	layout.Number = output.number
-	writer := bucketWriter{bucketLayout: layout, summary: newSummary(layout), output: output}
+	writer := bucketWriter{bucketLayout: layout, summary: newSummary(layout), output: output, sum: make(stripeSum, maxParitySize)}
+	writer.sum.add([]byte(fileHeader), 0)
 	writer.recordOffset()
 	if err = fill(&writer); err == nil {
 		err = writer.finish()
@@ -179,6 +206,11 @@ func (s *fileStore) writeBuckets(suffix string, layout *bucketLayout, pacer *pac
 	return written, nil
 }
 
+func (w *bucketWriter) write(data []byte) error {
+	w.sum.add(data, w.output.size)
+	return w.output.write(data)
+}
+
 func (w *bucketWriter) recordOffset() {
 	binary.LittleEndian.PutUint64(w.summary.offsets[w.bucketIndex*offsetSize:], uint64(w.output.size))
 }
@@ -187,7 +219,7 @@ func (w *bucketWriter) recordOffset() {
 func (w *bucketWriter) endBuckets(endIndex int) error {
 	for w.bucketIndex < endIndex {
 		w.bucket = binary.LittleEndian.AppendUint32(w.bucket, w.computeBucketCRC(w.bucketIndex, w.bucket))
-		if err := w.output.write(w.bucket); err != nil {
+		if err := w.write(w.bucket); err != nil {
 			return err
 		}
 		w.bucket = w.bucket[:0]
@@ -202,7 +234,12 @@ func (w *bucketWriter) finish() error {
 		return err
 	}
 	w.SummaryOffset, w.SummaryHash = w.output.size, xxh3.Hash(w.summary.encoded)
-	if err := w.output.write(w.summary.encoded); err != nil {
+	if err := w.write(w.summary.encoded); err != nil {
+		return err
+	}
+	parity := w.sum.computeParity(w.output.size)
+	w.ParitySize, w.ParityHash = len(parity), xxh3.Hash(parity)
+	if err := w.output.write(parity); err != nil {
 		return err
 	}
 	return w.output.sync()

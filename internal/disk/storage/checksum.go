@@ -163,7 +163,7 @@ func (s *checksumScan) addRecords() error {
 	}
 	if liveSize != s.pointedSize {
 		err := fmt.Errorf("%w: runs point to size=%d bytes of records, expected live_size=%d", ErrCorrupt, s.pointedSize, liveSize)
-		s.engine.reportPebbleDamage(err)
+		s.engine.files.reportCatalogDamage(err)
 		return err
 	}
 	return nil

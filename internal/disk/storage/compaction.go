@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,13 +50,14 @@ func (e *Engine) newCompactionPacer() *pacer {
 	return e.newPacer(func(current *view) bool { return current.disk.tree.getMaxRunCount() >= urgentRunCount })
 }
 
-// compactNextNode prefers a full node, which slows lookups, to one whose deletions would free space.
+// compactNextNode prefers a full node, which slows lookups, to one whose deletions
+// would free space, and that to one that an earlier release wrote.
 func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
 	e.garbageMutex.Lock()
 	defer e.garbageMutex.Unlock()
 	disk := e.acquireDisk()
 	defer disk.release()
-	input := disk.tree.deletionNode
+	input := cmp.Or(disk.tree.deletionNode, disk.tree.outdatedNode)
 	if disk.tree.getMaxRunCount() >= fanOut {
 		input = disk.tree.fullestNode
 	}

@@ -6,7 +6,7 @@ func (e *Engine) DamageFound() <-chan struct{} { return e.files.damageFound }
 // Damage returns the known damage of one live file, or nil. Reads of damaged
 // bytes fail, and compactions leave them alone. Everything else continues.
 func (e *Engine) Damage() error {
-	if err := e.pebbleDamage.Load(); err != nil {
+	if err := e.files.catalogDamage.Load(); err != nil {
 		return *err
 	}
 	if e.files.damageCount.Load() > 0 {
@@ -19,10 +19,17 @@ func (e *Engine) Damage() error {
 	return nil
 }
 
-func (e *Engine) reportPebbleDamage(err error) {
-	if e.pebbleDamage.CompareAndSwap(nil, &err) {
-		e.files.announceDamage(err)
+func (s *fileStore) reportCatalogDamage(err error) {
+	if s.catalogDamage.CompareAndSwap(nil, &err) {
+		s.announceDamage(err)
 	}
+}
+
+// reportContradiction is reportCorruption for a file whose checksums are right, so that Repair cannot help.
+func (f *dataFile) reportContradiction(format string, args ...any) error {
+	err := f.reportCorruption(format, args...)
+	f.store.reportCatalogDamage(err)
+	return err
 }
 
 func (f *dataFile) markDamaged(err error) {

@@ -6,11 +6,14 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/fsutil"
@@ -165,4 +168,82 @@ func TestScrubKeepsToItsRate(t *testing.T) {
 		}
 		requireNoError(t, engine.Close())
 	})
+}
+
+// openWithPackedFile returns an idle engine with large runs and a packed file.
+func openWithPackedFile(t *testing.T, fs vfs.FS) (*Engine, *workload) {
+	options, load := newPaymentOptions(fs), newWorkload(0, 10_000)
+	options.tuning.splitSize, options.tuning.memtableSize, options.MemoryBudget = 1<<20, 4<<20, 32<<20
+	engine := openEngine(t, options)
+	load.applyPayments(t, engine, 0, load.keyCount, time.Now())
+	requireNoError(t, engine.Flush())
+	load.applyHorizon(t, engine, load.position.Sequence)
+	waitUntilCompacted(t, engine)
+	return engine, load
+}
+
+func requireRepairWithoutReplicas(t *testing.T, engine *Engine) {
+	t.Helper()
+	if err := engine.Scrub(t.Context(), nil); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("Scrub() = %v, expected ErrCorrupt", err)
+	}
+	requireNoError(t, engine.Repair(t.Context(), nil))
+	requireNoError(t, errors.Join(engine.Damage(), engine.Scrub(t.Context(), nil)))
+}
+
+func TestRunsAndPackedFilesAreRepairedFromTheirParity(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	engine, load := openWithPackedFile(t, fs)
+	disk := engine.current.Load().disk
+	for _, file := range []*dataFile{disk.runs[0].file, disk.recordFiles[0].file} {
+		expected := readDirectory(t, fs, "storage")[file.name]
+		// The header, buckets, summary and parity, and the bounds between them.
+		for _, percent := range []int{0, 40, 84, 85, 86, 87, 90, 93, 94, 95, 96} {
+			for _, size := range []int{1, 2048} {
+				flipBits(t, fs, "storage/"+file.name, percent, size)
+				if requireRepairWithoutReplicas(t, engine); readDirectory(t, fs, "storage")[file.name] != expected {
+					t.Fatalf("file=%s differs after the repair of size=%d bytes at percent=%d", file.name, size, percent)
+				}
+			}
+		}
+	}
+	requireNoError(t, load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)))
+
+	flipBits(t, fs, "storage/"+disk.runs[0].file.name, 10, 3*disk.runs[0].ParitySize/2)
+	if scrubErr, err := engine.Scrub(t.Context(), nil), engine.Repair(t.Context(), nil); scrubErr == nil || err == nil || engine.Damage() == nil {
+		t.Errorf("Scrub() = %v and Repair() = %v for damage beyond the parity, expected it to remain", scrubErr, err)
+	}
+	requireNoError(t, engine.Close())
+}
+
+func TestUnreadableSectorOfARunIsRewritten(t *testing.T) {
+	t.Parallel()
+	var isUnreadable atomic.Bool
+	engine, _ := openWithPackedFile(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if path.Ext(operation.Path) == runSuffix && operation.Offset < sectorSize {
+			if operation.Kind == errorfs.OpFileWriteAt {
+				isUnreadable.Store(false)
+			} else if operation.Kind == errorfs.OpFileReadAt && isUnreadable.Load() {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})))
+	isUnreadable.Store(true)
+	requireRepairWithoutReplicas(t, engine)
+	requireNoError(t, engine.Close())
+}
+
+func TestDamagedHeadersAreRepairedAfterARestart(t *testing.T) {
+	options := newPaymentOptions(vfs.NewMem())
+	engine := openEngine(t, options)
+	newWorkload(0, 0).applyPayments(t, engine, 0, 100, time.Now())
+	requireNoError(t, engine.Close())
+	for _, file := range engine.current.Load().disk.listFiles() {
+		flipBits(t, options.FS, "storage/"+file.name, 0, 1)
+	}
+	engine = openEngine(t, options)
+	requireRepairWithoutReplicas(t, engine)
+	requireNoError(t, engine.Close())
 }

@@ -46,8 +46,6 @@ type Engine struct {
 	cacheUndersized wakeup.Signal
 	gaps            chan elementGaps
 
-	// pebbleDamage is the damage that a read has found in Pebble's files.
-	pebbleDamage atomic.Pointer[error]
 	// unchangedExports has the directories of Export that no repair has followed as its keys.
 	unchangedExports sync.Map
 	scrubbedSize     atomic.Uint64
@@ -115,7 +113,7 @@ func (e *Engine) open() error {
 	if err != nil {
 		return err
 	}
-	db, err := openPebble(options, lock, e.fail, e.reportPebbleDamage)
+	db, err := openPebble(options, lock, e.fail, e.files.reportCatalogDamage)
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}

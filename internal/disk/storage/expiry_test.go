@@ -82,6 +82,25 @@ func TestRemovedPaymentsFreeTheirSpaceWithoutFurtherWrites(t *testing.T) {
 	}
 }
 
+func TestFewDeletionsInALargeTreeFreeTheirSpace(t *testing.T) {
+	t.Parallel()
+	const paymentCount, deletionCount = 60_000, 60_000 / deletionShare / 2
+	options := newPaymentOptions(vfs.NewMem())
+	options.tuning.recordFileSize = 256 << 10
+	engine, load := openEngine(t, options), newWorkload(0, 2*deletionCount)
+	load.applyPayments(t, engine, 0, paymentCount, time.Now())
+	waitUntilCompacted(t, engine)
+	getDataSize := func() int64 { return int64(engine.Metrics().DiskBytes - engine.catalog.db.Metrics().DiskSpaceUsage()) }
+	before := getDataSize()
+	load.applyToKeys(t, engine, writeset.ExpireRecord, 0, deletionCount, nil)
+	waitUntilCompacted(t, engine)
+	if freedSize := (before - getDataSize()) / deletionCount; freedSize < 130 {
+		t.Errorf("each deletion has freed %d bytes, expected at least 130", freedSize)
+	}
+	requireNoError(t, load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)))
+	requireNoError(t, engine.Close())
+}
+
 func TestFormatVersionRisesOnlyWithAnExpiry(t *testing.T) {
 	engine, load := openEngine(t, newPaymentOptions(vfs.NewMem())), newWorkload(0, 6000)
 	requireState := func(expectedVersion string, expectedPacked bool) {

@@ -100,7 +100,7 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 			}
 			// Every other trial keeps the summaries on disk.
 			err = load.openAndCompare(t, newTestOptions(fs, 0).withSummaryBudget(index%2 == 0))
-			isAlwaysRead := strings.HasSuffix(name, recordSuffix) || strings.HasSuffix(name, packedSuffix) || strings.HasSuffix(name, runSuffix) && index%2 == 0
+			isAlwaysRead := strings.HasSuffix(name, recordSuffix) || strings.HasSuffix(name, packedSuffix) || strings.HasSuffix(name, runSuffix)
 			if !errors.Is(err, ErrCorrupt) && (err != nil || isAlwaysRead) {
 				t.Errorf("%s of file=%s: err=%v, expected ErrCorrupt", kind, name, err)
 			}
@@ -120,7 +120,7 @@ func (w *workload) openAndCompare(t *testing.T, options Options) error {
 	if errors.Is(err, ErrCorrupt) && engine.Damage() == nil {
 		t.Errorf("Damage() = nil after %v, expected that damage", err)
 	}
-	return errors.Join(cmp.Or(err, engine.Damage()), engine.Close())
+	return errors.Join(cmp.Or(err, engine.Damage(), engine.Scrub(t.Context(), nil)), engine.Close())
 }
 
 func TestWriteErrorStopsTheEngineAndLosesNothingDurable(t *testing.T) {

@@ -45,7 +45,9 @@ type fileStore struct {
 	damageFound wakeup.Signal
 	lastNumber  atomic.Uint64
 	writtenSize atomic.Uint64
-	// damageCount counts files, and repairCount records.
+	// catalogDamage is damage to Pebble's files, or a contradiction between intact files.
+	catalogDamage atomic.Pointer[error]
+	// damageCount counts files, and repairCount overwritten ranges.
 	damageCount, repairCount atomic.Uint64
 }
 
@@ -99,23 +101,28 @@ func (s *fileStore) openFile(number uint64, suffix string, size int64) (*dataFil
 		return nil, err
 	}
 	file.initialize(file.close)
-	if err := file.verifyHeader(size); err != nil {
+	if err := file.verifySize(size); err != nil {
 		file.release()
 		return nil, err
 	}
 	return file, nil
 }
 
-func (f *dataFile) verifyHeader(expectedSize int64) error {
-	header := make([]byte, fileHeaderSize)
+func (f *dataFile) verifySize(expectedSize int64) error {
 	info, err := f.handle.Stat()
-	if err := errors.Join(err, f.readAt(header, 0)); err != nil {
-		return err
+	if err == nil && info.Size() < expectedSize {
+		return f.reportCorruption("size=%d, expected at least %d", info.Size(), expectedSize)
 	}
-	if string(header) != fileHeader || info.Size() < expectedSize {
-		return f.reportCorruption("header=%q size=%d, expected header=%q size>=%d", header, info.Size(), fileHeader, expectedSize)
+	return err
+}
+
+func (f *dataFile) verifyHeader() error {
+	header := make([]byte, fileHeaderSize)
+	err := f.readAt(header, 0)
+	if err == nil && string(header) != fileHeader {
+		return f.reportCorruption("header=%q, expected %q", header, fileHeader)
 	}
-	return nil
+	return err
 }
 
 func (f *dataFile) close() {

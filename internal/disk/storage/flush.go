@@ -70,12 +70,16 @@ func (e *Engine) flushMemtable(source *view) error {
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	firstAddress := e.records.nextAddress
-	flushed, err := e.writeMemtable(source)
+	flushed, deletedHashes, err := e.writeMemtable(source)
 	if err != nil {
 		return err
 	}
 	if flushed != nil {
 		defer flushed.release()
+	}
+	deletions, err := e.sampleDeletions(deletedHashes)
+	if err != nil {
+		return err
 	}
 	var records *recordFile
 	if e.records.nextAddress > firstAddress {
@@ -95,6 +99,7 @@ func (e *Engine) flushMemtable(source *view) error {
 		} else if records != nil {
 			next.recordFiles = append(next.recordFiles, *records)
 		}
+		next.recordFiles.addDeletions(deletions)
 		mark := source.frozen.mark
 		mark.EndAddress = e.records.nextAddress
 		return errors.Join(addOverlay(batch, source.frozen.elements), addMark(batch, mark))
@@ -107,7 +112,7 @@ func (e *Engine) flushMemtable(source *view) error {
 
 // writeMemtable appends the records of the frozen memtable to the record file,
 // and writes a run of pointers to them and of its other writes.
-func (e *Engine) writeMemtable(source *view) (*run, error) {
+func (e *Engine) writeMemtable(source *view) (flushed *run, deletedHashes []uint64, err error) {
 	// The last hash written measures the flush's progress. If the load rises,
 	// the flush speeds up so as to end before the next memtable is 5/8 full.
 	var lastHash uint64
@@ -119,7 +124,7 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 	plan := runPlan{sequence: source.frozenCheckpoint.Position().Sequence, estimatedEntryCount: table.keyCount, estimatedSize: table.inlineSize}
 	var entries merger
 	entries.addCursor(&memtableCursor{view: &source.frozen, hasher: source.hasher, remaining: allHashes})
-	return e.files.writeRun(plan, pacer, func(add func(entry) error) error {
+	flushed, err = e.files.writeRun(plan, pacer, func(add func(entry) error) error {
 		var buffer []byte
 		return entries.visitEntries(func(next entry) error {
 			lastHash = next.hash
@@ -133,10 +138,12 @@ func (e *Engine) writeMemtable(source *view) (*run, error) {
 			} else if next.hasKind(writeset.ExpireRecord) {
 				var write writeset.Write
 				next.decodeWrite(&write)
+				deletedHashes = append(deletedHashes, next.hash)
 				buffer = appendDigest(buffer[:0], next.hash, getFingerprint(&write))
 				next.encoded = buffer
 			}
 			return add(next)
 		})
 	})
+	return flushed, deletedHashes, err
 }

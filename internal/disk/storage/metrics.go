@@ -25,7 +25,7 @@ type Metrics struct {
 	ScrubbedBytes uint64
 	// DamageCount counts the times that a file was found damaged.
 	DamageCount uint64
-	// RepairCount counts the records that Repair has restored.
+	// RepairCount counts the records and other ranges that Repair has restored.
 	RepairCount uint64
 }
 

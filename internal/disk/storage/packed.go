@@ -62,7 +62,7 @@ func (f *recordFile) readPacked(address int64, write *writeset.Write, reader *bu
 			return nil
 		}
 	}
-	return f.file.reportCorruption("no record has address=%d", address)
+	return f.file.reportContradiction("no record has address=%d", address)
 }
 
 func (f *recordFile) scanPacked(visit recordVisitor) error {

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
-
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -29,8 +27,7 @@ func (v *view) readAhead(key []byte) {
 // readAhead asks the kernel for the bucket of hash, if its bounds are in memory.
 func (r *run) readAhead(hash uint64) {
 	if r.summary != nil {
-		offsets := r.summary.offsets[r.getBucketIndex(hash)*offsetSize:]
-		start, end := binary.LittleEndian.Uint64(offsets), binary.LittleEndian.Uint64(offsets[offsetSize:])
-		_ = r.file.handle.Prefetch(int64(start), int64(end-start)) // Only advice.
+		offsets, index := r.summary.offsets, r.getBucketIndex(hash)
+		_ = r.file.handle.Prefetch(offsets.get(index), offsets.get(index+1)-offsets.get(index)) // Only advice.
 	}
 }

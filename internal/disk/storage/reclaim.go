@@ -53,11 +53,12 @@ func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
 	}
 	for index, file := range d.recordFiles {
 		expiredSize := file.getSizeBefore(expiredAddress) - file.Packed.ExpiredSize
-		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize ||
+		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize || file.DeletedSize*garbageShare >= file.getFileSize() ||
 			expiredSize*expiredShare >= totalSize || expiredSize > 0 && expiredAddress >= file.Address+file.Size
-		freedSize, isLast := file.Garbage.Size+expiredSize, index == len(d.recordFiles)-1
+		removedSize := max(file.Garbage.Size, file.DeletedSize*9/10)
+		freedSize, isLast := removedSize+expiredSize, index == len(d.recordFiles)-1
 		// A fingerprint takes about a tenth of a typical record.
-		copySize := file.getFileSize() - file.Garbage.Size - expiredSize*9/10
+		copySize := file.getFileSize() - removedSize - expiredSize*9/10
 		if isDue && copySize <= availableSize/2 && freedSize > 0 && (!isLast || freedSize > minSize) && file.file.getDamage() == nil {
 			return &d.recordFiles[index], err
 		}
@@ -80,6 +81,11 @@ func (e *Engine) packFile(chosen *diskState, file *recordFile) error {
 	if err != nil {
 		return err
 	}
+	deleted, err := e.findDeletedRecords(chosen, file)
+	if err != nil {
+		return err
+	}
+	deletedSize := file.DeletedSize
 
 	e.garbageMutex.Lock()
 	defer e.garbageMutex.Unlock()
@@ -92,19 +98,21 @@ func (e *Engine) packFile(chosen *diskState, file *recordFile) error {
 	if dead, err = disk.findDeadRecords(e.ctx, file, dead, e.options.tuning.keyHasher); err != nil {
 		return err
 	}
-	packed, err := e.writePacked(disk, file, dead)
+	packed, err := e.writePacked(disk, file, dead, deleted)
 	if err != nil {
 		return err
 	}
 	defer packed.file.release()
 	return e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
-		*next.recordFiles.findFile(packed.Address) = packed
+		replaced := next.recordFiles.findFile(packed.Address)
+		packed.DeletedSize = replaced.DeletedSize - deletedSize
+		*replaced = packed
 		return nil
 	})
 }
 
 // writePacked returns a copy of source, whose file the caller releases.
-func (e *Engine) writePacked(disk *diskState, source *recordFile, dead addressSet) (recordFile, error) {
+func (e *Engine) writePacked(disk *diskState, source *recordFile, dead, deleted addressSet) (recordFile, error) {
 	expiredAddress, err := disk.findExpiredAddress()
 	if err != nil {
 		return recordFile{}, err
@@ -114,25 +122,17 @@ func (e *Engine) writePacked(disk *diskState, source *recordFile, dead addressSe
 		DroppedSize:  source.Packed.DroppedSize + source.Garbage.Size,
 		ExpiredSize:  source.getSizeBefore(expiredAddress),
 	}
-	readPacer, pacedAddress := e.newCompactionPacer(), source.Address
-	readPacer.bytesPerSecond = max(readPacer.bytesPerSecond, minPackRate)
 	written, err := e.files.writeBuckets(packedSuffix, &info.bucketLayout, e.newCompactionPacer(), func(writer *bucketWriter) error {
 		var dropped hashSum
-		err := source.scanRecords(func(address int64, write *writeset.Write) error {
-			if size := int(address - pacedAddress); size >= writeChunkSize {
-				pacedAddress = address
-				if err := readPacer.waitAfterTransfer(size); err != nil {
-					return err
-				}
-			}
+		err := e.scanPaced(source, func(address int64, write *writeset.Write) error {
 			if dead.contains(address) {
 				dropped.addStored(write)
 				return nil
 			}
-			return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizon))
+			return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizon) || deleted.contains(address))
 		})
 		if err == nil && dropped != source.Garbage.Sum {
-			return source.file.reportCorruption("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)
+			return source.file.reportContradiction("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)
 		}
 		return err
 	})
@@ -141,4 +141,24 @@ func (e *Engine) writePacked(disk *diskState, source *recordFile, dead addressSe
 	}
 	written.summary.release()
 	return recordFile{recordFileInfo{Number: info.Number, Address: source.Address, Size: source.Size, Packed: info}, written.file}, nil
+}
+
+// scanPaced is scanRecords at the pace of background work.
+func (e *Engine) scanPaced(source *recordFile, visit recordVisitor) error {
+	pacer, pacedAddress := e.newScanPacer(), source.Address
+	return source.scanRecords(func(address int64, write *writeset.Write) error {
+		if size := int(address - pacedAddress); size >= writeChunkSize {
+			pacedAddress = address
+			if err := pacer.waitAfterTransfer(size); err != nil {
+				return err
+			}
+		}
+		return visit(address, write)
+	})
+}
+
+func (e *Engine) newScanPacer() *pacer {
+	scanPacer := e.newCompactionPacer()
+	scanPacer.bytesPerSecond = max(scanPacer.bytesPerSecond, minPackRate)
+	return scanPacer
 }

@@ -28,7 +28,9 @@ type recordFileInfo struct {
 	// packed, these are its committed bytes after the header. A crash may leave more.
 	Size    int64         `json:"size"`
 	Garbage recordGarbage `json:"garbage"`
-	Packed  packedInfo    `json:"packed,omitzero"`
+	// DeletedSize estimates the records that were deleted since the file was written.
+	DeletedSize int64      `json:"deleted_size,omitempty"`
+	Packed      packedInfo `json:"packed,omitzero"`
 }
 
 func (i *recordFileInfo) isPacked() bool { return i.Packed.BucketCount > 0 }
@@ -62,12 +64,18 @@ type recordFile struct {
 // recordFiles is in address order.
 type recordFiles []recordFile
 
+// findFile returns nil if the file of address has been removed.
 func (r recordFiles) findFile(address int64) *recordFile {
-	return &r[sort.Search(len(r), func(index int) bool { return r[index].Address > address })-1]
+	index := sort.Search(len(r), func(index int) bool { return r[index].Address+r[index].Size > address })
+	if index == len(r) || r[index].Address > address {
+		return nil
+	}
+	return &r[index]
 }
 
 func (r recordFiles) contains(file *recordFile) bool {
-	return len(r) > 0 && r[0].Address <= file.Address && r.findFile(file.Address).Number == file.Number
+	found := r.findFile(file.Address)
+	return found != nil && found.Number == file.Number
 }
 
 // resolveEntry sets write to the write that source stands for. It reads the

@@ -38,22 +38,26 @@ func (e *Engine) FindRecord(hash uint64, sequence gtid.Sequence) (record []byte,
 // RecordSource returns the result of FindRecord on any other replica, or nil.
 type RecordSource func(ctx context.Context, hash uint64, sequence gtid.Sequence) []byte
 
-// Repair overwrites damaged records with the copies that source yields. A record
-// has the same bytes on every replica, unlike any other part of the files. After
-// an error, damage remains, and a snapshot must replace the directory.
+// Repair overwrites damage in place: in runs and packed files from their parity, and
+// in record files with the copies that source yields. After an error, damage remains,
+// and a snapshot must replace the directory.
 func (e *Engine) Repair(ctx context.Context, source RecordSource) error {
-	return e.useDisk(func(disk *diskState) error {
-		for index, file := range disk.recordFiles {
-			if file.file.getDamage() == nil || file.isPacked() {
-				continue
-			}
-			job := repair{engine: e, disk: disk, file: &disk.recordFiles[index], hasher: e.options.tuning.keyHasher, source: source}
-			if err := job.repairFile(ctx); err != nil {
-				return fmt.Errorf("repair storage file=%s: %w", file.file.name, err)
-			}
-			file.file.damage.Store(nil)
+	return e.useDisk(func(disk *diskState) (err error) {
+		for _, live := range disk.runs {
+			err = errors.Join(err, live.file.clearDamage(func() error { return e.repairFromParity(ctx, live.getBuckets()) }))
 		}
-		if err := e.Damage(); err != nil {
+		for _, live := range disk.recordFiles {
+			err = errors.Join(err, live.file.clearDamage(func() error {
+				if live.isPacked() {
+					return e.repairFromParity(ctx, live.getBuckets())
+				}
+				job := recordRepair{engine: e, disk: disk, file: &live, hasher: e.options.tuning.keyHasher, source: source}
+				return job.repairFile(ctx)
+			}))
+		}
+		if damage := e.files.catalogDamage.Load(); damage != nil {
+			return *damage
+		} else if err != nil {
 			return err
 		}
 		return e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
@@ -63,8 +67,20 @@ func (e *Engine) Repair(ctx context.Context, source RecordSource) error {
 	})
 }
 
-// repair restores the records of one file.
-type repair struct {
+// clearDamage calls repair if the file is damaged.
+func (f *dataFile) clearDamage(repair func() error) error {
+	if f.getDamage() == nil {
+		return nil
+	}
+	if err := repair(); err != nil {
+		return fmt.Errorf("repair storage file=%s: %w", f.name, err)
+	}
+	f.damage.Store(nil)
+	return nil
+}
+
+// recordRepair restores the records of one file. A record has the same bytes on every replica.
+type recordRepair struct {
 	engine *Engine
 	disk   *diskState
 	file   *recordFile
@@ -72,9 +88,14 @@ type repair struct {
 	source RecordSource
 }
 
-func (r *repair) repairFile(ctx context.Context) error {
-	if err := r.file.file.verifyHeader(r.file.getFileSize()); err != nil {
+func (r *recordRepair) repairFile(ctx context.Context) error {
+	if err := r.file.file.verifySize(r.file.getFileSize()); err != nil {
 		return err
+	}
+	if r.file.file.verifyHeader() != nil {
+		if err := r.engine.overwriteDamage(r.file.file, []byte(fileHeader), 0); err != nil {
+			return err
+		}
 	}
 	// address follows the last intact record, whose key has previousHash.
 	address, previousHash := r.file.Address, uint64(0)
@@ -93,7 +114,7 @@ func (r *repair) repairFile(ctx context.Context) error {
 	}
 }
 
-func (r *repair) restoreRecord(ctx context.Context, address int64, previousHash uint64) error {
+func (r *recordRepair) restoreRecord(ctx context.Context, address int64, previousHash uint64) error {
 	pointer, owner, err := r.findPointer(ctx, address, previousHash)
 	if err != nil {
 		return err
@@ -105,18 +126,14 @@ func (r *repair) restoreRecord(ctx context.Context, address int64, previousHash 
 		return fmt.Errorf("no other replica has the record with hash=%016x at address=%d", pointer.hash, address)
 	}
 	record = binary.LittleEndian.AppendUint32(record, computeCRC(uint64(address), record))
-	r.engine.flushMutex.Lock() // Excludes Export.
-	defer r.engine.flushMutex.Unlock()
-	r.engine.unchangedExports.Clear()
-	r.engine.files.repairCount.Add(1)
-	return r.file.file.overwrite(record, fileHeaderSize+address-r.file.Address)
+	return r.engine.overwriteDamage(r.file.file, record, fileHeaderSize+address-r.file.Address)
 }
 
 var errFound = errors.New("the search has ended")
 
 // findPointer searches the runs for the pointer to address. A flush appends
 // records in hash order, so the search ends soon after previousHash.
-func (r *repair) findPointer(ctx context.Context, address int64, previousHash uint64) (pointer entry, owner *run, err error) {
+func (r *recordRepair) findPointer(ctx context.Context, address int64, previousHash uint64) (pointer entry, owner *run, err error) {
 	visit := func(next entry) error {
 		if pointer = next; next.isPointer() && next.getLocation().address == address {
 			return errFound
@@ -137,9 +154,13 @@ func (r *repair) findPointer(ctx context.Context, address int64, previousHash ui
 	return entry{}, nil, fmt.Errorf("no run points to address=%d", address)
 }
 
-// overwrite durably replaces bytes of the file, and so of its links in exports.
-func (f *dataFile) overwrite(data []byte, offset int64) error {
-	handle, err := f.store.fs.OpenReadWrite(f.store.getPath(f.name), vfs.WriteCategoryUnspecified)
+// overwriteDamage durably replaces bytes of file, and so of its links in exports.
+func (e *Engine) overwriteDamage(file *dataFile, data []byte, offset int64) error {
+	e.commitLock <- struct{}{} // Excludes Export.
+	defer func() { <-e.commitLock }()
+	e.unchangedExports.Clear()
+	e.files.repairCount.Add(1)
+	handle, err := e.files.fs.OpenReadWrite(e.files.getPath(file.name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

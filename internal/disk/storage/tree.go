@@ -47,6 +47,8 @@ type tree struct {
 	fullestNode *node
 	// deletionNode is a node with hasManyDeletions, or nil.
 	deletionNode *node
+	// outdatedNode has a run without parity, or is nil.
+	outdatedNode *node
 	// debtSize is the size of the runs that are due for compaction.
 	debtSize int64
 	// maxNodeSize bounds what one compaction writes.
@@ -74,8 +76,14 @@ func newTree(runs []*run, blockedNodes []hashPrefix) *tree {
 	for _, next := range runs {
 		owner := t.ensureNode(next.hashPrefix)
 		owner.runs = append(owner.runs, next)
-		if len(owner.runs) > len(t.fullestNode.runs) && !slices.Contains(blockedNodes, owner.hashPrefix) {
+		if slices.Contains(blockedNodes, owner.hashPrefix) {
+			continue
+		}
+		if len(owner.runs) > len(t.fullestNode.runs) {
 			t.fullestNode = owner
+		}
+		if !next.hasParity() {
+			t.outdatedNode = owner
 		}
 	}
 	t.measureNode(&t.root, blockedNodes)

@@ -161,7 +161,7 @@ func (v *verification) verifyFile(name string) error {
 			defer fsutil.DropPageCache(file.handle) // Records are rarely read.
 		}
 	}
-	return cmp.Or(file.verifyHeader(fileHeaderSize), scan())
+	return cmp.Or(file.verifyHeader(), scan())
 }
 
 // findFile returns the live file with name, and a function that reads all of it.
@@ -201,7 +201,7 @@ func (v *verification) verifyTable(name string) error {
 		return cmp.Or(paced.err, closeErr)
 	}
 	err = fmt.Errorf("%w: file=%s: %w", ErrCorrupt, files.getPath(name), err)
-	v.engine.reportPebbleDamage(err)
+	files.reportCatalogDamage(err)
 	return err
 }
 
