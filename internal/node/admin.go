@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"log/slog"
 	"net"
 	"net/http"
@@ -146,7 +147,7 @@ func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 	storeID := request.StoreID
 	if request.NeedsRestart(n.directory.State()) {
 		n.currentAtFence.Store(new(n.GetStatus().CurrentAt))
-		i.stop(lifecycle.RestartWithStore(storeID))
+		i.stop(lifecycle.RestartWithStore(storeID, shard.FormatIncarnation(rand.Uint64())))
 	} else {
 		i.step(func(replica *protocol.Replica) { replica.AdoptStore(storeID) })
 		i.viewChanged.Notify() // The replica has ignored that store's record until now.

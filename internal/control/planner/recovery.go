@@ -84,7 +84,8 @@ func MissedRecovery(shard Shard, id string) bool {
 // about the writes that may be lost. Fencing restarts the replica, which forgets that.
 func KeepEvidence(fenced, before shard.Status) shard.Status {
 	fenced.CurrentAt, fenced.ReplicaStartedAt, fenced.Commit = before.CurrentAt, before.ReplicaStartedAt, max(fenced.Commit, before.Commit)
-	fenced.Membership, fenced.Inherited, fenced.Durable.Election = before.Membership, before.Inherited, before.Durable.Election
+	fenced.Membership, fenced.Durable.Election = before.Membership, before.Durable.Election
+	fenced.Inherited = append(slices.Clip(before.Inherited), before.Durable.Incarnation)
 	return fenced
 }
 

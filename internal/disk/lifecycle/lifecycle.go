@@ -89,10 +89,16 @@ func RestartWithSnapshot() error {
 	}}
 }
 
-// RestartWithStore returns the restart that makes the node adopt storeID (S3).
-func RestartWithStore(storeID string) error {
+// RestartWithStore returns the restart that makes the node adopt storeID (S3). That erases the
+// marks which could prove a rollback of its disk, so it continues as incarnation (E10).
+func RestartWithStore(storeID, incarnation string) error {
 	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
-		return updateState(directory, func(state *shard.DurableState) { state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil })
+		return updateState(directory, func(state *shard.DurableState) {
+			state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil
+			if state.Incarnation != "" && !state.IsUnusedRestore() { // Neither has acknowledged anything.
+				state.Incarnation = incarnation
+			}
+		})
 	}}
 }
 

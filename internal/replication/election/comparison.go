@@ -71,8 +71,8 @@ func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes
 	// Logs that agree with the owner's beyond the conflict decide it, unless they
 	// are outnumbered: an unpublished epoch may have copied errant frames to them.
 	matchingVotes := c.ListTrusted(votes).Filter(func(vote Ballot) bool {
-		id, last := vote.Member.ID, vote.Log.History.Last()
-		return id != owner && !slices.Contains(conflicts, id) && last.Sequence >= conflictEnd && ownerLog.Contains(last)
+		id := vote.Member.ID
+		return id != owner && !slices.Contains(conflicts, id) && ownerLog.CommonPrefix(vote.Log.History) >= conflictEnd
 	})
 	switch {
 	case hasVerifiedConflict && !slices.ContainsFunc(matchingVotes, func(vote Ballot) bool { return !vote.IsRestarted }):

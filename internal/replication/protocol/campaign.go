@@ -132,7 +132,7 @@ func (r *Replica) chooseLog() (election.Ballot, bool) {
 	c := r.elector.campaign
 	trusted := c.comparison.ListTrusted(c.votes)
 	best, isWon := trusted.FindWinningLog()
-	if !isWon || !trusted.Includes(r.getMember()) || !r.isViable(r.newConfiguration(r.options.ID, c.votes.ListMembers())) {
+	if !isWon || !c.votes.Includes(r.getMember()) || !r.isViable(r.newConfiguration(r.options.ID, c.votes.ListMembers())) {
 		c.lackedVotesAt = r.now
 		return election.Ballot{}, false
 	}

@@ -1,0 +1,33 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// forceRecovery restores the store, and recovers it by fencing every node. It takes an image of first, which boots before the new origin exists.
+func (s *scenario) forceRecovery(first *node) {
+	for _, n := range removeNodes(s.nodes, first) {
+		s.network.cutBothWays(n.index, s.network.getStoreIndex(), 2*time.Second)
+	}
+	s.store.restore(s.store.takeBackup())
+	s.store.hasConsent, s.store.isRecordAbsent = true, true
+	s.store.fenceNodes(map[string]shard.Status{})
+	s.runFor(1500 * time.Millisecond)
+	s.captureImage(first)
+	s.runFor(5 * time.Second)
+}
+
+// A recovery erases the marks that prove a rollback, so the incarnation that they describe must end with them.
+func TestRolledBackIncarnationEndsAtStoreRecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.forceRecovery(voter)
+		s.expect(voter.rollBack(0), "the store can prove the rollback")
+		s.forceRecovery(voter)
+		voter.losePowerEverywhere(0)
+		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
+}
