@@ -5,7 +5,6 @@ package clients
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,27 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/test/faulttest"
 )
-
-var errFailover = errors.New("a failover refused the read")
 
 func TestBurstOfPipelinedReadsStaysWithinBudget(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{IsSerial: true, Cluster: devcluster.Options{Environment: []string{"GOMAXPROCS=4"}}})
 	value := strings.Repeat("v", 1000)
 	r.SendToPrimary("SET", "{burst}", value)
-	// Like a client, the test sends its reads to the successor if a failover refuses them.
-	r.WaitUntil("a primary answers the whole burst", func() bool {
-		primary := r.WaitForPrimary()
-		err := sendReadBurst(t, r, primary, value)
-		if errors.Is(err, errFailover) {
-			t.Logf("successor=%s replaced primary=%s during the burst", r.WaitForSuccessor(primary).ID, primary.ID)
-			return false
-		}
-		r.Require(err)
-		return true
-	})
+	r.RunInOneEpoch(func(primary faulttest.Primary) error { return sendReadBurst(t, r, primary, value) })
 	r.Finish()
 }
 
@@ -61,9 +47,6 @@ func sendReadBurst(t *testing.T, r *faulttest.Run, primary faulttest.Primary, va
 			input, reply := bufio.NewReaderSize(socket, 64<<10), make([]byte, len(expected))
 			for index := 0; index < readCount && err == nil; index++ {
 				if _, err = io.ReadFull(input, reply); err == nil && string(reply) != expected {
-					if message, isError := strings.CutPrefix(string(reply), "-"); isError && devtest.IsFailoverError(message) {
-						return errFailover
-					}
 					err = fmt.Errorf("reply=%.100q, expected the value", reply)
 				}
 			}
