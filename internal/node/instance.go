@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -73,7 +74,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	clientListener, err := n.Network.ListenClients(n.spec.Client.Listen)
+	clientListener, err := net.Listen("tcp", n.spec.Client.Listen)
 	if err != nil {
 		return errors.Join(fmt.Errorf("listen for clients: %w", err), d.close())
 	}
@@ -129,7 +130,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
 		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
-		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
+		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert),
+		BufferSize:   int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
 	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
 		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit,

@@ -148,17 +148,23 @@ func (n *Network) listen(address string, clientAuth tls.ClientAuthType, hasDatag
 	if err != nil || n.credentials == nil {
 		return listener, err
 	}
-	return tls.NewListener(listener, &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			current := n.credentials.load()
-			return &tls.Config{
-				MinVersion:   tls.VersionTLS12,
-				Certificates: []tls.Certificate{current.certificate},
-				ClientCAs:    current.authorities,
-				ClientAuth:   clientAuth,
-			}, nil
-		},
-	}), nil
+	return tls.NewListener(listener, &tls.Config{GetConfigForClient: n.NewServerTLS(clientAuth)}), nil
+}
+
+// NewServerTLS returns a tls.Config.GetConfigForClient that always presents the newest certificate, or nil without TLS.
+func (n *Network) NewServerTLS(clientAuth tls.ClientAuthType) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	if n.credentials == nil {
+		return nil
+	}
+	return func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := n.credentials.load()
+		return &tls.Config{
+			MinVersion:   tls.VersionTLS12,
+			Certificates: []tls.Certificate{current.certificate},
+			ClientCAs:    current.authorities,
+			ClientAuth:   clientAuth,
+		}, nil
+	}
 }
 
 // HTTPClient returns the shared client for other processes' admin listeners.

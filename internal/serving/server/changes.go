@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// maxChangesSize bounds a reply of CASCADE.CHANGES, and so the work of its turn.
+	// maxChangesSize bounds a reply of CASCADE.CHANGES, and so the work under one permit.
 	maxChangesSize = 1 << 20
 	// changesMemoryFactor covers the frames, their JSON and the reply.
 	changesMemoryFactor = 3
@@ -69,7 +70,7 @@ func runChanges(c *connection, operands [][]byte) {
 	}
 	commit := max(progress.Commit, options.Engine.AppliedSequence())
 	var batch changefeed.Batch
-	err = c.pipeline.readStorage(func() (err error) {
+	err = c.pipeline.readStorage(true, func() (err error) {
 		if err = c.pipeline.replyMemory.Grow(changesMemoryFactor*request.MaxSize, true); err == nil {
 			batch, err = changefeed.Read(options.Log, commit, request)
 		}
@@ -104,8 +105,8 @@ func waitForChanges(c *connection, request changefeed.Request, timeout time.Dura
 	if timeout == 0 || c.server.options.Engine.AppliedSequence() > after {
 		return
 	}
-	c.pipeline.flush()
-	ctx, stop := c.input.watchForClose(c.ctx, timeout)
-	defer stop()
+	c.pipeline.detach()
+	ctx, cancel := context.WithTimeout(c.socket.InputContext(), timeout)
+	defer cancel()
 	c.server.executor.WaitUntilApplied(ctx, after+1)
 }

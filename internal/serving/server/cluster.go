@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -164,10 +165,10 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 		return
 	}
 	s := c.server
-	c.pipeline.flush()
-	ctx, stop := c.input.watchForClose(c.ctx, time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
+	c.pipeline.detach()
+	ctx, cancel := context.WithTimeout(c.socket.InputContext(), time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
 	s.executor.WaitForPrimary(ctx, gtid.Epoch(epoch))
-	stop()
+	cancel()
 	progress := s.executor.Progress()
 	c.replies.WriteArray(3)
 	writeValues(&c.replies, int64(s.options.Shard), int64(progress.PrimaryEpoch),

@@ -5,38 +5,40 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
-	"sync"
 	"time"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 )
 
-const (
-	authenticationTimeout = 30 * time.Second
-	// handshakeTurnDuration covers the computation of a handshake, but not the wait for a distant client.
-	handshakeTurnDuration = 2 * time.Millisecond
-)
-
-var errAborted = errors.New("connection aborted")
+const authenticationTimeout = 30 * time.Second
 
 // connection is one client. A request passes through its parts in this order:
 //
-//	input -> session -> router -> pipeline -> output
+//	session -> router -> pipeline -> output
 //
-// All but output belong to the reader goroutine.
+// All but output belong to the socket's task.
 type connection struct {
 	server *Server
-	socket net.Conn
+	socket *eventloop.Socket
+	// transport is socket, or TLS on top of it.
+	transport interface {
+		io.ReadWriteCloser
+		CloseWrite() error
+	}
 	// ctx ends when the server stops or the connection is aborted.
 	ctx    context.Context
-	cancel context.CancelCauseFunc
+	cancel context.CancelFunc
 
-	// replies holds the replies that the reader goroutine has written since the last flush.
+	// receivedAt and burstCount describe the last read.
+	receivedAt time.Time
+	burstCount uint64
+	// unfinishedSize counts the bytes read since the last complete request.
+	unfinishedSize int
+	// replies holds the replies that the task has written since the last flush.
 	replies resp.Writer
 
-	input    input
 	session  session
 	router   router
 	pipeline pipeline
@@ -44,33 +46,37 @@ type connection struct {
 	quota    quota
 }
 
-func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket}
-	c.ctx, c.cancel = context.WithCancelCause(ctx)
-	c.quota.initialize(server.memory)
-	c.output.initialize(server, socket, c.quota.account, c.abort)
-	c.input = input{socket: socket}
+func newConnection(ctx context.Context, server *Server, loop *eventloop.Loop, socket *eventloop.Socket) *connection {
+	c := &connection{server: server, socket: socket, transport: socket}
+	if server.tlsConfig != nil {
+		c.transport = tls.Server(socket, server.tlsConfig)
+	}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.quota.initialize(server.memory, socket)
+	c.output = output{loop: loop, socket: socket, writer: c.transport, account: c.quota.account, clock: server.clock, abort: c.abort}
+	c.output.hasShrunk.L, socket.OnWritable = &c.output.mutex, &c.output
 	c.session = session{server: server, socket: socket, account: c.quota.account, replies: &c.replies}
 	c.session.reset()
-	c.pipeline.initialize(c.ctx, server, &c.replies, &c.output, &c.quota)
+	c.pipeline.initialize(c)
 	c.router = router{ctx: c.ctx, server: server, session: &c.session, pipeline: &c.pipeline, replies: &c.replies}
 	return c
 }
 
 // run serves the connection until the client leaves or ctx ends.
 func (c *connection) run() {
-	stop := context.AfterFunc(c.ctx, func() {
-		// Unlike Close, a deadline never waits to send a TLS alert.
-		writeDeadline := time.Now()
-		if !errors.Is(context.Cause(c.ctx), errAborted) {
-			writeDeadline = writeDeadline.Add(closeTimeout)
-		}
-		_ = c.socket.SetReadDeadline(time.Now()) // A failure means that the socket is closed.
-		_ = c.socket.SetWriteDeadline(writeDeadline)
-	})
-	defer stop()
-
-	err := c.readRequests()
+	defer c.cancel()
+	defer c.transport.Close()
+	defer context.AfterFunc(c.ctx, func() {
+		c.socket.CloseRead()
+		time.AfterFunc(closeTimeout, c.abort)
+	})()
+	var err error
+	if c.server.connections.add(c) {
+		defer c.server.connections.remove(c)
+		err = c.readRequests()
+	} else {
+		err = c.refuse()
+	}
 	if protocolErr, ok := errors.AsType[*resp.ProtocolError](err); ok {
 		c.server.metrics.closedConnections.WithLabelValues("protocol_error").Inc()
 		c.replies.WriteError(protocolErr.Error())
@@ -80,20 +86,50 @@ func (c *connection) run() {
 	c.releaseInput()
 	c.output.waitUntilIdle()
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
-		c.input.discard()
+		c.discardInput()
 	}
 }
 
 // abort closes the connection without sending its outstanding replies.
-func (c *connection) abort() { c.cancel(errAborted) }
+func (c *connection) abort() {
+	c.cancel()
+	_ = c.socket.Close() // It cannot fail.
+}
+
+// refuse tells the client that the limit on connections is reached.
+func (c *connection) refuse() error {
+	c.server.metrics.countRefusedConnection()
+	defer time.AfterFunc(closeTimeout, c.abort).Stop()
+	err := c.runHandshake()
+	if err == nil {
+		writeErrorf(&c.replies, "max number of clients reached")
+	}
+	return err
+}
+
+// discardInput lets the client read the last replies. Closing a socket that has
+// unread input resets the connection, which can destroy them.
+func (c *connection) discardInput() {
+	if c.transport.CloseWrite() == nil {
+		defer time.AfterFunc(closeTimeout, c.abort).Stop()
+		_, _ = io.Copy(io.Discard, c.socket) // Any end of the input will do.
+	}
+}
+
+func (c *connection) runHandshake() error {
+	if session, isTLS := c.transport.(*tls.Conn); isTLS {
+		return session.Handshake()
+	}
+	return nil
+}
 
 func (c *connection) readRequests() error {
-	reader := resp.NewReader(c)
 	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)
 	defer authenticationTimer.Stop()
-	if err := c.shakeHands(); err != nil {
+	if err := c.runHandshake(); err != nil {
 		return err
 	}
+	reader := resp.NewReader(c)
 	for isTimerSet := true; !c.session.isQuitting; {
 		if c.session.isAuthenticated() && isTimerSet {
 			authenticationTimer.Stop()
@@ -102,7 +138,7 @@ func (c *connection) readRequests() error {
 		if err := reader.ReadRequest(&c.pipeline.call.Request); err != nil {
 			return err
 		}
-		c.pipeline.beginRequest(reader.Buffered() > 0)
+		c.pipeline.beginRequest(reader.Buffered())
 		c.handleRequest()
 		c.releaseInput()
 		if c.pipeline.isFull() {
@@ -114,35 +150,27 @@ func (c *connection) readRequests() error {
 	return nil
 }
 
-// shakeHands completes the TLS handshake, if there is one, in a turn.
-func (c *connection) shakeHands() error {
-	session, isTLS := c.socket.(*tls.Conn)
-	if !isTLS {
-		return nil
-	}
-	c.pipeline.turn.acquire(classHandshake)
-	release := sync.OnceFunc(c.pipeline.turn.release)
-	defer release()
-	defer time.AfterFunc(handshakeTurnDuration, release).Stop()
-	return session.Handshake()
-}
-
 // Read feeds the parser. It is called only when the buffered requests are used
 // up, which is therefore when they are handed on as one group.
 func (c *connection) Read(buffer []byte) (int, error) {
-	if !c.session.isAuthenticated() && c.input.unfinishedSize > freeInputSize {
+	if !c.session.isAuthenticated() && c.unfinishedSize > freeInputSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
-	c.quota.reserveInput(c.input.unfinishedSize, c.session.Size())
+	c.quota.reserveInput(c.unfinishedSize, c.session.Size())
 	if err := c.pipeline.waitForCapacity(); err != nil {
 		return 0, err
 	}
-	wasBurstOpen := c.input.isBurstOpen
 	c.quota.startInputWait()
-	count, err := c.input.read(buffer)
+	count, err := c.transport.Read(buffer)
 	c.quota.stopInputWait()
-	if !wasBurstOpen {
+	c.receivedAt = time.Now()
+	if burstCount := c.socket.CountBursts(); burstCount != c.burstCount {
+		c.burstCount = burstCount
 		c.pipeline.stream.BeginBurst()
+	}
+	// The parser copies a large request whenever it grows its buffer.
+	if c.unfinishedSize += count; c.unfinishedSize > freeInputSize {
+		c.socket.MoveTo(c.server.scheduler.local.pool)
 	}
 	return count, err
 }
@@ -157,20 +185,20 @@ func (c *connection) handleRequest() {
 		c.session.Abort()
 		writeErrorf(&c.replies, "Command '%s' not allowed inside a transaction", local.name)
 	case local != nil:
-		c.pipeline.acquireTurn(classLocal)
+		c.pipeline.acquirePermit(c.server.scheduler.local, true)
 		local.execute(c, call.Arguments)
 	case c.session.Prepare(call, &c.replies):
-		c.router.routeCall(call, c.input.receivedAt)
+		c.router.routeCall(call, c.receivedAt)
 	default:
-		c.pipeline.acquireTurn(classLocal)
+		c.pipeline.acquirePermit(c.server.scheduler.local, false)
 	}
 }
 
 // releaseInput follows each request, whose memory is now charged to its group.
 func (c *connection) releaseInput() {
-	c.input.unfinishedSize = 0
+	c.unfinishedSize = 0
 	if c.quota.releaseInput(c.session.Size()) {
 		c.pipeline.drain()
-		c.quota.releaseOverdraft()
+		c.quota.releaseOvercommit()
 	}
 }

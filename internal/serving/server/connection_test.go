@@ -31,7 +31,6 @@ func TestDeepPipelineRunsInOrder(t *testing.T) {
 		}
 		// The client reads only after its whole pipeline has run.
 		resume()
-		time.Sleep(batchRescueDelay)
 		f.connect().send("GET {a}").expectReplies("30000")
 		c.startReading().expectReplies(formatEach(requestCount, "%d")...)
 	})

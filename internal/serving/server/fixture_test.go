@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cascade/internal/base/eventloop/eventlooptest"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -63,6 +64,9 @@ func startFixture(t *testing.T, options Options, listener net.Listener) *fixture
 	options.NodeID, options.Shard, options.Engine, options.Routes = executortest.NodeID, 1, &f.Engine, f.routes.Load
 	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node})
 	f.Observer, f.server = options.Executor, New(options)
+	if _, isInMemory := listener.(pipeListener); isInMemory {
+		f.server.newPoller = eventlooptest.NewPoller
+	}
 	f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 	f.Promote(1)
 
@@ -81,15 +85,11 @@ func startServices(t testing.TB, executor *executor.Executor, server *Server, li
 		if err := services.Wait(); err != nil {
 			t.Error(err)
 		}
-		if used := server.memory.Used(); used != 0 || server.memory.isOverdrawn.Load() {
-			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no overdraft", used)
+		if used := server.memory.Used(); used != 0 || server.memory.isOvercommitted.Load() {
+			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no overcommit", used)
 		}
-		for class, queue := range server.scheduler {
-			queue.mutex.Lock()
-			if queue.activeCount != 0 || queue.pendingSize.Load() != 0 {
-				t.Errorf("after shutdown: class=%d has turn_count=%d pending_size=%d", class, queue.activeCount, queue.pendingSize.Load())
-			}
-			queue.mutex.Unlock()
+		if size := server.scheduler.data.pendingSize.Load() + server.scheduler.pipelinedPayment.pendingSize.Load(); size != 0 {
+			t.Errorf("after shutdown: pending_size=%d, expected 0", size)
 		}
 	}
 	t.Cleanup(stop)

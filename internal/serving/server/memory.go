@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/resp"
 )
@@ -22,8 +23,11 @@ const (
 	// them on every release would cost most when the node has least to spare.
 	minMemoryPollDelay = time.Millisecond
 	maxMemoryPollDelay = 64 * time.Millisecond
-	// memoryTimeoutFactor times StallTimeout is how long a read waits for memory.
-	memoryTimeoutFactor = 5
+	// stallTimeout is how long a client may keep memory from others by not
+	// reading its replies or not finishing its request.
+	stallTimeout = time.Second
+	// memoryTimeout is how long a read waits for memory.
+	memoryTimeout = 5 * stallTimeout
 )
 
 // clock is a monotonic clock whose readings fit an atomic integer and are never 0.
@@ -34,63 +38,37 @@ func (c clock) getUptime() time.Duration { return time.Since(c.startedAt) + 1 }
 // memoryPool is the memory for the requests and replies of all connections.
 type memoryPool struct {
 	*memorybudget.Budget
-	clock        clock
-	stallTimeout time.Duration
-	// isOverdrawn is set while one quota has the overdraft.
-	isOverdrawn atomic.Bool
+	clock clock
+	// isOvercommitted is set while one quota may exceed the budget.
+	isOvercommitted atomic.Bool
 	// evict frees memory by disconnecting clients.
 	evict           func()
 	evictionLimiter rate.Sometimes
 }
 
-func newMemoryPool(size int, stallTimeout time.Duration, clock clock, evict func()) *memoryPool {
+func newMemoryPool(size int, clock clock, evict func()) *memoryPool {
 	return &memoryPool{
-		Budget: memorybudget.NewBudget(size), clock: clock, stallTimeout: stallTimeout,
+		Budget: memorybudget.NewBudget(size), clock: clock,
 		evict: evict, evictionLimiter: rate.Sometimes{Interval: stallTimeout / 10},
-	}
-}
-
-// poll frees what it can, sleeps for delay, and returns the next delay.
-func (m *memoryPool) poll(delay time.Duration) time.Duration {
-	if m.IsUnderPressure() {
-		m.evictionLimiter.Do(m.evict)
-	}
-	time.Sleep(delay)
-	return min(2*delay, maxMemoryPollDelay)
-}
-
-// retry calls attempt until it does not fail for lack of memory, or a timeout
-// or ctx ends. It calls beforeWait after each such failure.
-func (m *memoryPool) retry(ctx context.Context, attempt func() error, beforeWait func()) error {
-	var deadline time.Duration
-	for delay := minMemoryPollDelay; ; delay = m.poll(delay) {
-		err := attempt()
-		if err == nil || !errors.Is(err, memorybudget.ErrExhausted) {
-			return err
-		}
-		now := m.clock.getUptime()
-		deadline = cmp.Or(deadline, now+memoryTimeoutFactor*m.stallTimeout)
-		if beforeWait(); now >= deadline || ctx.Err() != nil {
-			return err
-		}
 	}
 }
 
 // quota is one connection's share of the memoryPool.
 type quota struct {
 	pool    *memoryPool
+	socket  *eventloop.Socket
 	account *memorybudget.Account
 	// input covers the unfinished request and MULTI's queue.
 	input memorybudget.Reservation
 	// inputWait is the time spent waiting for the client while holding input.
 	inputWait time.Duration
 	// stalledSince is when the client began to delay that input, on the pool's clock, or 0.
-	stalledSince atomic.Int64
-	hasOverdraft bool
+	stalledSince  atomic.Int64
+	hasOvercommit bool
 }
 
-func (q *quota) initialize(pool *memoryPool) {
-	q.pool, q.account = pool, pool.NewAccount()
+func (q *quota) initialize(pool *memoryPool, socket *eventloop.Socket) {
+	q.pool, q.socket, q.account = pool, socket, pool.NewAccount()
 	q.input.Account = q.account
 }
 
@@ -101,20 +79,20 @@ func (q *quota) reserveInput(unfinishedSize, queuedSize int) {
 	q.input.Resize(max(0, expansionFactor*(unfinishedSize-freeInputSize)) + max(0, queuedSize-freeInputSize))
 }
 
-// releaseInput ends the charge for a finished request. If it reports an overdraft,
-// the caller must wait for the request's reply and then call releaseOverdraft.
-func (q *quota) releaseInput(queuedSize int) (hasOverdraft bool) {
+// releaseInput ends the charge for a finished request. If it reports an overcommit,
+// the caller must wait for the request's reply and then call releaseOvercommit.
+func (q *quota) releaseInput(queuedSize int) (hasOvercommit bool) {
 	if q.input.Size() == 0 || queuedSize > freeInputSize {
 		return false
 	}
 	q.input.Resize(0)
 	q.inputWait = 0
-	return q.hasOverdraft
+	return q.hasOvercommit
 }
 
-func (q *quota) releaseOverdraft() {
-	q.hasOverdraft = false
-	q.pool.isOverdrawn.Store(false)
+func (q *quota) releaseOvercommit() {
+	q.hasOvercommit = false
+	q.pool.isOvercommitted.Store(false)
 }
 
 // startInputWait precedes a read from the socket, which may keep memory from others.
@@ -130,10 +108,37 @@ func (q *quota) stopInputWait() {
 	}
 }
 
+// poll frees what it can, sleeps for delay, and returns the next delay.
+func (q *quota) poll(delay time.Duration) time.Duration {
+	q.socket.Detach()
+	if q.pool.IsUnderPressure() {
+		q.pool.evictionLimiter.Do(q.pool.evict)
+	}
+	time.Sleep(delay)
+	return min(2*delay, maxMemoryPollDelay)
+}
+
+// retry calls attempt until it does not fail for lack of memory, or a timeout
+// or ctx ends. It calls beforeWait after each such failure.
+func (q *quota) retry(ctx context.Context, attempt func() error, beforeWait func()) error {
+	var deadline time.Duration
+	for delay := minMemoryPollDelay; ; delay = q.poll(delay) {
+		err := attempt()
+		if err == nil || !errors.Is(err, memorybudget.ErrExhausted) {
+			return err
+		}
+		now := q.pool.clock.getUptime()
+		deadline = cmp.Or(deadline, now+memoryTimeout)
+		if beforeWait(); now >= deadline || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // waitForCapacity blocks until the connection may take on more requests, or ctx ends.
 func (q *quota) waitForCapacity(ctx context.Context) error {
 	for delay := minMemoryPollDelay; ctx.Err() == nil && !q.hasCapacity(); {
-		delay = q.pool.poll(delay)
+		delay = q.poll(delay)
 	}
 	return ctx.Err()
 }
@@ -151,9 +156,9 @@ func (q *quota) hasCapacity() bool {
 		return !q.pool.IsExhausted()
 	}
 	// Unfinished requests can hold the whole budget, and free it only by
-	// finishing. One connection at a time may therefore overdraw.
-	q.hasOverdraft = q.hasOverdraft || q.pool.isOverdrawn.CompareAndSwap(false, true)
-	return q.hasOverdraft
+	// finishing. One connection at a time may therefore overcommit.
+	q.hasOvercommit = q.hasOvercommit || q.pool.isOvercommitted.CompareAndSwap(false, true)
+	return q.hasOvercommit
 }
 
 // evictStalledClients ends memory pressure by disconnecting the clients that hold
@@ -165,13 +170,13 @@ func (s *Server) evictStalledClients() {
 		size int
 	}
 	var candidates []candidate
-	threshold := int64(s.clock.getUptime() - s.options.StallTimeout)
+	threshold := int64(s.clock.getUptime() - stallTimeout)
 	isStalled := func(since int64) bool { return since != 0 && since <= threshold }
 	excessSize := s.memory.Used() - s.options.BufferSize/2
 	for _, c := range s.connections.list() {
 		if c.ctx.Err() != nil {
 			excessSize -= c.quota.account.Used()
-		} else if isStalled(c.output.writingSince.Load()) || isStalled(c.quota.stalledSince.Load()) {
+		} else if isStalled(c.output.stalledSince.Load()) || isStalled(c.quota.stalledSince.Load()) {
 			candidates = append(candidates, candidate{c, c.quota.account.Used()})
 		}
 	}

@@ -23,11 +23,11 @@ func TestSlowReaderIsBackPressured(t *testing.T) {
 		const readCount = 100
 		f.connect().send("SET {a} " + largeValue).expectReplies("OK")
 		slow := f.connectWithoutReading().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
-		time.Sleep(10 * DefaultStallTimeout)
+		time.Sleep(10 * stallTimeout)
 		f.checkMemoryBound()
 
 		slow.startReading()
-		time.Sleep(DefaultStallTimeout)
+		time.Sleep(stallTimeout)
 		slow.expectReplies(slices.Repeat([]string{largeValue}, readCount)...)
 	})
 }
@@ -58,11 +58,10 @@ func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 				if !f.server.memory.IsUnderPressure() {
 					f.t.Fatalf("buffer_bytes=%d, expected pressure", f.server.memory.Used())
 				}
-				time.Sleep(3 * batchRescueDelay) // The dispatcher replaces the workers that these clients block.
 				healthy.send("EXISTS {a}small").expectReplies("0")
 
 				healthy.send("GET {a}")
-				time.Sleep(memoryTimeoutFactor * DefaultStallTimeout)
+				time.Sleep(memoryTimeout)
 				healthy.expectReplies(largeValue)
 				f.checkMemoryBound()
 				if count := f.server.connections.count(); count > 12 {
@@ -85,7 +84,7 @@ func TestConcurrentLargeRequestsAllFinish(t *testing.T) {
 			c.sendBytes(request[len(request)/2:])
 			f.checkMemoryBound()
 		}
-		time.Sleep(10 * DefaultStallTimeout)
+		time.Sleep(10 * stallTimeout)
 		for _, c := range clients {
 			c.expectReplies("OK")
 		}
@@ -117,11 +116,11 @@ func TestOversizedReplyIsRefused(t *testing.T) {
 	})
 }
 
-func TestOneQuotaAtATimeOverdraws(t *testing.T) {
-	pool := newMemoryPool(testBufferSize, DefaultStallTimeout, clock{time.Now()}, nil)
+func TestOneQuotaAtATimeOvercommits(t *testing.T) {
+	pool := newMemoryPool(testBufferSize, clock{time.Now()}, nil)
 	var first, second, idle quota
 	for _, q := range []*quota{&first, &second, &idle} {
-		q.initialize(pool)
+		q.initialize(pool, nil)
 	}
 	first.reserveInput(testBufferSize/2, 0)
 	second.reserveInput(testBufferSize/2, 0)
@@ -129,9 +128,9 @@ func TestOneQuotaAtATimeOverdraws(t *testing.T) {
 		t.Fatal("expected only the first unfinished request to proceed")
 	}
 	if !first.releaseInput(0) {
-		t.Fatal("releaseInput reported no overdraft")
+		t.Fatal("releaseInput reported no overcommit")
 	}
-	if first.releaseOverdraft(); !second.hasCapacity() {
-		t.Error("the overdraft did not pass to the second request")
+	if first.releaseOvercommit(); !second.hasCapacity() {
+		t.Error("the overcommit did not pass to the second request")
 	}
 }

@@ -6,52 +6,13 @@ import (
 	"sync/atomic"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/memorybudget"
-	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/serving/executor"
 )
 
 // chunkSize is the size up to which replies are copied together for one write.
 // A larger buffer is handed over without a copy.
 const chunkSize = 32 << 10
-
-// exchange is a group on its way through the executor, in its connection's queue.
-type exchange struct {
-	executor.Group
-	output *output
-	next   *exchange
-	// queue granted the turn in which the group was filled, and counts queuedSize bytes as pending.
-	queue      *turnQueue
-	queuedSize int
-	// submittedSize and usesOverlay describe the group when it was submitted.
-	submittedSize int
-	usesOverlay   bool
-	isComplete    bool
-	// trailer holds the local replies that follow the group's.
-	trailer []byte
-}
-
-var exchangePool sync.Pool
-
-func (o *output) newExchange(stream *executor.Stream, version resp.Version) *exchange {
-	x, ok := exchangePool.Get().(*exchange)
-	if !ok {
-		x = new(exchange)
-		x.OnComplete = func() { x.output.dispatcher.dispatch(x) }
-	}
-	x.output, x.Stream, x.Memory.Account, x.Replies.Version = o, stream, o.account, version
-	return x
-}
-
-// run implements task.
-func (x *exchange) run() { x.output.completeExchange(x) }
-
-func (x *exchange) recycle() {
-	x.Memory.Resize(0)
-	x.Reset()
-	x.output, x.Stream, x.next, x.isComplete, x.trailer = nil, nil, nil, false, recycleChunk(x.trailer)
-	exchangePool.Put(x)
-}
 
 func recycleChunk(chunk []byte) []byte {
 	if cap(chunk) > 2*chunkSize {
@@ -60,43 +21,34 @@ func recycleChunk(chunk []byte) []byte {
 	return chunk[:0]
 }
 
-// output puts a connection's replies in order, and writes them. It has no goroutine
-// of its own: whichever task finds replies ready and nobody writing becomes the writer.
+// output puts a connection's replies in order, and writes them without blocking.
 type output struct {
-	socket     io.Writer
-	account    *memorybudget.Account
-	clock      clock
-	dispatcher *dispatcher
-	// abort is called if a write fails. hasFailed belongs to the writer.
-	abort     func()
-	hasFailed bool
-	// writingSince is when the current write began, on clock, or 0.
-	writingSince atomic.Int64
+	loop   *eventloop.Loop
+	socket *eventloop.Socket
+	// writer is socket, or TLS on top of it.
+	writer  io.Writer
+	account *memorybudget.Account
+	clock   clock
+	// abort is called if a write fails.
+	abort       func()
+	isScheduled atomic.Bool
+	// stalledSince is when the client began to delay the first stalledCount chunks, on clock, or 0.
+	stalledSince atomic.Int64
 
 	mutex sync.Mutex
-	// The reader goroutine waits for hasShrunk.
+	// The connection's task waits for hasShrunk.
 	hasShrunk sync.Cond
 	// head to tail are the exchanges whose replies are not yet in chunks.
 	head, tail                *exchange
 	pendingSize, overlayCount int
-	// chunks are ready to be written. spareChunks and spareChunk are for reuse.
-	chunks, spareChunks [][]byte
-	spareChunk          []byte
-	hasWriter           bool
-}
-
-func (o *output) initialize(server *Server, socket io.Writer, account *memorybudget.Account, abort func()) {
-	o.socket, o.account, o.clock, o.dispatcher, o.abort = socket, account, server.clock, server.dispatcher, abort
-	o.hasShrunk.L = &o.mutex
+	// chunks are ready to be written, except for writtenSize bytes of the first, which are.
+	chunks                    [][]byte
+	writtenSize, stalledCount int
+	spareChunk                []byte
 }
 
 // addExchange reserves the position of x's replies. Call it before submitting x.
-func (o *output) addExchange(x *exchange, queue *turnQueue) {
-	x.queue, x.submittedSize, x.usesOverlay = queue, x.Memory.Size(), !x.IsCommittedRead()
-	if x.queuedSize = x.submittedSize; x.IsLargeWrite() {
-		x.queuedSize = 0 // It waits behind the others in the executor, so it must not keep them out.
-	}
-	queue.addPending(x.queuedSize)
+func (o *output) addExchange(x *exchange) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.tail == nil {
@@ -120,20 +72,23 @@ func (o *output) addReplies(replies []byte) []byte {
 		o.tail.trailer = append(o.tail.trailer, replies...)
 		return recycleChunk(replies)
 	}
-	if !o.hasWriter {
-		o.hasWriter = true
-		o.dispatcher.dispatch(o)
-	}
+	defer o.writeChunks()
 	return o.appendChunk(replies)
 }
 
-// completeExchange writes the replies that are now in order.
-func (o *output) completeExchange(completed *exchange) {
-	completed.queue.addPending(-completed.queuedSize)
+// schedule makes the event loop call Run, once for all exchanges that complete meanwhile.
+func (o *output) schedule() {
+	if !o.isScheduled.Swap(true) {
+		o.loop.Submit(o)
+	}
+}
+
+// Run implements eventloop.Job. It writes the replies that are in order.
+func (o *output) Run() {
+	o.isScheduled.Store(false)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	completed.isComplete = true
-	for o.head != nil && o.head.isComplete {
+	for o.head != nil && o.head.isComplete.Load() {
 		x := o.head
 		if o.head = x.next; o.head == nil {
 			o.tail = nil
@@ -147,10 +102,8 @@ func (o *output) completeExchange(completed *exchange) {
 		x.trailer = o.appendChunk(x.trailer)
 		x.recycle()
 	}
+	o.writeChunks()
 	o.hasShrunk.Signal()
-	if !o.hasWriter {
-		o.writeChunksLocked()
-	}
 }
 
 // appendChunk makes replies ready to be written, and returns an empty buffer for reuse.
@@ -172,42 +125,50 @@ func (o *output) appendChunk(replies []byte) []byte {
 	return recycleChunk(replies)
 }
 
-// run implements task.
-func (o *output) run() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.writeChunksLocked()
-}
-
-// writeChunksLocked is the writer until no chunk is left. It unlocks the mutex while it writes.
-func (o *output) writeChunksLocked() {
-	for o.hasWriter = true; len(o.chunks) > 0; {
-		ready := o.chunks
-		o.chunks = o.spareChunks
-		o.mutex.Unlock()
-		spareChunk := recycleChunk(ready[len(ready)-1])
-		o.writeToSocket(ready)
-		o.mutex.Lock()
-		o.spareChunks, o.spareChunk = ready[:0], spareChunk
-	}
-	o.hasWriter = false
-	o.hasShrunk.Signal()
-}
-
-// writeToSocket releases the memory of chunks even after a failure.
-func (o *output) writeToSocket(chunks [][]byte) {
-	o.writingSince.Store(int64(o.clock.getUptime()))
-	for index, chunk := range chunks {
-		if !o.hasFailed {
-			if _, err := o.socket.Write(chunk); err != nil {
-				o.hasFailed = true
-				o.abort()
+// writeChunks arranges another Run if it leaves any. It releases their memory even after a failure.
+func (o *output) writeChunks() {
+	for allowedSize := eventloop.MaxWriteSize; len(o.chunks) > 0; {
+		rest := o.chunks[0][o.writtenSize:]
+		switch isFlushed, err := o.socket.Flush(); {
+		case err != nil:
+			o.abort()
+			o.removeChunk()
+		case !isFlushed:
+			o.markStalled()
+			return
+		case len(rest) == 0:
+			o.removeChunk()
+		case allowedSize <= 0:
+			o.schedule()
+			return
+		default:
+			size := min(len(rest), eventloop.MaxWriteSize)
+			o.writtenSize, allowedSize = o.writtenSize+size, allowedSize-size
+			if _, err := o.writer.Write(rest[:size]); err != nil {
+				_ = o.socket.Close() // It cannot fail, and makes Flush fail.
 			}
 		}
-		o.account.Add(-len(chunk))
-		chunks[index] = nil
 	}
-	o.writingSince.Store(0)
+}
+
+func (o *output) markStalled() {
+	if o.stalledCount <= 0 {
+		o.stalledCount = len(o.chunks)
+		o.stalledSince.Store(int64(o.clock.getUptime()))
+	}
+}
+
+func (o *output) removeChunk() {
+	o.account.Add(-len(o.chunks[0]))
+	o.spareChunk, o.chunks[0], o.writtenSize = recycleChunk(o.chunks[0]), nil, 0
+	if len(o.chunks) == 1 {
+		o.chunks = o.chunks[:0]
+	} else {
+		o.chunks = o.chunks[1:]
+	}
+	if o.stalledCount--; o.stalledCount == 0 {
+		o.stalledSince.Store(0)
+	}
 }
 
 func (o *output) hasPending() bool {
@@ -226,18 +187,24 @@ func (o *output) hasOverlayRequests() bool {
 // waitForPendingSize blocks until the unanswered requests hold at most size
 // bytes. The executor's timeouts bound the wait.
 func (o *output) waitForPendingSize(size int) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for o.pendingSize > size {
-		o.hasShrunk.Wait()
-	}
+	o.waitUntil(func() bool { return o.pendingSize <= size })
 }
 
 // waitUntilIdle blocks until every request is answered and every reply is written or dropped.
 func (o *output) waitUntilIdle() {
+	o.waitUntil(func() bool { return o.head == nil && len(o.chunks) == 0 })
+}
+
+// waitUntil detaches the connection's task only if it has to wait.
+func (o *output) waitUntil(isSatisfied func() bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for o.head != nil || o.hasWriter {
+	if isSatisfied() {
+		return
+	}
+	o.mutex.Unlock()
+	o.socket.Detach()
+	for o.mutex.Lock(); !isSatisfied(); {
 		o.hasShrunk.Wait()
 	}
 }

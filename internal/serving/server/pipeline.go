@@ -35,43 +35,45 @@ type pipeline struct {
 	call   *command.Call
 	group  *exchange
 	stream executor.Stream
-	turn   turn
+	permit permit
 	// replyMemory covers replies.
 	replyMemory  memorybudget.Reservation
 	requestCount int
-	// flushCount tells others whether the reader goroutine may have waited.
+	// flushCount tells others whether the task may have waited.
 	flushCount uint64
 }
 
-func (p *pipeline) initialize(ctx context.Context, server *Server, replies *resp.Writer, output *output, quota *quota) {
-	p.ctx, p.executor, p.requests = ctx, server.executor, server.metrics.requests
-	p.replies, p.output, p.quota = replies, output, quota
-	p.call, p.turn = new(command.Call), newTurn(server.scheduler)
-	p.replyMemory.Account, p.stream.FindAddress = quota.account, server.topology.findPeerAddress
+func (p *pipeline) initialize(c *connection) {
+	p.ctx, p.executor, p.requests = c.ctx, c.server.executor, c.server.metrics.requests
+	p.replies, p.output, p.quota = &c.replies, &c.output, &c.quota
+	p.call, p.permit = new(command.Call), permit{scheduler: c.server.scheduler, socket: c.socket}
+	p.replyMemory.Account, p.stream.FindAddress = c.quota.account, c.server.topology.findPeerAddress
 }
 
-// beginRequest follows the parsing of call. isPipelined says that more input is buffered.
-func (p *pipeline) beginRequest(isPipelined bool) {
+// beginRequest follows the parsing of call, behind which bufferedSize bytes of input are buffered.
+func (p *pipeline) beginRequest(bufferedSize int) {
 	p.requestCount++
-	p.turn.observeRequest(p.call.Arguments, isPipelined)
+	p.permit.observeRequest(p.call.Arguments, bufferedSize)
 }
 
-// acquireTurn blocks until the connection may work on a request of class requested.
-func (p *pipeline) acquireTurn(requested class) {
-	if class := p.turn.classify(requested); !p.turn.isHeld(class) {
-		if p.turn.queue != nil || len(p.replies.Buffer) > 0 {
-			p.flush()
-		}
-		p.turn.acquire(class)
+// acquirePermit returns once the connection may work on a request of class requested.
+func (p *pipeline) acquirePermit(requested *trafficClass, mayBlock bool) {
+	class := p.permit.classify(requested)
+	if class != p.permit.class && (p.permit.class != nil || len(p.replies.Buffer) > 0 && mayBlock) {
+		p.flush()
 	}
+	p.permit.acquire(class, mayBlock)
 }
+
+// mayBlock reports whether adding the prepared call to a group reads storage. A TRANSFER's keys are read at the flush.
+func (p *pipeline) mayBlock() bool { return p.call.Name() != "transfer" }
 
 func (p *pipeline) isFull() bool {
 	return len(p.replies.Buffer) >= maxLocalReplySize || p.group != nil && p.group.IsFull()
 }
 
-// flush submits the open group, queues the local replies behind it, and ends the
-// connection's turn. It must precede every wait of the reader goroutine.
+// flush submits the open group, queues the local replies behind it, and releases the
+// permit. It must precede every wait of the task.
 func (p *pipeline) flush() {
 	p.flushCount++
 	if p.requestCount > 0 {
@@ -83,18 +85,29 @@ func (p *pipeline) flush() {
 		if group.Len() == 0 {
 			group.recycle()
 		} else {
-			if !p.executor.PrefetchResident(&group.Group) {
-				p.executor.FinishPrefetch(&group.Group)
-			}
-			p.output.addExchange(group, p.turn.queue)
-			p.executor.Submit(&group.Group)
+			p.finishPrefetch(&group.Group)
+			group.submit(p.executor, p.permit.class)
 		}
 	}
 	if len(p.replies.Buffer) > 0 {
 		p.replies.Buffer = p.output.addReplies(p.replies.Buffer)
 	}
 	p.replyMemory.Resize(0)
-	p.turn.release()
+	p.permit.release()
+}
+
+// finishPrefetch leaves the event loop only if a payment's key is not in memory.
+func (p *pipeline) finishPrefetch(group *executor.Group) {
+	if !p.executor.PrefetchResident(group) {
+		p.permit.acquire(p.permit.class, true)
+		p.executor.FinishPrefetch(group)
+	}
+}
+
+// detach flushes, and lets the task block.
+func (p *pipeline) detach() {
+	p.flush()
+	p.permit.socket.Detach()
 }
 
 // drain waits until the executor has answered every earlier request.
@@ -119,17 +132,17 @@ func (p *pipeline) close() {
 	p.call = nil
 }
 
-// readStorage runs attempt in a turn, and repeats it while it lacks memory.
-func (p *pipeline) readStorage(attempt func() error) error {
-	return p.quota.pool.retry(p.ctx, func() error {
-		p.acquireTurn(classData)
+// readStorage runs attempt with a permit, and repeats it while it lacks memory.
+func (p *pipeline) readStorage(mayBlock bool, attempt func() error) error {
+	return p.quota.retry(p.ctx, func() error {
+		p.acquirePermit(p.permit.scheduler.data, mayBlock)
 		return attempt()
 	}, p.flush)
 }
 
 // readCommitted answers call from the engine, without the executor's goroutine.
 func (p *pipeline) readCommitted() error {
-	return p.readStorage(func() error { return p.executor.ReadCommitted(p.call, p.replies, &p.replyMemory) })
+	return p.readStorage(true, func() error { return p.executor.ReadCommitted(p.call, p.replies, &p.replyMemory) })
 }
 
 // submit adds call to the open group.
@@ -151,7 +164,7 @@ func (p *pipeline) shouldReadCommitted() bool {
 		return false
 	}
 	if p.group != nil && !p.group.IsCommittedRead() || p.output.hasOverlayRequests() {
-		if p.acquireTurn(classData); !call.IsKeyScan() && p.executor.IsSmallRead(call) {
+		if p.acquirePermit(p.permit.scheduler.data, true); !call.IsKeyScan() && p.executor.IsSmallRead(call) {
 			return false
 		}
 		p.drain()
@@ -163,9 +176,9 @@ func (p *pipeline) addToGroup(isCommittedRead bool) error {
 	if len(p.replies.Buffer) > 0 || p.group != nil && (p.group.IsCommittedRead() != isCommittedRead || !isCommittedRead && p.call.MayBeLarge()) {
 		p.flush()
 	}
-	return p.readStorage(func() (err error) {
+	return p.readStorage(p.mayBlock(), func() (err error) {
 		if p.group == nil {
-			p.group = p.output.newExchange(&p.stream, p.replies.Version)
+			p.group = newExchange(p)
 		}
 		if isCommittedRead {
 			p.call, err = p.executor.AddCommittedRead(&p.group.Group, p.call)

@@ -100,7 +100,7 @@ func TestTokenReadWaitsUntilApplied(t *testing.T) {
 
 		// A pipeline waits for the timeout once, not once per request.
 		c.send("READAFTER {a} 1:2:4 GET {a}", "READAFTER {a} 1:2:5 GET {a}").expectNoReply()
-		time.Sleep(DefaultTokenTimeout)
+		time.Sleep(tokenTimeout)
 		c.expectReplies("-STALE", "-STALE")
 	})
 }

@@ -14,6 +14,9 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
+// tokenTimeout is how long READAFTER waits for its token.
+const tokenTimeout = time.Second
+
 // router decides where a connection's calls run: on another shard, on this
 // replica's committed state, or through the executor.
 type router struct {
@@ -67,7 +70,7 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
-	r.pipeline.acquireTurn(classData)
+	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
 	token, hasToken := call.ReadAfter()
 	if !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
 		return
@@ -122,7 +125,7 @@ func (r *router) checkSlot(slot int) bool {
 }
 
 // waitForToken reports whether the engine holds token's transaction within
-// TokenTimeout of receivedAt, and otherwise replies (P3).
+// tokenTimeout of receivedAt, and otherwise replies (P3).
 func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 	options := &r.server.options
 	if token.Shard != options.Shard {
@@ -140,13 +143,13 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return last.Sequence >= token.Sequence || last.Epoch > token.Epoch
 	}
 	if !isDecided() {
-		r.pipeline.flush()
-		ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(options.TokenTimeout))
+		r.pipeline.detach()
+		ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(tokenTimeout))
 		r.server.executor.WaitUntilApplied(ctx, token.Sequence)
 		cancel()
 		if !isDecided() {
 			r.refuse("stale", errorcode.Stale, "token=%s was not applied within timeout=%v; applied_gtid=%s",
-				token, options.TokenTimeout, history.Last())
+				token, tokenTimeout, history.Last())
 			return false
 		}
 	}

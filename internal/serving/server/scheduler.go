@@ -2,33 +2,15 @@ package server
 
 import (
 	"runtime"
-	runtimemetrics "runtime/metrics"
+	"sync/atomic"
 
-	"example.com/cascade/internal/base/wakeup"
-)
-
-// class is a kind of work. Each has its own queue, so that a burst of one kind
-// does not delay the others.
-type class int
-
-const (
-	// classLocal is a request that reads no data.
-	classLocal class = iota
-	// classData is a read or write other than a payment.
-	classData
-	classPipelinedPayment
-	// classSinglePayment is a payment that arrived alone. Its turn takes
-	// microseconds of processor time, and is limited only for the disk's sake.
-	classSinglePayment
-	// classHandshake is a TLS handshake. A failover brings thousands at once.
-	classHandshake
-	classCount
+	"example.com/cascade/internal/base/eventloop"
 )
 
 const (
-	// maxTurnCount bounds the connections of one class that wait for the disk,
+	// maxWorkerCount bounds the connections of one class that wait for the disk,
 	// each of which occupies a thread.
-	maxTurnCount = 128
+	maxWorkerCount = 128
 	// The executor works in the order of arrival, so these bound what a single
 	// payment can find in front of it.
 	maxPendingDataSize    = 4 << 20
@@ -38,80 +20,102 @@ const (
 	paymentCredit = 16
 )
 
-// scheduler decides which connections may parse and prefetch now.
-//
-// Go polls the network only when a processor has nothing to run, or else every
-// 10 ms, and it has no priorities. Replication is therefore on time only if fewer
-// goroutines are runnable than there are processors (journal/client-isolation.md).
-type scheduler [classCount]*turnQueue
+// trafficClass is a kind of work. What is too long for the event loop, or may block,
+// queues in the pool of its class, so that a burst of one kind does not delay the others.
+type trafficClass struct {
+	pool *eventloop.Pool
+	// maxLoopInputSize is the most buffered input that the event loop works through by itself.
+	maxLoopInputSize int
+	// The class pauses while the executor holds maxPendingSize bytes of its requests, unless that is 0.
+	maxPendingSize int64
+	pendingSize    atomic.Int64
+}
 
-func newScheduler() *scheduler {
-	processorCount := runtime.GOMAXPROCS(0)
-	share := max(1, processorCount/2)
-	countIdleProcessors := func() int { return max(2, processorCount) - countOtherActiveGoroutines() }
-	return &scheduler{
-		classHandshake:        newTurnQueue(1, share, unlimitedSize, countIdleProcessors),
-		classLocal:            newTurnQueue(1, share, unlimitedSize, countIdleProcessors),
-		classData:             newTurnQueue(1, share, maxPendingDataSize, countIdleProcessors),
-		classPipelinedPayment: newTurnQueue(share, share, maxPendingPaymentSize, countIdleProcessors),
-		classSinglePayment:    newTurnQueue(maxTurnCount, maxTurnCount, unlimitedSize, countIdleProcessors),
+func (c *trafficClass) startPool(minWorkerCount int) *trafficClass {
+	c.pool = eventloop.NewPool(eventloop.PoolOptions{MinWorkerCount: minWorkerCount, MaxWorkerCount: maxWorkerCount, IsPaused: c.isPaused})
+	return c
+}
+
+func (c *trafficClass) isPaused() bool {
+	return c.maxPendingSize > 0 && c.pendingSize.Load() >= c.maxPendingSize
+}
+
+// addPending records size bytes as submitted to the executor, or as answered if size is negative.
+func (c *trafficClass) addPending(size int) {
+	if c.maxPendingSize == 0 {
+		return
+	}
+	after := c.pendingSize.Add(int64(size))
+	if before := after - int64(size); before >= c.maxPendingSize && after < c.maxPendingSize {
+		c.pool.Resume()
 	}
 }
 
-// countOtherActiveGoroutines counts the running and runnable goroutines but the caller.
-func countOtherActiveGoroutines() int {
-	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	runtimemetrics.Read(samples)
-	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
+// scheduler holds the classes of a server (journal/client-isolation.md).
+type scheduler struct {
+	// handshake is the cryptography of a TLS handshake. A failover brings thousands at once.
+	handshake *trafficClass
+	// local requests read no data, and data requests are the reads and writes other than payments.
+	local, data      *trafficClass
+	pipelinedPayment *trafficClass
+	// singlePayment is a payment that arrived alone. It takes microseconds of
+	// processor time, and is limited only for the disk's sake.
+	singlePayment *trafficClass
 }
 
-// turn is one connection's standing with the scheduler.
-type turn struct {
+func newScheduler() *scheduler {
+	return &scheduler{
+		handshake:        new(trafficClass).startPool(1),
+		local:            (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1),
+		data:             (&trafficClass{maxPendingSize: maxPendingDataSize}).startPool(1),
+		pipelinedPayment: (&trafficClass{maxLoopInputSize: 8 << 10, maxPendingSize: maxPendingPaymentSize}).startPool(max(1, runtime.GOMAXPROCS(0)/2)),
+		singlePayment:    new(trafficClass).startPool(maxWorkerCount),
+	}
+}
+
+// permit is one connection's permission to work, which lasts until its pipeline flushes.
+type permit struct {
 	scheduler *scheduler
-	granted   wakeup.Signal
-	// queue granted the turn that the connection holds, and is otherwise nil.
-	queue *turnQueue
+	socket    *eventloop.Socket
+	// class is nil while the connection holds no permit.
+	class    *trafficClass
+	isInPool bool
 	// credit is what is left of paymentCredit.
-	credit      int
-	isPipelined bool
+	credit int
+	// bufferedSize is the input that follows the last observed request.
+	bufferedSize int
 }
 
-func newTurn(scheduler *scheduler) turn { return turn{scheduler: scheduler, granted: wakeup.New()} }
-
-func (t *turn) observeRequest(arguments [][]byte, isPipelined bool) {
+func (p *permit) observeRequest(arguments [][]byte, bufferedSize int) {
 	name := arguments[0]
 	if isKeyword(name, "fcall") && len(arguments) > 1 {
 		name = arguments[1]
 	}
-	t.credit, t.isPipelined = max(0, t.credit-1), isPipelined
+	p.credit, p.bufferedSize = max(0, p.credit-1), bufferedSize
 	if isKeyword(name, "transfer") {
-		t.credit = 1 + paymentCredit
+		p.credit = 1 + paymentCredit
 	}
 }
 
 // classify returns the class in which the last observed request runs.
-func (t *turn) classify(requested class) class {
+func (p *permit) classify(requested *trafficClass) *trafficClass {
 	switch {
-	case t.credit == 0:
+	case p.credit == 0:
 		return requested
-	case t.isPipelined || t.isHeld(classPipelinedPayment):
-		return classPipelinedPayment
+	case p.bufferedSize > 0 || p.class == p.scheduler.pipelinedPayment:
+		return p.scheduler.pipelinedPayment
 	default:
-		return classSinglePayment
+		return p.scheduler.singlePayment
 	}
 }
 
-func (t *turn) isHeld(class class) bool { return t.queue == t.scheduler[class] }
-
-// acquire blocks until the connection has a turn of class. It must hold no other.
-func (t *turn) acquire(class class) {
-	t.queue = t.scheduler[class]
-	t.queue.acquire(t.granted)
-}
-
-func (t *turn) release() {
-	if t.queue != nil {
-		t.queue.release()
-		t.queue = nil
+// acquire returns once the connection may work in class. It must hold no permit of another.
+func (p *permit) acquire(class *trafficClass, mayBlock bool) {
+	p.class = class
+	if !p.isInPool && (mayBlock || p.bufferedSize > class.maxLoopInputSize || class.isPaused()) {
+		p.isInPool = true
+		p.socket.MoveTo(class.pool)
 	}
 }
+
+func (p *permit) release() { p.class, p.isInPool = nil, false }

@@ -1,20 +1,23 @@
 // Package server speaks the Redis Cluster protocol to the clients of one node.
 //
-// Each connection has a reader goroutine, which parses requests, answers those that
-// need no primary, and submits the others to the executor in groups. The dispatcher
-// sends the replies in the order of the requests. Neither waits for the other, so a
-// client may pipeline as deeply as the memory budget allows.
+// Each connection has a task on an event loop, which parses requests, answers those that
+// need no primary, and submits the others to the executor in groups. The loop sends
+// the replies in the order of the requests. Neither waits for the other, so a client
+// may pipeline as deeply as the memory budget allows.
 package server
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/wal"
@@ -28,8 +31,6 @@ const (
 	DefaultMaxConnections = 20_000
 	DefaultBufferSize     = 256 << 20
 	DefaultMaxStaleness   = 10 * time.Second
-	DefaultTokenTimeout   = time.Second
-	DefaultStallTimeout   = time.Second
 )
 
 // closeTimeout bounds the wait for a client to take its last replies.
@@ -51,6 +52,8 @@ type Options struct {
 	VerifyRoutes func()
 	// GetConnectivity may be nil for a node that is always Connected.
 	GetConnectivity func() Connectivity
+	// GetTLSConfig is called for each handshake. Nil disables TLS.
+	GetTLSConfig func(*tls.ClientHelloInfo) (*tls.Config, error)
 	// Users must authenticate, if there are any.
 	Users          config.Accounts
 	MaxConnections int
@@ -58,11 +61,6 @@ type Options struct {
 	BufferSize int
 	// MaxStaleness is how long a replica serves reads without contact with the primary's history.
 	MaxStaleness time.Duration
-	// TokenTimeout is how long READAFTER waits for its token.
-	TokenTimeout time.Duration
-	// StallTimeout is how long a client may keep memory from others by not
-	// reading its replies or not finishing its request.
-	StallTimeout time.Duration
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Logger defaults to discarding.
@@ -76,11 +74,12 @@ type Server struct {
 	metrics    *metrics
 	clock      clock
 	localSpecs []command.Spec
+	tlsConfig  *tls.Config
+	newPoller  func() (eventloop.Poller, error)
 
 	topology    *topology
 	memory      *memoryPool
 	scheduler   *scheduler
-	dispatcher  *dispatcher
 	connections registry
 }
 
@@ -89,8 +88,6 @@ func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.BufferSize = cmp.Or(options.BufferSize, DefaultBufferSize)
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, DefaultMaxStaleness)
-	options.TokenTimeout = cmp.Or(options.TokenTimeout, DefaultTokenTimeout)
-	options.StallTimeout = cmp.Or(options.StallTimeout, DefaultStallTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.VerifyRoutes == nil {
 		options.VerifyRoutes = func() {}
@@ -104,36 +101,46 @@ func New(options Options) *Server {
 		clock:       clock{time.Now()},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
-		dispatcher:  newDispatcher(),
+		newPoller:   eventloop.NewPoller,
 		connections: registry{members: make(map[*connection]struct{})},
 	}
 	s.connections.limit.Store(int64(options.MaxConnections))
 	s.topology = &topology{&s.options}
-	s.memory = newMemoryPool(options.BufferSize, options.StallTimeout, s.clock, s.evictStalledClients)
+	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
+	if options.GetTLSConfig != nil {
+		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
+	}
 	return s
+}
+
+// startHandshake runs between the arrival of hello and the computation of the answer.
+func (s *Server) startHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hello.Conn.(*eventloop.Socket).MoveTo(s.scheduler.handshake.pool)
+	return s.options.GetTLSConfig(hello)
 }
 
 // Serve accepts connections until ctx ends, and then returns nil. It closes
 // listener, sends the replies that are outstanding, and returns only when no
 // connection uses the engine any more.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	return network.Serve(ctx, boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}, s.options.Logger, s.serveSocket)
-}
-
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
-	defer s.connections.socketCount.Add(-1)
-	defer socket.Close()
-	c := newConnection(ctx, s, socket)
-	defer c.cancel(nil)
-	if !s.connections.add(c) {
-		s.metrics.countRefusedConnection()
-		_ = socket.SetDeadline(time.Now().Add(closeTimeout)) // The connection is closed either way.
-		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n"))
-		return
+	poller, err := s.newPoller()
+	if err != nil {
+		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
-	defer s.connections.remove(c)
-	c.run()
+	loop := eventloop.Start(poller)
+	defer loop.Close()
+	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}
+	return network.Serve(ctx, bounded, s.options.Logger, func(ctx context.Context, accepted net.Conn) {
+		err := loop.Add(accepted, func(socket *eventloop.Socket) {
+			defer s.connections.socketCount.Add(-1)
+			newConnection(ctx, s, loop, socket).run()
+		})
+		if err != nil {
+			s.connections.socketCount.Add(-1)
+			s.options.Logger.Warn("cannot serve a connection", "error", err)
+		}
+	})
 }
 
 // CountAccepted returns the number of sockets accepted so far.

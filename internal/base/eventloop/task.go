@@ -1,0 +1,66 @@
+package eventloop
+
+import (
+	"iter"
+	"sync/atomic"
+)
+
+// The states of a task's input.
+const (
+	inputReady int32 = iota
+	inputEmpty
+	// inputAwaited is inputEmpty while the task is suspended until that changes.
+	inputAwaited
+)
+
+// suspension says how a suspended task continues: on pool, or without one on a new goroutine.
+type suspension struct {
+	pool        *Pool
+	awaitsInput bool
+}
+
+// task is a coroutine. At any time it runs on one goroutine, or is in one queue, or awaits input.
+type task struct {
+	loop       *Loop
+	resume     func() (suspension, bool)
+	suspend    func(suspension) bool
+	inputState atomic.Int32
+}
+
+func (t *task) start(body func()) {
+	// The body always returns, so nothing has to stop it.
+	t.resume, _ = iter.Pull(func(suspend func(suspension) bool) {
+		t.suspend = suspend
+		body()
+	})
+	t.loop.Submit((*resumption)(t))
+}
+
+// MoveTo queues the calling task in pool, where it stays until its next Read.
+func (t *task) MoveTo(pool *Pool) { t.suspend(suspension{pool: pool}) }
+
+// Detach gives the calling task a goroutine of its own, on which it may block until its next Read or MoveTo.
+func (t *task) Detach() { t.suspend(suspension{}) }
+
+// awaitInput returns on a worker of the loop, behind the tasks whose input arrived earlier.
+func (t *task) awaitInput() {
+	t.suspend(suspension{pool: t.loop.workers, awaitsInput: true})
+	t.inputState.Store(inputEmpty)
+}
+
+// markInputReady reports whether the caller must submit the task to the loop.
+func (t *task) markInputReady() bool { return t.inputState.Swap(inputReady) == inputAwaited }
+
+// resumption is a task as a Job.
+type resumption task
+
+// Run resumes the task, and passes it on only after it has suspended itself again.
+func (r *resumption) Run() {
+	switch next, isAlive := r.resume(); {
+	case !isAlive, next.awaitsInput && r.inputState.CompareAndSwap(inputEmpty, inputAwaited):
+	case next.pool != nil:
+		next.pool.Submit(r)
+	default:
+		go r.Run()
+	}
+}

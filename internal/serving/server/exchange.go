@@ -1,0 +1,62 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"example.com/cascade/internal/serving/executor"
+)
+
+// exchange is a group on its way through the executor, in its connection's queue.
+type exchange struct {
+	executor.Group
+	output *output
+	next   *exchange
+	// class filled the group, and counts classSize bytes of it as pending.
+	class     *trafficClass
+	classSize int
+	// submittedSize and usesOverlay describe the group when it was submitted.
+	submittedSize int
+	usesOverlay   bool
+	isComplete    atomic.Bool
+	// trailer holds the local replies that follow the group's.
+	trailer []byte
+}
+
+var exchangePool sync.Pool
+
+func newExchange(p *pipeline) *exchange {
+	x, ok := exchangePool.Get().(*exchange)
+	if !ok {
+		x = new(exchange)
+		x.OnComplete = x.complete
+	}
+	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
+	return x
+}
+
+// submit queues x in its connection's output and in target.
+func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
+	x.class, x.submittedSize, x.usesOverlay = class, x.Memory.Size(), !x.IsCommittedRead()
+	if x.classSize = x.submittedSize; x.IsLargeWrite() {
+		x.classSize = 0 // It waits behind the others in the executor, so it must not keep them out.
+	}
+	class.addPending(x.classSize)
+	x.output.addExchange(x)
+	target.Submit(&x.Group)
+}
+
+func (x *exchange) complete() {
+	x.class.addPending(-x.classSize)
+	output := x.output // Once it is complete, x can be recycled at any time.
+	x.isComplete.Store(true)
+	output.schedule()
+}
+
+func (x *exchange) recycle() {
+	x.Memory.Resize(0)
+	x.Reset()
+	x.isComplete.Store(false)
+	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, recycleChunk(x.trailer)
+	exchangePool.Put(x)
+}

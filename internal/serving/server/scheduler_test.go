@@ -1,0 +1,60 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestPaymentsPassBacklogOfOtherRequests(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.connect().send("SET {a}from 9", "SET {a}to 0").expectReplies("OK", "OK")
+		resume := f.pauseReplication()
+		const readCount = 5000
+		readers := make([]*client, 10)
+		for index := range readers {
+			readers[index] = f.connect().send(slices.Repeat([]string{"GET {a}absent"}, readCount)...)
+		}
+		if used := f.server.memory.Used(); used > 2*maxPendingDataSize {
+			f.t.Errorf("buffer_bytes=%d of reads are in the executor, expected about %d", used, maxPendingDataSize)
+		}
+		frameCount := f.GetFrameCount()
+		f.connect().send("PING", "TRANSFER {a}p1 {a}from {a}to 1", "GET {a}to", "FCALL transfer 3 {a}p2 {a}from {a}to 1").expectReplies("PONG")
+		time.Sleep(batchTimeout)
+		if f.GetFrameCount() == frameCount {
+			f.t.Error("the payments wait behind the reads")
+		}
+		resume()
+		time.Sleep(time.Second / 2)
+		for _, reader := range readers {
+			reader.expectReplies(slices.Repeat([]string{"nil"}, readCount)...)
+		}
+	})
+}
+
+func TestReadsPassPacedWrite(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		largeWrite := "SET {a}value " + strings.Repeat("x", maxPendingDataSize)
+		f.connect().send("TRANSFER {a}p {a}from {a}to 1").expectReplies("-NOACCOUNT")
+		f.connect().send(largeWrite).expectReplies("OK")
+		paced := f.connect().send(largeWrite)
+		f.connect().send("GET {a}absent").expectReplies("nil")
+		paced.expectNoReply()
+	})
+}
+
+func TestRequestsAfterPaymentShareItsClass(t *testing.T) {
+	classes := newScheduler()
+	permit := permit{scheduler: classes}
+	permit.observeRequest([][]byte{[]byte("FCALL"), []byte("Transfer")}, 0)
+	if permit.classify(classes.data) != classes.singlePayment {
+		t.Error("a payment that arrived alone is not in the class of single payments")
+	}
+	for count := 1; count <= 2*paymentCredit; count++ {
+		permit.observeRequest([][]byte{[]byte("GET")}, 1)
+		if isPayment := permit.classify(classes.data) == classes.pipelinedPayment; isPayment != (count <= paymentCredit) {
+			t.Errorf("read number %d after a payment has is_payment=%t", count, isPayment)
+		}
+	}
+}
