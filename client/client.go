@@ -1,6 +1,6 @@
 // Package client is the Go client of Cascade.
 //
-// It adds three things to valkey-go, which does the pipelining and parsing:
+// Its replies are those of valkey-go, to which it adds three things:
 // retries that never apply a write twice, tokens for reading one's own writes
 // on a replica, and discovery of a new primary as soon as it is elected,
 // even if the old primary never closes its connections.
@@ -17,11 +17,12 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/routing"
 )
 
 // Token identifies a committed transaction. Its text form is
@@ -60,12 +61,13 @@ type Options struct {
 
 // Client sends commands to a Cascade cluster.
 type Client struct {
-	options    Options
-	lifetime   context.Context // Canceled with ErrClosed by Close.
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	shards     []*shard
-	clusterID  atomic.Pointer[string]
+	options  Options
+	identity routing.Identity
+	lifetime context.Context // Canceled with ErrClosed by Close.
+	cancel   context.CancelCauseFunc
+	dialer   *routing.Dialer
+	cluster  *routing.Cluster
+	shards   []*shard
 
 	mutex              sync.Mutex
 	replicaConnections map[string]*connection // By address.
@@ -82,20 +84,20 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	}
 	options.ConnectionCount = cmp.Or(options.ConnectionCount, 2)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, time.Minute)
-	options.ResponseTimeout = cmp.Or(options.ResponseTimeout, 5*time.Second)
-	if options.Dial == nil {
-		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+	options.ResponseTimeout = cmp.Or(options.ResponseTimeout, routing.DefaultResponseTimeout)
+	c := &Client{
+		options:  options,
+		identity: routing.Identity{User: options.Username, Password: options.Password, Version: resp.Version3},
+		dialer:   &routing.Dialer{Dial: options.Dial, TLS: options.TLS, ResponseTimeout: options.ResponseTimeout},
+
+		replicaConnections: map[string]*connection{},
 	}
-	c := &Client{options: options, replicaConnections: map[string]*connection{}}
+	var err error
+	if c.cluster, err = routing.Connect(ctx, c.dialer, options.Addresses, c.identity); err != nil {
+		return nil, err
+	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
-	description, err := c.describeShard(ctx, 0, options.Addresses)
-	if err != nil {
-		c.Close()
-		return nil, fmt.Errorf("connect: %w", err)
-	}
-	for index := range description.shardCount {
+	for index := range c.cluster.ShardCount() {
 		c.shards = append(c.shards, newShard(c, index))
 	}
 	return c, nil
@@ -103,10 +105,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 
 // Close fails the calls in progress and closes all connections.
 func (c *Client) Close() {
-	c.mutex.Lock()
 	c.cancel(ErrClosed)
-	c.mutex.Unlock()
-	c.goroutines.Wait()
+	c.cluster.Close()
 }
 
 // ShardCount returns the number of shards in the cluster.
@@ -118,14 +118,4 @@ func (c *Client) ShardCount() int {
 // [i*16384/N, (i+1)*16384/N).
 func (c *Client) ShardIndex(key string) int {
 	return hashslot.FindShard(hashslot.Compute([]byte(key)), len(c.shards))
-}
-
-// startGoroutine runs task in a goroutine that Close waits for. It does
-// nothing once the client is closed.
-func (c *Client) startGoroutine(task func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.lifetime.Err() == nil {
-		c.goroutines.Go(task)
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 const (
@@ -35,14 +36,14 @@ func TestTransferRetries(t *testing.T) {
 		{"refusals are retried", []string{"-TRYAGAIN\r\n", "-MOVED 1 a:1\r\n", "-LOADING\r\n", "-CLUSTERDOWN\r\n", okReply},
 			Receipt{Token: token}, nil, false},
 		{"uncertain reply", []string{"-UNCERTAIN\r\n", duplicateReply}, Receipt{token, true, true}, nil, false},
-		{"lost connection", []string{closeConnection, duplicateReply}, Receipt{token, true, true}, nil, false},
-		{"silent connection", []string{staySilent, okReply}, Receipt{token, false, true}, nil, false},
+		{"lost connection", []string{routingtest.CloseConnection, duplicateReply}, Receipt{token, true, true}, nil, false},
+		{"silent connection", []string{routingtest.StaySilent, okReply}, Receipt{token, false, true}, nil, false},
 		{"decline after uncertain reply", []string{"-UNCERTAIN\r\n", "-INSUFFICIENT\r\n"}, Receipt{}, ErrInsufficientFunds, true},
 		{"conflict", []string{"-CONFLICT\r\n"}, Receipt{}, ErrConflict, true},
 		{"rejection", []string{"-NOPERM\r\n", okReply}, Receipt{}, nil, true},
 		{"rejection after uncertain reply", []string{"-UNCERTAIN\r\n", "-NOPERM\r\n"}, Receipt{}, ErrUncertain, false},
 		{"refused until the timeout", []string{"-CLUSTERDOWN\r\n"}, Receipt{}, nil, true},
-		{"uncertain, then refused until the timeout", []string{closeConnection, "-CLUSTERDOWN\r\n"}, Receipt{}, ErrUncertain, false},
+		{"uncertain, then refused until the timeout", []string{routingtest.CloseConnection, "-CLUSTERDOWN\r\n"}, Receipt{}, ErrUncertain, false},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -71,9 +72,9 @@ func TestSilentPrimaryIsLeftAtPublication(t *testing.T) {
 				t.Fatal(err)
 			}
 			time.Sleep(time.Second)
-			shard.pause(failover.paused, "voter2:1")
+			shard.Pause(failover.paused, "voter2:1")
 			const failoverDuration = 350 * time.Millisecond
-			time.AfterFunc(failoverDuration, func() { shard.publish(failover.successor) })
+			time.AfterFunc(failoverDuration, func() { shard.Publish(failover.successor) })
 			start := time.Now()
 			receipt, err := client.Transfer(t.Context(), testPayment)
 			if elapsed := time.Since(start); err != nil || !receipt.Resent || elapsed != failoverDuration {
@@ -85,7 +86,7 @@ func TestSilentPrimaryIsLeftAtPublication(t *testing.T) {
 
 func TestCanceledWriteIsUncertain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, _ := connectToFake(t, Options{}, func(string, []string) string { return staySilent })
+		client, _ := connectToFake(t, Options{}, func(string, []string) string { return routingtest.StaySilent })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if _, err := client.Transfer(ctx, testPayment); !errors.Is(err, ErrUncertain) || !errors.Is(err, context.DeadlineExceeded) {
@@ -132,7 +133,7 @@ func TestReadAfterPrefersRegionAndLeavesStaleReplicas(t *testing.T) {
 
 func TestWriteRepeatsItsRequestID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handle, listRequests := replyInOrder(closeConnection, "*2\r\n:42\r\n+0:1:7\r\n")
+		handle, listRequests := replyInOrder(routingtest.CloseConnection, "*2\r\n:42\r\n+0:1:7\r\n")
 		client, _ := connectToFake(t, Options{}, handle)
 		for range 2 {
 			reply, token := client.Write(t.Context(), "INCRBY", "counter", "1")

@@ -54,9 +54,13 @@ var errorsByCode = map[errorcode.Code]error{
 	errorcode.Executed:     ErrReplyNotKept,
 	errorcode.Expired:      fmt.Errorf("%w: %w", ErrUncertain, ErrExpired),
 	errorcode.Stale:        ErrStale,
+	errorcode.Uncertain:    ErrUncertain,
 }
 
-var errNoKey = errors.New("a command needs a name and a key as its first argument")
+var (
+	errNoKey     = errors.New("a command needs a name and a key as its first argument")
+	errNoPrimary = errors.New("no primary is known")
+)
 
 func lacksKey(command []string) bool {
 	return len(command) < 2
@@ -66,21 +70,14 @@ func repeatError(err error, count int) []Reply {
 	return slices.Repeat([]Reply{valkey.NewErrorResult(err)}, count)
 }
 
-// classifyError returns the outcome of an attempt that ended with err, and
-// err wrapped in the exported error that corresponds to it, if any.
-func classifyError(err error) (errorcode.Outcome, error) {
-	if err == nil || errors.Is(err, ErrNotFound) {
-		return errorcode.OutcomeFinal, err
+// wrapError wraps a node's error reply in the exported error that corresponds to it, if any.
+func wrapError(reply Reply) Reply {
+	err := reply.Error()
+	code := getErrorCode(err)
+	if code == "" {
+		return reply
 	}
-	if errors.As(err, new(*dialError)) {
-		return errorcode.OutcomeRetryable, err
-	}
-	reply, isReply := errors.AsType[*valkey.ValkeyError](err)
-	if !isReply {
-		return errorcode.OutcomeUnknown, err
-	}
-	code := errorcode.Parse(reply.Error())
-	abort, isAbort := errorcode.ParseAbort(reply.Error())
+	abort, isAbort := errorcode.ParseAbort(err.Error())
 	if isAbort {
 		code = abort.Code
 	}
@@ -90,5 +87,13 @@ func classifyError(err error) (errorcode.Outcome, error) {
 	if isAbort {
 		err = &LegError{Index: abort.Index, Err: err}
 	}
-	return code.Outcome(), err
+	return valkey.NewErrorResult(err)
+}
+
+// getErrorCode returns "" unless err is a node's error reply.
+func getErrorCode(err error) errorcode.Code {
+	if reply, isReply := errors.AsType[*valkey.ValkeyError](err); isReply {
+		return errorcode.Parse(reply.Error())
+	}
+	return ""
 }

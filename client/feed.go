@@ -9,10 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/valkey-io/valkey-go"
-
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/routing"
 )
 
 const (
@@ -80,7 +79,7 @@ func (f *feed) run(ctx context.Context, batches chan<- []string) error {
 	if f.After != nil && f.After.Shard != f.shard.index {
 		return fmt.Errorf("%w: token=%s is from another shard", ErrForeignToken, f.After)
 	}
-	if err := f.shard.waitForMembers(ctx); err != nil {
+	if _, err := f.shard.listMembers(ctx); err != nil {
 		return err
 	}
 	defer f.disconnect()
@@ -93,7 +92,7 @@ func (f *feed) run(ctx context.Context, batches chan<- []string) error {
 		batch, err := f.fetch(ctx, "BLOCK", strconv.Itoa(feedBlockMs))
 		if errors.Is(err, ErrPurged) && isAtOldest {
 			// The oldest segment went before it was read, and nothing is owed yet.
-			f.After, f.address = nil, f.shard.route.Load().getAddress()
+			f.After, f.address = nil, f.shard.getRouting().GetPrimary()
 			batch, err = f.fetch(ctx)
 		}
 		if err != nil {
@@ -112,9 +111,9 @@ func (f *feed) run(ctx context.Context, batches chan<- []string) error {
 
 // findStart asks the primary where the feed starts and ends, or any replica if that fails.
 func (f *feed) findStart(ctx context.Context) (changeBatch, error) {
-	start, err := f.request(ctx, f.shard.route.Load().getAddress(), "COUNT", "0")
+	start, err := f.request(ctx, f.shard.getRouting().GetPrimary(), "COUNT", "0")
 	if getErrorCode(err) == errorcode.Stale && f.confirmPrimary(ctx) {
-		if start, err = f.request(ctx, f.shard.route.Load().getAddress(), "COUNT", "0"); getErrorCode(err) == errorcode.Stale {
+		if start, err = f.request(ctx, f.shard.getRouting().GetPrimary(), "COUNT", "0"); getErrorCode(err) == errorcode.Stale {
 			return changeBatch{}, fmt.Errorf("%w by the primary: %w", ErrForeignToken, err)
 		}
 	}
@@ -127,12 +126,7 @@ func (f *feed) findStart(ctx context.Context) (changeBatch, error) {
 // confirmPrimary makes a linearizable read, after which the known primary has
 // every transaction that was committed before the call.
 func (f *feed) confirmPrimary(ctx context.Context) bool {
-	client := f.shard.client
-	for index := 0; ; index++ {
-		if key := strconv.Itoa(index); client.ShardIndex(key) == f.shard.index {
-			return client.Read(ctx, "EXISTS", key).Error() == nil
-		}
-	}
+	return f.shard.client.Read(ctx, "EXISTS", f.shard.getRouting().FindKey()).Error() == nil
 }
 
 // fetch repeats a request on one replica after another.
@@ -140,8 +134,12 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 	retryTimeout := f.shard.client.options.RetryTimeout
 	failures := map[string]error{}
 	for startedAt := time.Now(); ; f.address = "" {
+		members, err := f.shard.listMembers(ctx)
+		if err != nil {
+			return changeBatch{}, err
+		}
 		if f.address == "" {
-			f.address = f.shard.chooseReplica().address
+			f.address = f.shard.chooseReplica(members)
 		}
 		batch, err := f.request(ctx, f.address, arguments...)
 		switch code := getErrorCode(err); {
@@ -152,8 +150,7 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 		}
 		failures[f.address] = err
 		f.shard.recordFailure(f.address)
-		f.shard.requestRefresh()
-		if err := f.checkRetained(failures); err != nil {
+		if err := checkRetained(failures, len(members)); err != nil {
 			return changeBatch{}, err
 		}
 		if time.Since(startedAt) > retryTimeout || !wakeup.Sleep(ctx, feedRetryDelay) {
@@ -164,10 +161,7 @@ func (f *feed) fetch(ctx context.Context, arguments ...string) (changeBatch, err
 
 // checkRetained returns ErrPurged once every member has failed, most of them
 // because they have purged the next transaction.
-func (f *feed) checkRetained(failures map[string]error) error {
-	f.shard.mutex.Lock()
-	memberCount := len(f.shard.members)
-	f.shard.mutex.Unlock()
+func checkRetained(failures map[string]error, memberCount int) error {
 	var refusals []error
 	for _, err := range failures {
 		if getErrorCode(err) == errorcode.Purged {
@@ -190,7 +184,7 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.options.ResponseTimeout+feedBlockMs*time.Millisecond)
 	defer cancel()
-	fields, err := parseArray(f.connect(address).send(ctx, append(command, arguments...))[0], 3)
+	fields, err := routing.ParseArray(f.connect(address).send(ctx, append(command, arguments...))[0], 3)
 	if err != nil {
 		return changeBatch{}, err
 	}
@@ -216,12 +210,4 @@ func (f *feed) disconnect() {
 	if f.connection != nil {
 		f.connection.close()
 	}
-}
-
-// getErrorCode returns "" unless err is a node's error reply.
-func getErrorCode(err error) errorcode.Code {
-	if reply, isReply := errors.AsType[*valkey.ValkeyError](err); isReply {
-		return errorcode.Parse(reply.Error())
-	}
-	return ""
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/serving/routing"
 )
 
 // Payment moves Amount between two accounts. Its three keys must share a hash
@@ -57,16 +59,16 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 
 // TransferBatch pipelines payments, which may belong to different shards, and
 // returns their results in the same order. Each payment is a transaction of
-// its own, and a retried one may execute after those that follow it.
+// its own, and those of one shard execute in order.
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
 	requests := make([]request, len(payments))
 	for index, payment := range payments {
-		requests[index] = request{command: payment.buildCommand(payment.MinBalance != 0), isWrite: true}
+		requests[index].addCommand(c, true, payment.buildCommand(payment.MinBalance != 0))
 	}
 	c.execute(ctx, requests)
 	results := make([]TransferResult, len(payments))
 	for index := range requests {
-		results[index].Receipt, results[index].Err = parseReceipt(requests[index].reply, requests[index].mayHaveExecuted)
+		results[index].Receipt, results[index].Err = parseReceipt(requests[index].reply, requests[index].MayHaveExecuted)
 	}
 	return results
 }
@@ -77,20 +79,21 @@ func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt
 	if len(legs) == 0 {
 		return nil, nil
 	}
-	commands := [][]string{{"MULTI"}}
+	requests := make([]request, 1)
+	requests[0].AppendStrings("MULTI")
 	for _, leg := range legs {
 		// A shard whose transactions could apply some legs without the others refuses MINBALANCE.
-		commands = append(commands, leg.buildCommand(true))
+		requests[0].addCommand(c, true, leg.buildCommand(true))
 	}
-	requests := []request{{command: commands[1], transaction: append(commands, []string{"EXEC"}), isWrite: true}}
+	requests[0].AppendStrings("EXEC")
 	c.execute(ctx, requests)
-	replies, err := parseArray(requests[0].reply, len(legs))
+	replies, err := routing.ParseArray(requests[0].reply, len(legs))
 	if err != nil {
 		return nil, err
 	}
 	receipts := make([]Receipt, len(legs))
 	for index := range receipts {
-		if receipts[index], err = parseReceipt(valkey.NewResult(replies[index], nil), requests[0].mayHaveExecuted); err != nil {
+		if receipts[index], err = parseReceipt(valkey.NewResult(replies[index], nil), requests[0].MayHaveExecuted); err != nil {
 			return nil, err
 		}
 	}

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/model/errorcode"
 )
 
 // replicaAttemptCount is how many nodes a replica read tries.
@@ -27,7 +27,7 @@ func (c *Client) Read(ctx context.Context, command ...string) Reply {
 func (c *Client) ReadBatch(ctx context.Context, commands [][]string) []Reply {
 	requests := make([]request, len(commands))
 	for index, command := range commands {
-		requests[index].command = command
+		requests[index].addCommand(c, false, command)
 	}
 	c.execute(ctx, requests)
 	replies := make([]Reply, len(commands))
@@ -52,17 +52,17 @@ func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]s
 		return repeatError(errNoKey, len(commands))
 	}
 	shard := c.shards[c.ShardIndex(commands[0][1])]
-	if err := shard.waitForMembers(ctx); err != nil {
+	members, err := shard.listMembers(ctx)
+	if err != nil {
 		return repeatError(err, len(commands))
 	}
 	for attempt := 1; ; attempt++ {
-		address := shard.chooseReplica().address
+		address := shard.chooseReplica(members)
 		replies, shouldRetry := c.readOnNode(ctx, address, token, commands)
 		if !shouldRetry || ctx.Err() != nil {
 			return replies
 		}
 		shard.recordFailure(address)
-		shard.requestRefresh()
 		if attempt == replicaAttemptCount {
 			return replies
 		}
@@ -89,30 +89,15 @@ func (c *Client) readOnNode(ctx context.Context, address string, token Token, co
 	}
 	replies = c.getReplicaConnection(address).send(ctx, pipeline...)[1:]
 	for index, reply := range replies {
-		var read request
-		shouldRetry = read.recordAttempt(reply) || shouldRetry
-		replies[index] = read.reply
+		shouldRetry = shouldRetry || isReplicaFailure(reply)
+		replies[index] = wrapError(reply)
 	}
 	return replies, shouldRetry
 }
 
-func (s *shard) waitForMembers(ctx context.Context) error {
-	select {
-	case <-s.described:
-		return nil
-	default:
-		s.startDiscovery()
-	}
-	select {
-	case <-s.described:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-s.client.lifetime.Done():
-		return ErrClosed
-	case <-time.After(s.client.options.RetryTimeout):
-		return fmt.Errorf("list replicas of shard=%d: no answer within RetryTimeout=%s", s.index, s.client.options.RetryTimeout)
-	}
+// isReplicaFailure reports whether another node may give a better reply.
+func isReplicaFailure(reply Reply) bool {
+	return reply.NonValkeyError() != nil || getErrorCode(reply.Error()).Outcome() == errorcode.OutcomeRetryable
 }
 
 func (c *Client) getReplicaConnection(address string) *connection {
@@ -122,24 +107,4 @@ func (c *Client) getReplicaConnection(address string) *connection {
 		c.replicaConnections[address] = c.openConnection(address, replicaScale)
 	}
 	return c.replicaConnections[address]
-}
-
-// chooseReplica prefers the client's region, and within it readers.
-func (s *shard) chooseReplica() member {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	region := s.client.options.Region
-	if voterIndex := slices.IndexFunc(s.members, member.isVoter); region == "" && voterIndex >= 0 {
-		region = s.members[voterIndex].region
-	}
-	return s.chooseMemberLocked(slices.Clone(s.members), func(candidate member) int {
-		cost := 0
-		if candidate.region != region {
-			cost += 2
-		}
-		if candidate.role != "reader" {
-			cost++
-		}
-		return cost
-	})
 }

@@ -2,117 +2,99 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/routing"
 )
 
-// failurePenalty is how long a member is avoided after a failed request.
-const failurePenalty = 3 * time.Second
+const (
+	// failurePenalty is how long a replica is avoided after a failed request.
+	failurePenalty = 3 * time.Second
+	// maxStandbyCount bounds the streams of a shard that connect to every voter.
+	maxStandbyCount = 8
+)
 
-// route is the primary of one epoch. It is immutable.
-type route struct {
-	epoch    uint64
-	primary  *connectionPool // Nil until a primary is known.
-	replaced chan struct{}   // Closed when a higher epoch is published.
-}
-
-func (r *route) getAddress() string {
-	if r.primary == nil {
-		return ""
-	}
-	return r.primary.address
-}
-
-// member is a node of a shard.
-type member struct {
-	address, role, region string
-}
-
-func (m member) isVoter() bool {
-	return m.role == "voter"
-}
-
-// shard is the client's knowledge of one shard.
+// shard is the client's use of one shard.
 type shard struct {
-	client          *Client
-	index           int
-	route           atomic.Pointer[route]
-	startDiscovery  func()        // Idempotent.
-	described       chan struct{} // Closed once members is set.
-	refreshRequests wakeup.Signal
+	client *Client
+	index  int
+	// getStreams opens the streams to the primary on first use, and puts them in idleStreams.
+	getStreams  func() []*routing.Stream
+	idleStreams chan *routing.Stream
 
 	mutex    sync.Mutex
-	members  []member
 	failedAt map[string]time.Time // By address.
-	voters   []string             // The addresses of the voters among members.
-	// standbys has an entry, possibly nil, for each address that maintainStandby runs for.
-	standbys map[string]*connection
 }
 
 func newShard(client *Client, index int) *shard {
-	s := &shard{
-		client:          client,
-		index:           index,
-		described:       make(chan struct{}),
-		refreshRequests: wakeup.New(),
-		failedAt:        map[string]time.Time{},
-		standbys:        map[string]*connection{},
-	}
-	s.route.Store(&route{replaced: make(chan struct{})})
-	s.startDiscovery = sync.OnceFunc(func() { client.startGoroutine(s.refreshMembers) })
+	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), failedAt: map[string]time.Time{}}
+	s.getStreams = sync.OnceValue(s.openStreams)
 	return s
 }
 
-// publishPrimary switches to the primary at address if epoch is new. Requests
-// in flight to the previous primary fail at once and are re-sent.
-func (s *shard) publishPrimary(epoch uint64, address string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	previous := s.route.Load()
-	if address == "" || epoch <= previous.epoch {
-		return
+func (s *shard) getRouting() *routing.Shard { return s.client.cluster.GetShard(s.index) }
+
+func (s *shard) openStreams() []*routing.Stream {
+	streams := make([]*routing.Stream, cap(s.idleStreams))
+	for index := range streams {
+		options := routing.StreamOptions{Identity: s.client.identity, HasStandby: index < maxStandbyCount}
+		streams[index] = s.getRouting().OpenStream(s.client.lifetime, options)
+		s.idleStreams <- streams[index]
 	}
-	next := &route{epoch: epoch, primary: previous.primary, replaced: make(chan struct{})}
-	if address != previous.getAddress() {
-		next.primary = s.client.openConnectionPool(address, s.takeStandbyLocked(address))
+	return streams
+}
+
+// acquireStream returns the stream that has been idle for longest, or else a random one.
+func (s *shard) acquireStream() (stream *routing.Stream, release func()) {
+	streams := s.getStreams()
+	select {
+	case idle := <-s.idleStreams:
+		return idle, func() { s.idleStreams <- idle }
+	default:
+		return streams[rand.N(len(streams))], func() {}
 	}
-	s.route.Store(next)
-	close(previous.replaced)
-	if previous.primary != nil && previous.primary != next.primary {
-		previous.primary.close()
+}
+
+// listMembers waits only on the shard's first use.
+func (s *shard) listMembers(ctx context.Context) ([]routing.Member, error) {
+	members, err := s.client.cluster.ListMembers(ctx, s.index, s.client.options.RetryTimeout)
+	if err != nil && s.client.lifetime.Err() != nil {
+		return nil, fmt.Errorf("%w: %w", ErrClosed, err)
 	}
-	if s.members != nil && !slices.Contains(s.voters, address) {
-		s.requestRefresh()
-	}
+	return members, err
 }
 
 func (s *shard) recordFailure(address string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.failedAt[address] = time.Now()
+	s.getRouting().RequestRefresh()
 }
 
-// chooseMemberLocked returns the member with the lowest cost, choosing at
-// random among equals. The cost of one that failed recently exceeds all
-// others; that of the primary comes next.
-func (s *shard) chooseMemberLocked(candidates []member, getCost func(member) int) member {
-	const primaryCost, failureCost = 1 << 8, 1 << 9
-	now, primary := time.Now(), s.route.Load().getAddress()
-	getTotalCost := func(candidate member) int {
-		cost := getCost(candidate)
-		if candidate.address == primary {
-			cost += primaryCost
-		}
-		if now.Sub(s.failedAt[candidate.address]) < failurePenalty {
-			cost += failureCost
+// chooseReplica prefers, in this order, a member that has not failed recently, that is not the
+// primary, that is in the client's region, and a reader. It chooses at random among equals.
+func (s *shard) chooseReplica(members []routing.Member) string {
+	region, primary := s.client.options.Region, s.getRouting().GetPrimary()
+	if voterIndex := slices.IndexFunc(members, routing.Member.IsVoter); region == "" && voterIndex >= 0 {
+		region = members[voterIndex].Region
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	getCost := func(candidate routing.Member) (cost int) {
+		hasFailed := now.Sub(s.failedAt[candidate.Address]) < failurePenalty
+		for _, isWorse := range []bool{hasFailed, candidate.Address == primary, candidate.Region != region, candidate.Role != "reader"} {
+			if cost *= 2; isWorse {
+				cost++
+			}
 		}
 		return cost
 	}
-	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	return slices.MinFunc(candidates, func(a, b member) int { return cmp.Compare(getTotalCost(a), getTotalCost(b)) })
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return slices.MinFunc(members, func(a, b routing.Member) int { return cmp.Compare(getCost(a), getCost(b)) }).Address
 }

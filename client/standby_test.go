@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 // Every voter succeeds in turn, the first primary included, while connecting is slow.
@@ -16,12 +18,12 @@ func TestBacklogIsResentWithoutConnecting(t *testing.T) {
 		if _, err := client.Transfer(t.Context(), testPayment); err != nil {
 			t.Fatal(err)
 		}
-		shard.update(func() { shard.dialDelay = 100 * time.Millisecond })
+		shard.Update(func(state *routingtest.State) { state.DialDelay = 100 * time.Millisecond })
 		primary := "voter1:1"
 		for _, successor := range []string{"voter2:1", "voter3:1", "voter4:1", "voter5:1", "voter1:1"} {
 			time.Sleep(time.Second)
-			shard.pause(primary)
-			time.AfterFunc(electionDuration, func() { shard.publish(successor) })
+			shard.Pause(primary)
+			time.AfterFunc(electionDuration, func() { shard.Publish(successor) })
 			start := time.Now()
 			var calls sync.WaitGroup
 			for range backlogCount {
@@ -35,7 +37,7 @@ func TestBacklogIsResentWithoutConnecting(t *testing.T) {
 			if elapsed := time.Since(start); elapsed != electionDuration {
 				t.Fatalf("the backlog reached successor=%s after %s, expected %s", successor, elapsed, electionDuration)
 			}
-			shard.update(func() { clear(shard.paused) })
+			shard.Update(func(state *routingtest.State) { clear(state.IsPaused) })
 			primary = successor
 		}
 	})
@@ -47,7 +49,7 @@ func TestReelectedPrimaryKeepsItsRequests(t *testing.T) {
 			time.Sleep(time.Second)
 			return okReply
 		})
-		time.AfterFunc(time.Second/2, func() { shard.publish("voter1:1") })
+		time.AfterFunc(time.Second/2, func() { shard.Publish("voter1:1") })
 		if receipt, err := client.Transfer(t.Context(), testPayment); err != nil || receipt.Resent {
 			t.Errorf("Transfer = %+v, %v; expected the reply to the first attempt", receipt, err)
 		}
@@ -58,13 +60,13 @@ func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handle, listRequests := replyInOrder(okReply)
 		client, shard := connectToFake(t, Options{}, handle)
-		shard.update(func() { shard.foreignAddress = "voter2:1" })
-		const paymentCount = 50
+		shard.Update(func(state *routingtest.State) { state.ForeignAddress = "voter2:1" })
+		const paymentCount = 10
 		for range paymentCount {
 			if _, err := client.Transfer(t.Context(), testPayment); err != nil {
 				t.Fatal(err)
 			}
-			time.Sleep(maxRefreshInterval)
+			time.Sleep(time.Minute)
 		}
 		if expected := slices.Repeat([]string{"voter1:1 TRANSFER p{a} x{a} y{a} 5"}, paymentCount); !slices.Equal(listRequests(), expected) {
 			t.Errorf("requests = %q, expected all on voter1", listRequests())

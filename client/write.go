@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/cascade/internal/serving/routing"
 )
 
 // RequestID identifies a write. A shard remembers the reply to each for ten
@@ -36,7 +38,8 @@ func (c *Client) WriteWithID(ctx context.Context, id RequestID, command ...strin
 		return valkey.NewErrorResult(errNoKey), Token{}
 	}
 	prefix := []string{"IDEMPOTENT", command[1], strconv.FormatInt(id.IssuedAt.UnixMilli(), 10), id.Name}
-	requests := []request{{command: append(prefix, command...), isWrite: true}}
+	requests := make([]request, 1)
+	requests[0].addCommand(c, true, append(prefix, command...))
 	c.execute(ctx, requests)
 	reply, token, err := splitTokenReply(requests[0].reply)
 	if err != nil {
@@ -51,7 +54,7 @@ func splitTokenReply(pair Reply) (valkey.ValkeyMessage, Token, error) {
 		return valkey.ValkeyMessage{}, Token{}, err
 	}
 	var token Token
-	elements, err := parseArray(pair, 2)
+	elements, err := routing.ParseArray(pair, 2)
 	if err == nil {
 		text, _ := elements[1].ToString() // ParseToken refuses the empty string.
 		token, err = ParseToken(text)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/net/netutil"
@@ -17,6 +18,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/serving/gateway"
+	"example.com/cascade/internal/serving/routing"
 )
 
 const gatewayHelp = `Serve the whole cluster at one address.
@@ -39,6 +41,7 @@ type gatewayCommand struct {
 	passwordFile, authorityFile      string
 	certificateFile, keyFile         string
 	maxConnectionCount               int
+	requestTimeout                   time.Duration
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -61,6 +64,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with that account's password")
 	flags.StringVar(&c.authorityFile, "ca-file", "", "`file` with the cluster's ca.crt; turns on TLS to the nodes")
 	flags.IntVar(&c.maxConnectionCount, "max-connections", 10_000, "`count` of client connections; further ones wait")
+	flags.DurationVar(&c.requestTimeout, "request-timeout", gateway.DefaultRequestTimeout, "`time` after which a request fails in an outage; keep it below every client's own timeout")
 	_ = command.MarkFlagRequired("address")
 	command.MarkFlagsRequiredTogether("cert-file", "key-file")
 	return command
@@ -74,6 +78,9 @@ func (c *gatewayCommand) validate() error {
 	if _, err := strconv.ParseUint(port, 10, 16); c.advertisedAddress != "" && (host == "" || err != nil) {
 		return fmt.Errorf("--advertise=%q: expected HOST:PORT", c.advertisedAddress)
 	}
+	if c.requestTimeout <= 0 {
+		return fmt.Errorf("--request-timeout=%v: expected a positive duration", c.requestTimeout)
+	}
 	if c.maxConnectionCount < 1 {
 		return fmt.Errorf("--max-connections=%d: expected at least 1", c.maxConnectionCount)
 	}
@@ -84,7 +91,8 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 	if err := errors.Join(c.validate(), loadClientCredentials(&c.client, c.authorityFile, c.passwordFile)); err != nil {
 		return err
 	}
-	cluster, err := client.Connect(command.Context(), c.client)
+	identity := routing.Identity{User: c.client.Username, Password: c.client.Password}
+	cluster, err := routing.Connect(command.Context(), &routing.Dialer{TLS: c.client.TLS}, c.client.Addresses, identity)
 	if err != nil {
 		return err
 	}
@@ -106,7 +114,8 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 	defer stopLogging()
 	logger.Info("serving", "address", listener.Addr(), "shard_count", cluster.ShardCount())
 	return gateway.Serve(command.Context(), listener, gateway.Options{
-		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress, Logger: logger,
+		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress,
+		RequestTimeout: c.requestTimeout, Logger: logger,
 	})
 }
 

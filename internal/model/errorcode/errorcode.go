@@ -31,11 +31,13 @@ const (
 	NoAuth        Code = "NOAUTH"
 	NoPermission  Code = "NOPERM"
 	NoProtocol    Code = "NOPROTO"
+	NoSession     Code = "NOSESSION"
 	OutOfMemory   Code = "OOM"
 	Overflow      Code = "OVERFLOW"
 	Purged        Code = "PURGED"
 	Stale         Code = "STALE"
 	TryAgain      Code = "TRYAGAIN"
+	Unavailable   Code = "UNAVAILABLE"
 	Uncertain     Code = "UNCERTAIN"
 	WrongPassword Code = "WRONGPASS"
 	WrongType     Code = "WRONGTYPE"
@@ -59,12 +61,12 @@ const (
 )
 
 var outcomes = map[Code]Outcome{
-	BadToken: OutcomeRejected, Purged: OutcomeRejected,
+	BadToken: OutcomeRejected, Purged: OutcomeRejected, NoSession: OutcomeRejected,
 	NoAuth: OutcomeRejected, NoPermission: OutcomeRejected, NoProtocol: OutcomeRejected,
 	OutOfMemory: OutcomeRejected, WrongPassword: OutcomeRejected, DiskFull: OutcomeRejected, IOError: OutcomeRejected,
 
 	ClusterDown: OutcomeRetryable, Loading: OutcomeRetryable, Moved: OutcomeRetryable,
-	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable,
+	Stale: OutcomeRetryable, TryAgain: OutcomeRetryable, Unavailable: OutcomeRetryable,
 
 	Uncertain: OutcomeUnknown,
 

@@ -32,6 +32,7 @@ type Call struct {
 	transfer    transferOperands
 	token       gtid.Token     // READAFTER
 	idempotency idempotencyKey // IDEMPOTENT
+	number      requestNumber  // CASCADE.NUMBERED
 	queued      []*Call        // EXEC
 	watches     []*watchedKey  // WATCH and EXEC
 }
@@ -86,6 +87,20 @@ func (c *Call) MayBeLarge() bool {
 	return c.flags&(flagElementRange|flagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount
 }
 
+// MayReturnValues reports whether the reply can contain stored values, and so can be of any size.
+func (c *Call) MayReturnValues() bool {
+	switch c.spec.Name {
+	case "exec":
+		return slices.ContainsFunc(c.queued, (*Call).MayReturnValues)
+	case "set":
+		return slices.ContainsFunc(c.operands[2:], func(option []byte) bool { return isKeyword(option, "get") })
+	case "getset", "getdel":
+		return true
+	default:
+		return c.spec.Flags&(FlagReadOnly|flagElementRange) != 0
+	}
+}
+
 // MayAddData reports whether the call has a write other than a removal.
 func (c *Call) MayAddData() bool {
 	return c.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)
@@ -121,8 +136,14 @@ func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapp
 func (c *Call) parse() error {
 	c.wrapper, c.queued, c.watches, c.isRestricted = nil, nil, nil, false
 	c.keys, c.slot, c.size, c.argumentCount = c.keys[:0], NoSlot, c.Request.Size(), len(c.Arguments)
+	c.number = requestNumber{}
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
+	}
+	if c.spec == numberedSpec {
+		if err := c.resolveNumbered(); err != nil {
+			return err
+		}
 	}
 	if c.spec.Flags&flagCountedKeys != 0 {
 		if err := c.resolveFunction(); err != nil {
@@ -134,7 +155,9 @@ func (c *Call) parse() error {
 			return err
 		}
 	}
-	c.flags = c.spec.Flags
+	if c.flags = c.spec.Flags; c.isNumbered() {
+		c.flags |= FlagWrite
+	}
 	c.keys = c.spec.appendKeys(c.keys, c.operands)
 	for _, key := range c.keys {
 		if len(key) > MaxKeySize {

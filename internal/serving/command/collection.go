@@ -13,6 +13,9 @@ const (
 	prefixCollection byte = iota + 1
 	prefixIdempotencyRecord
 	prefixIdempotencyHorizon
+
+	prefixSession      byte = 0x10
+	prefixSessionReply byte = 0x11
 )
 
 // The byte after a collection's id selects one of its indexes.

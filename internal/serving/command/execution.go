@@ -43,8 +43,15 @@ func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	}
 }
 
-// runCall runs call inside its wrapper, if it has one.
 func (e *execution) runCall(call *Call) error {
+	if call.isNumbered() {
+		return e.runHandler(runNumbered, call)
+	}
+	return e.runWrapped(call)
+}
+
+// runWrapped runs call inside its wrapper, if it has one.
+func (e *execution) runWrapped(call *Call) error {
 	if call.wrapper != nil && call.wrapper.run != nil {
 		return e.runHandler(call.wrapper.run, call)
 	}

@@ -21,10 +21,13 @@ func locateScoredMembers(operands [][]byte) ([][]byte, int) {
 // in order, so that they can be fetched ahead of execution. getValue returns a
 // recent value, or nil, of Keys()[keyIndex]. A wrong prediction only costs time.
 func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
-	if c.spec != execSpec {
-		return c.appendElementKeys(nil, getValue, 0)
-	}
 	var elementKeys [][]byte
+	if c.isNumbered() {
+		elementKeys = append(elementKeys, appendSessionKey(nil, c.number.sessionID))
+	}
+	if c.spec != execSpec {
+		return c.appendElementKeys(elementKeys, getValue, 0)
+	}
 	keyIndex := 0
 	for _, call := range c.queued {
 		elementKeys = call.appendElementKeys(elementKeys, getValue, keyIndex)

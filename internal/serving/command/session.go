@@ -112,7 +112,9 @@ func (s *Session) applyCallInTransaction(call *Call) (status string, err error) 
 
 func (s *Session) queueCall(call *Call) error {
 	switch {
-	case call.spec == multiSpec || call.spec == watchSpec:
+	case call.isNumbered():
+		return newReplyError("ERR Command '%s' not allowed inside a transaction, except around EXEC", numberedSpec.Name)
+	case call.spec == multiSpec || call.spec == watchSpec || call.spec == sessionSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
 	case call.wrapper == readAfterSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)

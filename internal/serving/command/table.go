@@ -18,6 +18,9 @@ var (
 	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
 	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
 
+	sessionSpec  = &Spec{Name: "cascade.session", Arity: 1, Flags: FlagWrite | flagRemoves, run: runOpenSession}
+	numberedSpec = &Spec{Name: "cascade.numbered", Arity: -4, Flags: FlagWrite | flagRemoves, run: runAbortedExec}
+
 	// Every function has a first key, and that suffices for routing. Told of movable keys,
 	// redis-py would ask one fixed node for them before each call, even after it has died.
 	fcallSpec         = &Spec{Name: "fcall", Arity: -3, Flags: FlagWrite | flagCountedKeys, FirstKey: 3, LastKey: 3, KeyStep: 1}
@@ -27,7 +30,7 @@ var (
 // specs lists every data command. docs/commands.md must list the same.
 var specs = []*Spec{
 	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
-	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec,
+	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec,
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
 	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
 

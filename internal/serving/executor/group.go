@@ -39,6 +39,8 @@ type Stream struct {
 	FindAddress func(nodeID string) string
 
 	burst atomic.Uint64
+	// isResumable is set by Resume.
+	isResumable atomic.Bool
 	// The rest belongs to the executor's goroutine.
 	firstAcceptedBurst uint64
 	deferredCount      int
@@ -47,7 +49,18 @@ type Stream struct {
 
 // BeginBurst records that the next requests arrived after a pause in the
 // stream, so that they may be the client's reaction to an earlier refusal.
-func (s *Stream) BeginBurst() { s.burst.Add(1) }
+func (s *Stream) BeginBurst() {
+	if !s.isResumable.Load() {
+		s.burst.Add(1)
+	}
+}
+
+// Resume records that the client has seen every earlier refusal. From then on a pause
+// begins no burst, so a refusal or UNCERTAIN extends to every request before the next Resume.
+func (s *Stream) Resume() {
+	s.isResumable.Store(true)
+	s.burst.Add(1)
+}
 
 // Group is consecutive requests of one stream: the unit of every hand-off
 // between a connection and the executor. From Submit until OnComplete it

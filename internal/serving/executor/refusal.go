@@ -142,6 +142,9 @@ func (e *Executor) refuse(group *Group, progress shard.Progress, reason refusal)
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {
+	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() {
+		stream.firstAcceptedBurst = max(stream.firstAcceptedBurst, group.burst+1)
+	}
 	e.WriteRefusal(&group.Replies, reason.reason, reason.message)
 }
 

@@ -1,47 +1,93 @@
 // Package gateway presents a whole cluster as one server that never fails over.
 //
-// The requests that arrive together form a batch, which is sent, retried and
-// answered before the next is read. Clients with the same account and protocol
-// version share pipelined links to the voters, and replies are relayed without
-// being decoded. WATCH, and whatever else a node ties to a connection or is slow
-// to answer, goes over a link of the client's own.
+// Each client is a stream that passes through three parts, none of which waits for the next
+// until a bound is reached:
+//
+//	connection (reads and validates) -> pipeline (routes, and restores the order) -> output (writes)
+//
+// The pipeline submits requests to routing streams, which clients with the same account
+// share, and relays replies without decoding them.
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"example.com/cascade/client"
+	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/routing"
 )
 
-// Cluster finds primaries. *client.Client implements it, and documents the methods.
-type Cluster interface {
-	ShardCount() int
-	GetRoute(ctx context.Context, shard int) (client.Route, error)
-	RefreshRoute(shard int)
-	DialNode(address string) (net.Conn, error)
-}
+const (
+	// DefaultRequestTimeout is below the shortest default timeout of a library, 2 s.
+	// A library that times out sends its request again, as a new one.
+	DefaultRequestTimeout = 1750 * time.Millisecond
+	// DefaultBufferSize is the default of Options.BufferSize.
+	DefaultBufferSize = 256 << 20
+	// timeoutCheckInterval is the resolution of every timeout of a connection.
+	timeoutCheckInterval = 50 * time.Millisecond
+)
 
 // Options configures Serve.
 type Options struct {
-	Cluster Cluster
+	Cluster *routing.Cluster
 	// RequiresAuthentication makes the gateway itself refuse a client's commands
 	// until a node has accepted its credentials.
 	RequiresAuthentication bool
 	// AdvertisedAddress is the HOST:PORT in topology replies. It defaults to the
 	// address, or TLS server name, that the client connected to.
 	AdvertisedAddress string
-	Logger            *slog.Logger
+	// RequestTimeout is how long a request waits for a shard that answers nothing.
+	RequestTimeout time.Duration
+	// BufferSize is the budget in bytes for the requests and replies of all clients.
+	BufferSize int
+	Logger     *slog.Logger
 }
 
-// Serve serves clients until ctx ends. It closes listener.
+// gateway is what the connections share.
+type gateway struct {
+	Options
+	memory        *memorybudget.Budget
+	upstreams     *upstreamPool
+	authenticator *authenticator
+	acceptedCount atomic.Int64
+	// connections has a key for each *connection.
+	connections sync.Map
+}
+
+// Serve serves clients until ctx ends. It then closes listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	ctx, cancel := context.WithCancel(ctx)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	pool := &linkPool{ctx: ctx, cluster: options.Cluster, sets: map[linkKey]*linkSet{}}
+	g := &gateway{
+		Options:       options,
+		memory:        memorybudget.NewBudget(cmp.Or(options.BufferSize, DefaultBufferSize)),
+		upstreams:     newUpstreamPool(lifetime, options.Cluster),
+		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
+	}
+	go g.checkTimeouts(lifetime)
 	return network.Serve(ctx, listener, options.Logger, func(ctx context.Context, socket net.Conn) {
-		serveConnection(ctx, socket, &options, pool)
+		c := newConnection(lifetime, g, socket)
+		g.connections.Store(c, nil)
+		defer g.connections.Delete(c)
+		defer context.AfterFunc(ctx, c.beginShutdown)()
+		c.run()
 	})
+}
+
+// checkTimeouts spares each request a timer of its own.
+func (g *gateway) checkTimeouts(ctx context.Context) {
+	for wakeup.Sleep(ctx, timeoutCheckInterval) {
+		now := time.Now()
+		for c := range g.connections.Range {
+			c.(*connection).checkTimeouts(now)
+		}
+	}
 }

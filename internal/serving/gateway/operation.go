@@ -1,90 +1,77 @@
 package gateway
 
 import (
-	"bytes"
 	"slices"
+	"time"
 
-	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/model/resp"
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/serving/routing"
 )
 
-// operation is what the gateway sends for one client request: one or more
-// requests, of which the client gets the last reply.
+// operationOverhead approximates the memory of an operation beyond its request and reply.
+const operationOverhead = 512
+
+// operation is one request of a client, from its arrival until its reply reaches the output.
 type operation struct {
-	requests     []byte
-	requestCount int
-	shard        int
-	lane         lane
-	isIdempotent bool
-	// stripsToken is set if the client expects the reply inside [reply, token].
-	stripsToken   bool
-	isTransaction bool
-	watch         *watch
+	*routing.Request
+	identity *routing.Identity
+	shard    int
+	class    trafficClass
 
-	// reply is nil until the operation is finished.
-	reply           []byte
-	mayHaveExecuted bool
+	receivedAt time.Time
+	// isPipelined is set if another request of the client was unanswered at the same time.
+	isPipelined bool
+	// size is what the client's account holds for the operation.
+	size int
+	// upstream is nil until the operation is submitted.
+	upstream   *upstream
+	isFinished bool
+
+	// keyHashes is set for a read in a readIndex.
+	keyHashes []uint64
+	// earlierReads must finish before this write is submitted.
+	earlierReads []*operation
 }
 
-func (o *operation) appendRequest(arguments [][]byte) {
-	const headerSize = 10
-	request := resp.Request{Arguments: arguments}
-	writer := resp.Writer{Buffer: slices.Grow(o.requests, request.Size()+headerSize*len(arguments))}
-	writer.WriteRequest(arguments)
-	o.requests = writer.Buffer
-	o.requestCount++
-}
+func newOperation() *operation { return &operation{Request: new(routing.Request)} }
 
-func (o *operation) appendOperation(other *operation) {
-	o.requests = append(o.requests, other.requests...)
-	o.requestCount += other.requestCount
-}
+func (o *operation) isUnfinished() bool { return !o.isFinished }
 
-func (o *operation) isFinished() bool { return o.reply != nil }
+// readIndex holds a client's unfinished reads by the hash of each key. A read that is sent
+// again must not see a later write of the same client, which may have executed meanwhile.
+type readIndex map[uint64][]*operation
 
-// parseErrorCode returns "" unless the encoded reply is an error.
-func parseErrorCode(reply []byte) errorcode.Code {
-	if reply[0] != '-' {
-		return ""
-	}
-	return errorcode.Parse(string(bytes.TrimSpace(reply[1:])))
-}
-
-// recordReply finishes the operation unless reply calls for a retry.
-func (o *operation) recordReply(reply []byte) {
-	switch code := parseErrorCode(reply); {
-	case code == "" && o.stripsToken:
-		o.reply = reply[len("*2\r\n"):bytes.LastIndexByte(reply, '$')]
-	// No other node can do better than a primary that has not reached a token.
-	case code == "", code == errorcode.Stale:
-		o.reply = reply
-	case code.Outcome() == errorcode.OutcomeRetryable:
-		o.recordFailure(false)
-	case code.Outcome() == errorcode.OutcomeUnknown:
-		o.recordFailure(true)
-	// Nodes of the first release also reject requests with the generic code.
-	case o.mayHaveExecuted && (code.Outcome() == errorcode.OutcomeRejected || code == errorcode.Generic):
-		o.abandon("its retry failed with " + string(bytes.TrimSpace(reply[1:])))
-	default:
-		o.reply = reply
+func (x readIndex) addRead(read *operation, keys [][]byte) {
+	for _, key := range keys {
+		hash := xxh3.Hash(key)
+		x[hash], read.keyHashes = append(x[hash], read), append(read.keyHashes, hash)
 	}
 }
 
-// recordFailure finishes the operation only if a retry could execute it twice.
-func (o *operation) recordFailure(mayHaveExecuted bool) {
-	o.mayHaveExecuted = o.mayHaveExecuted || mayHaveExecuted
-	if o.watch != nil {
-		o.watch.isLost = true
-	}
-	if o.mayHaveExecuted && !o.isIdempotent {
-		o.abandon("the transaction is not safe to re-send")
+// removeRead follows the end of read. Reads of a key finish nearly in order.
+func (x readIndex) removeRead(read *operation) {
+	for _, hash := range read.keyHashes {
+		if index := slices.IndexFunc(x[hash], (*operation).isUnfinished); index < 0 {
+			delete(x, hash)
+		} else {
+			x[hash] = x[hash][index:]
+		}
 	}
 }
 
-func (o *operation) abandon(reason string) {
-	message := errorcode.ClusterDown.Sprintf("the request was not executed: %s", reason)
-	if o.mayHaveExecuted {
-		message = errorcode.Uncertain.Sprintf("the request may have been executed: %s", reason)
+// addWrite makes the shard record the reply of each earlier read of keys. If it is
+// too late for that, write waits for the read.
+func (x readIndex) addWrite(write *operation, keys [][]byte) {
+	for index := 0; index < len(keys) && len(x) > 0; index++ {
+		hash := xxh3.Hash(keys[index])
+		for _, read := range x[hash] {
+			if read.upstream == nil {
+				read.RecordsReply = true
+			} else if !read.RecordsReply {
+				write.earlierReads = append(write.earlierReads, read)
+			}
+		}
+		delete(x, hash)
 	}
-	o.reply = encodeReply(resp.Version2, func(reply *resp.Writer) { reply.WriteError(message) })
 }

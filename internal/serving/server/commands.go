@@ -21,6 +21,7 @@ type localCommand struct {
 var localCommands = []localCommand{
 	{name: "auth", arity: -2, run: bindSession((*session).runAuth), isAllowedBeforeAuthentication: true},
 	{name: "cascade.changes", arity: -2, run: runChanges},
+	{name: "cascade.resume", arity: 1, run: runResume},
 	{name: "cascade.route", arity: 2, run: runRoute},
 	{name: "cascade.waitprimary", arity: 3, run: runWaitPrimary},
 	{name: "client", arity: -2, run: bindSession((*session).runClient)},
@@ -69,6 +70,12 @@ func (local *localCommand) execute(c *connection, arguments [][]byte) {
 
 func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 	return func(c *connection, operands [][]byte) { run(&c.session, operands) }
+}
+
+func runResume(c *connection, _ [][]byte) {
+	c.pipeline.flush()
+	c.pipeline.stream.Resume()
+	writeOK(&c.replies)
 }
 
 func runCommand(c *connection, _ [][]byte) {

@@ -59,6 +59,9 @@ type Connection struct {
 	call            command.Call
 }
 
+// InTransaction reports whether the connection is between MULTI and EXEC.
+func (c *Connection) InTransaction() bool { return c.session.InTransaction() }
+
 // Execute runs one request and returns the encoded reply.
 func (c *Connection) Execute(arguments ...string) (string, error) {
 	c.call.Reset()

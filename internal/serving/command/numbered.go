@@ -1,0 +1,176 @@
+package command
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
+)
+
+// A numbered session makes any request safe to re-send, without a clock
+// (journal/numbered-sessions.md). Its sender numbers requests in increasing order, and gives
+// each a reply index that no other unanswered request has. The reply is stored at that index
+// in the request's own transaction, and a retry gets it. Any other request whose number is not
+// above the last executed one is refused, so a delayed attempt cannot follow a later write.
+//
+// Sessions occupy a table of fixed size, in which a new one evicts a long-unused one.
+//
+//	session key:   prefixSession, table index (2 bytes)
+//	session value: session id, last number, sequence of the last use (uvarints)
+//	reply key:     prefixSessionReply, session id (8 bytes), reply index (uvarint)
+//	reply value:   number (uvarint), reply
+
+const (
+	sessionTableSize = 1 << 16
+	// evictionSampleCount is the number of entries among which a new session takes the least recently used.
+	evictionSampleCount = 8
+)
+
+// requestNumber holds the parameters of CASCADE.NUMBERED. It is zero for any other call.
+type requestNumber struct {
+	sessionID, replyIndex, number uint64
+}
+
+// sessionRecord is an entry of the session table. A free one is zero.
+type sessionRecord struct {
+	id, lastNumber uint64
+	usedAt         gtid.Sequence
+}
+
+func (c *Call) isNumbered() bool { return c.number.sessionID != 0 }
+
+// UsesSession reports whether the call is CASCADE.SESSION or CASCADE.NUMBERED.
+func (c *Call) UsesSession() bool { return c.isNumbered() || c.spec == sessionSpec }
+
+// resolveNumbered replaces "CASCADE.NUMBERED session_id reply_index number command..." by its command.
+func (c *Call) resolveNumbered() error {
+	for index, field := range []*uint64{&c.number.sessionID, &c.number.replyIndex, &c.number.number} {
+		value, ok := resp.ParseInteger(c.operands[index])
+		if !ok || value < 1 {
+			return replyError("ERR session_id, reply_index and number must be positive integers")
+		}
+		*field = uint64(value)
+	}
+	if len(c.operands) == 3 {
+		return nil
+	}
+	if err := c.resolveCommand(c.operands[3:]); err != nil {
+		return err
+	}
+	if c.spec == numberedSpec || c.spec == sessionSpec || c.spec != execSpec && c.spec.Flags&(FlagWrite|FlagReadOnly) == 0 {
+		return newReplyError("ERR '%s' requires a data command or EXEC, got '%s'", numberedSpec.Name, c.spec.Name)
+	}
+	return nil
+}
+
+func appendSessionKey(buffer []byte, sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, prefixSession), uint16(sessionID%sessionTableSize))
+}
+
+func appendReplyPrefix(buffer []byte, sessionID uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, prefixSessionReply), sessionID)
+}
+
+func (n requestNumber) appendReplyKey(buffer []byte) []byte {
+	return binary.AppendUvarint(appendReplyPrefix(buffer, n.sessionID), n.replyIndex)
+}
+
+// runOpenSession handles CASCADE.SESSION. The id contains the transaction's sequence, so it is never reused.
+func runOpenSession(e *execution, _ *Call) error {
+	if e.transaction.FormatVersion() < shard.FormatVersion3 {
+		return replyError("ERR sessions need format_version=3; finish the upgrade of this shard")
+	}
+	evicted, evictedIndex := sessionRecord{usedAt: math.MaxUint64}, uint64(0)
+	for sample := uint64(0); sample < evictionSampleCount && evicted.usedAt != 0; sample++ {
+		index := xxh3.HashSeed(appendGTID(e.shortStringBuffer[:0], e.gtid), sample) % sessionTableSize
+		candidate, err := e.getSession(index)
+		if err != nil {
+			return err
+		}
+		if candidate.usedAt < evicted.usedAt {
+			evicted, evictedIndex = candidate, index
+		}
+	}
+	if evicted.id != 0 {
+		e.transaction.DeleteElementRange(appendReplyPrefix(nil, evicted.id), appendReplyPrefix(nil, evicted.id+1))
+	}
+	sessionID := uint64(e.gtid.Sequence)*sessionTableSize + evictedIndex
+	e.putSession(sessionID, 0)
+	e.reply.WriteInteger(int64(sessionID))
+	return nil
+}
+
+// runNumbered executes call unless its session has reached its number.
+func runNumbered(e *execution, call *Call) error {
+	request := call.number
+	session, err := e.getSession(request.sessionID)
+	switch {
+	case err != nil:
+		return err
+	case session.id != request.sessionID:
+		return newReplyError("NOSESSION session_id=%d is unknown or was evicted; this attempt did nothing", request.sessionID)
+	case request.number <= session.lastNumber:
+		return e.replayNumbered(request)
+	}
+	const recordOverhead = 128
+	if err := e.reserveWriteSize(recordOverhead); err != nil {
+		return err
+	}
+	offset := len(e.reply.Buffer)
+	if err := e.runWrapped(call); err != nil {
+		return err
+	}
+	record := binary.AppendUvarint(e.writeBuffer[:0], request.number)
+	if reply := e.reply.Buffer[offset:]; len(reply) <= maxStoredReplySize && e.reserveWriteSize(len(reply)) == nil {
+		record = append(record, reply...)
+	}
+	e.transaction.PutElement(request.appendReplyKey(e.elementKeyBuffer[:0]), record)
+	e.putSession(request.sessionID, request.number)
+	return nil
+}
+
+func (e *execution) replayNumbered(request requestNumber) error {
+	record, _, err := e.reader.GetElement(request.appendReplyKey(e.elementKeyBuffer[:0]), e.readBuffer[:0])
+	input := decoder{remaining: record}
+	switch {
+	case err != nil:
+		return err
+	case input.readUvarint() != request.number:
+		return newReplyError("NOSESSION session_id=%d has executed a request after number=%d; this attempt did nothing", request.sessionID, request.number)
+	case len(input.remaining) == 0:
+		return replyError("EXECUTED the request was executed, but its reply was too large to store")
+	}
+	e.reply.Buffer = append(e.reply.Buffer, input.remaining...)
+	return nil
+}
+
+// runAbortedExec is the command of a CASCADE.NUMBERED that has none. It stands for a
+// transaction whose WATCH was lost, which aborts unless an earlier attempt has executed.
+func runAbortedExec(e *execution, _ *Call) error {
+	e.reply.WriteNullArray()
+	return nil
+}
+
+// getSession returns the table entry of sessionID, which may hold another session.
+func (e *execution) getSession(sessionID uint64) (sessionRecord, error) {
+	encoded, found, err := e.reader.GetElement(appendSessionKey(e.elementKeyBuffer[:0], sessionID), e.readBuffer[:0])
+	if err != nil || !found {
+		return sessionRecord{}, err
+	}
+	input := decoder{remaining: encoded}
+	record := sessionRecord{id: input.readUvarint(), lastNumber: input.readUvarint(), usedAt: gtid.Sequence(input.readUvarint())}
+	return record, input.err
+}
+
+func (e *execution) putSession(sessionID, lastNumber uint64) {
+	record := e.writeBuffer[:0]
+	for _, field := range []uint64{sessionID, lastNumber, uint64(e.gtid.Sequence)} {
+		record = binary.AppendUvarint(record, field)
+	}
+	e.hasWritten = true
+	e.transaction.PutElement(appendSessionKey(e.elementKeyBuffer[:0], sessionID), record)
+}

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command/commandtest"
+	"example.com/cascade/internal/serving/routing"
+	"example.com/cascade/internal/serving/routing/routingtest"
+)
+
+// fault is what a fake primary does instead of answering a request.
+type fault int
+
+const (
+	faultNone                  fault = iota
+	faultRefuse                      // Replies TRYAGAIN without executing.
+	faultUncertainBeforeCommit       // Replies UNCERTAIN without executing.
+	faultUncertainAfterCommit        // Executes, and replies UNCERTAIN.
+	faultCloseAfterCommit            // Executes, then closes the connection.
+	faultSilentAfterCommit           // Executes this and later requests, never answers, and is replaced.
+	faultReject                      // Replies OOM without executing.
+)
+
+// dialDelay passes on the synctest clock.
+const dialDelay = 100 * time.Millisecond
+
+// fixture is a gateway in front of two shards that share one in-memory store. The key "a" is in shard 1, and "b" in shard 0.
+type fixture struct {
+	*routingtest.Cluster
+	t       *testing.T
+	sockets chan net.Conn
+	stop    context.CancelFunc
+
+	mutex         sync.Mutex
+	store         *commandtest.Store
+	electionCount int
+	// selectFault is given the name and arguments of the command inside any CASCADE.NUMBERED.
+	selectFault func(command []string) fault
+}
+
+// runGateway runs test on in-memory connections and a synctest clock.
+func runGateway(t *testing.T, options Options, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		f := &fixture{t: t, sockets: make(chan net.Conn), stop: stop, store: commandtest.NewStore()}
+		f.Cluster = routingtest.NewCluster(t.Context(), 2, f.newHandler)
+		f.injectFaults("")
+		var err error
+		if options.Cluster, err = routing.Connect(ctx, &routing.Dialer{Dial: f.Dial}, []string{"voter1:1"}, routing.Identity{}); err != nil {
+			t.Fatal(err)
+		}
+		f.Update(func(state *routingtest.State) { state.DialDelay = dialDelay })
+		options.Logger = slog.New(slog.DiscardHandler)
+		var serving sync.WaitGroup
+		serving.Go(func() { _ = Serve(ctx, pipeListener{ctx, f.sockets}, options) })
+		t.Cleanup(func() { serving.Wait(); options.Cluster.Close() })
+		test(f)
+	})
+}
+
+type pipeListener struct {
+	ctx     context.Context
+	sockets chan net.Conn
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case socket := <-l.sockets:
+		return socket, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (pipeListener) Close() error   { return nil }
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (f *fixture) setFaults(selectFault func(command []string) fault) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.selectFault = selectFault
+}
+
+// injectFaults applies one of faults to each of the next commands of that name.
+func (f *fixture) injectFaults(commandName string, faults ...fault) {
+	f.setFaults(func(command []string) (selected fault) {
+		if command[0] == commandName && len(faults) > 0 {
+			selected, faults = faults[0], faults[1:]
+		}
+		return selected
+	})
+}
+
+func (f *fixture) startOutage() { f.setFaults(func([]string) fault { return faultRefuse }) }
+
+// fakeConnection extends a refusal to the requests before the next CASCADE.RESUME, as a node does.
+type fakeConnection struct {
+	commandtest.Connection
+	isRefusing, isSilent bool
+}
+
+func (f *fixture) newHandler() routingtest.Handler {
+	connection := &fakeConnection{Connection: commandtest.Connection{Store: f.store}}
+	return func(_ string, command []string) string {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if reply := f.executeLocked(connection, command); !connection.isSilent {
+			return reply
+		}
+		return ""
+	}
+}
+
+func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
+	inner := command
+	switch {
+	case command[0] == "HELLO":
+		c.Version = resp.Version(command[1][0] - '0')
+		return "%0\r\n"
+	case command[0] == "CASCADE.RESUME":
+		c.isRefusing = false
+		return "+OK\r\n"
+	case command[0] == "CASCADE.NUMBERED" && len(command) > 4:
+		inner = command[4:]
+	}
+	selected := faultNone
+	if isLocal := inner[0] == "MULTI" || inner[0] == "UNWATCH" || c.InTransaction() && inner[0] != "EXEC"; !isLocal {
+		if selected = faultRefuse; !c.isRefusing {
+			selected = f.selectFault(inner)
+		}
+	}
+	if selected == faultRefuse || selected == faultUncertainBeforeCommit || selected == faultReject {
+		command = []string{"DISCARD"} // A refused EXEC ends the transaction.
+	}
+	reply, _ := c.Execute(command...) // The in-memory store never fails.
+	switch selected {
+	case faultRefuse:
+		c.isRefusing, reply = true, "-TRYAGAIN\r\n"
+	case faultUncertainBeforeCommit, faultUncertainAfterCommit:
+		c.isRefusing, reply = true, "-UNCERTAIN\r\n"
+	case faultReject:
+		reply = "-OOM\r\n"
+	case faultCloseAfterCommit:
+		reply = routingtest.CloseConnection
+	case faultSilentAfterCommit:
+		c.isSilent = true
+		f.electionCount++
+		f.Publish(routingtest.Members[f.electionCount%5].Address)
+	}
+	return reply
+}
+
+type testClient struct {
+	t      *testing.T
+	socket net.Conn
+	reader *resp.Reader
+}
+
+func (f *fixture) connect() *testClient {
+	socket, gatewaySide := net.Pipe()
+	f.sockets <- gatewaySide
+	f.t.Cleanup(func() { socket.Close() })
+	_ = socket.SetDeadline(time.Now().Add(time.Hour))
+	return &testClient{t: f.t, socket: socket, reader: resp.NewReader(socket)}
+}
+
+// send writes requests, which are separated by semicolons, as one pipeline.
+func (c *testClient) send(requests string) *testClient {
+	c.t.Helper()
+	var encoded resp.Writer
+	for request := range strings.SplitSeq(requests, ";") {
+		words := strings.Fields(request)
+		encoded.WriteArray(len(words))
+		for _, word := range words {
+			encoded.WriteBulkString(word)
+		}
+	}
+	if _, err := c.socket.Write(encoded.Buffer); err != nil {
+		c.t.Errorf("send %.80s: %v", requests, err)
+	}
+	return c
+}
+
+// readReplies returns count replies on one line. It ends with the error if the connection fails.
+func (c *testClient) readReplies(count int) string {
+	var replies []byte
+	for range count {
+		var err error
+		if replies, err = c.reader.ReadReply(replies); err != nil {
+			replies = append(replies, err.Error()...)
+			break
+		}
+	}
+	return strings.TrimSpace(strings.ReplaceAll(string(replies), "\r\n", " "))
+}
+
+// expectReplies writes all requests before it reads, and compares the start of the replies.
+func (c *testClient) expectReplies(requests, expected string) {
+	c.t.Helper()
+	if actual := c.send(requests).readReplies(strings.Count(requests, ";") + 1); !strings.HasPrefix(actual, expected) {
+		c.t.Errorf("%.300s\n  actual:   %.300s\n  expected: %.300s", requests, actual, expected)
+	}
+}
+
+func repeatRequest(request string, count int) string {
+	return strings.Repeat(request+";", count-1) + request
+}

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestClientMayWriteItsWholePipelineFirst(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		const requestCount = 3 * maxUnfinishedCount
+		f.connect().expectReplies(repeatRequest("GET a", requestCount), strings.Repeat("$-1 ", requestCount-1)+"$-1")
+	})
+}
+
+// countExecutions returns a function that counts the commands of that name since this call.
+func (f *fixture) countExecutions(commandName string) func() int {
+	count := 0
+	f.setFaults(func(command []string) fault {
+		if command[0] == commandName {
+			count++
+		}
+		return faultNone
+	})
+	return func() int {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return count
+	}
+}
+
+func TestSlowReaderIsThrottledAlone(t *testing.T) {
+	const bufferSize, valueSize, requestCount = 16 << 20, 512 << 10, 2 * maxSharedReadCount
+	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+		value, other := strings.Repeat("v", valueSize), f.connect()
+		other.expectReplies("SET a "+value+";STRLEN a", "+OK")
+		countReads := f.countExecutions("GET")
+		slow := f.connect().send(repeatRequest("GET a", requestCount))
+		time.Sleep(time.Minute)
+		if heldSize := countReads() * valueSize; heldSize > bufferSize/2 {
+			f.t.Errorf("the gateway has read reply_bytes=%d for a client that reads nothing", heldSize)
+		}
+		other.expectReplies("EXISTS a", ":1")
+		for index := range requestCount {
+			if reply := slow.readReplies(1); !strings.HasSuffix(reply, value) {
+				f.t.Fatalf("index=%d has reply=%.80q", index, reply)
+			}
+		}
+	})
+}
+
+func TestStalledReadersAreEvictedUnderPressure(t *testing.T) {
+	const bufferSize, valueSize, clientCount = 16 << 20, 512 << 10, 100
+	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+		value := strings.Repeat("v", valueSize)
+		f.connect().expectReplies("SET a "+value, "+OK")
+		var stalled []*testClient
+		for range clientCount {
+			stalled = append(stalled, f.connect().send("GET a"))
+		}
+		time.Sleep(time.Second / 2)
+		f.connect().expectReplies("INCR {a}n;GET {a}n", ":1 $1 1")
+		time.Sleep(time.Minute)
+		heldSize := 0
+		for _, client := range stalled {
+			heldSize += len(client.readReplies(1))
+		}
+		if heldSize > bufferSize {
+			f.t.Errorf("the gateway held reply_bytes=%d, expected at most %d", heldSize, bufferSize)
+		}
+		f.connect().expectReplies("GET a", "$524288 "+value)
+	})
+}
+
+func TestLargeRequestsBeyondTheBudgetAllFinish(t *testing.T) {
+	const bufferSize, valueSize, clientCount = 4 << 20, 256 << 10, 32
+	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() { f.connect().expectReplies("SET a "+strings.Repeat("v", valueSize), "+OK") })
+		}
+		clients.Wait()
+	})
+}

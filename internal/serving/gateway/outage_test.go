@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// libraryTimeout is the shortest time after which a library re-sends by default.
+const libraryTimeout = 2 * time.Second
+
+func TestOutageIsAnsweredBeforeLibrariesTimeOut(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		start              func(*fixture)
+		requests, expected string
+	}{
+		"refused": {(*fixture).startOutage, "INCR a", "-CLUSTERDOWN"},
+		"silent":  {func(f *fixture) { f.Pause("voter1:2") }, "INCR a", "-UNCERTAIN"},
+		"long silent": {func(f *fixture) {
+			f.Pause("voter1:2")
+			f.connect().expectReplies("INCR a", "-UNCERTAIN")
+		}, "INCR a", "-CLUSTERDOWN"},
+		"pipeline":      {(*fixture).startOutage, "INCR a;INCR a", "-UNAVAILABLE"},
+		"deep pipeline": {(*fixture).startOutage, repeatRequest("INCR a", 3*maxUnfinishedCount), "-UNAVAILABLE"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGateway(t, Options{}, func(f *fixture) {
+				client, requestCount := f.connect(), strings.Count(testCase.requests, ";")+1
+				client.expectReplies("INCR a", ":1")
+				testCase.start(f)
+				_ = client.socket.SetDeadline(time.Now().Add(libraryTimeout))
+				if replies := client.send(testCase.requests).readReplies(requestCount); strings.Count(replies, testCase.expected) != requestCount {
+					f.t.Errorf("replies=%.200q, expected %s for each request", replies, testCase.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestOutageBelowTheTimeoutIsHidden(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.startOutage()
+		time.AfterFunc(time.Second, func() { f.injectFaults("") })
+		f.connect().expectReplies("INCR a;INCR a", ":1 :2")
+	})
+}
+
+func TestAbandonedWriteNeverExecutes(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		waiting := f.connect()
+		waiting.expectReplies("SET a 0", "+OK")
+		f.startOutage()
+		waiting.expectReplies("SET a timed-out", "-CLUSTERDOWN")
+		departing := f.connect().send("SET a disconnected")
+		time.Sleep(closedInputTimeout)
+		departing.socket.Close()
+		time.Sleep(time.Nanosecond)
+		f.injectFaults("")
+		time.Sleep(time.Minute)
+		waiting.expectReplies("GET a", "$1 0")
+	})
+}

@@ -1,0 +1,323 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/routing"
+)
+
+const (
+	// A connection stops reading at either limit on its unfinished operations.
+	maxUnfinishedCount = 8192
+	maxUnfinishedSize  = 8 << 20
+	// Beyond either count a client would delay the others, and takes a dedicated upstream.
+	maxSharedCount     = 1024
+	maxSharedReadCount = 32
+	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
+	maxSharedReplySize = 256 << 10
+)
+
+// shardState is one client's use of one shard.
+type shardState struct {
+	// current has all of the client's submittedCount unanswered operations, which keeps
+	// them in order. It is nil if there are none.
+	current        *upstream
+	submittedCount int
+	// dedicated is nil until it is needed.
+	dedicated *upstream
+	repliedAt time.Time
+}
+
+// pipeline submits one client's operations to upstreams, and passes their replies to the
+// output in the order of the requests. It never blocks, and is safe for concurrent use.
+type pipeline struct {
+	upstreams *upstreamPool
+	quota     *quota
+	output    *output
+	// progressed is notified when an operation finishes.
+	progressed wakeup.Signal
+
+	mutex sync.Mutex
+	// operations starts with the oldest unfinished one. Each of the first
+	// dispatchedCount is submitted or finished.
+	operations      []*operation
+	dispatchedCount int
+	// These describe the unfinished operations.
+	unfinishedCount, unfinishedSize int
+	classCounts                     [classCount]int
+	reads                           readIndex
+
+	shards          []shardState
+	hasLargeReplies bool
+	// throttledAt is when a reply last waited for the client to read earlier ones.
+	throttledAt time.Time
+	// Requests that are read before backlogRefusedUntil fail at once.
+	backlogRefusedUntil time.Time
+}
+
+func newPipeline(g *gateway, quota *quota, output *output) *pipeline {
+	return &pipeline{
+		upstreams: g.upstreams, quota: quota, output: output, progressed: wakeup.New(),
+		reads: readIndex{}, shards: make([]shardState, g.Cluster.ShardCount()),
+	}
+}
+
+// addReply adds a request that the gateway has answered itself. It takes over reply.
+func (p *pipeline) addReply(reply []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.operations) == 0 {
+		p.output.add(reply)
+		return
+	}
+	answered := &operation{Request: &routing.Request{Reply: reply}, isFinished: true}
+	p.chargeLocked(answered, operationOverhead+len(reply))
+	p.operations = append(p.operations, answered)
+}
+
+// add queues an operation on keys for the next dispatch.
+func (p *pipeline) add(added *operation, keys [][]byte) {
+	added.OnComplete = func() { p.handleReply(added) }
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.operations) > 0 {
+		added.isPipelined, p.operations[0].isPipelined = true, true
+	}
+	if added.IsWrite {
+		p.reads.addWrite(added, keys)
+	} else {
+		p.reads.addRead(added, keys)
+	}
+	p.operations = append(p.operations, added)
+	p.chargeLocked(added, operationOverhead+added.Size())
+	p.countLocked(added, 1)
+	if added.receivedAt.Before(p.backlogRefusedUntil) {
+		p.cancelLocked(added, "an earlier request of the pipeline has timed out")
+		p.advanceLocked()
+	}
+}
+
+func (p *pipeline) chargeLocked(charged *operation, size int) {
+	p.quota.account.Add(size)
+	charged.size += size
+}
+
+func (p *pipeline) countLocked(unfinished *operation, sign int) {
+	p.unfinishedCount += sign
+	p.unfinishedSize += sign * unfinished.size
+	p.classCounts[unfinished.class] += sign
+}
+
+// dispatch submits the added operations, and reports whether there is room for more.
+func (p *pipeline) dispatch() (hasCapacity bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.advanceLocked()
+	return !p.isFullLocked()
+}
+
+func (p *pipeline) isFullLocked() bool {
+	return p.unfinishedCount >= maxUnfinishedCount || p.unfinishedSize >= maxUnfinishedSize
+}
+
+// advanceLocked submits operations until one has to wait, and passes on the leading replies.
+func (p *pipeline) advanceLocked() {
+	for p.dispatchedCount < len(p.operations) && p.trySubmitLocked(p.operations[p.dispatchedCount]) {
+		p.dispatchedCount++
+	}
+	for len(p.operations) > 0 && p.operations[0].isFinished {
+		answered := p.operations[0]
+		p.quota.account.Add(-answered.size)
+		p.output.add(answered.Reply)
+		answered.Reply, p.operations[0], p.operations = nil, nil, p.operations[1:]
+		p.dispatchedCount--
+	}
+}
+
+func (p *pipeline) trySubmitLocked(next *operation) bool {
+	if next.isFinished {
+		return true
+	}
+	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
+	switch current := state.current; {
+	case slices.ContainsFunc(next.earlierReads, (*operation).isUnfinished):
+		return false
+	case current == nil && key.class == classDedicated:
+		state.current = p.getDedicatedLocked(next).acquire()
+	case current == nil:
+		state.current = p.upstreams.acquireShared(key)
+	case current.class < key.class || current.identity != key.identity || current.isRetired.Load():
+		return false
+	}
+	state.submittedCount++
+	next.upstream = state.current
+	next.upstream.Submit(next.Request)
+	return true
+}
+
+// selectUpstreamLocked considers all unfinished operations, because a change of upstream costs a round trip.
+func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
+	key, readCount := upstreamKey{*next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
+	switch dedicated := p.shards[next.shard].dedicated; {
+	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
+		readCount > 0 && p.hasLargeReplies, dedicated != nil && dedicated.hasStandby:
+		key.class = classDedicated
+	case readCount > 0:
+		key.class = classSharedRead
+	}
+	return key
+}
+
+func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
+	state, key := &p.shards[next.shard], upstreamKey{*next.identity, next.shard, classDedicated}
+	if state.dedicated != nil && state.dedicated.upstreamKey != key {
+		state.dedicated.release()
+		state.dedicated = nil
+	}
+	if state.dedicated == nil {
+		state.dedicated = p.upstreams.openDedicated(key, replyMemory{p, next.shard})
+	}
+	return state.dedicated
+}
+
+func (p *pipeline) handleReply(answered *operation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.shards[answered.shard].repliedAt = time.Now()
+	if answered.upstream.class == classDedicated || len(answered.Reply) <= answered.size || p.acceptSharedReplyLocked(answered) {
+		p.finishLocked(answered)
+		p.advanceLocked()
+	}
+}
+
+// acceptSharedReplyLocked handles a reply that needs more memory, for which a shared upstream
+// cannot wait. It returns false if it has sent the request again on the dedicated one, which can.
+func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
+	if len(answered.Reply) > maxSharedReplySize {
+		p.hasLargeReplies = true
+		p.upstreams.retire(answered.upstream)
+	}
+	switch {
+	case p.quota.canHold(len(answered.Reply)):
+	case answered.IsWrite || answered.RecordsReply:
+		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
+			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
+	default:
+		p.hasLargeReplies, answered.Request = true, answered.CloneRead()
+		answered.upstream = p.getDedicatedLocked(answered)
+		answered.upstream.Submit(answered.Request)
+		return false
+	}
+	return true
+}
+
+func (p *pipeline) finishLocked(finished *operation) {
+	finished.isFinished = true
+	p.countLocked(finished, -1)
+	p.chargeLocked(finished, len(finished.Reply))
+	p.reads.removeRead(finished)
+	if state := &p.shards[finished.shard]; finished.upstream != nil {
+		if state.submittedCount--; state.submittedCount == 0 {
+			state.current.release()
+			state.current = nil
+		}
+	}
+	p.progressed.Notify()
+}
+
+// cancelLocked finishes an operation with an error, unless its reply has just arrived.
+func (p *pipeline) cancelLocked(canceled *operation, reason string) {
+	// Libraries retry CLUSTERDOWN, and go-redis then repeats the executed requests of the same pipeline too.
+	code := errorcode.ClusterDown
+	if canceled.isPipelined || canceled.receivedAt.Before(p.backlogRefusedUntil) {
+		code = errorcode.Unavailable
+	}
+	if canceled.upstream == nil {
+		canceled.Abandon(code, reason)
+	} else if !canceled.upstream.Cancel(canceled.Request, code, reason) {
+		return
+	}
+	p.finishLocked(canceled)
+}
+
+// expire cancels the operations whose shard has answered nothing for timeout.
+func (p *pipeline) expire(now time.Time, timeout time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	threshold := now.Add(-timeout)
+	for _, oldest := range p.operations {
+		if oldest.receivedAt.After(threshold) || p.throttledAt.After(threshold) {
+			break
+		}
+		if oldest.isFinished || p.shards[oldest.shard].repliedAt.After(threshold) {
+			continue
+		}
+		// The unread requests are as old. If they waited too, the library would time out.
+		if p.isFullLocked() {
+			p.backlogRefusedUntil = now.Add(timeout)
+		}
+		p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout))
+	}
+	p.advanceLocked()
+}
+
+// close waits until every operation is finished, and cancels them once ctx ends.
+func (p *pipeline) close(ctx context.Context) {
+	for aborted := ctx.Done(); !p.tryClose(ctx.Err() != nil); {
+		select {
+		case <-p.progressed:
+		case <-aborted:
+			aborted = nil
+		}
+	}
+}
+
+func (p *pipeline) tryClose(isAborted bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := 0; isAborted && index < len(p.operations); index++ {
+		if abandoned := p.operations[index]; !abandoned.isFinished {
+			p.cancelLocked(abandoned, "the client has disconnected")
+		}
+	}
+	if p.advanceLocked(); len(p.operations) > 0 {
+		return false
+	}
+	for _, state := range p.shards {
+		if state.dedicated != nil {
+			state.dedicated.release()
+		}
+	}
+	return true
+}
+
+// replyMemory is the routing.Memory of a client's dedicated upstream to one shard.
+type replyMemory struct {
+	pipeline *pipeline
+	shard    int
+}
+
+func (m replyMemory) Add(size int) { m.pipeline.quota.account.Add(size) }
+
+func (m replyMemory) WaitForCapacity(ctx context.Context) { pollUntil(ctx, m.hasCapacity) }
+
+func (m replyMemory) hasCapacity() bool {
+	p := m.pipeline
+	if !p.quota.isAtLimit() {
+		return !p.quota.budget.IsExhausted()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.output.getWritingSince().IsZero() {
+		p.throttledAt = time.Now()
+		return false
+	}
+	// Replies of other shards hold the memory, and wait for the first one.
+	return len(p.operations) == 0 || p.operations[0].shard == m.shard
+}

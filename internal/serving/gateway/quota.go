@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	// guaranteedSize is the memory that a client gets whatever the others hold.
+	guaranteedSize = 32 << 10
+	// freeInputSize is the unfinished input that counts as a connection's fixed overhead.
+	freeInputSize = 64 << 10
+	// Clients poll for memory, because waking thousands on every release would cost more.
+	minPollDelay = time.Millisecond
+	maxPollDelay = 32 * time.Millisecond
+)
+
+// quota is one client's share of the gateway's memory. Requests wait once half
+// of the budget is in use, which leaves the other half for their replies.
+type quota struct {
+	budget  *memorybudget.Budget
+	account *memorybudget.Account
+	// input covers a large unfinished request or transaction, and belongs to the goroutine that
+	// reads. inputSince is the time of its admission, or nil if there is none.
+	input      memorybudget.Reservation
+	inputSince atomic.Pointer[time.Time]
+}
+
+func newQuota(budget *memorybudget.Budget) *quota {
+	account := budget.NewAccount()
+	return &quota{budget: budget, account: account, input: memorybudget.Reservation{Account: account}}
+}
+
+// tryReserveInput reports whether the other clients leave memory to continue after size bytes
+// of unfinished input. Such input frees its memory only by finishing, so it waits at most once.
+func (q *quota) tryReserveInput(size int) bool {
+	if size <= freeInputSize {
+		q.releaseInput()
+		return !q.causesPressure()
+	}
+	if q.input.Size() == 0 {
+		if q.budget.IsUnderPressure() {
+			return false
+		}
+		q.inputSince.Store(new(time.Now()))
+	}
+	q.input.Resize(max(size, resp.MaxRequestSize))
+	return true
+}
+
+func (q *quota) releaseInput() {
+	if q.input.Size() > 0 {
+		q.input.Resize(0)
+		q.inputSince.Store(nil)
+	}
+}
+
+func (q *quota) isAtLimit() bool { return q.account.Used() >= q.budget.AccountLimit() }
+
+func (q *quota) isBacklogBelowLimit() bool {
+	return q.account.Used()-q.input.Size() < q.budget.AccountLimit()
+}
+
+// canHold reports whether there is memory for a reply of size bytes.
+func (q *quota) canHold(size int) bool {
+	return q.account.Used()+size <= guaranteedSize || !q.isAtLimit() && !q.budget.IsExhausted()
+}
+
+// causesPressure reports whether the client holds memory that others are waiting for.
+func (q *quota) causesPressure() bool {
+	return q.account.Used() > guaranteedSize && q.budget.IsUnderPressure()
+}
+
+// pollUntil reports whether condition became true before ctx ended.
+func pollUntil(ctx context.Context, condition func() bool) bool {
+	for delay := minPollDelay; !condition(); delay = min(2*delay, maxPollDelay) {
+		if !wakeup.Sleep(ctx, delay) {
+			return false
+		}
+	}
+	return true
+}

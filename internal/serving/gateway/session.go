@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/handshake"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// maxSharedRequestSize is the size above which a request would delay the others on a shared upstream.
+const maxSharedRequestSize = 32 << 10
+
+// session is the state of a connection that commands change. It turns each request into a
+// reply or an operation, on the goroutine that reads.
+type session struct {
+	gateway  *gateway
+	socket   net.Conn
+	pipeline *pipeline
+
+	// call is the request being handled, which arrived at receivedAt.
+	call       command.Call
+	receivedAt time.Time
+
+	handshake.Client
+	// identity is replaced and never changed, because operations refer to it.
+	identity        *routing.Identity
+	isAuthenticated atomic.Bool
+	isQuitting      bool
+	// homeShard answers the commands that have no key.
+	homeShard int
+
+	command.Session
+	// transaction collects the requests from MULTI on. It is sent whole, because its shard is unknown before its first key.
+	transaction *operation
+	// watch is nil unless the next EXEC depends on keys of watchedShard.
+	watch        *routing.Watch
+	watchedShard int
+	hasWatched   bool
+}
+
+func newSession(g *gateway, socket net.Conn, pipeline *pipeline) *session {
+	s := &session{gateway: g, socket: socket, pipeline: pipeline, homeShard: rand.N(g.Cluster.ShardCount())}
+	s.Client = handshake.Client{Server: s, Replies: &resp.Writer{Version: resp.Version2}, ID: g.acceptedCount.Add(1)}
+	s.setIdentity("", "")
+	s.isAuthenticated.Store(!g.RequiresAuthentication)
+	return s
+}
+
+func (s *session) handleRequest() {
+	switch local := findLocalCommand(s.call.Arguments[0]); {
+	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
+		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
+	case local != nil && (local.name == "quit" || !s.InTransaction()):
+		s.runLocalCommand(local)
+	default:
+		s.handleDataCommand()
+	}
+	if s.call.Reset(); len(s.Replies.Buffer) > 0 {
+		s.pipeline.addReply(s.Replies.Buffer)
+		s.Replies.Buffer = nil
+	}
+}
+
+// handleDataCommand validates the request as a node would.
+func (s *session) handleDataCommand() {
+	arguments, wasQueueing := s.call.Arguments, s.IsQueueing()
+	needsExecution := s.Prepare(&s.call, s.Replies)
+	switch {
+	case s.IsQueueing() && !wasQueueing:
+		s.transaction = s.newWatchingOperation()
+		s.transaction.AppendCommand(arguments)
+	case s.IsQueueing():
+		s.transaction.AppendCommand(arguments)
+	case !needsExecution:
+	case s.call.UsesSession():
+		s.Replies.WriteError(errorcode.Generic.Sprintf("the gateway numbers requests itself; send '%s' to a primary", arguments[0]))
+	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.gateway.Cluster.ShardCount() > 1:
+		s.Replies.WriteError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
+	case s.watch != nil && s.watchedShard != s.findShard() && (wasQueueing || s.call.Name() == "watch"):
+		s.watch.Invalidate()
+		s.Replies.WriteError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
+	case wasQueueing:
+		// A retry of an idempotent transaction would repeat its reads after its writes.
+		s.transaction.RequiresWatch, s.transaction.RecordsReply = s.watch, s.call.IsWrite()
+		s.addCall(s.transaction, s.call.Keys())
+	case s.call.Name() == "watch":
+		s.addWatch()
+	default:
+		s.addCall(newOperation(), s.call.Keys())
+	}
+	if !s.IsWatching() {
+		s.watch = nil
+	}
+	if !s.IsQueueing() {
+		s.transaction = nil
+	}
+}
+
+// newWatchingOperation starts a WATCH or a transaction. It clears the watches that the client has abandoned.
+func (s *session) newWatchingOperation() *operation {
+	started := newOperation()
+	if s.watch == nil && s.hasWatched {
+		started.AppendStrings("UNWATCH")
+	}
+	return started
+}
+
+func (s *session) addWatch() {
+	added := s.newWatchingOperation()
+	if s.watch == nil {
+		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
+	}
+	added.StartsWatch = s.watch
+	s.addCall(added, nil)
+}
+
+func (s *session) findShard() int {
+	if s.call.Slot() == command.NoSlot {
+		return s.homeShard
+	}
+	return hashslot.FindShard(s.call.Slot(), s.gateway.Cluster.ShardCount())
+}
+
+// addCall completes an operation with the prepared call, which reads or writes keys.
+func (s *session) addCall(added *operation, keys [][]byte) {
+	call := &s.call
+	added.AppendCommand(call.Arguments)
+	added.IsWrite, added.IsIdempotent, added.shard = call.IsWrite(), call.IsIdempotent(), s.findShard()
+	switch {
+	// HGETALL is how a payment is read back. Other ranges can be long.
+	case added.StartsWatch != nil, added.RequiresWatch != nil, added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":
+		added.class = classDedicated
+	case !call.IsWrite() || call.MayReturnValues():
+		added.class = classSharedRead
+	}
+	s.addOperation(added, keys)
+}
+
+func (s *session) addOperation(added *operation, keys [][]byte) {
+	added.identity, added.receivedAt = s.identity, s.receivedAt
+	s.pipeline.add(added, keys)
+}

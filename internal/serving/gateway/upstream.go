@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"example.com/cascade/internal/serving/routing"
+)
+
+// dedicatedStandbyCount bounds, for each shard, the dedicated upstreams that connect to every voter.
+const dedicatedStandbyCount = 16
+
+// trafficClass says which upstream an operation may take. A node answers each connection
+// in order, so slow requests are kept apart from payments. Any higher class will also do.
+type trafficClass int
+
+const (
+	// classSharedWrite is a small request with a small reply.
+	classSharedWrite trafficClass = iota
+	// classSharedRead is a small request whose reply is small unless a stored value is large.
+	classSharedRead
+	// classDedicated needs an upstream of the client's own.
+	classDedicated
+	classCount
+)
+
+// upstreamKey names the operations that can share an upstream.
+type upstreamKey struct {
+	identity routing.Identity
+	shard    int
+	class    trafficClass
+}
+
+// upstream is a stream to a shard's primary.
+type upstream struct {
+	*routing.Stream
+	upstreamKey
+	hasStandby bool
+	close      context.CancelFunc
+	// referenceCount counts the owner, and each client that has requests in the stream.
+	referenceCount atomic.Int64
+	isRetired      atomic.Bool
+}
+
+func (u *upstream) acquire() *upstream {
+	u.referenceCount.Add(1)
+	return u
+}
+
+func (u *upstream) release() {
+	if u.referenceCount.Add(-1) == 0 {
+		u.close()
+	}
+}
+
+// upstreamPool opens upstreams, and owns the shared ones.
+type upstreamPool struct {
+	ctx            context.Context
+	cluster        *routing.Cluster
+	standbyPermits *semaphore.Weighted
+
+	mutex  sync.Mutex
+	shared map[upstreamKey]*upstream
+}
+
+func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPool {
+	return &upstreamPool{
+		ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{},
+		standbyPermits: semaphore.NewWeighted(int64(dedicatedStandbyCount * cluster.ShardCount())),
+	}
+}
+
+func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {
+	ctx, cancel := context.WithCancel(p.ctx)
+	stream := p.cluster.GetShard(key.shard).OpenStream(ctx, routing.StreamOptions{Identity: key.identity, HasStandby: hasStandby, Memory: memory})
+	return (&upstream{Stream: stream, upstreamKey: key, hasStandby: hasStandby, close: cancel}).acquire(), ctx
+}
+
+// openDedicated returns an upstream that the caller owns, and whose replies wait for memory.
+func (p *upstreamPool) openDedicated(key upstreamKey, memory routing.Memory) *upstream {
+	opened, lifetime := p.open(key, p.standbyPermits.TryAcquire(1), memory)
+	if opened.hasStandby {
+		context.AfterFunc(lifetime, func() { p.standbyPermits.Release(1) })
+	}
+	return opened
+}
+
+// acquireShared returns the upstream of key, which the caller must release.
+func (p *upstreamPool) acquireShared(key upstreamKey) *upstream {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	shared := p.shared[key]
+	if shared == nil {
+		shared, _ = p.open(key, true, nil)
+		p.shared[key] = shared
+	}
+	return shared.acquire()
+}
+
+// retire makes further requests bypass a shared upstream, which closes once it has answered its own.
+func (p *upstreamPool) retire(congested *upstream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !congested.isRetired.Swap(true) {
+		delete(p.shared, congested.upstreamKey)
+		congested.release()
+	}
+}

@@ -1,0 +1,219 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/hedge"
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+const (
+	// The member list is refreshed every maxRefreshInterval, and up to once per
+	// minRefreshInterval while requests fail.
+	minRefreshInterval = 500 * time.Millisecond
+	maxRefreshInterval = 30 * time.Second
+	// hedgeDelay is how long a query waits before it asks one more node.
+	hedgeDelay = 200 * time.Millisecond
+	// watchDuration is the timeout of one CASCADE.WAITPRIMARY, and watchGrace
+	// how much later the reply may come before the connection is replaced.
+	watchDuration = 2 * time.Second
+	watchGrace    = time.Second
+	// redialInterval is the delay before a lost connection to a voter is opened again.
+	redialInterval = 250 * time.Millisecond
+)
+
+// Member is a node of a shard.
+type Member struct {
+	Address, Role, Region string
+}
+
+// IsVoter reports whether the member can become the primary.
+func (m Member) IsVoter() bool { return m.Role == "voter" }
+
+// discovery keeps one Shard current. It blocks in CASCADE.WAITPRIMARY on every voter, so
+// the winner of an election announces itself, and no timeout is needed to leave a silent primary.
+type discovery struct {
+	cluster *Cluster
+	shard   *Shard
+	members atomic.Pointer[[]Member]
+	// described is closed once members is set.
+	described chan struct{}
+	// watchers stops the watchVoter of each address. It belongs to refreshMembers.
+	watchers map[string]context.CancelFunc
+}
+
+func startDiscovery(cluster *Cluster, shard *Shard) *discovery {
+	d := &discovery{cluster: cluster, shard: shard, described: make(chan struct{}), watchers: map[string]context.CancelFunc{}}
+	go d.refreshMembers(cluster.ctx)
+	return d
+}
+
+func (d *discovery) getMembers() []Member {
+	if members := d.members.Load(); members != nil {
+		return *members
+	}
+	return nil
+}
+
+// listKnownAddresses returns the voters' addresses, followed by the configured ones.
+func (d *discovery) listKnownAddresses() []string {
+	return slices.Concat(d.shard.listVoters(), d.cluster.seedAddresses)
+}
+
+func (d *discovery) refreshMembers(ctx context.Context) {
+	for ctx.Err() == nil {
+		description, err := d.cluster.describeShard(ctx, d.shard.index, d.listKnownAddresses())
+		if err == nil {
+			d.applyDescription(ctx, description)
+		}
+		if wakeup.Sleep(ctx, minRefreshInterval) && err == nil {
+			select {
+			case <-d.shard.refreshRequests:
+			case <-time.After(maxRefreshInterval):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (d *discovery) applyDescription(ctx context.Context, description shardDescription) {
+	var voters []string
+	for _, member := range description.members {
+		if member.IsVoter() {
+			voters = append(voters, member.Address)
+		}
+	}
+	d.shard.SetVoters(voters)
+	d.shard.PublishPrimary(description.epoch, description.primary)
+	if d.members.Swap(&description.members) == nil {
+		close(d.described)
+	}
+	for address, stop := range d.watchers {
+		if !slices.Contains(voters, address) {
+			stop()
+			delete(d.watchers, address)
+		}
+	}
+	for _, address := range voters {
+		if d.watchers[address] == nil {
+			d.watchers[address] = d.startWatcher(ctx, address)
+		}
+	}
+}
+
+func (d *discovery) startWatcher(ctx context.Context, address string) (stop context.CancelFunc) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			d.watchVoter(ctx, address)
+			wakeup.Sleep(ctx, redialInterval)
+		}
+	}()
+	return stop
+}
+
+// watchVoter publishes the primaries that the voter at address learns of, until its connection fails.
+func (d *discovery) watchVoter(ctx context.Context, address string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	socket, err := d.cluster.dialer.connect(ctx, address, d.cluster.identity)
+	for err == nil {
+		err = d.waitForPrimary(socket)
+	}
+}
+
+func (d *discovery) waitForPrimary(socket net.Conn) error {
+	knownEpoch := d.shard.route.Load().epoch
+	replies, err := exchangeCommands(socket, watchDuration+watchGrace,
+		[]string{"CASCADE.WAITPRIMARY", fmt.Sprint(uint64(knownEpoch)), fmt.Sprint(watchDuration.Milliseconds())})
+	if err != nil {
+		return err
+	}
+	fields, err := ParseArray(DecodeReply(replies[0]), 3)
+	if err != nil {
+		return err
+	}
+	shardIndex, shardErr := fields[0].AsInt64()
+	epoch, epochErr := fields[1].AsUint64()
+	address, addressErr := fields[2].ToString()
+	switch err := errors.Join(shardErr, epochErr, addressErr); {
+	case err != nil:
+		return err
+	case int(shardIndex) != d.shard.index:
+		return fmt.Errorf("the node serves shard=%d, expected %d", shardIndex, d.shard.index)
+	case gtid.Epoch(epoch) > knownEpoch && address == "":
+		return fmt.Errorf("the node does not know the primary of epoch=%d", epoch)
+	}
+	d.shard.PublishPrimary(gtid.Epoch(epoch), address)
+	return nil
+}
+
+// shardDescription is a reply to CASCADE.ROUTE.
+type shardDescription struct {
+	shardCount int
+	epoch      gtid.Epoch
+	primary    string
+	members    []Member
+}
+
+// describeShard returns the first answer to CASCADE.ROUTE. It starts at a random
+// address, and moves on after a failure or hedgeDelay.
+func (c *Cluster) describeShard(ctx context.Context, shardIndex int, addresses []string) (shardDescription, error) {
+	policy := hedge.Policy{TargetCount: len(addresses), MaxAttempts: len(addresses), Preferred: new(atomic.Int32), Delay: hedgeDelay}
+	policy.Preferred.Store(rand.Int32N(1 << 16))
+	return hedge.Do(ctx, policy, func(ctx context.Context, index int) (shardDescription, error) {
+		description, err := c.queryDescription(ctx, shardIndex, addresses[index])
+		if err != nil {
+			err = fmt.Errorf("describe shard=%d at address=%s: %w", shardIndex, addresses[index], err)
+		}
+		return description, err
+	})
+}
+
+func (c *Cluster) queryDescription(ctx context.Context, shardIndex int, address string) (shardDescription, error) {
+	socket, err := c.dialer.connect(ctx, address, c.identity)
+	if err != nil {
+		return shardDescription{}, err
+	}
+	replies, err := exchangeCommands(socket, c.dialer.getResponseTimeout(), []string{"CASCADE.ROUTE", strconv.Itoa(shardIndex)})
+	if err != nil {
+		return shardDescription{}, err
+	}
+	return parseDescription(replies[0])
+}
+
+func parseDescription(reply []byte) (shardDescription, error) {
+	fields, err := ParseArray(DecodeReply(reply), 4)
+	if err != nil {
+		return shardDescription{}, err
+	}
+	shardCount, countErr := fields[0].AsInt64()
+	epoch, epochErr := fields[1].AsUint64()
+	primary, primaryErr := fields[2].ToString()
+	entries, entriesErr := fields[3].ToArray()
+	if err := errors.Join(countErr, epochErr, primaryErr, entriesErr); err != nil {
+		return shardDescription{}, err
+	}
+	if shardCount < 1 || shardCount > hashslot.Count || len(entries) == 0 {
+		return shardDescription{}, fmt.Errorf("invalid reply: shard_count=%d member_count=%d", shardCount, len(entries))
+	}
+	description := shardDescription{shardCount: int(shardCount), epoch: gtid.Epoch(epoch), primary: primary}
+	for _, entry := range entries {
+		labels, err := entry.AsStrSlice()
+		if err != nil || len(labels) < 3 {
+			return shardDescription{}, fmt.Errorf("invalid member %s: expected address, role and region", entry.String())
+		}
+		description.members = append(description.members, Member{Address: labels[0], Role: labels[1], Region: labels[2]})
+	}
+	return description, nil
+}

@@ -1,0 +1,128 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	// A reply is charged largeReplyCharge to Memory while it is read, once largeReplySize bytes of it have arrived.
+	largeReplySize   = 64 << 10
+	largeReplyCharge = resp.MaxRequestSize
+)
+
+// Memory bounds the replies that a stream reads ahead of their consumer.
+type Memory interface {
+	// WaitForCapacity blocks until the stream may read more, or ctx ends.
+	WaitForCapacity(ctx context.Context)
+	// Add records size bytes as allocated, or as freed if size is negative.
+	Add(size int)
+}
+
+// link is a stream's connection to one voter.
+type link struct {
+	// ctx ends with the cause of the connection's failure.
+	ctx   context.Context
+	close context.CancelCauseFunc
+	// opened is closed once socket is set.
+	opened chan struct{}
+	socket net.Conn
+
+	// The rest belongs to the goroutine that reads.
+	queue           *queue
+	memory          Memory
+	responseTimeout time.Duration
+	// unfinishedSize counts the bytes read since the last complete reply, and charge is what memory holds for them.
+	unfinishedSize, charge int
+}
+
+// readReplies passes replies to the queue until the link fails.
+func (l *link) readReplies() (err error) {
+	const usualReplySize = 48
+	for reader := resp.NewReader(l); err == nil; {
+		var reply []byte
+		if reply, err = reader.ReadReply(make([]byte, 0, usualReplySize)); err == nil {
+			err = l.queue.handleReply(l, reply)
+		}
+		if l.charge > 0 {
+			l.memory.Add(-l.charge)
+		}
+		l.unfinishedSize, l.charge = 0, 0
+	}
+	return err
+}
+
+// Read fails once the node has owed a reply and been silent for responseTimeout.
+func (l *link) Read(buffer []byte) (int, error) {
+	if l.memory != nil && l.charge == 0 {
+		if l.memory.WaitForCapacity(l.ctx); l.unfinishedSize >= largeReplySize {
+			l.charge = largeReplyCharge
+			l.memory.Add(l.charge)
+		}
+	}
+	for silentSince := time.Now(); ; {
+		_ = l.socket.SetReadDeadline(silentSince.Add(l.responseTimeout)) // A closed socket fails the read too.
+		count, err := l.socket.Read(buffer)
+		if l.unfinishedSize += count; count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if silentSince = l.queue.getWaitingSince(l); time.Since(silentSince) >= l.responseTimeout {
+			return 0, err
+		}
+	}
+}
+
+// linkSet holds the links of one stream. It is safe for concurrent use.
+type linkSet struct {
+	ctx     context.Context
+	shard   *Shard
+	options StreamOptions
+	queue   *queue
+
+	mutex     sync.Mutex
+	byAddress map[string]*link
+}
+
+// getLink returns the link to address. If there is none, it connects in the background.
+func (s *linkSet) getLink(address string) *link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.byAddress[address]; existing != nil && existing.ctx.Err() == nil {
+		return existing
+	}
+	l := &link{opened: make(chan struct{}), queue: s.queue, memory: s.options.Memory, responseTimeout: s.shard.dialer.getResponseTimeout()}
+	l.ctx, l.close = context.WithCancelCause(s.ctx)
+	s.byAddress[address] = l
+	go func() {
+		var err error
+		if l.socket, err = s.shard.dialer.connect(l.ctx, address, s.options.Identity); err == nil {
+			close(l.opened)
+			err = l.readReplies()
+		}
+		l.close(err)
+	}()
+	return l
+}
+
+// connectToVoters opens a link to every voter, so that an election finds the one to its winner open.
+func (s *linkSet) connectToVoters() {
+	voters := s.shard.listVoters()
+	for _, address := range voters {
+		s.getLink(address)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for address, existing := range s.byAddress {
+		if address != s.shard.GetPrimary() && !slices.Contains(voters, address) {
+			existing.close(errReplaced)
+			delete(s.byAddress, address)
+		}
+	}
+}

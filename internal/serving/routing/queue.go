@@ -1,0 +1,317 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	// maxBatchSize is the size at which no further request joins a write.
+	maxBatchSize = 32 << 10
+	// A primary that has been silent for stallDuration gets no further requests
+	// until it replies, so that their outcome stays certain.
+	stallDuration = 250 * time.Millisecond
+)
+
+// attempt is the progress of one pass over a queue's requests.
+type attempt struct {
+	link *link
+	// Both count from the start of queue.requests.
+	sentCount, answeredCount int
+	// Unless hasReplied, the primary has owed a reply and been silent from waitingSince on.
+	waitingSince          time.Time
+	hasReplied, isStalled bool
+	// reply is the Request.Reply so far of the first unanswered request.
+	reply []byte
+	// prerequisite is a probe or a CASCADE.SESSION whose reply must precede further requests.
+	prerequisite *Request
+	opensSession bool
+	// stopCause ends the attempt once every sent request is answered.
+	stopCause    error
+	hasSucceeded bool
+}
+
+// queue holds a stream's requests in order, and decides what to send. It does no I/O,
+// and is safe for concurrent use.
+type queue struct {
+	// changed wakes the stream's goroutine.
+	changed wakeup.Signal
+	version resp.Version
+
+	mutex sync.Mutex
+	// requests includes finished ones that follow an unfinished one, or whose replies are still due.
+	requests []*Request
+	// attempt is nil between attempts.
+	attempt *attempt
+	session *session
+	// lastError ended the last attempt, and is nil once a request has succeeded since.
+	lastError error
+}
+
+func (q *queue) add(requests []*Request) {
+	q.mutex.Lock()
+	q.requests = append(q.requests, requests...)
+	q.mutex.Unlock()
+	q.changed.Notify()
+}
+
+func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if request.isFinished {
+		return false
+	}
+	if q.lastError != nil {
+		reason += "; last error: " + q.lastError.Error()
+	}
+	request.MayHaveExecuted = request.MayHaveExecuted || request.pendingReplyCount > 0
+	request.Abandon(notExecuted, reason)
+	q.advanceLocked()
+	return true
+}
+
+// finishEach calls finish for every unfinished request, and completes those that it finishes.
+func (q *queue) finishEach(finish func(*Request)) {
+	var finished []*Request
+	q.mutex.Lock()
+	for _, request := range q.requests {
+		if !request.isFinished {
+			request.MayHaveExecuted = request.MayHaveExecuted || request.pendingReplyCount > 0
+			if finish(request); request.isFinished {
+				finished = append(finished, request)
+			}
+		}
+	}
+	q.advanceLocked()
+	q.mutex.Unlock()
+	completeRequests(finished...)
+}
+
+// completeRequests must be called without the mutex.
+func completeRequests(finished ...*Request) {
+	for _, request := range finished {
+		if request != nil && !request.isInternal {
+			request.OnComplete()
+		}
+	}
+}
+
+// advanceLocked passes over the requests that expect no reply, and removes the leading finished ones.
+func (q *queue) advanceLocked() {
+	a := q.attempt
+	if a == nil {
+		a = new(attempt)
+	}
+	for a.answeredCount < a.sentCount && q.requests[a.answeredCount].pendingReplyCount == 0 {
+		a.answeredCount++
+	}
+	for len(q.requests) > 0 && q.requests[0].isFinished && q.requests[0].pendingReplyCount == 0 {
+		q.requests[0], q.requests = nil, q.requests[1:]
+		a.sentCount, a.answeredCount = max(0, a.sentCount-1), max(0, a.answeredCount-1)
+	}
+}
+
+// waitForRequests returns false once ctx has ended.
+func (q *queue) waitForRequests(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		q.mutex.Lock()
+		hasRequests := len(q.requests) > 0
+		q.mutex.Unlock()
+		if hasRequests {
+			return true
+		}
+		select {
+		case <-q.changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// beginAttempt starts again at the first request. Unless probeKey is empty, a read of it must succeed first.
+func (q *queue) beginAttempt(primary *link, probeKey string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.attempt = &attempt{link: primary}
+	if probeKey != "" {
+		q.attempt.prerequisite = q.insertInternalLocked("EXISTS", probeKey)
+	}
+	q.insertInternalLocked("CASCADE.RESUME")
+}
+
+// insertInternalLocked puts a command before the unsent requests.
+func (q *queue) insertInternalLocked(command ...string) *Request {
+	request := &Request{isInternal: true}
+	request.AppendStrings(command...)
+	q.requests = slices.Insert(q.requests, q.attempt.sentCount, request)
+	return request
+}
+
+// stopSending ends the attempt on a replaced primary, and reports whether
+// that owes the reply of a request that cannot be sent again.
+func (q *queue) stopSending(replaced *link) (needsReplies bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	a := q.attempt
+	if a == nil || a.link != replaced {
+		return false
+	}
+	a.stopCause = errReplaced
+	return slices.ContainsFunc(q.requests[a.answeredCount:a.sentCount], func(sent *Request) bool { return !sent.isFinished && !sent.isRepeatable() })
+}
+
+// endAttempt gives up on the replies that are still due, and reports whether any request has succeeded.
+func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
+	var finished []*Request
+	q.mutex.Lock()
+	hasSucceeded = q.attempt != nil && q.attempt.hasSucceeded
+	q.attempt, q.lastError = nil, cause
+	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
+		if request.pendingReplyCount > 0 && !request.isFinished {
+			if request.recordUnknownOutcome(); request.isFinished {
+				finished = append(finished, request)
+			}
+		}
+		request.pendingReplyCount = 0
+		return request.isFinished || request.isInternal
+	})
+	q.mutex.Unlock()
+	completeRequests(finished...)
+	return hasSucceeded
+}
+
+// appendUnsent appends the next requests to batch. An error ends the attempt.
+func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
+	var aborted []*Request
+	defer func() { completeRequests(aborted...) }()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	a, now := q.attempt, time.Now()
+	if a.answeredCount == a.sentCount && a.stopCause != nil {
+		return batch, a.stopCause
+	}
+	for a.measureSilence(now); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
+		request := q.requests[a.sentCount]
+		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
+		case request.isFinished:
+		case hasLostWatch && request.number.session != nil:
+			batch, request.pendingReplyCount = request.number.appendNumbered(batch, nil), 1
+		case hasLostWatch:
+			reply := resp.Writer{Version: q.version}
+			reply.WriteNullArray()
+			request.finish(reply.Buffer)
+			aborted = append(aborted, request)
+		case request.needsNumber() && !now.Before(q.session.expiresAt):
+			a.prerequisite, a.opensSession = q.insertInternalLocked("CASCADE.SESSION"), true
+			batch = q.appendRequestLocked(batch, a.prerequisite, now)
+		default:
+			batch = q.appendRequestLocked(batch, request, now)
+		}
+	}
+	q.advanceLocked()
+	return batch, nil
+}
+
+func (a *attempt) measureSilence(now time.Time) {
+	if a.hasReplied || a.answeredCount == a.sentCount {
+		a.waitingSince, a.hasReplied = now, false
+	}
+	a.isStalled = now.Sub(a.waitingSince) >= stallDuration
+}
+
+func (a *attempt) canSend() bool {
+	return a.stopCause == nil && !a.isStalled && (a.prerequisite == nil || a.prerequisite.pendingReplyCount == 0)
+}
+
+func (q *queue) appendRequestLocked(batch []byte, request *Request, now time.Time) []byte {
+	if request.StartsWatch != nil {
+		request.StartsWatch.attempt.CompareAndSwap(nil, q.attempt)
+	}
+	if request.needsNumber() {
+		request.number = q.session.allocateNumber(now)
+	}
+	if request.pendingReplyCount = request.commandCount; request.number.session == nil {
+		return append(batch, request.commands...)
+	}
+	return request.number.appendNumbered(append(batch, request.commands[:request.lastOffset]...), request.commands[request.lastOffset:])
+}
+
+// handleReply takes the next reply of source. An error means that source must be closed.
+func (q *queue) handleReply(source *link, reply []byte) error {
+	var finished *Request
+	defer func() { completeRequests(finished) }()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	a := q.attempt
+	if !a.isWaitingFor(source) {
+		return fmt.Errorf("unexpected reply=%.64q", reply)
+	}
+	if ParseErrorCode(a.reply) == "" {
+		a.reply = reply
+	}
+	request := q.requests[a.answeredCount]
+	if request.pendingReplyCount--; request.pendingReplyCount > 0 {
+		return nil
+	}
+	reply, a.reply, a.hasReplied = a.reply, nil, true
+	q.updateAttemptLocked(request, reply)
+	if !request.isFinished {
+		if request.recordReply(reply); request.isFinished {
+			finished = request
+		}
+	}
+	q.advanceLocked()
+	return nil
+}
+
+// updateAttemptLocked applies what the reply to request says about the requests after it.
+func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
+	a := q.attempt
+	switch outcome := classifyReply(reply); {
+	case outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown:
+		if a.stopCause == nil {
+			a.stopCause = errors.New(getErrorMessage(reply))
+		}
+	case request == a.prerequisite:
+		if a.opensSession {
+			q.session = newSession(reply)
+		}
+		q.changed.Notify()
+	case request.number.session == q.session && ParseErrorCode(reply) == errorcode.NoSession:
+		q.session = new(session)
+	case !request.isInternal:
+		a.hasSucceeded, q.lastError = true, nil
+	}
+	if a.stopCause != nil || a.isStalled {
+		q.changed.Notify()
+	}
+}
+
+// isWaitingFor reports whether source owes a reply. The attempt may be nil.
+func (a *attempt) isWaitingFor(source *link) bool {
+	return a != nil && a.link == source && a.answeredCount < a.sentCount
+}
+
+// getWaitingSince returns the time since which source has owed replies, or the present if it owes none.
+func (q *queue) getWaitingSince(source *link) time.Time {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.attempt.isWaitingFor(source) {
+		return q.attempt.waitingSince
+	}
+	return time.Now()
+}
+
+func (q *queue) getLastError() error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.lastError
+}

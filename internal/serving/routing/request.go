@@ -1,0 +1,138 @@
+package routing
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/resp"
+)
+
+// Request is one command, or several that are sent together, such as a transaction. From
+// Stream.Submit until it is finished it belongs to the stream. It cannot be reused.
+type Request struct {
+	IsWrite bool
+	// IsIdempotent marks a write that has no second effect. Any other write is numbered in
+	// the stream's session, or ends as UNCERTAIN at a failure if the shard has no sessions yet.
+	IsIdempotent bool
+	// RecordsReply numbers a read or an idempotent write too, so that a retry gets the first reply.
+	RecordsReply bool
+	// StartsWatch is set on each WATCH, and RequiresWatch on the transaction that follows them.
+	StartsWatch, RequiresWatch *Watch
+	// OnComplete is called when the stream has set Reply, unless Stream.Cancel did. It must not block.
+	OnComplete func()
+
+	// Reply is the encoded reply of the first command that failed, or else of the last.
+	Reply []byte
+	// MayHaveExecuted is set once an attempt has ended with an unknown outcome.
+	MayHaveExecuted bool
+
+	commands                 []byte
+	commandCount, lastOffset int
+	// pendingReplyCount counts the replies that the current attempt still owes.
+	pendingReplyCount int
+	number            requestNumber
+	// isInternal marks the stream's own requests, which are never retried.
+	isInternal, isFinished bool
+}
+
+// Watch stands for the WATCH commands before one transaction. A node ties them to a connection,
+// so the transaction aborts unless all were sent in its own attempt. The zero value is ready to use.
+type Watch struct {
+	attempt atomic.Pointer[attempt]
+}
+
+// Invalidate makes the transaction abort.
+func (w *Watch) Invalidate() { w.attempt.Store(new(attempt)) }
+
+// AppendCommand adds a copy of a command.
+func (r *Request) AppendCommand(arguments [][]byte) {
+	appendCommand(r, arguments, (*resp.Writer).WriteBulk)
+}
+
+// AppendStrings is AppendCommand for strings.
+func (r *Request) AppendStrings(arguments ...string) {
+	appendCommand(r, arguments, (*resp.Writer).WriteBulkString)
+}
+
+func appendCommand[T string | []byte](r *Request, arguments []T, writeArgument func(*resp.Writer, T)) {
+	const headerSize = 8
+	size := headerSize
+	for _, argument := range arguments {
+		size += headerSize + len(argument)
+	}
+	writer := resp.Writer{Buffer: slices.Grow(r.commands, size)}
+	writer.WriteArray(len(arguments))
+	for _, argument := range arguments {
+		writeArgument(&writer, argument)
+	}
+	r.lastOffset, r.commands = len(r.commands), writer.Buffer
+	r.commandCount++
+}
+
+// Size returns the encoded size in bytes of the commands. Call it before Stream.Submit.
+func (r *Request) Size() int { return len(r.commands) }
+
+// CloneRead returns a request that repeats a read that the stream has answered.
+func (r *Request) CloneRead() *Request {
+	return &Request{OnComplete: r.OnComplete, commands: r.commands, commandCount: r.commandCount}
+}
+
+func (r *Request) needsNumber() bool {
+	return r.number.session == nil && (r.RecordsReply || r.IsWrite && !r.IsIdempotent)
+}
+
+func (r *Request) isRepeatable() bool { return !r.IsWrite || r.IsIdempotent || r.number.session != nil }
+
+// recordReply is the retry policy. It finishes the request unless reply calls for a retry.
+func (r *Request) recordReply(reply []byte) {
+	switch outcome := classifyReply(reply); {
+	case r.isInternal || outcome == errorcode.OutcomeFinal:
+		r.finish(reply)
+	case outcome == errorcode.OutcomeRetryable:
+	case outcome == errorcode.OutcomeUnknown:
+		r.recordUnknownOutcome()
+	// An error that is not stored says nothing about an earlier attempt.
+	case r.IsWrite && r.MayHaveExecuted && (outcome == errorcode.OutcomeRejected || r.number.session == nil):
+		r.Abandon(errorcode.Uncertain, "its retry failed with "+getErrorMessage(reply))
+	default:
+		r.finish(reply)
+	}
+}
+
+func classifyReply(reply []byte) errorcode.Outcome {
+	code := ParseErrorCode(reply)
+	// No other node can do better than a primary that has not reached a token.
+	if code == "" || code == errorcode.Stale {
+		return errorcode.OutcomeFinal
+	}
+	if abort, isAbort := errorcode.ParseAbort(getErrorMessage(reply)); isAbort {
+		code = abort.Code
+	}
+	return code.Outcome()
+}
+
+func (r *Request) recordUnknownOutcome() {
+	if r.MayHaveExecuted = true; !r.isRepeatable() {
+		r.Abandon(errorcode.Uncertain, "it is not safe to re-send without a session")
+	}
+}
+
+// Abandon finishes a request that no stream holds. The reply has the code
+// UNCERTAIN if the request may have had an effect, and otherwise notExecuted.
+func (r *Request) Abandon(notExecuted errorcode.Code, reason string) {
+	message := notExecuted.Sprintf("the request was not executed: %s", reason)
+	if r.IsWrite && r.MayHaveExecuted {
+		message = errorcode.Uncertain.Sprintf("the request may have been executed: %s", reason)
+	}
+	r.finish(EncodeError(message))
+	r.commands = nil
+}
+
+func (r *Request) finish(reply []byte) {
+	r.Reply, r.isFinished = reply, true
+	r.number.release()
+	if r.StartsWatch != nil && ParseErrorCode(reply) != "" {
+		r.StartsWatch.Invalidate()
+	}
+}

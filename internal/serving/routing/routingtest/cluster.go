@@ -1,0 +1,188 @@
+// Package routingtest provides an in-memory cluster, for tests under testing/synctest.
+package routingtest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// Replies of a Handler that are not sent.
+const (
+	StaySilent      = "stay silent"
+	CloseConnection = "close connection"
+)
+
+// Password is the only one that the nodes accept.
+const Password = "secret"
+
+// Handler returns the encoded reply of the node at address to a command.
+type Handler func(address string, command []string) string
+
+// Members lists the nodes, each of which belongs to every shard. The first is the initial primary.
+var Members = []routing.Member{
+	{Address: "voter1:1", Role: "voter", Region: "home"}, {Address: "voter2:1", Role: "voter", Region: "home"},
+	{Address: "voter3:1", Role: "voter", Region: "home"}, {Address: "voter4:1", Role: "voter", Region: "home"},
+	{Address: "voter5:1", Role: "voter", Region: "home"}, {Address: "relay1:1", Role: "relay", Region: "east"},
+	{Address: "reader1:1", Role: "reader", Region: "east"}, {Address: "reader2:1", Role: "reader", Region: "west"},
+}
+
+// State is what a test may read and change, inside Cluster.Update.
+type State struct {
+	// IsPaused holds the addresses that keep their connections open and answer nothing.
+	IsPaused map[string]bool
+	// DialDelay is the time that connecting takes.
+	DialDelay time.Duration
+	// ForeignAddress belongs to another cluster.
+	ForeignAddress string
+	// DialCount counts the connections so far.
+	DialCount int
+}
+
+// Cluster answers handshakes and discovery itself, and passes other commands to a Handler.
+type Cluster struct {
+	ctx        context.Context
+	shardCount int
+	newHandler func() Handler
+
+	mutex     sync.Mutex
+	state     State
+	epoch     int
+	primary   string
+	published chan struct{}
+}
+
+// NewCluster returns a cluster that lasts until ctx ends, and calls newHandler for each connection.
+func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) *Cluster {
+	return &Cluster{
+		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}},
+		epoch: 1, primary: Members[0].Address, published: make(chan struct{}),
+	}
+}
+
+// Update calls change under the cluster's mutex.
+func (c *Cluster) Update(change func(*State)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change(&c.state)
+}
+
+// Pause adds addresses to State.IsPaused.
+func (c *Cluster) Pause(addresses ...string) {
+	for _, address := range addresses {
+		c.Update(func(state *State) { state.IsPaused[address] = true })
+	}
+}
+
+// Publish starts an epoch of primary in every shard.
+func (c *Cluster) Publish(primary string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.published)
+	c.epoch, c.primary, c.published = c.epoch+1, primary, make(chan struct{})
+}
+
+// Dial is the routing.Dialer.Dial of the cluster.
+func (c *Cluster) Dial(ctx context.Context, address string) (net.Conn, error) {
+	var delay time.Duration
+	c.Update(func(state *State) { delay = state.DialDelay })
+	if delay > 0 && !wakeup.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
+	c.Update(func(state *State) { state.DialCount++ })
+	clientEnd, nodeEnd := net.Pipe()
+	commands := make(chan []string, 1024) // Stands in for the socket buffer.
+	go readCommands(c.ctx, nodeEnd, commands)
+	go c.serveCommands(address, nodeEnd, commands)
+	return clientEnd, nil
+}
+
+func readCommands(ctx context.Context, socket net.Conn, commands chan<- []string) {
+	defer close(commands)
+	var request resp.Request
+	for reader := resp.NewReader(socket); reader.ReadRequest(&request) == nil; {
+		var command []string
+		for _, argument := range request.Arguments {
+			command = append(command, string(argument))
+		}
+		select {
+		case commands <- command:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan []string) {
+	defer socket.Close()
+	handle := c.newHandler()
+	for command := range commands {
+		reply, isPaused := c.answer(address, command, handle), false
+		if c.Update(func(state *State) { isPaused = state.IsPaused[address] }); reply == StaySilent || isPaused {
+			<-c.ctx.Done()
+			return
+		}
+		if reply == CloseConnection {
+			return
+		}
+		if _, err := socket.Write([]byte(reply)); err != nil {
+			return
+		}
+	}
+}
+
+// moveToShard returns the address of a member in a shard. The port is the shard's index plus 1.
+func moveToShard(address string, shard int) string {
+	host, _, _ := strings.Cut(address, ":")
+	return host + ":" + strconv.Itoa(shard+1)
+}
+
+func (c *Cluster) answer(address string, command []string, handle Handler) string {
+	c.mutex.Lock()
+	clusterID, epoch, primary, published := "own", c.epoch, c.primary, c.published
+	if address == c.state.ForeignAddress {
+		clusterID, epoch, primary = "foreign", 1000, address
+	}
+	c.mutex.Unlock()
+	switch command[0] {
+	case "INFO":
+		return "+cluster_id:" + clusterID + "\r\n"
+	case "HELLO":
+		if len(command) > 4 && command[4] != Password {
+			return "-WRONGPASS\r\n"
+		}
+		return handle(address, command[:2])
+	case "PING":
+		return "+PONG\r\n"
+	case "READONLY", "CLIENT":
+		return "+OK\r\n"
+	case "CASCADE.ROUTE":
+		shard, _ := strconv.Atoi(command[1])
+		reply := fmt.Appendf(nil, "*4\r\n:%d\r\n:%d\r\n+%s\r\n*%d\r\n", c.shardCount, epoch, moveToShard(primary, shard), len(Members))
+		for _, member := range Members {
+			reply = fmt.Appendf(reply, "*3\r\n+%s\r\n+%s\r\n+%s\r\n", moveToShard(member.Address, shard), member.Role, member.Region)
+		}
+		return string(reply)
+	case "CASCADE.WAITPRIMARY":
+		timeoutMs, _ := strconv.Atoi(command[2])
+		if command[1] == strconv.Itoa(epoch) {
+			select {
+			case <-published:
+				return c.answer(address, command, handle)
+			case <-time.After(time.Duration(timeoutMs) * time.Millisecond):
+			case <-c.ctx.Done():
+			}
+		}
+		shard := int(address[len(address)-1] - '1')
+		return fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n+%s\r\n", shard, epoch, moveToShard(primary, shard))
+	default:
+		return handle(address, command)
+	}
+}

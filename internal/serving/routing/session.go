@@ -1,0 +1,79 @@
+package routing
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+const (
+	// sessionIdleTimeout is how long a session may be unused before it is replaced,
+	// because the shard evicts the least recently used.
+	sessionIdleTimeout = time.Minute
+	// sessionRetryInterval is how often a stream asks a shard that has refused it a session.
+	sessionRetryInterval = time.Second
+)
+
+// session is the sender's side of a numbered session, which package command describes.
+type session struct {
+	// id is 0 if the shard has refused a session.
+	id        int64
+	expiresAt time.Time
+
+	lastNumber, lastReplyIndex int64
+	freeReplyIndexes           []int64
+}
+
+// requestNumber identifies a request in a session. It is zero for an unnumbered request.
+type requestNumber struct {
+	session            *session
+	replyIndex, number int64
+}
+
+// newSession takes the reply to CASCADE.SESSION.
+func newSession(reply []byte) *session {
+	id, err := DecodeReply(reply).AsInt64()
+	if err != nil {
+		return &session{expiresAt: time.Now().Add(sessionRetryInterval)}
+	}
+	return &session{id: id, expiresAt: time.Now().Add(sessionIdleTimeout)}
+}
+
+func (s *session) allocateNumber(now time.Time) requestNumber {
+	if s.id == 0 {
+		return requestNumber{}
+	}
+	s.lastNumber++
+	s.expiresAt = now.Add(sessionIdleTimeout)
+	allocated := requestNumber{session: s, number: s.lastNumber}
+	if count := len(s.freeReplyIndexes); count > 0 {
+		allocated.replyIndex, s.freeReplyIndexes = s.freeReplyIndexes[count-1], s.freeReplyIndexes[:count-1]
+	} else {
+		s.lastReplyIndex++
+		allocated.replyIndex = s.lastReplyIndex
+	}
+	return allocated
+}
+
+// release lets a later request overwrite the stored reply.
+func (n requestNumber) release() {
+	if n.session != nil {
+		n.session.freeReplyIndexes = append(n.session.freeReplyIndexes, n.replyIndex)
+	}
+}
+
+// appendNumbered appends the encoded command, which may be empty, inside CASCADE.NUMBERED.
+func (n requestNumber) appendNumbered(buffer, command []byte) []byte {
+	header, arguments, _ := bytes.Cut(command, []byte("\r\n"))
+	argumentCount, _ := resp.ParseInteger(bytes.TrimPrefix(header, []byte("*")))
+	writer := resp.Writer{Buffer: buffer}
+	writer.WriteArray(4 + int(argumentCount))
+	writer.WriteBulkString("CASCADE.NUMBERED")
+	var digits [20]byte
+	for _, parameter := range []int64{n.session.id, n.replyIndex, n.number} {
+		writer.WriteBulk(strconv.AppendInt(digits[:0], parameter, 10))
+	}
+	return append(writer.Buffer, arguments...)
+}

@@ -1,0 +1,108 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/hashslot"
+)
+
+// route is the primary of one epoch. It is immutable.
+type route struct {
+	epoch gtid.Epoch
+	// address is empty until a primary is known.
+	address string
+	// replaced is closed when a higher epoch is published.
+	replaced chan struct{}
+	// leadership ends when another address is published. It outlasts a re-election.
+	leadership    context.Context
+	endLeadership context.CancelFunc
+}
+
+// Shard holds what is known about the voters of one shard. It is safe for concurrent use.
+type Shard struct {
+	dialer            *Dialer
+	index, shardCount int
+	route             atomic.Pointer[route]
+	refreshRequests   wakeup.Signal
+
+	mutex  sync.Mutex
+	voters []string
+}
+
+// NewShard returns a Shard without a primary.
+func NewShard(dialer *Dialer, shardIndex, shardCount int) *Shard {
+	s := &Shard{dialer: dialer, index: shardIndex, shardCount: shardCount, refreshRequests: wakeup.New()}
+	s.route.Store(&route{replaced: make(chan struct{}), endLeadership: func() {}})
+	return s
+}
+
+// PublishPrimary moves every stream to the primary at address, if epoch is new. It never blocks.
+func (s *Shard) PublishPrimary(epoch gtid.Epoch, address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.route.Load()
+	if address == "" || epoch <= previous.epoch {
+		return
+	}
+	next := *previous
+	next.epoch, next.address, next.replaced = epoch, address, make(chan struct{})
+	if address != previous.address {
+		next.leadership, next.endLeadership = context.WithCancel(context.Background())
+		defer previous.endLeadership()
+	}
+	s.route.Store(&next)
+	close(previous.replaced)
+	if !slices.Contains(s.voters, address) {
+		s.RequestRefresh()
+	}
+}
+
+// Route says which nodes serve a shard's writes.
+type Route struct {
+	// Primary is the address of the newest known primary, or "".
+	Primary string
+	// Voters holds the addresses of the nodes that can become the primary. It must not be changed.
+	Voters []string
+	// Replaced is closed once a later election is known.
+	Replaced <-chan struct{}
+}
+
+// GetRoute returns the current route.
+func (s *Shard) GetRoute() Route {
+	current := s.route.Load()
+	return Route{Primary: current.address, Voters: s.listVoters(), Replaced: current.replaced}
+}
+
+// GetPrimary returns the address of the newest known primary, or "".
+func (s *Shard) GetPrimary() string { return s.route.Load().address }
+
+// SetVoters sets the addresses to which streams keep standby connections. It keeps addresses.
+func (s *Shard) SetVoters(addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.voters = addresses
+}
+
+func (s *Shard) listVoters() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.voters
+}
+
+// RequestRefresh makes a Cluster list the shard's members again soon.
+func (s *Shard) RequestRefresh() { s.refreshRequests.Notify() }
+
+// FindKey returns some key of the shard.
+func (s *Shard) FindKey() string {
+	for number := 0; ; number++ {
+		if key := strconv.Itoa(number); hashslot.FindShard(hashslot.Compute([]byte(key)), s.shardCount) == s.index {
+			return key
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/errorcode"
+)
+
+const (
+	// The delay between attempts in the same epoch doubles within these bounds. A new epoch ends it.
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 128 * time.Millisecond
+	// replacementGrace lets a replaced primary deliver the replies of requests that are not safe to re-send.
+	replacementGrace = 100 * time.Millisecond
+)
+
+var (
+	errNoPrimary = errors.New("no primary is known")
+	errReplaced  = errors.New("the primary was replaced")
+)
+
+// StreamOptions configures a Stream.
+type StreamOptions struct {
+	Identity Identity
+	// HasStandby keeps a connection to every voter, so that a failover waits for no handshake.
+	HasStandby bool
+	// Memory may be nil.
+	Memory Memory
+}
+
+// Stream executes requests on a shard's primary, once each and in the order of submission.
+// It is safe for concurrent use, and the requests of concurrent callers share system calls.
+//
+// It works in attempts. Each sends the unfinished requests in order on one connection, and
+// starts with CASCADE.RESUME, after which a node that refuses one request refuses all later
+// ones. A failover keeps a prefix of the log. The executed requests are therefore always a prefix
+// of the stream, and sending them again has no effect because they are idempotent or numbered.
+type Stream struct {
+	ctx   context.Context
+	shard *Shard
+	queue queue
+	links linkSet
+}
+
+// OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
+func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
+	stream := &Stream{ctx: ctx, shard: s, queue: queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session)}}
+	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
+	go stream.run()
+	if options.HasStandby {
+		go stream.maintainStandby()
+	}
+	return stream
+}
+
+// Submit queues requests. It never blocks, so the caller must bound them. They are
+// retried until they have a result or are canceled.
+func (s *Stream) Submit(requests ...*Request) {
+	if s.queue.add(requests); s.ctx.Err() != nil {
+		go s.abandonAll()
+	}
+}
+
+// Cancel finishes request with notExecuted if it certainly has no effect, and otherwise with
+// UNCERTAIN. It is not sent afterwards. Cancel returns false if it was already finished.
+func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
+	return s.queue.cancel(request, notExecuted, reason)
+}
+
+func (s *Stream) abandonAll() {
+	s.queue.finishEach(func(request *Request) { request.Abandon(errorcode.ClusterDown, context.Cause(s.ctx).Error()) })
+}
+
+func (s *Stream) maintainStandby() {
+	for s.ctx.Err() == nil {
+		if !errors.As(s.queue.getLastError(), new(*RejectionError)) {
+			s.links.connectToVoters()
+		}
+		wakeup.Sleep(s.ctx, redialInterval)
+	}
+}
+
+func (s *Stream) run() {
+	defer s.abandonAll()
+	var failedRoute *route
+	for delay := time.Duration(0); s.queue.waitForRequests(s.ctx); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+		route := s.shard.route.Load()
+		err := s.runAttempt(route, route == failedRoute)
+		hasSucceeded := s.queue.endAttempt(fmt.Errorf("address=%q: %w", route.address, err))
+		if rejection, ok := errors.AsType[*RejectionError](err); ok {
+			s.queue.finishEach(func(request *Request) { request.recordReply(rejection.Reply) })
+		}
+		if hasSucceeded || route != failedRoute {
+			failedRoute, delay = route, 0
+			continue
+		}
+		if delay == maxRetryDelay {
+			s.shard.RequestRefresh()
+		}
+		select {
+		case <-route.replaced:
+		case <-time.After(delay):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// runAttempt sends requests to the primary of route until that fails, refuses one or is replaced.
+//
+// A primary that hasFailed must first answer a read. In an outage the requests therefore wait
+// here, where they can be canceled with a certain outcome, and not in a node's queue.
+func (s *Stream) runAttempt(route *route, hasFailed bool) error {
+	if route.address == "" {
+		return errNoPrimary
+	}
+	primary := s.links.getLink(route.address)
+	defer context.AfterFunc(route.leadership, func() {
+		if s.queue.stopSending(primary) {
+			wakeup.Sleep(primary.ctx, replacementGrace)
+		}
+		primary.close(errReplaced)
+	})()
+	select {
+	case <-primary.opened:
+	case <-primary.ctx.Done():
+		return context.Cause(primary.ctx)
+	}
+	probeKey := ""
+	if hasFailed {
+		probeKey = s.shard.FindKey()
+	}
+	s.queue.beginAttempt(primary, probeKey)
+	return s.writeRequests(primary)
+}
+
+func (s *Stream) writeRequests(primary *link) error {
+	var batch []byte
+	for primary.ctx.Err() == nil {
+		var err error
+		if batch, err = s.queue.appendUnsent(batch[:0]); err != nil {
+			return err
+		}
+		if len(batch) == 0 {
+			select {
+			case <-s.queue.changed:
+				runtime.Gosched() // Callers that are ready to run add their requests to this batch.
+			case <-primary.ctx.Done():
+			}
+		} else if _, err := primary.socket.Write(batch); err != nil {
+			primary.close(err)
+		}
+		if cap(batch) > 2*maxBatchSize {
+			batch = nil
+		}
+	}
+	return context.Cause(primary.ctx)
+}
