@@ -58,6 +58,7 @@ func (n *node) openDisk() (disk, error) {
 	engine, err := storage.Open(storage.Options{
 		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger,
 		GetAvailableSize: func() int64 { return int64(n.diskReport.get().AvailableBytes) },
+		GetFormatVersion: n.FormatVersion,
 		SyncLog:          func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) },
 	})
 	if err != nil {

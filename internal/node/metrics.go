@@ -109,7 +109,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauge("log_bytes", "Size of the log on disk.", float64(i.log.Size()))
 	gauge("storage_disk_bytes", "Size of the stored state on disk.", float64(usage.DiskBytes))
 	gauge("storage_memory_bytes", "Size of the storage engine's tables and caches.", float64(usage.MemoryBytes))
-	gauge("storage_filter_bytes", "Memory that the filters of all runs need.", float64(usage.FilterBytes))
+	gauge("storage_filter_bytes", "Size of the filters that new payments need.", float64(usage.FilterBytes))
 	gauge("storage_unloaded_filter_bytes", "Filters that exceed memory_budget, so that lookups read the disk.", float64(usage.UnloadedFilterBytes))
 	gauge("storage_runs", "Number of run files.", float64(usage.RunCount))
 	gauge("storage_compaction_debt_bytes", "Size of the files that are due for compaction.", float64(usage.CompactionDebtBytes))

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -76,27 +77,22 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 		if size == 0 {
 			return fmt.Errorf("%w: invalid write at remaining_size=%d", writeset.ErrCorrupt, len(payload))
 		}
+		var err error
 		switch write.Kind {
-		case writeset.Put, writeset.PutRecord, writeset.Delete, writeset.ExpireRecord:
-			hasRecords = hasRecords || write.Kind == writeset.PutRecord
-			next.active.hasExpiry = next.active.hasExpiry || write.Kind == writeset.ExpireRecord
-			hash := next.hasher.hashKey(write.Key)
-			a.table.prefetchSlot(hash)
-			next.cache.prefetch(hash)
-			if a.pending = append(a.pending, pendingWrite{entry{hash, payload[:size]}, write}); len(a.pending) == prefetchBatchSize {
-				a.insertPending(next.cache, next.sequence)
-			}
+		case writeset.EndTransaction:
 		case writeset.PutElement, writeset.DeleteElement, writeset.DeleteElementRange:
 			hasElements = true
 			a.ensureElements().applyWrite(&write)
-		case writeset.AdvanceHorizon:
-			horizon, err := write.Horizon()
-			if err != nil {
-				return fmt.Errorf("%w: %w", writeset.ErrCorrupt, err)
-			}
-			next.horizon, next.active.hasExpiry = max(next.horizon, horizon), true
-		case writeset.EndTransaction:
+		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
+			err = next.horizons.advance(&write)
+		default:
+			hasRecords = hasRecords || write.Kind == writeset.PutRecord
+			err = a.addKeyWrite(&write, payload[:size], next)
 		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", writeset.ErrCorrupt, err)
+		}
+		next.active.version = max(next.active.version, getFormatVersion(write.Kind))
 		payload = payload[size:]
 	}
 	a.insertPending(next.cache, next.sequence)
@@ -110,6 +106,35 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 	next.active.arenaSize, next.active.memorySize = a.table.arenaSize, a.table.arenaSize+a.table.indexSize
 	if a.elements != nil {
 		next.active.memorySize += a.elements.memorySize
+	}
+	return nil
+}
+
+// getFormatVersion returns the first version that has kind.
+func getFormatVersion(kind writeset.Kind) shard.FormatVersion {
+	switch {
+	case kind >= writeset.PutTimedRecord:
+		return shard.FormatVersion3
+	case kind >= writeset.ExpireRecord:
+		return shard.FormatVersion2
+	default:
+		return shard.FormatVersion1
+	}
+}
+
+func (a *activeMemtable) addKeyWrite(write *writeset.Write, encoded []byte, next *view) error {
+	if getFamily(write.Kind) == timedFamily {
+		keyTime := getKeyTime(write.Key)
+		if keyTime == noKeyTime {
+			return fmt.Errorf("the key of kind=%s has no time", write.Kind)
+		}
+		next.active.newestKeyTime = max(next.active.newestKeyTime, keyTime)
+	}
+	hash := next.hasher.hashKey(write.Key)
+	a.table.prefetchSlot(hash)
+	next.cache.prefetch(hash)
+	if a.pending = append(a.pending, pendingWrite{entry{hash, encoded}, *write}); len(a.pending) == prefetchBatchSize {
+		a.insertPending(next.cache, next.sequence)
 	}
 	return nil
 }
@@ -157,7 +182,7 @@ func (e *Engine) makeRoom(payloadSize int) error {
 func (e *Engine) rotateMemtable(payloadSize int) {
 	e.replaceVersion(func(next *view) {
 		if next.sequence > e.Durable() {
-			next.frozen, next.frozenCheckpoint, next.frozenHorizon = next.active, next.checkpoint, next.horizon
+			next.frozen, next.frozenCheckpoint, next.frozenHorizons = next.active, next.checkpoint, next.horizons
 		}
 		e.applyRate.Store(int64(float64(next.active.arenaSize) / max(time.Since(e.active.startTime), time.Millisecond).Seconds()))
 		next.active = e.startMemtable(payloadSize)

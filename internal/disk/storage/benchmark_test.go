@@ -112,7 +112,7 @@ func readPayments(b *testing.B, engine *Engine, paymentCount int) {
 					continue
 				}
 				if *prefetchSize > 0 {
-					engine.Prefetch(keys)
+					engine.GetResident(keys, func(int, []byte, bool) {})
 				}
 				for index, key := range keys {
 					if _, found, err := engine.Get(key, buffer); err != nil || found != (index%3 > 0) {

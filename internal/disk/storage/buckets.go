@@ -104,6 +104,16 @@ func (f bucketFile) loadSummary() (*summary, error) {
 	return loaded, nil
 }
 
+// readAhead asks the kernel for count buckets from firstIndex, or for their offsets if those are not in memory.
+func (f bucketFile) readAhead(firstIndex, count int) {
+	start := f.getOffsetsOffset() + int64(firstIndex*offsetSize)
+	end := start + int64((count+1)*offsetSize)
+	if f.summary != nil {
+		start, end = f.summary.offsets.get(firstIndex), f.summary.offsets.get(firstIndex+count)
+	}
+	_ = f.file.handle.Prefetch(start, end-start) // Only advice.
+}
+
 // scanBuckets reads and verifies the whole file, and visits its entries in batches.
 func (f bucketFile) scanBuckets(visit func(index int, entries []byte) error) (err error) {
 	if f.summary, err = f.loadSummary(); err != nil {
@@ -174,6 +184,7 @@ func (b *bucketReader) readOffsets(source bucketFile, firstIndex, count int) (bu
 type bucketWriter struct {
 	*bucketLayout
 	summary *summary
+	suffix  string
 	output  *fileWriter
 	sum     stripeSum
 	// bucket holds the entries of the bucket at bucketIndex.
@@ -181,27 +192,33 @@ type bucketWriter struct {
 	bucketIndex int
 }
 
-// writeBuckets creates a file that fill writes, and completes layout, of which
-// the counts must be set. The caller releases the result's file and summary.
-func (s *fileStore) writeBuckets(suffix string, layout *bucketLayout, pacer *pacer, fill func(*bucketWriter) error) (bucketFile, error) {
+// createBuckets creates a file for layout, of which the counts must be set. The caller calls finish.
+func (s *fileStore) createBuckets(suffix string, layout *bucketLayout, pacer *pacer) (*bucketWriter, error) {
 	output, err := s.createFile(suffix, pacer)
 	if err != nil {
-		return bucketFile{}, err
+		return nil, err
 	}
 	layout.Number = output.number
-	writer := bucketWriter{bucketLayout: layout, summary: newSummary(layout), output: output, sum: make(stripeSum, maxParitySize)}
-	writer.sum.add([]byte(fileHeader), 0)
-	writer.recordOffset()
-	if err = fill(&writer); err == nil {
-		err = writer.finish()
+	w := &bucketWriter{bucketLayout: layout, suffix: suffix, summary: newSummary(layout), output: output, sum: make(stripeSum, maxParitySize)}
+	w.sum.add([]byte(fileHeader), 0)
+	w.recordOffset()
+	return w, nil
+}
+
+// finish completes the file and its layout, or removes the file if cause is not nil.
+// The caller releases the result's file and summary.
+func (w *bucketWriter) finish(cause error) (bucketFile, error) {
+	if cause == nil {
+		cause = w.writeEnd()
 	}
-	written := bucketFile{bucketLayout: layout, summary: writer.summary}
-	if err = errors.Join(err, output.handle.Close()); err == nil {
-		written.file, err = s.openFile(layout.Number, suffix, layout.getFileSize())
+	store, written := w.output.store, bucketFile{bucketLayout: w.bucketLayout, summary: w.summary}
+	err := errors.Join(cause, w.output.handle.Close())
+	if err == nil {
+		written.file, err = store.openFile(w.Number, w.suffix, w.getFileSize())
 	}
 	if err != nil {
-		writer.summary.release()
-		return bucketFile{}, errors.Join(err, s.fs.Remove(s.getPath(formatFileName(layout.Number, suffix))))
+		w.summary.release()
+		return bucketFile{}, errors.Join(err, store.fs.Remove(store.getPath(formatFileName(w.Number, w.suffix))))
 	}
 	return written, nil
 }
@@ -229,7 +246,7 @@ func (w *bucketWriter) endBuckets(endIndex int) error {
 	return nil
 }
 
-func (w *bucketWriter) finish() error {
+func (w *bucketWriter) writeEnd() error {
 	if err := w.endBuckets(w.BucketCount); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // The keys in Pebble. Those of the catalog hold JSON, except the lists of garbage.
@@ -20,6 +21,8 @@ const (
 	checkpointKey    = "c/checkpoint"
 	versionKey       = "c/version"
 	horizonKey       = "c/horizon"
+	timeHorizonKey   = "c/time-horizon"
+	separationKey    = "c/separation"
 	markPrefix       = "c/flush/"
 	garbagePrefix    = "c/garbage/"
 	recordFilePrefix = "c/records/"
@@ -27,12 +30,13 @@ const (
 	elementPrefix    = "e"
 )
 
-// A directory has baseFormatVersion until it holds a write that the first
-// release cannot read. Only a shard at format version 2 commits such a write.
-const (
-	baseFormatVersion   = 1
-	expiryFormatVersion = 2
-)
+// directoryFormat says which releases can read a directory.
+type directoryFormat struct {
+	// version rises only once the shard's has, so that a node can roll back until then.
+	version shard.FormatVersion
+	// separatedPartCount is the progress of runSeparation.
+	separatedPartCount int
+}
 
 var allElements = getPrefixRange(elementPrefix)
 
@@ -51,14 +55,13 @@ type catalog struct {
 
 // diskContents is what the catalog lists.
 type diskContents struct {
+	directoryFormat
 	checkpoint  gtid.Checkpoint
 	runs        []*run
 	recordFiles recordFiles
-	horizon     gtid.Sequence
-	// hasExpiry is set at expiryFormatVersion.
-	hasExpiry bool
+	horizons    horizons
 	// blockedNodes cannot be compacted until damage is repaired. It is not stored.
-	blockedNodes []hashPrefix
+	blockedNodes []nodeID
 }
 
 func (d *diskContents) listFiles() []*dataFile {
@@ -72,37 +75,27 @@ func (d *diskContents) listFiles() []*dataFile {
 	return files
 }
 
-// listRecords returns the catalog's records, except the checkpoint, by key.
-func (d *diskContents) listRecords() map[string]any {
-	records := make(map[string]any, len(d.runs)+len(d.recordFiles))
-	if d.hasExpiry {
-		records[versionKey], records[horizonKey] = expiryFormatVersion, d.horizon
-	}
-	for _, live := range d.runs {
-		records[runPrefix+live.file.name] = live.runInfo
-	}
-	for _, live := range d.recordFiles {
-		records[fmt.Sprintf("%s%016x", recordFilePrefix, live.Address)] = live.recordFileInfo
-	}
-	return records
+func (r *run) getCatalogKey() string { return runPrefix + r.file.name }
+
+func (i *recordFileInfo) getCatalogKey() string {
+	return fmt.Sprintf("%s%016x", recordFilePrefix, i.Address)
 }
 
 // load opens the listed files. The caller releases them, even after an error.
 func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
-	if contents.hasExpiry, err = c.checkVersion(ctx); err != nil {
+	if contents.version, err = c.checkVersion(ctx); err != nil {
 		return contents, err
 	}
 	var lastNumber uint64
 	err = errors.Join(
-		decodeRecords(c.db, checkpointKey, func(checkpoint gtid.Checkpoint) error {
-			contents.checkpoint = checkpoint
-			return nil
-		}),
-		decodeRecords(c.db, horizonKey, func(horizon gtid.Sequence) error {
-			contents.horizon = horizon
-			return nil
-		}),
+		loadRecord(c.db, checkpointKey, &contents.checkpoint),
+		loadRecord(c.db, horizonKey, &contents.horizons.sequence),
+		loadRecord(c.db, timeHorizonKey, &contents.horizons.time),
+		loadRecord(c.db, separationKey, &contents.separatedPartCount),
 		decodeRecords(c.db, runPrefix, func(info runInfo) error {
+			if info.Keys.isEmpty() {
+				info.Keys = allKeys // An earlier release wrote the run.
+			}
 			file, err := c.files.openFile(info.Number, runSuffix, info.getFileSize())
 			if err == nil {
 				contents.runs, lastNumber = append(contents.runs, &run{runInfo: info, file: file}), max(lastNumber, info.Number)
@@ -121,28 +114,31 @@ func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
 }
 
 // checkVersion refuses unknown formats, and marks a new directory.
-func (c *catalog) checkVersion(ctx context.Context) (hasExpiry bool, err error) {
-	version, found, err := pebbleReader{c.db}.getElement(versionKey, nil)
-	base, latest := strconv.Itoa(baseFormatVersion), strconv.Itoa(expiryFormatVersion)
-	if err != nil || string(version) == base || string(version) == latest {
-		return string(version) == latest, err
+func (c *catalog) checkVersion(ctx context.Context) (shard.FormatVersion, error) {
+	text, found, err := pebbleReader{c.db}.getElement(versionKey, nil)
+	if err != nil {
+		return 0, err
 	}
 	if found {
-		return false, fmt.Errorf("format_version=%q is not supported, expected at most %s", version, latest)
+		version, _ := strconv.Atoi(string(text))
+		if version < int(shard.FormatVersion1) || version > int(shard.MaxFormatVersion) {
+			return 0, fmt.Errorf("format_version=%q is not supported, expected at most %d", text, shard.MaxFormatVersion)
+		}
+		return shard.FormatVersion(version), nil
 	}
 	names, err := c.files.listDataFiles()
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	if len(names) > 0 {
-		return false, fmt.Errorf("%w: the catalog is missing, but file=%s exists", ErrCorrupt, names[0])
+		return 0, fmt.Errorf("%w: the catalog is missing, but file=%s exists", ErrCorrupt, names[0])
 	}
-	if err := c.db.Set([]byte(versionKey), []byte(base), pebble.NoSync); errors.Is(err, pebble.ErrReadOnly) {
-		return false, fmt.Errorf("%w: the catalog is missing", ErrCorrupt)
+	if err := c.db.Set([]byte(versionKey), fmt.Append(nil, int(shard.FormatVersion1)), pebble.NoSync); errors.Is(err, pebble.ErrReadOnly) {
+		return 0, fmt.Errorf("%w: the catalog is missing", ErrCorrupt)
 	} else if err != nil {
-		return false, err
+		return 0, err
 	}
-	return false, c.flush(ctx)
+	return shard.FormatVersion1, c.flush(ctx)
 }
 
 // visitRecords visits the records within bounds until visit returns false.
@@ -171,29 +167,56 @@ func setRecord(batch *pebble.Batch, key string, record any) error {
 	return errors.Join(err, batch.Set([]byte(key), encoded, nil))
 }
 
-// commit atomically and durably replaces previous with next and applies
-// batch. The contents of new files must have been synced.
-func (c *catalog) commit(ctx context.Context, previous, next *diskContents, batch *pebble.Batch) (err error) {
-	if next.checkpoint.Position() != previous.checkpoint.Position() {
-		err = setRecord(batch, checkpointKey, next.checkpoint)
+// loadRecord leaves record unchanged if key is absent.
+func loadRecord[Record any](db *pebble.DB, key string, record *Record) error {
+	return decodeRecords(db, key, func(loaded Record) error {
+		*record = loaded
+		return nil
+	})
+}
+
+func updateRecord[Record comparable](batch *pebble.Batch, key string, previous, next Record) error {
+	if previous == next {
+		return nil
 	}
-	for _, file := range previous.recordFiles {
-		if file.Garbage.Size > 0 && !next.recordFiles.contains(&file) {
-			lists := getPrefixRange(formatGarbagePrefix(file.Number))
+	return setRecord(batch, key, next)
+}
+
+// addChanges adds the writes that turn the records of previous into those of next.
+func addChanges(batch *pebble.Batch, previous, next *diskContents) error {
+	err := errors.Join(
+		updateRecord(batch, versionKey, previous.version, next.version),
+		updateRecord(batch, separationKey, previous.separatedPartCount, next.separatedPartCount),
+		updateRecord(batch, horizonKey, previous.horizons.sequence, next.horizons.sequence),
+		updateRecord(batch, timeHorizonKey, previous.horizons.time, next.horizons.time))
+	if next.checkpoint.Position() != previous.checkpoint.Position() {
+		err = errors.Join(err, setRecord(batch, checkpointKey, next.checkpoint))
+	}
+	getRunNumber := func(live *run) uint64 { return live.Number }
+	for _, removed := range listMissing(previous.runs, next.runs, getRunNumber) {
+		err = errors.Join(err, batch.Delete([]byte(removed.getCatalogKey()), nil))
+	}
+	for _, added := range listMissing(next.runs, previous.runs, getRunNumber) {
+		err = errors.Join(err, setRecord(batch, added.getCatalogKey(), added.runInfo))
+	}
+	for _, removed := range listMissing(previous.recordFiles, next.recordFiles, func(live recordFile) uint64 { return live.Number }) {
+		if err = errors.Join(err, batch.Delete([]byte(removed.getCatalogKey()), nil)); removed.Garbage.Size > 0 {
+			lists := getPrefixRange(formatGarbagePrefix(removed.Number))
 			err = errors.Join(err, batch.DeleteRange([]byte(lists.start), []byte(lists.end), nil))
 		}
 	}
-	removed := previous.listRecords()
-	for key, record := range next.listRecords() {
-		if removed[key] != record {
-			err = errors.Join(err, setRecord(batch, key, record))
+	for _, live := range next.recordFiles {
+		if known := previous.recordFiles.findFile(live.Address); known == nil || known.recordFileInfo != live.recordFileInfo {
+			err = errors.Join(err, setRecord(batch, live.getCatalogKey(), live.recordFileInfo))
 		}
-		delete(removed, key)
 	}
-	for key := range removed {
-		err = errors.Join(err, batch.Delete([]byte(key), nil))
-	}
-	if err != nil || batch.Empty() {
+	return err
+}
+
+// commit atomically and durably replaces previous with next and applies
+// batch. The contents of new files must have been synced.
+func (c *catalog) commit(ctx context.Context, previous, next *diskContents, batch *pebble.Batch) error {
+	if err := addChanges(batch, previous, next); err != nil || batch.Empty() {
 		return err
 	}
 	if err := fsutil.SyncDirectory(c.files.fs, c.files.directory); err != nil {

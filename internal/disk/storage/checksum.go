@@ -104,7 +104,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 	if s.view.view == nil {
 		return Checksum{}, ErrClosed
 	}
-	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizon)}}
+	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizons.sequence), Low: uint64(s.view.horizons.time)}}
 	for _, step := range []func() error{scan.addEntries, scan.addRecords, scan.addElements} {
 		if err := step(); err != nil {
 			return Checksum{}, fmt.Errorf("checksum storage at position=%s: %w", s.view.checkpoint.Position(), err)
@@ -117,7 +117,7 @@ type checksumScan struct {
 	*Snapshot
 	ctx context.Context
 	sum hashSum
-	// pointedSize is the size of the records to which runs point.
+	// pointedSize is the size of the records of recordFamily to which runs point.
 	pointedSize int64
 	yielder     wakeup.Yielder
 }
@@ -130,23 +130,36 @@ func (s *checksumScan) checkInterrupt() error {
 	return s.ctx.Err()
 }
 
-func (s *checksumScan) addEntries() error {
-	var shadowed hashSum
-	defer func() { s.sum.subtract(shadowed) }()
-	horizon := s.view.horizon
-	return s.view.visitEntries(allHashes, func(location recordLocation, write *writeset.Write) {
+// hashRecord returns what the record at address adds to the sum, unless it is dead.
+func (s *checksumScan) hashRecord(address int64, write *writeset.Write) (sum hashSum) {
+	// The fingerprint of a timed record has no time, but the entry of its deletion counts for it.
+	if address < firstTimedAddress || write.Kind != digestKind && getKeyTime(write.Key) >= s.view.horizons.time {
+		sum.addWrite(write, s.view.horizons.sequence)
+	}
+	return sum
+}
+
+func (s *checksumScan) countPointer(location recordLocation) {
+	if location.address < firstTimedAddress {
 		s.pointedSize += int64(location.size)
-		shadowed.addWrite(write, horizon)
+	}
+}
+
+func (s *checksumScan) addEntries() error {
+	horizon := s.view.horizons.sequence
+	return s.view.visitEntries(allHashes, func(location recordLocation, write *writeset.Write) {
+		s.countPointer(location)
+		s.sum.subtract(s.hashRecord(location.address, write))
 	}, func(next entry) error {
-		write := writeset.Write{Kind: writeset.PutRecord}
+		var write writeset.Write
 		if next.isPointer() {
-			s.pointedSize += int64(next.getLocation().size)
+			s.countPointer(next.getLocation())
 		} else {
 			next.decodeWrite(&write)
 			s.sum.addWrite(&write, horizon)
 		}
 		// The hash is half of a digest. A pointer does not say whether it has expired.
-		if write.Kind == writeset.PutRecord && horizon > 0 || isExpired(&write, 0) {
+		if owner := getFamily(next.getKind()); owner == timedFamily || owner == recordFamily && (horizon > 0 || isExpired(&write, 0)) {
 			s.sum.add(hashSum{Low: next.hash})
 		}
 		return s.checkInterrupt()
@@ -159,7 +172,9 @@ func (s *checksumScan) addRecords() error {
 		if err := s.addRecordFile(&file); err != nil {
 			return err
 		}
-		liveSize += file.Size - file.Garbage.Size - file.Packed.DroppedSize
+		if file.getFamily() == recordFamily {
+			liveSize += file.Size - file.Garbage.Size - file.Packed.DroppedSize
+		}
 	}
 	if liveSize != s.pointedSize {
 		err := fmt.Errorf("%w: runs point to size=%d bytes of records, expected live_size=%d", ErrCorrupt, s.pointedSize, liveSize)
@@ -174,7 +189,7 @@ func (s *checksumScan) addRecordFile(file *recordFile) error {
 	var dead addressSet
 	s.sum.subtract(file.Garbage.Sum)
 	return file.scanRecords(func(address int64, write *writeset.Write) (err error) {
-		if dead == nil && file.Garbage.Size > 0 && isExpired(write, s.view.horizon) {
+		if dead == nil && file.Garbage.Size > 0 && (file.getFamily() == timedFamily || isExpired(write, s.view.horizons.sequence)) {
 			if dead, err = s.view.disk.findDeadRecords(s.ctx, file, nil, s.view.hasher); err != nil {
 				return err
 			}
@@ -182,7 +197,7 @@ func (s *checksumScan) addRecordFile(file *recordFile) error {
 		if dead.contains(address) {
 			s.sum.addStored(write)
 		} else {
-			s.sum.addWrite(write, s.view.horizon)
+			s.sum.add(s.hashRecord(address, write))
 		}
 		return s.checkInterrupt()
 	})

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,14 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/cascade/internal/model/writeset"
-)
-
-// Thresholds on the number of runs in one node.
-const (
-	// urgentRunCount suspends the pacing of compactions.
-	urgentRunCount = fanOut + 2
-	// stallRunCount suspends flushes, which bounds the cost of a lookup.
-	stallRunCount = 3 * fanOut
 )
 
 // runCompactions compacts nodes and maintains the summaries until the engine stops.
@@ -34,11 +25,12 @@ func (e *Engine) runCompactions() error {
 	})
 }
 
-// compaction merges the runs of one node.
+// compaction merges the oldest runs of one node.
 type compaction struct {
 	engine *Engine
 	disk   *diskState
-	input  *node
+	node   *node
+	inputs []*run
 	pacer  *pacer
 
 	outputs []*run
@@ -47,26 +39,21 @@ type compaction struct {
 }
 
 func (e *Engine) newCompactionPacer() *pacer {
-	return e.newPacer(func(current *view) bool { return current.disk.tree.getMaxRunCount() >= urgentRunCount })
+	return e.newPacer(func(current *view) bool { return current.disk.schedule.backlog >= urgentBacklog })
 }
 
-// compactNextNode prefers a full node, which slows lookups, to one whose deletions
-// would free space, and that to one that an earlier release wrote.
 func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
 	e.garbageMutex.Lock()
 	defer e.garbageMutex.Unlock()
 	disk := e.acquireDisk()
 	defer disk.release()
-	input := cmp.Or(disk.tree.deletionNode, disk.tree.outdatedNode)
-	if disk.tree.getMaxRunCount() >= fanOut {
-		input = disk.tree.fullestNode
-	}
-	if input == nil {
+	next := disk.schedule.nextNode
+	if next == nil {
 		return false, nil
 	}
-	job := compaction{engine: e, disk: disk, input: input, pacer: e.newCompactionPacer(), garbage: map[*recordFile]*newGarbage{}}
+	job := compaction{engine: e, disk: disk, node: next, inputs: next.selectInputs(), pacer: e.newCompactionPacer(), garbage: map[*recordFile]*newGarbage{}}
 	if err := job.execute(); err != nil {
-		return false, fmt.Errorf("compact storage node at depth=%d first_hash=%016x: %w", input.Depth, input.FirstHash, err)
+		return false, fmt.Errorf("compact storage node of family=%d at depth=%d first_hash=%016x: %w", next.Family, next.Depth, next.FirstHash, err)
 	}
 	return true, nil
 }
@@ -75,7 +62,7 @@ func (c *compaction) execute() error {
 	for _, plan := range c.planOutputs() {
 		output, err := c.writeOutput(plan)
 		if errors.Is(err, ErrCorrupt) {
-			return c.blockInput()
+			return c.blockNode()
 		} else if err != nil {
 			return err
 		}
@@ -87,14 +74,16 @@ func (c *compaction) execute() error {
 	return c.engine.changeDisk(c.editContents)
 }
 
-// blockInput abandons a compaction that has met damage. The node's runs then
+// blockNode abandons a compaction that has met damage. The node's runs then
 // accumulate, which slows its lookups but never stops Apply.
-func (c *compaction) blockInput() error {
+func (c *compaction) blockNode() error {
 	for _, output := range c.outputs {
 		output.file.isObsolete.Store(true)
 	}
 	return c.engine.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
-		next.blockedNodes = append(slices.Clip(next.blockedNodes), c.input.hashPrefix)
+		if c.engine.Damage() != nil { // Otherwise a repair has come first.
+			next.blockedNodes = append(slices.Clip(next.blockedNodes), c.node.nodeID)
+		}
 		return nil
 	})
 }
@@ -102,26 +91,38 @@ func (c *compaction) blockInput() error {
 // planOutputs keeps a small result in the node, and splits a large one.
 // Many deletions move down whatever their size, to meet what they delete.
 func (c *compaction) planOutputs() []runPlan {
-	whole := runPlan{prefix: c.input.hashPrefix, sequence: c.input.runs[0].Sequence, isOldest: c.input.isLeaf()}
-	for _, input := range c.input.runs {
-		whole.estimatedEntryCount += input.EntryCount
-		whole.estimatedSize += input.SummaryOffset
+	whole := runPlan{nodeID: c.node.nodeID, sequence: c.inputs[0].Sequence, isOldest: c.node.isLeaf()}
+	for _, input := range c.inputs {
+		whole.keys.add(input.Keys)
+		whole.estimate.add(input.EntryCount, input.SummaryOffset)
 	}
-	isSplit := whole.estimatedSize >= c.engine.options.tuning.splitSize || c.input.hasManyDeletions && !c.input.isLeaf()
-	if !isSplit || c.input.Depth == maxDepth {
+	depthLimit := maxDepth
+	if whole.Family == valueFamily && !c.disk.areValuesSeparate() {
+		depthLimit, whole.isOldest = separationDepth, false // Older runs will arrive at that depth.
+	}
+	isSplit := whole.estimate.size >= c.engine.options.tuning.splitSize || c.node.hasManyDeletions && !c.node.isLeaf()
+	if !isSplit || whole.Depth == depthLimit {
 		return []runPlan{whole}
 	}
-	plans := make([]runPlan, fanOut)
+	whole.estimate = runEstimate{whole.estimate.entryCount / fanOut, whole.estimate.size / fanOut}
+	plans := slices.Repeat([]runPlan{whole}, fanOut)
 	for index := range plans {
-		plans[index] = runPlan{whole.prefix.getChild(index), whole.sequence, whole.estimatedEntryCount / fanOut, whole.estimatedSize / fanOut, whole.isOldest}
+		plans[index].hashPrefix = whole.getChild(index)
 	}
 	return plans
 }
 
 func (c *compaction) writeOutput(plan runPlan) (*run, error) {
-	entries := merger{records: c.disk.recordFiles, visitShadowed: c.addGarbage}
-	entries.addRuns(c.input.runs, plan.prefix.getRange(), c.engine.options.tuning.keyHasher)
-	return c.engine.files.writeRun(plan, c.pacer, entries.visitEntries)
+	entries := merger{records: c.disk.recordFiles, timeHorizon: c.disk.horizons.time, visitShadowed: c.addGarbage}
+	entries.addRuns(c.inputs, plan.getRange(), c.engine.options.tuning.keyHasher)
+	writer := runWriter{runPlan: plan, store: c.engine.files, pacer: c.pacer}
+	return writer.finish(entries.visitEntries(func(next entry) error {
+		isOnlyHiding := next.hasKind(writeset.Delete) || c.disk.areValuesSeparate() && c.disk.getOwner(next) != plan.Family
+		if plan.isOldest && isOnlyHiding || next.isRemoved(entries.timeHorizon) {
+			return nil
+		}
+		return writer.add(next)
+	}))
 }
 
 func (c *compaction) addGarbage(location recordLocation, write *writeset.Write) {
@@ -137,19 +138,19 @@ func (c *compaction) addGarbage(location recordLocation, write *writeset.Write) 
 }
 
 func (c *compaction) editContents(next *diskContents, batch *pebble.Batch) (err error) {
-	next.runs = append(slices.DeleteFunc(next.runs, func(live *run) bool { return slices.Contains(c.input.runs, live) }), c.outputs...)
+	next.runs = append(slices.DeleteFunc(next.runs, func(live *run) bool { return slices.Contains(c.inputs, live) }), c.outputs...)
 	for source, garbage := range c.garbage {
 		file := next.recordFiles.findFile(source.Address)
+		if file == nil {
+			continue // It has expired meanwhile.
+		}
 		file.Garbage.Size += garbage.Size
 		file.Garbage.Sum.add(garbage.Sum)
-		err = errors.Join(err, garbage.addList(batch, file.Number))
-	}
-	if len(next.recordFiles) > 0 {
-		// The last file stays: a flush may be appending to it.
-		lastNumber := next.recordFiles[len(next.recordFiles)-1].Number
-		next.recordFiles = slices.DeleteFunc(next.recordFiles, func(file recordFile) bool {
-			return file.Garbage.Size+file.Packed.DroppedSize == file.Size && file.Number != lastNumber
-		})
+		if file.Garbage.Size+file.Packed.DroppedSize == file.Size && !next.recordFiles.isLast(file) {
+			next.recordFiles = slices.DeleteFunc(next.recordFiles, func(live recordFile) bool { return live.Address == source.Address })
+		} else {
+			err = errors.Join(err, garbage.addList(batch, file.Number))
+		}
 	}
 	return err
 }

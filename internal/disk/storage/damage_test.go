@@ -133,7 +133,7 @@ func TestFindRecordRefusesAnotherVersionOfTheKey(t *testing.T) {
 func TestApplyContinuesBesideADamagedRun(t *testing.T) {
 	fs, load := vfs.NewMem(), newWorkload(0, 0)
 	engine := openEngine(t, newPaymentOptions(fs))
-	const flushCount, flushSize = 2 * stallRunCount, 1000
+	const flushCount, flushSize = 2 * stallBacklog, 1000
 	for index := range flushCount {
 		load.applyPayments(t, engine, index*flushSize, (index+1)*flushSize, time.Now())
 		if requireNoError(t, engine.Flush()); index == 0 {

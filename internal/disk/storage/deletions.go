@@ -13,27 +13,40 @@ import (
 // maxDeletionSampleCount bounds the lookups of one flush.
 const maxDeletionSampleCount = 256
 
-// sampleDeletions returns the locations of some of the records whose keys have
-// hashes. Their sizes are scaled to stand for all of them.
-func (e *Engine) sampleDeletions(hashes []uint64) (samples []recordLocation, err error) {
-	disk := e.acquireDisk()
-	defer disk.release()
+// deletionSample keeps one in 1<<halvingCount of the deleted keys that it is given.
+type deletionSample struct {
+	keys                     []lookup
+	totalCount, halvingCount int
+}
+
+func (s *deletionSample) add(deleted lookup) {
+	if s.totalCount++; s.totalCount%(1<<s.halvingCount) == 0 {
+		s.keys = append(s.keys, deleted)
+	}
+	if len(s.keys) == maxDeletionSampleCount {
+		for index := range maxDeletionSampleCount / 2 {
+			s.keys[index] = s.keys[2*index+1]
+		}
+		s.keys, s.halvingCount = s.keys[:maxDeletionSampleCount/2], s.halvingCount+1
+	}
+}
+
+// locateRecords returns the records of the keys, with sizes that stand for all deletions.
+func (s *deletionSample) locateRecords(disk *diskState, hasher keyHasher) (locations []recordLocation, err error) {
 	var reader bucketReader
-	step := 1 + len(hashes)/maxDeletionSampleCount
-	for index := 0; index < len(hashes); index += step {
-		hash := hashes[index]
-		_, err := findEntry(disk.tree.appendCandidates(nil, hash), hash, e.options.tuning.keyHasher, &reader, func(candidate entry) (bool, error) {
+	for _, deleted := range s.keys {
+		_, err := findEntry(disk.appendCandidates(nil, &deleted), deleted.hash, hasher, &reader, func(candidate entry) (bool, error) {
 			if candidate.isPointer() {
 				location := candidate.getLocation()
-				samples = append(samples, recordLocation{location.address, location.size * step})
+				locations = append(locations, recordLocation{location.address, location.size << s.halvingCount})
 			}
-			return true, nil
+			return candidate.isPointer(), nil
 		})
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return nil, err
 		}
 	}
-	return samples, nil
+	return locations, nil
 }
 
 func (r recordFiles) addDeletions(samples []recordLocation) {
@@ -59,7 +72,7 @@ func (e *Engine) findDeletedRecords(disk *diskState, file *recordFile) (deleted 
 			return nil
 		}
 		hash := hasher.hashKey(record.Key)
-		candidates = disk.tree.appendCandidates(candidates[:0], hash)
+		candidates = disk.trees[file.getFamily()].appendCandidates(candidates[:0], hash, newKeyBounds(record.Key))
 		for len(candidates) > 0 && candidates[len(candidates)-1].DeletionCount == 0 {
 			candidates = candidates[:len(candidates)-1]
 		}

@@ -2,22 +2,20 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// summaryLoadSize bounds the summaries that one step loads, and so the time
-// for which Open blocks.
-const summaryLoadSize = 256 << 20
-
 // diskState is an immutable view of everything that has been flushed.
 type diskState struct {
 	resource
 	diskContents
-	tree     *tree
-	elements pebbleReader
+	// requiredRunCount is the result of sortRuns.
+	requiredRunCount int
+	trees            [familyCount]*node
+	schedule         schedule
+	elements         pebbleReader
 }
 
 // newDiskState pairs contents with Pebble's current elements. The caller holds
@@ -31,7 +29,11 @@ func (e *Engine) newDiskState(contents diskContents) *diskState {
 		members = append(members, &live.file.resource)
 	}
 	snapshot, releaseMembers := e.catalog.db.NewSnapshot(), retainAll(members)
-	disk := &diskState{diskContents: contents, tree: newTree(contents.runs, contents.blockedNodes), elements: pebbleReader{snapshot}}
+	disk := &diskState{diskContents: contents, trees: newTrees(contents.runs), elements: pebbleReader{snapshot}}
+	disk.requiredRunCount = sortRuns(disk.runs, e.options.MemoryBudget/recentSummaryShare)
+	for _, root := range disk.trees {
+		disk.schedule.addNode(root, contents.blockedNodes)
+	}
 	disk.initialize(func() {
 		_ = snapshot.Close() // Never fails.
 		releaseMembers()
@@ -84,7 +86,9 @@ func (e *Engine) changeDisk(edit func(*diskContents, *pebble.Batch) error) error
 		e.fail(err)
 		return err
 	}
-	markObsolete(previous.listFiles(), next.listFiles())
+	for _, file := range listMissing(previous.listFiles(), next.listFiles(), func(file *dataFile) *dataFile { return file }) {
+		file.isObsolete.Store(true)
+	}
 	disk := e.newDiskState(next)
 	defer disk.release()
 
@@ -98,52 +102,16 @@ func (e *Engine) changeDisk(edit func(*diskContents, *pebble.Batch) error) error
 	return nil
 }
 
-func markObsolete(previous, next []*dataFile) {
-	isLive := make(map[*dataFile]bool, len(next))
-	for _, file := range next {
-		isLive[file] = true
+// listMissing returns the items whose keys none of others has.
+func listMissing[Item any, Key comparable](items, others []Item, getKey func(Item) Key) (missing []Item) {
+	isPresent := make(map[Key]bool, len(others))
+	for _, other := range others {
+		isPresent[getKey(other)] = true
 	}
-	for _, file := range previous {
-		if !isLive[file] {
-			file.isObsolete.Store(true)
+	for _, item := range items {
+		if !isPresent[getKey(item)] {
+			missing = append(missing, item)
 		}
 	}
-}
-
-// adjustSummaries keeps as many summaries in memory as the budget allows,
-// nearest the root first: those runs are on the most paths. It reports whether
-// it changed anything, in which case more may remain to be loaded.
-func (e *Engine) adjustSummaries() (isChanged bool, err error) {
-	disk := e.acquireDisk()
-	defer disk.release()
-	tuning := e.options.tuning
-	availableSize := int(e.options.MemoryBudget-tuning.elementCacheSize) - 2*tuning.memtableSize - e.current.Load().cache.getSize()
-	replacements, loadedSize := map[*run]*run{}, 0
-	for _, live := range disk.runs {
-		replacement := run{runInfo: live.runInfo, file: live.file}
-		switch availableSize -= live.getSummarySize(); {
-		case availableSize < 0 && live.summary != nil:
-			replacements[live] = &replacement
-		case availableSize >= 0 && live.summary == nil && loadedSize < summaryLoadSize && live.file.getDamage() == nil:
-			if replacement.summary, err = live.getBuckets().loadSummary(); errors.Is(err, ErrCorrupt) {
-				continue // Lookups work without it.
-			} else if err != nil {
-				return false, err
-			}
-			defer replacement.summary.release()
-			replacements[live] = &replacement
-			loadedSize += live.getSummarySize()
-		}
-	}
-	if len(replacements) == 0 {
-		return false, nil
-	}
-	return true, e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
-		for index, live := range next.runs {
-			if replacement := replacements[live]; replacement != nil {
-				next.runs[index] = replacement
-			}
-		}
-		return nil
-	})
+	return missing
 }

@@ -57,7 +57,7 @@ type Engine struct {
 	garbageMutex sync.Mutex
 	// flushMutex is held during a flush, and guards records.
 	flushMutex sync.Mutex
-	records    recordWriter
+	records    [familyCount]recordWriter
 	// commitLock serialises changes to the catalog. It is a channel because its
 	// holder may sleep, and a wait for a mutex would stop the clock of testing/synctest.
 	commitLock chan struct{}
@@ -93,7 +93,7 @@ func Open(options Options) (*Engine, error) {
 		defer e.mutex.Unlock()
 		e.changed.Broadcast()
 	})
-	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runReclaims, e.runMaintenance} {
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runReclaims, e.runSeparation, e.runMaintenance} {
 		e.workers.Go(func() { e.fail(work()) })
 	}
 	return e, nil
@@ -118,7 +118,7 @@ func (e *Engine) open() error {
 		return errors.Join(err, lock.Close())
 	}
 	e.lock = lock
-	e.catalog, e.records = &catalog{db, e.files}, recordWriter{store: e.files}
+	e.catalog = &catalog{db, e.files}
 	contents, err := e.catalog.load(e.ctx)
 	e.publishFirstView(contents)
 	if err == nil && !options.isReadOnly {
@@ -133,14 +133,15 @@ func (e *Engine) open() error {
 
 // publishFirstView takes over the references to the files of contents.
 func (e *Engine) publishFirstView(contents diskContents) {
-	if count := len(contents.recordFiles); count > 0 {
-		e.records.nextAddress = contents.recordFiles[count-1].Address + contents.recordFiles[count-1].Size
+	e.records = [familyCount]recordWriter{recordFamily: {store: e.files}, timedFamily: {store: e.files, nextAddress: firstTimedAddress}}
+	for _, file := range contents.recordFiles {
+		e.records[file.getFamily()].nextAddress = file.Address + file.Size
 	}
 	e.flushTimer = time.NewTimer(e.options.tuning.flushInterval)
 	first := &view{
 		checkpoint: contents.checkpoint,
 		sequence:   contents.checkpoint.Position().Sequence,
-		horizon:    contents.horizon,
+		horizons:   contents.horizons,
 		hasher:     e.options.tuning.keyHasher,
 		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
 		active:     e.startMemtable(0),
@@ -245,7 +246,7 @@ func (e *Engine) releaseResources() error {
 	e.mutex.Unlock()
 	e.versions.Wait()
 	e.memtables.replaceSpare(nil)
-	return errors.Join(e.records.seal(), e.catalog.db.Close(), e.lock.Close())
+	return errors.Join(e.sealRecordFiles(), e.catalog.db.Close(), e.lock.Close())
 }
 
 // Applied returns the end of the last applied frame.
@@ -284,17 +285,17 @@ func (e *Engine) Get(key, buffer []byte) ([]byte, bool, error) {
 	return current.Get(key, buffer)
 }
 
-// Prefetch starts loading into the CPU cache what a Get of each key will need,
-// so that the misses overlap. It reads no file and changes no result.
-func (e *Engine) Prefetch(keys [][]byte) {
+// ReadAhead starts the first disk read that a Get of key would wait for, and
+// does not wait for it. It changes no result.
+func (e *Engine) ReadAhead(key []byte) {
 	if current, err := e.acquireView(); err == nil {
 		defer current.release()
-		current.prefetchKeys(keys)
+		current.readAhead(key)
 	}
 }
 
-// GetResident visits the result of Get for each of keys that needs no file, and skips
-// the others. Their CPU cache misses overlap. A value is valid until visit returns.
+// GetResident visits the result of Get for each of keys that needs no file, in any order,
+// and skips the others. Their CPU cache misses overlap. A value is valid until visit returns.
 func (e *Engine) GetResident(keys [][]byte, visit func(index int, value []byte, found bool)) {
 	current, err := e.acquireView()
 	if err != nil {
@@ -303,13 +304,8 @@ func (e *Engine) GetResident(keys [][]byte, visit func(index int, value []byte, 
 	defer current.release()
 	buffers := lookupBufferPool.Get().(*lookupBuffers)
 	defer lookupBufferPool.Put(buffers)
-	for index, key := range keys {
-		if index%prefetchBatchSize == 0 {
-			current.prefetchKeys(keys[index:min(index+prefetchBatchSize, len(keys))])
-		}
-		if value, found, err := current.findValue(key, buffers.value[:0], false); err == nil {
-			visit(index, value, found)
-		}
+	for index := 0; index < len(keys); index += prefetchBatchSize {
+		current.getResident(keys[index:min(index+prefetchBatchSize, len(keys))], index, buffers.value[:0], visit)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"example.com/cascade/internal/model/writeset"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "seeds in TestEngineMatchesModelAcrossCrashes")
+var seedCount = flag.Uint64("seeds", 14, "seeds in TestEngineMatchesModelAcrossCrashes")
 
 // newTestOptions returns sizes at which a little data builds a deep tree. The
 // variant selects hash collisions, and whether summaries fit in memory.
@@ -44,7 +44,10 @@ func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 			fs, load, expected := vfs.NewCrashableMem(), newWorkload(seed, 600), newModel()
 			load.hasExpiry = seed%5 != 0
 			engine := openEngine(t, newTestOptions(fs, seed))
-			for range 15 {
+			for round := range 15 {
+				if round == int(seed%7)*3 {
+					load.startTimedWrites()
+				}
 				load.applyFrames(t, engine, expected, 1+load.random.IntN(60))
 				switch load.random.IntN(6) {
 				case 0:
@@ -87,6 +90,9 @@ func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
 		engine := openEngine(t, newTestOptions(vfs.NewMem(), seed))
 		for range 2 {
 			load.applyFrames(t, engine, expected, 100)
+			if seed >= 2 {
+				load.startTimedWrites()
+			}
 			captured := replayModel(load.log, engine.AppliedSequence())
 			snapshot, err := engine.NewSnapshot()
 			requireNoError(t, err)
@@ -108,6 +114,9 @@ func TestExportBesideApplyIsAnIndependentPrefix(t *testing.T) {
 	load.hasExpiry = true
 	engine := openEngine(t, newTestOptions(fs, 0))
 	for round := range 5 {
+		if round == 2 {
+			load.startTimedWrites()
+		}
 		load.applyFrames(t, engine, expected, 100)
 		options, before := newTestOptions(fs, 0), engine.Applied()
 		options.Directory = fmt.Sprint("node/export", round)

@@ -6,19 +6,20 @@ import (
 	"example.com/cascade/internal/model/writeset"
 )
 
-// A pointer stands for a record in a run. It omits the key, so that compaction
-// moves 17 bytes for a typical payment:
+// A pointer stands for a record in a run, and a digest for an expired key. They
+// omit the key, so that compaction moves about 20 bytes for a payment:
 //
 //	pointerKind (1 byte), hash (8), address (6), size (uvarint)
-//
-// A digest stands for an expired key:
-//
+//	timedPointerKind (1 byte), hash (8), key time (6), size (uvarint), address - firstTimedAddress (uvarint)
 //	digestKind (1 byte), hash (8), fingerprint (8)
 const (
-	digestSize           = pointerAddressOffset + fingerprintSize
-	pointerKind          = 0xff
-	pointerAddressOffset = 9
-	pointerSizeOffset    = 15
+	pointerKind      writeset.Kind = 0xff
+	digestKind       writeset.Kind = 0xfe
+	timedPointerKind writeset.Kind = 0xfd
+
+	hashEndOffset     = 9
+	pointerSizeOffset = hashEndOffset + 6
+	digestSize        = hashEndOffset + fingerprintSize
 )
 
 // entry is the newest state of one key in a memtable or a run: a write in the
@@ -28,32 +29,69 @@ type entry struct {
 	encoded []byte
 }
 
-func (e entry) isPointer() bool { return e.encoded[0] == pointerKind }
+func (e entry) getKind() writeset.Kind { return writeset.Kind(e.encoded[0]) }
 
-func (e entry) hasKind(kind writeset.Kind) bool { return e.encoded[0] == byte(kind) }
+func (e entry) hasKind(kind writeset.Kind) bool { return e.getKind() == kind }
+
+func (e entry) isPointer() bool { return e.hasKind(pointerKind) || e.hasKind(timedPointerKind) }
+
+// isDeletion reports whether the entry lets a compaction drop an older one that is larger.
+func (e entry) isDeletion() bool {
+	return e.hasKind(writeset.Delete) || e.hasKind(digestKind) || e.hasKind(writeset.ExpireTimedRecord)
+}
+
+// isRemoved reports whether timeHorizon has made the entry's key absent. The file
+// of such a pointer may no longer exist.
+func (e entry) isRemoved(timeHorizon writeset.KeyTime) bool {
+	switch {
+	case e.hasKind(timedPointerKind):
+		return writeset.KeyTime(e.getFixedField()) < timeHorizon
+	case getFamily(e.getKind()) == timedFamily:
+		var write writeset.Write
+		e.decodeWrite(&write)
+		return getKeyTime(write.Key) < timeHorizon
+	default:
+		return false
+	}
+}
+
+// getFixedField returns the six bytes that follow the hash of a pointer.
+func (e entry) getFixedField() int64 {
+	return int64(binary.LittleEndian.Uint64(e.encoded[pointerSizeOffset-8:]) >> 16)
+}
 
 // getLocation decodes a pointer.
 func (e entry) getLocation() recordLocation {
-	size, _ := binary.Uvarint(e.encoded[pointerSizeOffset:])
-	address := binary.LittleEndian.Uint64(e.encoded[pointerSizeOffset-8:]) >> 16
-	return recordLocation{int64(address), int(size)}
+	size, sizeLength := binary.Uvarint(e.encoded[pointerSizeOffset:])
+	if e.hasKind(pointerKind) {
+		return recordLocation{e.getFixedField(), int(size)}
+	}
+	offset, _ := binary.Uvarint(e.encoded[pointerSizeOffset+sizeLength:])
+	return recordLocation{firstTimedAddress + int64(offset), int(size)}
 }
 
-func appendPointer(buffer []byte, hash uint64, location recordLocation) []byte {
-	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, pointerKind), hash)
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(location.address))
-	return binary.AppendUvarint(buffer[:start+pointerSizeOffset], uint64(location.size))
+func appendPointer(buffer []byte, hash uint64, keyTime writeset.KeyTime, location recordLocation) []byte {
+	kind, fixedField, start := pointerKind, location.address, len(buffer)
+	if location.address >= firstTimedAddress {
+		kind, fixedField = timedPointerKind, int64(keyTime)
+	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(kind)), hash)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(fixedField))
+	if buffer = binary.AppendUvarint(buffer[:start+pointerSizeOffset], uint64(location.size)); kind == pointerKind {
+		return buffer
+	}
+	return binary.AppendUvarint(buffer, uint64(location.address-firstTimedAddress))
 }
 
 func appendDigest(buffer []byte, hash uint64, fingerprint fingerprint) []byte {
 	return append(binary.LittleEndian.AppendUint64(append(buffer, byte(digestKind)), hash), fingerprint[:]...)
 }
 
-// decodeWrite decodes an entry that is not a pointer.
+// decodeWrite decodes an entry that is not a pointer. A digest gives a write of
+// digestKind whose Key is the fingerprint.
 func (e entry) decodeWrite(write *writeset.Write) {
 	if e.hasKind(digestKind) {
-		*write = writeset.Write{Kind: digestKind, Key: e.encoded[digestSize-fingerprintSize:]}
+		*write = writeset.Write{Kind: digestKind, Key: e.encoded[hashEndOffset:]}
 	} else {
 		write.Decode(e.encoded)
 	}
@@ -62,15 +100,21 @@ func (e entry) decodeWrite(write *writeset.Write) {
 // decodeEntry splits the first entry from bytes whose checksum has been verified.
 func decodeEntry(encoded []byte, hasher keyHasher) (first entry, remaining []byte) {
 	size := digestSize
-	switch encoded[0] {
+	switch writeset.Kind(encoded[0]) {
 	case pointerKind:
-		_, size = binary.Uvarint(encoded[pointerSizeOffset:])
-		size += pointerSizeOffset
-	case byte(digestKind):
+		size = skipUvarint(encoded, pointerSizeOffset)
+	case timedPointerKind:
+		size = skipUvarint(encoded, skipUvarint(encoded, pointerSizeOffset))
+	case digestKind:
 	default:
 		var write writeset.Write
 		size = write.Decode(encoded)
 		return entry{hasher.hashKey(write.Key), encoded[:size]}, encoded[size:]
 	}
-	return entry{binary.LittleEndian.Uint64(encoded[1:pointerAddressOffset]), encoded[:size]}, encoded[size:]
+	return entry{binary.LittleEndian.Uint64(encoded[1:hashEndOffset]), encoded[:size]}, encoded[size:]
+}
+
+func skipUvarint(encoded []byte, offset int) (end int) {
+	_, size := binary.Uvarint(encoded[offset:])
+	return offset + size
 }

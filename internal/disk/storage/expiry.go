@@ -3,6 +3,7 @@ package storage
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,9 +14,7 @@ import (
 
 // An expired key is known only by a digest of 128 bits: its hash, and a
 // fingerprint that is cryptographic, so that nobody can make another's key look
-// expired. A digest decodes to a write of digestKind whose Key is the fingerprint.
-const digestKind writeset.Kind = 0xfe
-
+// expired.
 const fingerprintSize = 8
 
 type fingerprint [fingerprintSize]byte
@@ -36,13 +35,33 @@ func haveSameKey(a, b *writeset.Write) bool {
 	return string(a.Key) == string(b.Key)
 }
 
-// isExpired does not depend on whether a record has been packed yet, so every
-// replica gives the same answer at the same frame.
+// horizons say which records have expired.
+type horizons struct {
+	// sequence is the last at which records have become digests.
+	sequence gtid.Sequence
+	// time is the first key time of the timed records that remain.
+	time writeset.KeyTime
+}
+
+// advance applies an AdvanceHorizon or an AdvanceTimeHorizon.
+func (h *horizons) advance(write *writeset.Write) (err error) {
+	var next horizons
+	if write.Kind == writeset.AdvanceHorizon {
+		next.sequence, err = write.Horizon()
+	} else {
+		next.time, err = write.TimeHorizon()
+	}
+	*h = horizons{max(h.sequence, next.sequence), max(h.time, next.time)}
+	return err
+}
+
+// isExpired reports whether write reads as writeset.ExpiredValue. It does not depend on
+// whether a record has been packed yet, so every replica gives the same answer at the same frame.
 func isExpired(write *writeset.Write, horizon gtid.Sequence) bool {
 	if write.Kind == writeset.PutRecord {
 		return horizon > 0 && writeset.DecodeRecordSequence(write.Value) <= horizon
 	}
-	return write.Kind == digestKind || write.Kind == writeset.ExpireRecord
+	return write.Kind == digestKind || write.Kind == writeset.ExpireRecord || write.Kind == writeset.ExpireTimedRecord
 }
 
 // flushMark describes the records of one memtable. The catalog keeps one for
@@ -67,18 +86,41 @@ func addMark(batch *pebble.Batch, mark flushMark) error {
 	return setRecord(batch, formatMarkKey(mark.Sequence), mark)
 }
 
-// findExpiredAddress returns an address before which every record has expired.
-func (d *diskState) findExpiredAddress() (address int64, err error) {
-	marks := elementRange{markPrefix, formatMarkKey(d.horizon + 1)}
-	err = visitRecords(d.elements, marks, true, func(mark flushMark) bool {
-		address = mark.EndAddress
+// findExpiredMark returns the last mark whose records have all expired, or the zero mark.
+func (d *diskState) findExpiredMark() (expired flushMark, err error) {
+	err = visitRecords(d.elements, elementRange{markPrefix, formatMarkKey(d.horizons.sequence + 1)}, true, func(mark flushMark) bool {
+		expired = mark
 		return false
 	})
-	return address, err
+	return expired, err
+}
+
+// removeOldMarks deletes the marks before that of findExpiredMark.
+func (d *diskState) removeOldMarks(batch *pebble.Batch) error {
+	expired, err := d.findExpiredMark()
+	if expired.Sequence == 0 {
+		return err
+	}
+	return batch.DeleteRange([]byte(markPrefix), []byte(formatMarkKey(expired.Sequence)), nil)
+}
+
+// removeExpiredFiles drops the files of timedFamily whose keys are all before the time horizon.
+func (d *diskContents) removeExpiredFiles() {
+	d.runs = slices.DeleteFunc(d.runs, func(live *run) bool { return live.Family == timedFamily && live.Keys.LastTime < d.horizons.time })
+	d.recordFiles = slices.DeleteFunc(d.recordFiles, func(live recordFile) bool { return live.isRemoved(d.horizons.time) })
 }
 
 // Horizon returns the sequence up to which records have expired.
-func (e *Engine) Horizon() gtid.Sequence { return e.current.Load().horizon }
+func (e *Engine) Horizon() gtid.Sequence { return e.current.Load().horizons.sequence }
+
+// TimeHorizon returns the key time before which timed records have been removed.
+func (e *Engine) TimeHorizon() writeset.KeyTime { return e.current.Load().horizons.time }
+
+// NewestKeyTime returns a time that no stored timed record is after. It is 0 once none has a file.
+func (e *Engine) NewestKeyTime() writeset.KeyTime {
+	current := e.current.Load()
+	return max(current.active.newestKeyTime, current.frozen.newestKeyTime, current.disk.trees[timedFamily].keys.LastTime)
+}
 
 // FindHorizon returns a sequence above Horizon up to which every record is
 // older than cutoff, or 0. It trails the exact answer by at most one flush.
@@ -93,7 +135,7 @@ func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error
 	now, markCount, isDone := time.Now(), 0, false
 	visit := func(mark flushMark) bool {
 		// A time in the future is a wrong clock's. A later mark bounds its age.
-		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizon && !markTime.After(now) {
+		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizons.sequence && !markTime.After(now) {
 			if isDone = markTime.After(cutoff) || markCount == maxMarkCount; !isDone {
 				horizon = mark.Sequence
 				markCount++
@@ -101,7 +143,7 @@ func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error
 		}
 		return !isDone
 	}
-	marks := elementRange{formatMarkKey(current.horizon + 1), getPrefixRange(markPrefix).end}
+	marks := elementRange{formatMarkKey(current.horizons.sequence + 1), getPrefixRange(markPrefix).end}
 	if err := visitRecords(current.disk.elements, marks, false, visit); err != nil {
 		return 0, fmt.Errorf("find the records before cutoff=%s: %w", cutoff, err)
 	}

@@ -40,7 +40,7 @@ func (e *Engine) export(directory string) (gtid.Checkpoint, error) {
 	if err := context.Cause(e.ctx); err != nil {
 		return gtid.Checkpoint{}, err
 	}
-	if err := e.records.seal(); err != nil {
+	if err := e.sealRecordFiles(); err != nil {
 		return gtid.Checkpoint{}, err
 	}
 	if err := e.catalog.db.Checkpoint(directory); err != nil {

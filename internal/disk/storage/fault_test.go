@@ -53,6 +53,9 @@ func TestCrashBeforeAnyWriteRecoversAPrefix(t *testing.T) {
 	load.hasExpiry = true
 	running.Store(openEngine(t, newTestOptions(fs, 0)))
 	load.applyFrames(t, running.Load(), expected, 100)
+	load.startTimedWrites()
+	load.applyFrames(t, running.Load(), expected, 40)
+	waitUntilCompacted(t, running.Load())
 	requireNoError(t, running.Load().Close())
 
 	for index, crashed := range crashes {
@@ -189,8 +192,8 @@ func TestWriteErrorInterruptsABatchLargerThanPebblesMemtable(t *testing.T) {
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	options := newTestOptions(vfs.NewMem(), 0)
 	engine := openEngine(t, options)
-	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("3"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
-	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="3"`) {
+	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("4"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
+	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="4"`) {
 		t.Errorf("Open() = %v, expected an error that names the version and is not ErrCorrupt", err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the current format version in testdata")
@@ -14,21 +16,24 @@ var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the 
 // Every release must open the directories of earlier ones. A change of format
 // takes a new version and a new fixture, and leaves the old fixtures in place.
 func TestOpenEveryFormatVersion(t *testing.T) {
-	for _, version := range []int{baseFormatVersion, expiryFormatVersion} {
+	for version := shard.FormatVersion1; version <= shard.MaxFormatVersion; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { testFixture(t, version) })
 	}
 }
 
-func testFixture(t *testing.T, version int) {
+func testFixture(t *testing.T, version shard.FormatVersion) {
 	fixture := filepath.Join("testdata", fmt.Sprint("version", version))
 	options := newTestOptions(nil, 0)
 	options.Directory = t.TempDir()
 	load, expected := newWorkload(7, 300), newModel()
-	load.hasExpiry = version == expiryFormatVersion
-	for range 150 {
+	load.hasExpiry = version >= shard.FormatVersion2
+	for index := range 150 {
+		if version == shard.FormatVersion3 && index == 10 {
+			load.startTimedWrites()
+		}
 		expected.applyFrame(load.generateFrame())
 	}
-	if *writeFixture && version == expiryFormatVersion {
+	if *writeFixture && version == shard.MaxFormatVersion {
 		engine := openEngine(t, options)
 		requireNoError(t, engine.Apply(load.log))
 		waitUntilCompacted(t, engine)
@@ -40,6 +45,15 @@ func testFixture(t *testing.T, version int) {
 	engine := openEngine(t, options)
 	requireNoError(t, load.compareEngine(t, engine, expected))
 	load.applyFrames(t, engine, expected, 100)
+	requireNoError(t, load.compareEngine(t, engine, expected))
+	load.startTimedWrites()
+	load.applyFrames(t, engine, expected, 30)
+	waitUntilCompacted(t, engine)
+	for _, live := range engine.current.Load().disk.runs {
+		if !live.hasParity() {
+			t.Errorf("run=%s has no parity, expected the conversion to add it", live.file.name)
+		}
+	}
 	requireNoError(t, load.compareEngine(t, engine, expected))
 	requireNoError(t, engine.Close())
 }

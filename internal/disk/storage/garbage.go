@@ -70,7 +70,7 @@ func (d *diskState) findDeadRecords(ctx context.Context, file *recordFile, known
 	var reader bucketReader
 	err = file.scanRecords(func(address int64, write *writeset.Write) error {
 		hash := hasher.hashKey(write.Key)
-		isLive, err := findEntry(d.tree.appendCandidates(nil, hash), hash, hasher, &reader, func(candidate entry) (bool, error) {
+		isLive, err := findEntry(d.trees[file.getFamily()].appendCandidates(nil, hash, allKeys), hash, hasher, &reader, func(candidate entry) (bool, error) {
 			return candidate.isPointer() && candidate.getLocation().address == address, nil
 		})
 		if !isLive {

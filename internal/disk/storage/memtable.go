@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/disk/storage/offheap"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -44,8 +45,11 @@ type memtable struct {
 	// first huge page's worth, so that a barely used memtable stays small.
 	populatedSize int
 	keyCount      int
-	// inlineSize estimates the bytes that a flush keeps in the run itself.
-	inlineSize int64
+	// estimates sizes the runs of a flush.
+	estimates [familyCount]runEstimate
+	// deletedValues has the keys whose deletion a record has followed. Their families
+	// differ, so a flush must write both.
+	deletedValues map[string]bool
 	// indexMemory includes outgrown indexes, which readers may still be using.
 	indexMemory [][]byte
 	indexSize   int
@@ -69,7 +73,7 @@ func (s slotTable) getNextIndex(index int) int {
 }
 
 func newMemtable(arenaCapacity int) *memtable {
-	m := &memtable{arena: offheap.Reserve(arenaCapacity), populatedSize: offheap.HugePageSize}
+	m := &memtable{arena: offheap.Reserve(arenaCapacity), populatedSize: offheap.HugePageSize, deletedValues: map[string]bool{}}
 	m.index.Store(m.allocateIndex(minSlotCount))
 	return m
 }
@@ -86,6 +90,7 @@ func (m *memtable) recycle() *memtable {
 		runtime.Gosched()
 	}
 	recycled := &memtable{arena: m.arena, populatedSize: m.populatedSize, indexMemory: m.indexMemory[last:], indexSize: len(m.indexMemory[last])}
+	recycled.deletedValues = map[string]bool{}
 	recycled.index.Store(cmp.Or(m.nextIndex, m.index.Load()))
 	return recycled
 }
@@ -145,11 +150,17 @@ func (m *memtable) insert(hash uint64, key, encoded []byte) {
 	}
 	slots[slotIndex].Store(slot)
 	if previous == 0 {
-		if encoded[0] != byte(writeset.PutRecord) {
-			m.inlineSize += int64(len(encoded))
-		}
 		m.keyCount++
 		m.growIndex()
+	}
+	switch next := getFamily(writeset.Kind(encoded[0])); {
+	case previous > 0 && next == getFamily(writeset.Kind(m.arena[previous])):
+	case next == valueFamily:
+		m.estimates[next].add(1, int64(len(encoded)))
+	default:
+		if m.estimates[next].add(1, 0); previous > 0 {
+			m.deletedValues[string(key)] = true
+		}
 	}
 }
 
@@ -161,8 +172,10 @@ type memtableView struct {
 	elements   *elementOverlay
 	memorySize int
 	mark       flushMark
-	// hasExpiry is set if any write needs expiryFormatVersion.
-	hasExpiry bool
+	// newestKeyTime is the latest of the timed records.
+	newestKeyTime writeset.KeyTime
+	// version is the format version that the writes need.
+	version shard.FormatVersion
 }
 
 func (v *memtableView) prefetchSlot(hash uint64) {

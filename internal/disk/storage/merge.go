@@ -33,8 +33,9 @@ func visitCursor(source cursor, visit func(entry) error) error {
 // merger combines cursors, and keeps the newest entry of each key.
 type merger struct {
 	// sources is newest first.
-	sources []mergeSource
-	records recordFiles
+	sources     []mergeSource
+	records     recordFiles
+	timeHorizon writeset.KeyTime
 	// visitShadowed, if set, receives each pointer that a newer entry replaces.
 	visitShadowed func(recordLocation, *writeset.Write)
 
@@ -134,6 +135,9 @@ func (m *merger) dropShadowed() error {
 	kept := m.group[:0]
 	m.keys = m.keys[:0]
 	for _, candidate := range m.group {
+		if candidate.isPointer() && candidate.isRemoved(m.timeHorizon) {
+			continue
+		}
 		var write writeset.Write
 		if err := m.records.resolveEntry(candidate, &write, &m.reader); err != nil {
 			return err

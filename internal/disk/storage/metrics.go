@@ -8,7 +8,7 @@ type Metrics struct {
 	DiskBytes uint64
 	// MemoryBytes is the size of the tables and caches.
 	MemoryBytes uint64
-	// FilterBytes is the memory that the filters of all runs need.
+	// FilterBytes is the size of the filters that new payments need.
 	FilterBytes uint64
 	// UnloadedFilterBytes is the part of FilterBytes that is not in memory. If
 	// it stays above zero, MemoryBudget is too small and lookups read the disk.
@@ -32,7 +32,7 @@ type Metrics struct {
 // PendingSize returns the disk space that the next flushes and one compaction may need.
 func (e *Engine) PendingSize() uint64 {
 	current := e.current.Load()
-	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.tree.maxNodeSize)
+	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.schedule.maxInputSize)
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.
@@ -49,20 +49,17 @@ func (e *Engine) Metrics() Metrics {
 		MemoryBytes:         uint64(current.getMemorySize()) + catalog.MemTable.Size + uint64(catalog.BlockCache.Size),
 		RunCount:            uint64(len(current.disk.runs)),
 		WrittenBytes:        e.files.writtenSize.Load() + written.TableBytesFlushed + written.TableBytesCompacted,
-		CompactionDebtBytes: uint64(current.disk.tree.debtSize) + catalog.Compact.EstimatedDebt,
+		CompactionDebtBytes: uint64(current.disk.schedule.debtSize) + catalog.Compact.EstimatedDebt,
 		ScrubbedBytes:       e.scrubbedSize.Load(),
 		DamageCount:         e.files.damageCount.Load(),
 		RepairCount:         e.files.repairCount.Load(),
 		StallSeconds:        time.Duration(e.stallTime.Load()).Seconds(),
 	}
+	requiredSize, missingSize := current.disk.measureSummaries()
+	metrics.FilterBytes, metrics.UnloadedFilterBytes = uint64(requiredSize), uint64(missingSize)
 	for _, run := range current.disk.runs {
-		size := uint64(run.getSummarySize())
-		metrics.DiskBytes += uint64(run.getFileSize())
-		metrics.FilterBytes += size
-		if run.summary == nil {
-			metrics.UnloadedFilterBytes += size
-		} else {
-			metrics.MemoryBytes += size
+		if metrics.DiskBytes += uint64(run.getFileSize()); run.summary != nil {
+			metrics.MemoryBytes += uint64(run.getSummarySize())
 		}
 	}
 	for _, file := range current.disk.recordFiles {

@@ -20,14 +20,16 @@ type model struct {
 	keys     map[string]string
 	elements map[string]string
 	// expired holds the keys that read as ExpiredValue.
-	expired    map[string]bool
-	isRecord   map[string]bool
-	horizon    gtid.Sequence
-	checkpoint gtid.Checkpoint
+	expired     map[string]bool
+	isRecord    map[string]bool
+	isTimed     map[string]bool
+	horizon     gtid.Sequence
+	timeHorizon writeset.KeyTime
+	checkpoint  gtid.Checkpoint
 }
 
 func newModel() *model {
-	return &model{keys: map[string]string{}, elements: map[string]string{}, expired: map[string]bool{}, isRecord: map[string]bool{}}
+	return &model{keys: map[string]string{}, elements: map[string]string{}, expired: map[string]bool{}, isRecord: map[string]bool{}, isTimed: map[string]bool{}}
 }
 
 // replayModel returns the model after the frames of log that end at or before sequence.
@@ -55,7 +57,7 @@ func (m *model) applyFrame(next frame.Frame) {
 		case writeset.Delete:
 			delete(m.keys, key)
 			delete(m.expired, key)
-		case writeset.ExpireRecord:
+		case writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			m.expireKey(key)
 		case writeset.AdvanceHorizon:
 			horizon, _ := writes.Horizon()
@@ -65,6 +67,11 @@ func (m *model) applyFrame(next frame.Frame) {
 					m.expireKey(key)
 				}
 			}
+		case writeset.PutTimedRecord:
+			m.keys[key], m.isRecord[key], m.isTimed[key] = value, false, true
+		case writeset.AdvanceTimeHorizon:
+			horizon, _ := writes.TimeHorizon()
+			m.advanceTimeHorizon(horizon)
 		case writeset.PutElement:
 			m.elements[key] = value
 		case writeset.DeleteElement:
@@ -76,15 +83,26 @@ func (m *model) applyFrame(next frame.Frame) {
 	}
 }
 
+func (m *model) advanceTimeHorizon(horizon writeset.KeyTime) {
+	m.timeHorizon = max(m.timeHorizon, horizon)
+	for key := range m.isTimed {
+		if keyTime, _ := writeset.ParseKeyTime([]byte(key)); keyTime < m.timeHorizon {
+			delete(m.keys, key)
+			delete(m.expired, key)
+			delete(m.isTimed, key)
+		}
+	}
+}
+
 func (m *model) expireKey(key string) {
 	delete(m.keys, key)
 	m.expired[key] = true
 }
 
 func (m *model) computeChecksum(hasher keyHasher) Checksum {
-	sum := hashSum{High: uint64(m.horizon)}
+	sum := hashSum{High: uint64(m.horizon), Low: uint64(m.timeHorizon)}
 	for key, value := range m.keys {
-		if sum.addKey([]byte(key), []byte(value)); m.isRecord[key] && m.horizon > 0 {
+		if sum.addKey([]byte(key), []byte(value)); m.isRecord[key] && m.horizon > 0 || m.isTimed[key] {
 			sum.add(hashSum{Low: hasher.hashKey([]byte(key))})
 		}
 	}
@@ -105,8 +123,10 @@ type workload struct {
 	keyCount int
 	// hasExpiry adds the writes of format version 2.
 	hasExpiry bool
-	log       []frame.Frame
-	position  gtid.Position
+	// timed, unless nil, generates the writes of format version 3 instead.
+	timed    *timedWorkload
+	log      []frame.Frame
+	position gtid.Position
 }
 
 func newWorkload(seed uint64, keyCount int) *workload {
@@ -119,6 +139,17 @@ func formatKey(index int) []byte {
 		return []byte{}
 	}
 	return fmt.Appendf(nil, "key:%04d", index)
+}
+
+// listKeys returns the keys that the workload may have written, and some others.
+func (w *workload) listKeys() (keys [][]byte) {
+	for index := range w.keyCount + 10 {
+		keys = append(keys, formatKey(index))
+	}
+	for keyTime := writeset.KeyTime(0); w.timed != nil && keyTime < w.timed.now+10; keyTime++ {
+		keys = append(keys, formatTimedKey(keyTime))
+	}
+	return keys
 }
 
 func (w *workload) generateValue() []byte {
@@ -137,6 +168,8 @@ func formatRecord(sequence gtid.Sequence, terms []byte) []byte {
 func (w *workload) addWrite(builder *writeset.Builder) {
 	write, sequence := w.generateWrite(), w.position.Sequence+gtid.Sequence(builder.Count())+1
 	switch {
+	case w.timed != nil && write.Kind < writeset.PutElement:
+		w.timed.addWrite(builder, sequence)
 	case w.hasExpiry && write.Kind == writeset.PutRecord:
 		builder.PutRecord(write.Key, formatRecord(sequence, write.Value))
 	case w.hasExpiry && write.Kind == writeset.Delete && w.random.IntN(2) == 0:
@@ -206,10 +239,7 @@ func (m *model) listValues() map[string]string {
 }
 
 func (w *workload) compareResident(engine *Engine, expected *model) (err error) {
-	keys, values := make([][]byte, w.keyCount+10), expected.listValues()
-	for index := range keys {
-		keys[index] = formatKey(index)
-	}
+	keys, values := w.listKeys(), expected.listValues()
 	engine.GetResident(keys, func(index int, actual []byte, found bool) {
 		if value, exists := values[string(keys[index])]; found != exists || string(actual) != value {
 			err = newMismatchError("GetResident(%q) = %.40q, %t; expected %.40q, %t", keys[index], actual, found, value, exists)
@@ -221,11 +251,11 @@ func (w *workload) compareResident(engine *Engine, expected *model) (err error) 
 // compareReader checks every method of reader against expected.
 func (w *workload) compareReader(reader Reader, expected *model) error {
 	values := expected.listValues()
-	for index := range w.keyCount + 10 {
-		if err := comparePoint("Get", reader.Get, formatKey(index), values); err != nil {
+	for _, key := range w.listKeys() {
+		if err := comparePoint("Get", reader.Get, key, values); err != nil {
 			return err
 		}
-		if err := comparePoint("GetElement", reader.GetElement, formatKey(index), expected.elements); err != nil {
+		if err := comparePoint("GetElement", reader.GetElement, key, expected.elements); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -17,8 +18,8 @@ const (
 	expiredShare = 8
 	// Sealing the last file early must free 1/minReclaimShare of a full file's size.
 	minReclaimShare = 256
-	// minPackRate, in bytes read per second, applies when little is being applied.
-	minPackRate = 48 << 20
+	// minScanRate, in bytes read per second, applies when little is being applied.
+	minScanRate = 48 << 20
 )
 
 // runReclaims packs record files until the engine stops.
@@ -42,25 +43,22 @@ func (e *Engine) runReclaims() error {
 // chooseFileToPack returns the oldest file that is worth packing, and whose
 // copy takes at most half of the free space, or nil.
 func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
-	if !d.hasExpiry {
+	if d.version < shard.FormatVersion2 {
 		return nil, nil // The first release cannot read a packed file.
 	}
-	expiredAddress, err := d.findExpiredAddress()
+	expired, err := d.findExpiredMark()
 	minSize, availableSize := e.options.tuning.recordFileSize/minReclaimShare, e.options.GetAvailableSize()
-	var totalSize int64
-	for _, file := range d.recordFiles {
-		totalSize += file.getFileSize()
-	}
-	for index, file := range d.recordFiles {
-		expiredSize := file.getSizeBefore(expiredAddress) - file.Packed.ExpiredSize
+	totalSize := d.recordFiles.getSize(recordFamily)
+	for index := range d.recordFiles {
+		file := &d.recordFiles[index]
+		expiredSize := file.getSizeBefore(expired.EndAddress) - file.Packed.ExpiredSize
 		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize || file.DeletedSize*garbageShare >= file.getFileSize() ||
-			expiredSize*expiredShare >= totalSize || expiredSize > 0 && expiredAddress >= file.Address+file.Size
-		removedSize := max(file.Garbage.Size, file.DeletedSize*9/10)
-		freedSize, isLast := removedSize+expiredSize, index == len(d.recordFiles)-1
+			expiredSize > 0 && (expiredSize*expiredShare >= totalSize || expired.EndAddress >= file.Address+file.Size)
 		// A fingerprint takes about a tenth of a typical record.
-		copySize := file.getFileSize() - removedSize - expiredSize*9/10
-		if isDue && copySize <= availableSize/2 && freedSize > 0 && (!isLast || freedSize > minSize) && file.file.getDamage() == nil {
-			return &d.recordFiles[index], err
+		freedSize := max(file.Garbage.Size, file.DeletedSize*9/10) + expiredSize*9/10
+		isDue = isDue && freedSize > 0 && (freedSize > minSize || !d.recordFiles.isLast(file)) || file.isPacked() && !file.Packed.hasParity()
+		if isDue && file.getFileSize()-freedSize <= availableSize/2 && file.file.getDamage() == nil {
+			return file, err
 		}
 	}
 	return nil, err
@@ -68,9 +66,9 @@ func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
 
 // packFile replaces a record file of chosen with a packed copy.
 func (e *Engine) packFile(chosen *diskState, file *recordFile) error {
-	if file.Number == chosen.recordFiles[len(chosen.recordFiles)-1].Number && !file.isPacked() {
+	if chosen.recordFiles.isLast(file) && !file.isPacked() {
 		e.flushMutex.Lock()
-		err := e.records.seal()
+		err := e.records[file.getFamily()].seal()
 		e.flushMutex.Unlock()
 		if err != nil {
 			return err
@@ -104,54 +102,57 @@ func (e *Engine) packFile(chosen *diskState, file *recordFile) error {
 	}
 	defer packed.file.release()
 	return e.changeDisk(func(next *diskContents, _ *pebble.Batch) error {
-		replaced := next.recordFiles.findFile(packed.Address)
-		packed.DeletedSize = replaced.DeletedSize - deletedSize
-		*replaced = packed
+		if replaced := next.recordFiles.findFile(packed.Address); replaced != nil {
+			packed.DeletedSize = replaced.DeletedSize - deletedSize
+			*replaced = packed
+		} else {
+			packed.file.isObsolete.Store(true) // It has expired meanwhile.
+		}
 		return nil
 	})
 }
 
 // writePacked returns a copy of source, whose file the caller releases.
 func (e *Engine) writePacked(disk *diskState, source *recordFile, dead, deleted addressSet) (recordFile, error) {
-	expiredAddress, err := disk.findExpiredAddress()
+	expired, err := disk.findExpiredMark()
 	if err != nil {
 		return recordFile{}, err
 	}
 	info := packedInfo{
 		bucketLayout: bucketLayout{BucketCount: int(source.Size/packedBucketSpan) + 1},
 		DroppedSize:  source.Packed.DroppedSize + source.Garbage.Size,
-		ExpiredSize:  source.getSizeBefore(expiredAddress),
+		ExpiredSize:  source.getSizeBefore(expired.EndAddress),
 	}
-	written, err := e.files.writeBuckets(packedSuffix, &info.bucketLayout, e.newCompactionPacer(), func(writer *bucketWriter) error {
-		var dropped hashSum
-		err := e.scanPaced(source, func(address int64, write *writeset.Write) error {
-			if dead.contains(address) {
-				dropped.addStored(write)
-				return nil
-			}
-			return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizon) || deleted.contains(address))
-		})
-		if err == nil && dropped != source.Garbage.Sum {
-			return source.file.reportContradiction("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)
+	writer, err := e.files.createBuckets(packedSuffix, &info.bucketLayout, e.newCompactionPacer())
+	if err != nil {
+		return recordFile{}, err
+	}
+	var dropped hashSum
+	err = e.scanPaced(source, func(address int64, write *writeset.Write) error {
+		if dead.contains(address) {
+			dropped.addStored(write)
+			return nil
 		}
-		return err
+		return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizons.sequence) || deleted.contains(address))
 	})
+	if err == nil && dropped != source.Garbage.Sum {
+		err = source.file.reportContradiction("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)
+	}
+	written, err := writer.finish(err)
 	if err != nil {
 		return recordFile{}, err
 	}
 	written.summary.release()
-	return recordFile{recordFileInfo{Number: info.Number, Address: source.Address, Size: source.Size, Packed: info}, written.file}, nil
+	packed := recordFileInfo{Number: info.Number, Address: source.Address, Size: source.Size, Packed: info, LastKeyTime: source.LastKeyTime}
+	return recordFile{packed, written.file}, nil
 }
 
 // scanPaced is scanRecords at the pace of background work.
 func (e *Engine) scanPaced(source *recordFile, visit recordVisitor) error {
-	pacer, pacedAddress := e.newScanPacer(), source.Address
+	pacer := e.newScanPacer()
 	return source.scanRecords(func(address int64, write *writeset.Write) error {
-		if size := int(address - pacedAddress); size >= writeChunkSize {
-			pacedAddress = address
-			if err := pacer.waitAfterTransfer(size); err != nil {
-				return err
-			}
+		if err := pacer.waitAfterTransfer(len(write.Key) + len(write.Value)); err != nil {
+			return err
 		}
 		return visit(address, write)
 	})
@@ -159,6 +160,6 @@ func (e *Engine) scanPaced(source *recordFile, visit recordVisitor) error {
 
 func (e *Engine) newScanPacer() *pacer {
 	scanPacer := e.newCompactionPacer()
-	scanPacer.bytesPerSecond = max(scanPacer.bytesPerSecond, minPackRate)
+	scanPacer.bytesPerSecond = max(scanPacer.bytesPerSecond, minScanRate)
 	return scanPacer
 }

@@ -5,12 +5,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sort"
 
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/writeset"
 )
+
+// firstTimedAddress starts the addresses of timedFamily, above all those of recordFamily.
+const firstTimedAddress = 1 << 48
 
 // recordLocation is the position and size of a record in the concatenation of
 // all record files, without their headers.
@@ -31,6 +35,19 @@ type recordFileInfo struct {
 	// DeletedSize estimates the records that were deleted since the file was written.
 	DeletedSize int64      `json:"deleted_size,omitempty"`
 	Packed      packedInfo `json:"packed,omitzero"`
+	// LastKeyTime is the latest among the keys of a file of timedFamily.
+	LastKeyTime writeset.KeyTime `json:"last_key_time,omitempty"`
+}
+
+func (i *recordFileInfo) getFamily() family {
+	if i.Address >= firstTimedAddress {
+		return timedFamily
+	}
+	return recordFamily
+}
+
+func (i *recordFileInfo) isRemoved(timeHorizon writeset.KeyTime) bool {
+	return i.getFamily() == timedFamily && i.LastKeyTime < timeHorizon
 }
 
 func (i *recordFileInfo) isPacked() bool { return i.Packed.BucketCount > 0 }
@@ -54,7 +71,7 @@ func (i *recordFileInfo) getSizeBefore(address int64) int64 {
 	return min(max(address-i.Address, 0), i.Size)
 }
 
-// recordFile is an append-only file of PutRecord writes, each followed by a
+// recordFile is an append-only file of one family's records, each followed by a
 // CRC-32C. Once many of them are dead or expired, a packed file replaces it.
 type recordFile struct {
 	recordFileInfo
@@ -76,6 +93,31 @@ func (r recordFiles) findFile(address int64) *recordFile {
 func (r recordFiles) contains(file *recordFile) bool {
 	found := r.findFile(file.Address)
 	return found != nil && found.Number == file.Number
+}
+
+// isLast reports whether file is the last of its family, to which a flush may be appending.
+func (r recordFiles) isLast(file *recordFile) bool {
+	next := sort.Search(len(r), func(index int) bool { return r[index].Address > file.Address })
+	return next == len(r) || r[next].getFamily() != file.getFamily()
+}
+
+// getSize returns the size of the files of owner.
+func (r recordFiles) getSize(owner family) (size int64) {
+	for index := range r {
+		if r[index].getFamily() == owner {
+			size += r[index].getFileSize()
+		}
+	}
+	return size
+}
+
+// extend returns r with appended, which is a new file or a longer version of one.
+func (r recordFiles) extend(appended recordFile) recordFiles {
+	if known := r.findFile(appended.Address); known != nil {
+		known.Size, known.LastKeyTime = appended.Size, appended.LastKeyTime
+		return r
+	}
+	return slices.Insert(r, sort.Search(len(r), func(index int) bool { return r[index].Address > appended.Address }), appended)
 }
 
 // resolveEntry sets write to the write that source stands for. It reads the
@@ -150,18 +192,22 @@ func (f *recordFile) scanAppended(address int64, visit recordVisitor) (int64, er
 type recordWriter struct {
 	store *fileStore
 	// output is nil if the next record starts a new file.
-	output      *fileWriter
-	fileAddress int64
+	output *fileWriter
+	// info describes the file of output.
+	info        recordFileInfo
 	nextAddress int64
 }
 
-// appendRecord appends an encoded PutRecord.
-func (w *recordWriter) appendRecord(encoded []byte, pacer *pacer) (location recordLocation, err error) {
+// appendRecord appends an encoded PutRecord or PutTimedRecord.
+func (w *recordWriter) appendRecord(encoded []byte, keyTime writeset.KeyTime, pacer *pacer) (location recordLocation, err error) {
 	if w.output == nil {
 		if w.output, err = w.store.createFile(recordSuffix, pacer); err != nil {
 			return location, err
 		}
-		w.fileAddress = w.nextAddress
+		w.info = recordFileInfo{Number: w.output.number, Address: w.nextAddress}
+	}
+	if w.info.getFamily() == timedFamily {
+		w.info.LastKeyTime = max(w.info.LastKeyTime, keyTime)
 	}
 	w.output.pacer = pacer
 	location = recordLocation{w.nextAddress, len(encoded) + checksumSize}
@@ -187,7 +233,8 @@ func (w *recordWriter) sync() (*recordFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recordFile{recordFileInfo{Number: w.output.number, Address: w.fileAddress, Size: w.nextAddress - w.fileAddress}, file}, nil
+	w.info.Size = w.nextAddress - w.info.Address
+	return &recordFile{w.info, file}, nil
 }
 
 // seal ends the current file, which then never changes.
@@ -197,4 +244,8 @@ func (w *recordWriter) seal() error {
 	}
 	defer func() { w.output = nil }()
 	return w.output.handle.Close()
+}
+
+func (e *Engine) sealRecordFiles() error {
+	return errors.Join(e.records[recordFamily].seal(), e.records[timedFamily].seal())
 }

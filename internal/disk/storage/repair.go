@@ -13,7 +13,7 @@ import (
 	"example.com/cascade/internal/model/writeset"
 )
 
-// FindRecord serves another replica's Repair. It returns the encoded PutRecord
+// FindRecord serves another replica's Repair. It returns the encoded record
 // that the only key with hash had at sequence, or nil if it cannot be sure of that.
 func (e *Engine) FindRecord(hash uint64, sequence gtid.Sequence) (record []byte, err error) {
 	current, err := e.acquireView()
@@ -28,7 +28,7 @@ func (e *Engine) FindRecord(hash uint64, sequence gtid.Sequence) (record []byte,
 		keyCount++
 		return current.disk.recordFiles.resolveEntry(next, &write, &reader)
 	})
-	if err != nil || keyCount != 1 || write.Kind != writeset.PutRecord ||
+	if err != nil || keyCount != 1 || write.Kind != writeset.PutRecord && write.Kind != writeset.PutTimedRecord ||
 		current.sequence < sequence || writeset.DecodeRecordSequence(write.Value) > sequence {
 		return nil, err
 	}
@@ -135,13 +135,13 @@ var errFound = errors.New("the search has ended")
 // records in hash order, so the search ends soon after previousHash.
 func (r *recordRepair) findPointer(ctx context.Context, address int64, previousHash uint64) (pointer entry, owner *run, err error) {
 	visit := func(next entry) error {
-		if pointer = next; next.isPointer() && next.getLocation().address == address {
+		if pointer = next; next.isPointer() && !next.isRemoved(r.disk.horizons.time) && next.getLocation().address == address {
 			return errFound
 		}
 		return ctx.Err()
 	}
 	for _, hashes := range []hashRange{{previousHash, allHashes.last}, {0, previousHash}} {
-		for runs, hashes := range r.disk.tree.iteratePaths(hashes) {
+		for runs, hashes := range r.disk.trees[r.file.getFamily()].iteratePaths(hashes) {
 			for _, owner := range runs {
 				if err := visitCursor(newRunCursor(owner, hashes, r.hasher), visit); errors.Is(err, errFound) {
 					return pointer, owner, nil

@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -33,7 +34,7 @@ func (w *workload) applyToKeys(t *testing.T, engine *Engine, kind writeset.Kind,
 	}
 }
 
-// waitUntilCompacted flushes, and waits until no compaction or packing is due.
+// waitUntilCompacted flushes, and waits until no background work is due.
 func waitUntilCompacted(t *testing.T, engine *Engine) {
 	t.Helper()
 	requireNoError(t, engine.Flush())
@@ -42,7 +43,8 @@ func waitUntilCompacted(t *testing.T, engine *Engine) {
 	requireNoError(t, engine.waitUntil(func(current *view) bool {
 		file, err := engine.chooseFileToPack(current.disk)
 		requireNoError(t, err)
-		return current.disk.tree.getMaxRunCount() < fanOut && current.disk.tree.deletionNode == nil && file == nil
+		isSeparating := current.disk.version == shard.FormatVersion3 && !current.disk.areValuesSeparate()
+		return current.disk.schedule.nextNode == nil && file == nil && !isSeparating
 	}))
 }
 
@@ -98,9 +100,9 @@ func TestFiltersRejectAbsentKeys(t *testing.T) {
 	var probeCount, falsePositiveCount int
 	for index := range load.keyCount {
 		hash := current.hasher.hashKey(formatKey(load.keyCount + index))
-		path, _ := current.disk.tree.findPath(hash)
+		path, _ := current.disk.trees[recordFamily].findPath(hash)
 		probeCount += len(path)
-		falsePositiveCount += len(current.disk.tree.appendCandidates(nil, hash))
+		falsePositiveCount += len(current.disk.trees[recordFamily].appendCandidates(nil, hash, allKeys))
 	}
 	if probeCount == 0 || falsePositiveCount > probeCount/100 {
 		t.Errorf("%d of %d probes were false positives, expected under 1%%", falsePositiveCount, probeCount)
@@ -170,8 +172,8 @@ func TestApplyWaitsWhileCompactionIsBlocked(t *testing.T) {
 		var applier sync.WaitGroup
 		applier.Go(func() { load.applyFrames(t, engine, expected, 600) })
 		time.Sleep(time.Minute)
-		if metrics := engine.Metrics(); metrics.RunCount != stallRunCount || metrics.CompactionDebtBytes == 0 {
-			t.Errorf("Metrics() = %+v, expected run_count=%d and compaction debt", metrics, stallRunCount)
+		if metrics := engine.Metrics(); metrics.RunCount != stallBacklog || metrics.CompactionDebtBytes == 0 {
+			t.Errorf("Metrics() = %+v, expected run_count=%d and compaction debt", metrics, stallBacklog)
 		}
 		close(unblocked)
 		applier.Wait()

@@ -7,13 +7,14 @@ import (
 // runInfo is a run's record in the catalog.
 type runInfo struct {
 	bucketLayout
-	hashPrefix
+	nodeID
 	// Sequence is the end of the newest flush that the run includes. It orders
 	// the runs of one node.
 	Sequence   gtid.Sequence `json:"sequence"`
 	EntryCount int           `json:"entry_count"`
 	// DeletionCount is the number of deletions and digests that may still hide older entries.
-	DeletionCount int `json:"deletion_count,omitempty"`
+	DeletionCount int       `json:"deletion_count,omitempty"`
+	Keys          keyBounds `json:"keys"`
 }
 
 func (r *runInfo) getBucketIndex(hash uint64) int { return scaleHash(r.getSuffix(hash), r.BucketCount) }
@@ -40,6 +41,27 @@ func (r *run) release() {
 	for _, member := range r.appendResources(nil) {
 		member.release()
 	}
+}
+
+// findEntry passes the entries with hash to isMatch until it accepts one.
+func (r *run) findEntry(hash uint64, hasher keyHasher, reader *bucketReader, isMatch func(entry) (bool, error)) (found bool, err error) {
+	encoded, err := reader.readBuckets(r.getBuckets(), r.getBucketIndex(hash), 1)
+	for next := (entry{}); err == nil && !found && len(encoded) > 0 && next.hash <= hash; {
+		if next, encoded = decodeEntry(encoded, hasher); next.hash == hash {
+			found, err = isMatch(next)
+		}
+	}
+	return found, err
+}
+
+// findEntry calls the method of that name on each of candidates in turn.
+func findEntry(candidates []*run, hash uint64, hasher keyHasher, reader *bucketReader, isMatch func(entry) (bool, error)) (bool, error) {
+	for _, candidate := range candidates {
+		if found, err := candidate.findEntry(hash, hasher, reader, isMatch); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 // runCursor is a cursor over the entries of a run within a hash range. Its

@@ -1,10 +1,7 @@
 package storage
 
 import (
-	"errors"
-
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/writeset"
 )
 
 const (
@@ -14,52 +11,68 @@ const (
 	bucketSize = 2 << 10
 )
 
-// runPlan describes a run before it is written. The estimates size its filter
-// and buckets, and affect only speed.
+// runEstimate sizes the filter and the buckets of a run. It affects only speed.
+type runEstimate struct {
+	entryCount int
+	size       int64
+}
+
+func (e *runEstimate) add(entryCount int, size int64) {
+	e.entryCount, e.size = e.entryCount+entryCount, e.size+size
+}
+
+// runPlan describes a run before it is written.
 type runPlan struct {
-	prefix              hashPrefix
-	sequence            gtid.Sequence
-	estimatedEntryCount int
-	estimatedSize       int64
+	nodeID
+	sequence gtid.Sequence
+	keys     keyBounds
+	estimate runEstimate
 	// isOldest is set if no older run covers the same hashes.
 	isOldest bool
 }
 
-var errEmptyRun = errors.New("the run has no entries")
+// runWriter writes the entries of a run in hash order. The first one creates its file.
+type runWriter struct {
+	runPlan
+	store *fileStore
+	pacer *pacer
 
-// writeRun writes the entries that produce passes to add, which must be in
-// hash order. It returns nil if there are none. The caller releases the result.
-func (s *fileStore) writeRun(plan runPlan, pacer *pacer, produce func(add func(entry) error) error) (*run, error) {
-	info := runInfo{hashPrefix: plan.prefix, Sequence: plan.sequence}
-	info.FilterBlockCount = countFilterBlocks(plan.estimatedEntryCount)
-	info.BucketCount = 1 + max(plan.estimatedEntryCount/bucketEntryCount, min(int(plan.estimatedSize/bucketSize), plan.estimatedEntryCount))
-	written, err := s.writeBuckets(runSuffix, &info.bucketLayout, pacer, func(writer *bucketWriter) error {
-		err := produce(func(next entry) error {
-			isDeletion := next.hasKind(writeset.Delete)
-			if isDeletion && plan.isOldest {
-				return nil
-			}
-			if err := writer.endBuckets(info.getBucketIndex(next.hash)); err != nil {
-				return err
-			}
-			mask := newFilterMask(next.hash)
-			writer.summary.filter.add(info.getSuffix(next.hash), &mask)
-			writer.bucket = append(writer.bucket, next.encoded...)
-			info.EntryCount++
-			if !plan.isOldest && (isDeletion || next.hasKind(digestKind)) {
-				info.DeletionCount++
-			}
-			return nil
-		})
-		if err == nil && info.EntryCount == 0 {
-			return errEmptyRun
+	info    runInfo
+	buckets *bucketWriter
+}
+
+func (w *runWriter) add(next entry) (err error) {
+	if w.buckets == nil {
+		entryCount := w.estimate.entryCount
+		w.info = runInfo{nodeID: w.nodeID, Sequence: w.sequence}
+		w.info.FilterBlockCount = countFilterBlocks(entryCount)
+		w.info.BucketCount = 1 + max(entryCount/bucketEntryCount, min(int(w.estimate.size/bucketSize), entryCount))
+		if w.buckets, err = w.store.createBuckets(runSuffix, &w.info.bucketLayout, w.pacer); err != nil {
+			return err
 		}
+	}
+	if err := w.buckets.endBuckets(w.info.getBucketIndex(next.hash)); err != nil {
 		return err
-	})
-	if errors.Is(err, errEmptyRun) {
-		return nil, nil
-	} else if err != nil {
+	}
+	mask := newFilterMask(next.hash)
+	w.buckets.summary.filter.add(w.getSuffix(next.hash), &mask)
+	w.buckets.bucket = append(w.buckets.bucket, next.encoded...)
+	if w.info.EntryCount++; !w.isOldest && next.isDeletion() {
+		w.info.DeletionCount++
+	}
+	return nil
+}
+
+// finish completes the run, or removes it if cause is not nil. It returns nil
+// for a run without entries. The caller releases the result.
+func (w *runWriter) finish(cause error) (*run, error) {
+	if w.buckets == nil {
+		return nil, cause
+	}
+	written, err := w.buckets.finish(cause)
+	if err != nil {
 		return nil, err
 	}
-	return &run{info, written.file, written.summary}, nil
+	w.info.Keys = w.keys
+	return &run{w.info, written.file, written.summary}, nil
 }

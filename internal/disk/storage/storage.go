@@ -12,9 +12,11 @@
 //	tree.go      a trie of hash ranges, each with a few immutable runs (run.go)
 //	records.go   append-only files of payment records, which runs point into
 //
-// Deleted and expired records leave a digest of their key (expiry.go), and their
-// files are rewritten to free the rest (reclaim.go). Damage is found by any read
-// or by a scrub (verify.go), and is repaired from other replicas (repair.go).
+// Values, records and records with time-ordered keys each have a tree (family.go).
+// The last kind expires by whole files. Other deleted and expired records leave a
+// digest of their key (expiry.go), and their files are rewritten to free the rest
+// (reclaim.go). Damage is found by any read or by a scrub (verify.go), and is
+// repaired from parity (parity.go) or from other replicas (repair.go).
 //
 // Elements need order, and live in Pebble under an in-memory overlay
 // (elements.go). Pebble also holds the catalog of files (catalog.go), so one
@@ -34,6 +36,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 const (
@@ -67,6 +70,9 @@ type Options struct {
 	// SyncLog, unless nil, returns once the log is durable up to sequence. A flush
 	// calls it first, because a log that ends before storage cannot be continued.
 	SyncLog func(sequence gtid.Sequence) error
+	// GetFormatVersion returns the version that is active in the shard. By default
+	// the directory keeps the lowest one that its writes allow.
+	GetFormatVersion func() shard.FormatVersion
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 
@@ -99,6 +105,9 @@ func (o Options) withDefaults() Options {
 	if o.GetAvailableSize == nil {
 		o.GetAvailableSize = func() int64 { return math.MaxInt64 }
 	}
+	if o.GetFormatVersion == nil {
+		o.GetFormatVersion = func() shard.FormatVersion { return shard.FormatVersion1 }
+	}
 	if o.SyncLog == nil {
 		o.SyncLog = func(gtid.Sequence) error { return nil }
 	}
@@ -113,6 +122,11 @@ func (o Options) withDefaults() Options {
 		keyHasher:        cmp.Or(o.tuning.keyHasher, math.MaxUint64),
 	}
 	return o
+}
+
+// getSharedSize returns the part of the budget that the cache and the summaries share.
+func (o *Options) getSharedSize() int {
+	return int(o.MemoryBudget-o.tuning.elementCacheSize) - 2*o.tuning.memtableSize
 }
 
 // Reader reads the two key spaces of package writeset. The slices passed to a

@@ -13,8 +13,6 @@ const (
 	prefixBitsPerLevel = 2
 	fanOut             = 1 << prefixBitsPerLevel
 	maxDepth           = 48 / prefixBitsPerLevel
-	// deletionShare bounds the entries that a deletion causes to be rewritten, per level.
-	deletionShare = 32
 )
 
 // hashPrefix identifies a node of the tree and its range of hashes.
@@ -36,27 +34,21 @@ func (p hashPrefix) getRange() hashRange {
 	return hashRange{p.FirstHash, p.FirstHash | math.MaxUint64>>(p.Depth*prefixBitsPerLevel)}
 }
 
-// tree arranges runs in a trie of hash prefixes. A flush adds a run to the
-// root; a compaction merges the runs of one node and, if they are large, splits
-// the result among its children. Every compaction is therefore small whatever
-// the size of the data, an entry is rewritten once per level, and a lookup
-// consults only the runs on one path, on which newer entries come first.
-type tree struct {
-	root node
-	// fullestNode has the most runs; among equals it is the shallowest.
-	fullestNode *node
-	// deletionNode is a node with hasManyDeletions, or nil.
-	deletionNode *node
-	// outdatedNode has a run without parity, or is nil.
-	outdatedNode *node
-	// debtSize is the size of the runs that are due for compaction.
-	debtSize int64
-	// maxNodeSize bounds what one compaction writes.
-	maxNodeSize int64
+// nodeID identifies a node among all trees.
+type nodeID struct {
+	Family family `json:"family,omitempty"`
+	hashPrefix
 }
 
+// node is part of a tree, which arranges the runs of one family in a trie of hash
+// prefixes. A flush adds a run to the root; a compaction merges runs of one node and,
+// if they are large, splits the result among its children. Every compaction is therefore
+// small whatever the size of the data, an entry is rewritten once per level, and a lookup
+// consults only the runs on one path, on which newer entries come first.
 type node struct {
-	hashPrefix
+	nodeID
+	// keys bounds the keys of the node and its descendants.
+	keys keyBounds
 	// runs is newest first.
 	runs []*run
 	// children is nil where no descendant has a run.
@@ -66,73 +58,36 @@ type node struct {
 	hasManyDeletions bool
 }
 
-// newTree sorts runs from the root down, newest first, and arranges them. It
-// offers none of blockedNodes for compaction.
-func newTree(runs []*run, blockedNodes []hashPrefix) *tree {
-	slices.SortFunc(runs, func(a, b *run) int {
-		return cmp.Or(cmp.Compare(a.Depth, b.Depth), cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(a.FirstHash, b.FirstHash))
-	})
-	t := &tree{fullestNode: &node{}}
+// newTrees arranges runs, and returns the root of each family.
+func newTrees(runs []*run) (roots [familyCount]*node) {
+	for next := range familyCount {
+		roots[next] = &node{nodeID: nodeID{Family: next}}
+	}
 	for _, next := range runs {
-		owner := t.ensureNode(next.hashPrefix)
-		owner.runs = append(owner.runs, next)
-		if slices.Contains(blockedNodes, owner.hashPrefix) {
-			continue
-		}
-		if len(owner.runs) > len(t.fullestNode.runs) {
-			t.fullestNode = owner
-		}
-		if !next.hasParity() {
-			t.outdatedNode = owner
-		}
+		roots[next.Family].addRun(next)
 	}
-	t.measureNode(&t.root, blockedNodes)
-	return t
+	return roots
 }
 
-// measureNode finds the work that is due in current and its descendants, and
-// returns their number of entries.
-func (t *tree) measureNode(current *node, blockedNodes []hashPrefix) (entryCount int) {
-	for _, child := range current.children {
-		if child != nil {
-			entryCount += t.measureNode(child, blockedNodes)
-		}
+func (n *node) addRun(added *run) {
+	if n.keys.add(added.Keys); n.Depth == added.Depth {
+		index, _ := slices.BinarySearchFunc(n.runs, added, func(a, b *run) int { return cmp.Compare(b.Sequence, a.Sequence) })
+		n.runs = slices.Insert(n.runs, index, added)
+		return
 	}
-	deletionCount, size := 0, int64(0)
-	for _, member := range current.runs {
-		entryCount, deletionCount = entryCount+member.EntryCount, deletionCount+member.DeletionCount
-		size += member.getFileSize()
+	index := n.getChildIndex(added.FirstHash)
+	if n.children[index] == nil {
+		n.children[index] = &node{nodeID: nodeID{n.Family, n.getChild(index)}}
 	}
-	if t.maxNodeSize = max(t.maxNodeSize, size); len(current.runs) >= fanOut {
-		t.debtSize += size
-	}
-	current.hasManyDeletions = deletionCount*deletionShare > entryCount
-	if current.hasManyDeletions && !slices.Contains(blockedNodes, current.hashPrefix) {
-		t.deletionNode = current
-	}
-	return entryCount
+	n.children[index].addRun(added)
 }
-
-func (t *tree) ensureNode(prefix hashPrefix) *node {
-	current := &t.root
-	for current.Depth < prefix.Depth {
-		index := current.getChildIndex(prefix.FirstHash)
-		if current.children[index] == nil {
-			current.children[index] = &node{hashPrefix: current.getChild(index)}
-		}
-		current = current.children[index]
-	}
-	return current
-}
-
-func (t *tree) getMaxRunCount() int { return len(t.fullestNode.runs) }
 
 func (n *node) isLeaf() bool { return n.children == [fanOut]*node{} }
 
 // findPath returns the runs that cover hash, newest first, and the range from
 // hash onwards that exactly these runs cover.
-func (t *tree) findPath(hash uint64) (runs []*run, hashes hashRange) {
-	for current := &t.root; ; {
+func (n *node) findPath(hash uint64) (runs []*run, hashes hashRange) {
+	for current := n; ; {
 		runs = append(runs, current.runs...)
 		if current.isLeaf() {
 			return runs, hashRange{hash, current.getRange().last}
@@ -146,10 +101,10 @@ func (t *tree) findPath(hash uint64) (runs []*run, hashes hashRange) {
 }
 
 // iteratePaths divides hashes into the results of findPath.
-func (t *tree) iteratePaths(hashes hashRange) iter.Seq2[[]*run, hashRange] {
+func (n *node) iteratePaths(hashes hashRange) iter.Seq2[[]*run, hashRange] {
 	return func(yield func([]*run, hashRange) bool) {
 		for first := hashes.first; ; {
-			runs, covered := t.findPath(first)
+			runs, covered := n.findPath(first)
 			covered.last = min(covered.last, hashes.last)
 			if !yield(runs, covered) || covered.last == hashes.last {
 				return
@@ -159,45 +114,35 @@ func (t *tree) iteratePaths(hashes hashRange) iter.Seq2[[]*run, hashRange] {
 	}
 }
 
-// prefetchFilters starts loading the filter blocks for hash into the CPU cache.
-func (t *tree) prefetchFilters(hash uint64) {
-	for current := &t.root; current != nil; current = current.children[current.getChildIndex(hash)] {
-		for _, candidate := range current.runs {
-			if candidate.summary != nil {
-				prefetchBytes(candidate.summary.filter.getBlock(current.getSuffix(hash))[:], filterBlockSize)
+// iterateRuns yields the runs on the path of hash whose bounds overlap keys, newest first.
+func (n *node) iterateRuns(hash uint64, keys keyBounds) iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for current := n; current != nil && current.keys.overlaps(keys); current = current.children[current.getChildIndex(hash)] {
+			for _, next := range current.runs {
+				if next.Keys.overlaps(keys) && !yield(next) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// appendCandidates appends the runs that may contain hash, newest first.
-func (t *tree) appendCandidates(candidates []*run, hash uint64) []*run {
+// prefetchFilters starts loading the filter blocks that appendCandidates needs into the CPU cache.
+func (n *node) prefetchFilters(hash uint64, keys keyBounds) {
+	for next := range n.iterateRuns(hash, keys) {
+		if next.summary != nil {
+			prefetchBytes(next.summary.filter.getBlock(next.getSuffix(hash))[:], filterBlockSize)
+		}
+	}
+}
+
+// appendCandidates appends the runs that may contain one of keys with hash, newest first.
+func (n *node) appendCandidates(candidates []*run, hash uint64, keys keyBounds) []*run {
 	mask := newFilterMask(hash)
-	for current := &t.root; current != nil; current = current.children[current.getChildIndex(hash)] {
-		for _, candidate := range current.runs {
-			if candidate.summary == nil || candidate.summary.filter.mayContain(current.getSuffix(hash), &mask) {
-				candidates = append(candidates, candidate)
-			}
+	for next := range n.iterateRuns(hash, keys) {
+		if next.summary == nil || next.summary.filter.mayContain(next.getSuffix(hash), &mask) {
+			candidates = append(candidates, next)
 		}
 	}
 	return candidates
-}
-
-// findEntry passes the entries with hash to isMatch, newest first, until it accepts one.
-func findEntry(candidates []*run, hash uint64, hasher keyHasher, reader *bucketReader, isMatch func(entry) (bool, error)) (bool, error) {
-	for _, candidate := range candidates {
-		encoded, err := reader.readBuckets(candidate.getBuckets(), candidate.getBucketIndex(hash), 1)
-		if err != nil {
-			return false, err
-		}
-		for next := (entry{}); len(encoded) > 0 && next.hash <= hash; {
-			if next, encoded = decodeEntry(encoded, hasher); next.hash != hash {
-				continue
-			}
-			if found, err := isMatch(next); found || err != nil {
-				return found, err
-			}
-		}
-	}
-	return false, nil
 }

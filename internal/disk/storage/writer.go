@@ -25,12 +25,18 @@ type pacer struct {
 	// isUrgent suspends pacing when the job is falling behind.
 	isUrgent func() bool
 	deadline time.Time
+	// pendingSize counts the bytes since the last wait.
+	pendingSize int
 }
 
-// waitAfterTransfer sleeps for the time that size bytes take at the pacer's rate.
-// It returns an error once the engine has stopped.
+// waitAfterTransfer counts size bytes, and sleeps after each writeChunkSize to keep
+// the pacer's rate. It returns an error once the engine has stopped.
 func (p *pacer) waitAfterTransfer(size int) error {
-	p.deadline = p.deadline.Add(time.Duration(float64(size) / p.bytesPerSecond * float64(time.Second)))
+	if p.pendingSize += size; p.pendingSize < writeChunkSize {
+		return nil
+	}
+	p.deadline = p.deadline.Add(time.Duration(float64(p.pendingSize) / p.bytesPerSecond * float64(time.Second)))
+	p.pendingSize = 0
 	if delay := time.Until(p.deadline); delay > 0 && !p.isUrgent() {
 		wakeup.Sleep(p.ctx, delay)
 	} else {

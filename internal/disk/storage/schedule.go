@@ -1,0 +1,90 @@
+package storage
+
+import "slices"
+
+const (
+	// urgentBacklog suspends the pacing of compactions.
+	urgentBacklog = fanOut + 2
+	// stallBacklog suspends flushes, which bounds the cost of a lookup.
+	stallBacklog = 3 * fanOut
+	// timedSpareRunCount further runs may gather in a node of timedFamily, where they
+	// cost a lookup little. A leaf is compacted only then, so that each of its runs
+	// covers an eighth of the retained time or less, and expires soon after its first key.
+	timedSpareRunCount = 7 * fanOut
+	// deletionShare bounds the entries that a deletion causes to be rewritten, per level.
+	deletionShare = 32
+)
+
+// The reasons to compact a node, in rising priority. A full node adds its backlog.
+const (
+	noPriority = iota
+	// parityPriority rewrites the runs of earlier releases.
+	parityPriority
+	deletionPriority
+	fullPriority
+)
+
+// schedule is the compaction work that the trees of one diskState need.
+type schedule struct {
+	// nextNode is nil if no compaction is due.
+	nextNode *node
+	priority int
+	// backlog is the largest number of runs in a node, without spare ones.
+	backlog int
+	// debtSize is the size of the runs that are due for compaction.
+	debtSize int64
+	// maxInputSize bounds what one compaction writes.
+	maxInputSize int64
+}
+
+// addNode adds the work in current and its descendants, except in blockedNodes,
+// and returns their number of entries.
+func (s *schedule) addNode(current *node, blockedNodes []nodeID) (entryCount int) {
+	for _, child := range current.children {
+		if child != nil {
+			entryCount += s.addNode(child, blockedNodes)
+		}
+	}
+	priority, deletionCount := noPriority, 0
+	for _, member := range current.runs {
+		if entryCount, deletionCount = entryCount+member.EntryCount, deletionCount+member.DeletionCount; !member.hasParity() {
+			priority = parityPriority
+		}
+	}
+	if slices.Contains(blockedNodes, current.nodeID) {
+		return entryCount
+	}
+	if current.hasManyDeletions = deletionCount*deletionShare > entryCount; current.hasManyDeletions {
+		priority = deletionPriority
+	}
+	var inputSize int64
+	for _, input := range current.selectInputs() {
+		inputSize += input.getFileSize()
+	}
+	backlog := current.getBacklog()
+	if backlog >= fanOut || len(current.runs) >= fanOut && !current.isLeaf() {
+		priority, s.debtSize = fullPriority+backlog, s.debtSize+inputSize
+	}
+	// Among equals an ancestor comes first, because its runs are on more paths.
+	if priority > s.priority || priority == s.priority && priority > noPriority && current.Depth < s.nextNode.Depth {
+		s.nextNode, s.priority = current, priority
+	}
+	s.backlog, s.maxInputSize = max(s.backlog, backlog), max(s.maxInputSize, inputSize)
+	return entryCount
+}
+
+func (n *node) getBacklog() int {
+	if n.Family == timedFamily {
+		return max(len(n.runs)-timedSpareRunCount, 0)
+	}
+	return len(n.runs)
+}
+
+// selectInputs returns the runs that the node's next compaction merges, newest first.
+// They are its oldest, so the result may move to its children.
+func (n *node) selectInputs() []*run {
+	if n.Family == timedFamily && !n.hasManyDeletions {
+		return n.runs[max(len(n.runs)-fanOut, 0):]
+	}
+	return n.runs
+}
