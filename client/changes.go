@@ -36,7 +36,7 @@ type PaymentChange struct {
 	To     string `json:"to"`
 	Amount int64  `json:"amount"`
 	Memo   string `json:"memo"`
-	// Status is "ok", or "insufficient" if no money moved.
+	// Status is "ok", or the reason why no money moved, such as "insufficient".
 	Status string `json:"status"`
 }
 

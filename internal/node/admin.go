@@ -32,6 +32,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
 	nodeapi.Register(mux, n)
 	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(n.serveRoute))
+	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(n.serveClock))
 	mux.HandleFunc("/v1/snapshot/", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("/v1/log", n.checkReaderFormat(n.serveDonor))
 	mux.HandleFunc("GET "+nodeapi.ExcludedPath, n.serveExcluded)

@@ -28,7 +28,7 @@ func listPermittedCallers(path string) []callerRole {
 	switch {
 	case path == "/v1/route": // Any client may learn as much.
 		return []callerRole{callerOther, callerMember}
-	case path == "/v1/status":
+	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
 	case path == "/v1/log", path == nodeapi.BackupPath, strings.HasPrefix(path, "/v1/snapshot/"):
 		return []callerRole{callerMember, callerBackup, callerAdmin}

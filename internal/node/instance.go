@@ -123,7 +123,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		MaxTailBacklog:  maxTailBacklog,
 	})
 	i.executor = executor.New(executor.Options{
-		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, CheckSpace: i.checkSpace,
+		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, ShardClock: n.shardClock, CheckSpace: i.checkSpace,
 		BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
 	})
 	i.server = server.New(server.Options{
@@ -238,7 +238,7 @@ func (i *instance) getProgress() shard.Progress {
 
 // Propose implements executor.Replicator.
 func (i *instance) Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error {
-	return i.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: time.Now()}, first, payload)
+	return i.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: i.shardClock.Now().Latest}, first, payload)
 }
 
 // ProposeChecksum implements executor.Replicator.

@@ -33,17 +33,23 @@ func (n *node) listOtherMembers() (members []metadata.NodeSpec) {
 
 // pollOtherVoters returns a status for each. That of a silent voter has only its ID.
 func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
+	return queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) nodeapi.NodeStatus {
+		status, _ := n.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
+		status.ID = voter.ID
+		return status
+	})
+}
+
+// queryOtherVoters returns the result of query for each, from concurrent calls.
+func queryOtherVoters[Result any](ctx context.Context, n *node, query func(context.Context, metadata.NodeSpec) Result) []Result {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	voters := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return member.Role != shard.RoleVoter })
-	statuses := make([]nodeapi.NodeStatus, len(voters))
+	results := make([]Result, len(voters))
 	var requests sync.WaitGroup
 	for index, voter := range voters {
-		requests.Go(func() {
-			statuses[index], _ = n.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
-			statuses[index].ID = voter.ID
-		})
+		requests.Go(func() { results[index] = query(ctx, voter) })
 	}
 	requests.Wait()
-	return statuses
+	return results
 }

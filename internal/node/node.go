@@ -23,6 +23,7 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/serving/discovery"
 )
@@ -46,6 +47,8 @@ type node struct {
 	directory *datadir.Directory
 	store     *metadata.Store
 	limiter   *rate.Limiter
+
+	shardClock *shardclock.Clock
 
 	instance atomic.Pointer[instance] // the latest, possibly stopped
 	view     atomic.Pointer[metadata.ShardView]
@@ -94,6 +97,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	n.shardClock = n.loadShardClock()
 	return errors.Join(n.serve(ctx), n.directory.Close())
 }
 
@@ -121,6 +125,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
 	goroutines.Go(func() { n.loadBackupProgress(background) })
+	goroutines.Go(func() { n.synchronizeShardClock(background) })
 	goroutines.Go(func() { n.routes.Run(background) })
 	goroutines.Go(func() { n.watchContact(background) })
 	return n.runInstances(ctx)

@@ -10,7 +10,7 @@ const retentionInterval = 5 * time.Second
 // runRetention expires, while the node is the primary, the payments that are both
 // older than payment_retention and archived. Replicas follow the log, not a clock.
 func (i *instance) runRetention(ctx context.Context) error {
-	retention := i.Cluster.Settings.PaymentRetention
+	retention := time.Duration(i.Cluster.Settings.PaymentRetention)
 	if retention == 0 {
 		return nil
 	}
@@ -20,10 +20,11 @@ func (i *instance) runRetention(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
-		if !i.executor.IsServing() {
+		now := i.shardClock.Now().Earliest
+		if !i.executor.IsServing() || now.IsZero() {
 			continue
 		}
-		horizon, err := i.engine.FindHorizon(time.Now().Add(-retention))
+		horizon, err := i.engine.FindHorizon(now.Add(-retention))
 		if err != nil {
 			i.Logger.Warn("expire payments", "error", err)
 		} else if horizon = min(horizon, i.getArchivedSequence()); horizon > i.engine.Horizon() {

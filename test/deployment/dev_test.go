@@ -42,7 +42,7 @@ func TestDemoThenDev(t *testing.T) {
 
 	dev := startDev(t, directory)
 	before := readShardStatus(t, directory)
-	if primary, _ := before.FindNode(before.Primary); primary.GTIDSet.Last().Sequence < 100 || before.Epoch < 3 {
+	if primary, _ := before.FindNode(before.Primary); primary.GTIDSet.Last().Sequence < 100 || primary.GTIDSet.EpochAt(1) == before.Epoch {
 		t.Errorf("restarted at epoch=%d gtid_set=%s; expected the demo's history", before.Epoch, primary.GTIDSet)
 	}
 	expectSuccess(t, "link: s0-relay1", "dev", "fault", "--dir", directory, "link", "east", "--delay", "5ms", "--bandwidth", "1MB")

@@ -16,7 +16,7 @@ import (
 
 func TestPaymentsExpireOnceOldAndArchived(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Configure: func(cluster *config.Cluster) {
-		cluster.Settings.PaymentRetention = time.Second
+		cluster.Settings.PaymentRetention = config.Retention(time.Second)
 	}})
 	connected, location := connectClient(t, cluster), t.TempDir()
 	runCommand := func(arguments ...string) {

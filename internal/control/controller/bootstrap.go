@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -20,7 +21,7 @@ func planBootstrap(step *adminapi.Step, shard planner.Shard) error {
 	return err
 }
 
-// createShard writes the shard's first record, at epoch 0 with nothing to revoke (S4).
+// createShard writes the shard's first record, with nothing to revoke (S4).
 func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string, error) {
 	if shardView.Exists() {
 		return "", nil
@@ -31,7 +32,7 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 	}
 	storeID, err := t.allocateStoreID(ctx)
 	if err == nil {
-		record := shard.Record{StoreID: storeID, Configuration: durability.Configuration{Rule: layout.Rule}}
+		record := shard.Record{StoreID: storeID, Epoch: gtid.DrawOriginOffset(), Configuration: durability.Configuration{Rule: layout.Rule}}
 		err = t.store.ReplaceShard(ctx, shardView.ID, record, layout)
 	}
 	return describeError(err), nil

@@ -23,6 +23,7 @@ func (s *simulation) setSwitchoverHook(hook func(context.Context) error) {
 func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 	const shardCount = 3 * (maxConcurrentSteps + 2) // Zone a has ten primaries.
 	s := startSimulation(t, newSmallCluster(t, shardCount), nil)
+	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards
 	started := make(chan struct{}, 10*shardCount)
 	s.setSwitchoverHook(func(ctx context.Context) error {
 		started <- struct{}{}
@@ -48,7 +49,7 @@ func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 	}
 	for _, shard := range s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Converged }).Shards {
 		primary, _ := shard.FindNode(shard.Primary)
-		if wasInZone := shard.ID%3 == 0; primary.Zone == "a" || len(shard.AckSet) != 3 || (shard.Epoch == 2) != wasInZone {
+		if wasInZone := shard.ID%3 == 0; primary.Zone == "a" || len(shard.AckSet) != 3 || (shard.Epoch == before[shard.ID].Epoch+1) != wasInZone {
 			t.Errorf("shard=%d has primary=%s, epoch=%d and ack_set=%v; expected one switchover if its primary was in zone a, else none",
 				shard.ID, shard.Primary, shard.Epoch, shard.AckSet)
 		}
@@ -60,13 +61,14 @@ func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 
 func TestRequestsAreIdempotentAndAudited(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards
 	request := adminapi.Request{ID: "once", Kind: adminapi.KindSwitchover, Shard: new(0), Reason: "kernel upgrade", DryRun: true}
 	preview := s.execute(request)
 	request.DryRun = false
 	s.execute(request)
 	s.execute(request)
 	s.execute(adminapi.Request{Kind: adminapi.KindBootstrap})
-	if shard, err := s.client.GetShardStatus(s.ctx, 0); err != nil || shard.Epoch != 2 || shard.Primary != preview.Steps[0].Successor {
+	if shard, err := s.client.GetShardStatus(s.ctx, 0); err != nil || shard.Epoch != before[0].Epoch+1 || shard.Primary != preview.Steps[0].Successor {
 		t.Errorf("status=%+v, %v; expected one switchover to %s", shard, err, preview.Steps[0].Successor)
 	}
 
@@ -131,6 +133,7 @@ func TestOperationFailsTimesOutOrIsCanceled(t *testing.T) {
 
 func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards
 	shardView := s.Shards[0]
 	shardView.Change(s.ctx, func() { shardView.IsDown["s0-east-relay1"], shardView.IsDown["s0-v1"] = true, true })
 	s.waitForShards(func(shard adminapi.ShardStatus) bool {
@@ -149,7 +152,7 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 	}
 	s.waitUntil("the failover's event", func() bool {
 		events := s.waitForEvents(adminapi.EventFilter{Kinds: []string{string(shard.EventFailover)}, Limit: 1}, 1)
-		return events[0].Epoch == 2 && events[0].DurationMs == 250
+		return events[0].Epoch == before[0].Epoch+1 && events[0].DurationMs == 250
 	})
 	shardView.Change(s.ctx, func() { clear(shardView.IsDown) })
 	s.waitUntil("routes with every node", func() bool { return len(routes.Load().Shards[0].Unavailable) == 0 })

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -124,6 +125,8 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil {
 		return "", fmt.Errorf("the other nodes are fenced, and stay so until a recovery succeeds: %w", err)
 	}
+	plan.Record.Epoch += gtid.DrawOriginOffset()
+	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	return t.storePlan(ctx, plan, storeID), nil
 }
 

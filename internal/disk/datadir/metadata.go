@@ -11,6 +11,8 @@ type MetadataFile string
 const (
 	// BackupFile says how far the shard is backed up.
 	BackupFile MetadataFile = "backup"
+	// ClockFile holds a voter's last reading of its steady clock.
+	ClockFile MetadataFile = "clock"
 	// RestoreFile says how far a restore into this directory has come.
 	RestoreFile MetadataFile = "restore"
 )

@@ -64,7 +64,7 @@ type Settings struct {
 	// commit latency for the voters' processor time and fsyncs.
 	FrameInterval time.Duration `yaml:"frame_interval"`
 	// PaymentRetention is the age at which a payment's record expires. 0 keeps records for ever.
-	PaymentRetention time.Duration `yaml:"payment_retention,omitempty"`
+	PaymentRetention Retention `yaml:"payment_retention,omitempty"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.

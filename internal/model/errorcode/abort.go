@@ -4,7 +4,7 @@ import "fmt"
 
 const abortFormat = string(ExecAbort) + " index=%d code=%s"
 
-// Abort identifies the TRANSFER whose failure discarded a transaction.
+// Abort identifies the command whose failure discarded a transaction with a TRANSFER.
 type Abort struct {
 	// Index counts the transaction's commands from 0.
 	Index int

@@ -1,6 +1,6 @@
 // Package errorcode is the table of the codes that start error replies. The
-// server writes them, and the Go client and the gateway decide by them alone
-// whether a request was executed. The text after a code is for people.
+// server writes them, and the Go client and the gateway decide by them whether a
+// request was executed. The text after a code is for people, except FinalSuffix.
 package errorcode
 
 import (
@@ -13,6 +13,7 @@ type Code string
 
 // docs/commands.md describes each code.
 const (
+	Aborted       Code = "ABORTED"
 	BadToken      Code = "BADTOKEN"
 	ClusterDown   Code = "CLUSTERDOWN"
 	Conflict      Code = "CONFLICT"
@@ -42,6 +43,10 @@ const (
 	WrongPassword Code = "WRONGPASS"
 	WrongType     Code = "WRONGTYPE"
 )
+
+// FinalSuffix ends the reply to a payment whose decline is stored. The code cannot
+// tell: WRONGTYPE has other causes, and format version 2 stores no NOACCOUNT.
+const FinalSuffix = "; the decline is final for this payment_key"
 
 // Outcome is what an error reply says about its request.
 type Outcome int
@@ -73,13 +78,24 @@ var outcomes = map[Code]Outcome{
 	CrossSlot: OutcomeFailed, ExecAbort: OutcomeFailed, Generic: OutcomeFailed, Immutable: OutcomeFailed,
 	NoAccount: OutcomeFailed, Overflow: OutcomeFailed, WrongType: OutcomeFailed,
 
-	Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
+	Aborted: OutcomeFinal, Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
 }
 
 // Parse returns the code of message, an error reply without its leading '-'.
 func Parse(message string) Code {
 	code, _, _ := strings.Cut(message, " ")
 	return Code(code)
+}
+
+// Classify returns what message, an error reply without its leading '-', says about its request.
+func Classify(message string) Outcome {
+	if strings.HasSuffix(message, FinalSuffix) {
+		return OutcomeFinal
+	}
+	if abort, isAbort := ParseAbort(message); isAbort {
+		return abort.Code.Outcome()
+	}
+	return Parse(message).Outcome()
 }
 
 // Outcome is OutcomeRejected, which claims least, for a code that is not in the table.

@@ -87,13 +87,21 @@ func (s Set) MayContain(id GTID) bool {
 	return id.Sequence <= s.Last().Sequence && lowest <= id.Epoch && id.Epoch <= highest
 }
 
+// MayReach reports whether id is beyond the set, in an epoch that the same history may
+// still have. If neither it nor MayContain holds, id belongs to another history.
+func (s Set) MayReach(id GTID) bool {
+	last := s.Last()
+	isOtherOrigin := last.Sequence > 0 && id.Epoch.Generation() == last.Epoch.Generation() && id.Epoch > last.Epoch+maxEpochLag
+	return id.Sequence > last.Sequence && id.Epoch >= last.Epoch && !isOtherOrigin
+}
+
 // HasRecoveryAfter reports whether an operator may have started one of the set's
 // epochs above epoch, and so may have lost writes that epoch had committed.
 func (s Set) HasRecoveryAfter(epoch Epoch) bool {
-	var previous Epoch
+	previous := epoch
 	for index := range len(s.earlier) + 1 {
 		next := s.getInterval(index)
-		if next.firstEpoch > epoch && isRecovery(previous, next.firstEpoch) {
+		if next.firstEpoch > epoch && previous != 0 && isRecovery(previous, next.firstEpoch) {
 			return true
 		}
 		previous = next.end.Epoch

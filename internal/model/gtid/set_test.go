@@ -125,3 +125,19 @@ func FuzzParseSet(f *testing.F) {
 		}
 	})
 }
+
+func TestMayReach(t *testing.T) {
+	const origin = 5_000_000_000
+	history := Set{}.Extend(GTID{origin, 100})
+	for id, expected := range map[GTID]bool{
+		{origin, 100}: false, {origin, 101}: true, {origin + 64, 101}: true, {origin + 64, 100}: false,
+		{origin / 2, 101}: false, {2 * origin, 101}: false, {Epoch(origin).NextGeneration() + 2*origin, 101}: true,
+	} {
+		if actual := history.MayReach(id); actual != expected || !(Set{}).MayReach(id) {
+			t.Errorf("MayReach(%s) = %t, expected %t, and true for the empty set", id, actual, expected)
+		}
+	}
+	if history.HasRecoveryAfter(0) || history.HasRecoveryAfter(origin-64) {
+		t.Errorf("the first epoch of history=%s counts as a recovery", history)
+	}
+}

@@ -18,14 +18,14 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 		if r.adoptOrigin(*origin) {
 			r.adoptStore(message.StoreID)
 		}
-	case r.getOrigin() != nil && origin.Epoch > r.getOrigin().Epoch:
+	case r.getOrigin() != nil && origin.Supersedes(*r.getOrigin()):
 		// A reader may not say who the voters are. As a witness, it may refuse.
 		r.witness.refusedBy = "node=" + from
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:
 		return message.Origin == nil && message.StoreID == r.state.StoreID
-	case message.Origin == nil || message.Origin.Epoch < own.Epoch:
+	case message.Origin == nil || own.Supersedes(*message.Origin):
 		r.send(from, Message{})
 		return false
 	default:
@@ -37,7 +37,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 	state := shard.ElectionState{}
 	if r.state.Election != nil {
-		if state = *r.state.Election; origin.Epoch <= state.Origin.Epoch {
+		if state = *r.state.Election; !origin.Supersedes(state.Origin) {
 			return false
 		}
 	}

@@ -77,11 +77,10 @@ type reader struct {
 }
 
 func (r *reader) checkStart(history gtid.Set) error {
-	after, committed := r.batch.Last, r.batch.Committed
-	if after.Sequence > committed.Sequence && after.Epoch >= committed.Epoch {
+	if history.MayReach(r.batch.Last) {
 		return ErrBehind
 	}
-	if !history.MayContain(after) {
+	if !history.MayContain(r.batch.Last) {
 		return ErrForeignToken
 	}
 	return nil

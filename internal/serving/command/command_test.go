@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
@@ -35,54 +35,61 @@ func TestRepeatedWatchCountsOnce(t *testing.T) {
 	expectReply(t, connection, "EXEC", "*-1")
 }
 
-func TestFormatVersion1KeepsPreviousResults(t *testing.T) {
+func TestPaymentRecordOfFormatVersion1(t *testing.T) {
 	connection := newConnection()
-	connection.Store.Version = shard.FormatVersion1
-	expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
-	for _, testCase := range []struct{ options, expected string }{
-		{" MINBALANCE -99", "-EXECABORT index=1 code=ERR ..."},
-		{"", "*2 *2 ok 0:1:3 -INSUFFICIENT ..."},
-	} {
-		expectReply(t, connection, "MULTI", "+OK")
-		expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "+QUEUED")
-		expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 10"+testCase.options, "+QUEUED")
-		expectReply(t, connection, "EXEC", testCase.expected)
-	}
-	expectReply(t, connection, "DEL {s}p2", ":1")
-	expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 1", "*2 ok ...")
-
-	// A record without a time stays valid, and gets a digest.
-	connection.Store.Version = shard.FormatVersion2
+	connection.Store.PutRecord([]byte("{s}p1"), []byte("\x02\x00\x01\x03\x01\x03\x01a\x03\x01b"))
 	expectReply(t, connection, "HKEYS {s}p1", "*6 from to amount memo status gtid")
 	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "*2 duplicate 0:1:3")
 	expectReply(t, connection, "DEL {s}p1", ":1")
 	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "-EXPIRED ...")
 }
 
+func TestFormatVersion2StoresNoNewStatus(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Version = shard.FormatVersion2
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
+	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}missing 1", "-NOACCOUNT to_key does not exist")
+	expectReply(t, connection, "MULTI", "+OK")
+	expectReply(t, connection, "TRANSFER {s}p2 {s}a {s}b 1", "+QUEUED")
+	expectReply(t, connection, "HSET {s}a field 1", "+QUEUED")
+	if reply := execute(t, connection, "EXEC"); errorcode.Classify(reply[1:]) != errorcode.OutcomeFailed {
+		t.Errorf("reply=%q, expected a failure that is not final", reply)
+	}
+	expectReply(t, connection, "EXISTS {s}p1 {s}p2", ":0")
+}
+
 func TestIdempotencyRecordsAreReclaimed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		connection := newConnection()
-		newRequest := func() string { return fmt.Sprintf("IDEMPOTENT a %d id INCR a", time.Now().UnixMilli()) }
-		firstRequest := newRequest()
-		for minute := range 100 {
-			expectReply(t, connection, newRequest(), fmt.Sprintf("*2 :%d ...", minute+1))
-			if time.Duration(minute)*time.Minute <= command.IdempotencyRetention {
-				expectReply(t, connection, firstRequest, "*2 :1 0:1:2")
-			}
-			time.Sleep(time.Minute) // Advances the simulated clock.
+	connection := newConnection()
+	newRequest := func() string {
+		return fmt.Sprintf("IDEMPOTENT a %d id INCR a", connection.Store.Now.Latest.UnixMilli())
+	}
+	firstRequest := newRequest()
+	for minute := range 100 {
+		expectReply(t, connection, newRequest(), fmt.Sprintf("*2 :%d ...", minute+1))
+		if time.Duration(minute)*time.Minute <= command.IdempotencyRetention {
+			expectReply(t, connection, firstRequest, "*2 :1 0:1:2")
 		}
-		if count := len(connection.Store.Elements); count > 12 {
-			t.Errorf("element_count=%d after 100 minutes, expected at most 11 records and the horizon", count)
-		}
-		connection.Store.Next.Epoch++ // A new primary must load the horizon.
-		expectReply(t, connection, firstRequest, "-EXPIRED ...")
-		expectReply(t, connection, "GET a", "100")
-	})
+		connection.Store.SetTime(connection.Store.Now.Latest.Add(time.Minute))
+	}
+	if count := len(connection.Store.Elements); count > 12 {
+		t.Errorf("element_count=%d after 100 minutes, expected at most 11 records and the horizon", count)
+	}
+	connection.Store.Next.Epoch++ // A new primary must load the horizon.
+	expectReply(t, connection, firstRequest, "-EXPIRED ...")
+	expectReply(t, connection, "GET a", "100")
+}
+
+func TestFastPrimaryAndClientDoNotExpireLaterRequests(t *testing.T) {
+	connection := newConnection()
+	fastTime, trueTime := time.Now(), time.Now().AddDate(0, 0, -1)
+	connection.Store.Now.Earliest, connection.Store.Now.Latest = trueTime, fastTime
+	expectReply(t, connection, fmt.Sprintf("IDEMPOTENT a %d first INCR a", fastTime.UnixMilli()), "*2 :1 ...")
+	expectReply(t, connection, fmt.Sprintf("IDEMPOTENT a %d second INCR a", trueTime.UnixMilli()), "*2 :2 ...")
 }
 
 func TestFastServerClockDoesNotExpireRequests(t *testing.T) {
 	connection := newConnection()
-	issuedAtMs := time.Now().AddDate(-1, 0, 0).UnixMilli()
+	issuedAtMs := connection.Store.Now.Earliest.AddDate(-1, 0, 0).UnixMilli()
 	expectReply(t, connection, fmt.Sprintf("IDEMPOTENT a %d first INCR a", issuedAtMs), "*2 :1 ...")
 	expectReply(t, connection, fmt.Sprintf("IDEMPOTENT a %d second INCR a", issuedAtMs), "*2 :2 ...")
 }
@@ -257,7 +264,7 @@ func FuzzCommands(f *testing.F) {
 			if err != nil || string(parsed) != reply {
 				t.Fatalf("request=%q: reply=%q is not one value: %v", request, reply, err)
 			}
-			storesFailure := strings.Contains(reply, "INSUFFICIENT") || strings.Contains(strings.ToLower(request), "idempotent")
+			storesFailure := strings.Contains(reply, errorcode.FinalSuffix) || strings.Contains(strings.ToLower(request), "idempotent")
 			if reply[0] == '-' && !storesFailure && connection.Store.Writes.Size() > 0 {
 				t.Fatalf("request=%q wrote although reply=%q", request, reply)
 			}

@@ -5,7 +5,6 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/model/shard"
 )
 
 // execution is the state of one transaction. It is reused, with its buffers.
@@ -130,12 +129,6 @@ func (e *execution) rollBack() {
 	e.primary.idempotencyHorizon = 0 // The discarded writes may have advanced it.
 	e.primary.watches.discardModified()
 	e.precomputation.resetUse()
-}
-
-// usesFormatVersion2 reports whether every node of the shard supports atomic
-// transactions of payments, MINBALANCE, and the times and digests of payments.
-func (e *execution) usesFormatVersion2() bool {
-	return e.transaction.FormatVersion() >= shard.FormatVersion2
 }
 
 // getLatestGTID returns a GTID that covers everything that the transaction has read or written so far.

@@ -76,8 +76,8 @@ func runIdempotent(e *execution, call *Call) error {
 	if found {
 		return e.replayRequest(record, key.fingerprint)
 	}
-	nowMs := time.Now().UnixMilli()
-	if key.issuedAtMs > nowMs+IdempotencyRetention.Milliseconds() {
+	clock := e.transaction.Clock()
+	if nowMs := clock.Latest.UnixMilli(); key.issuedAtMs > nowMs+IdempotencyRetention.Milliseconds() {
 		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, IdempotencyRetention, nowMs)
 	}
 	const recordOverhead = 256
@@ -91,8 +91,7 @@ func runIdempotent(e *execution, call *Call) error {
 	reply := slices.Clone(e.reply.Buffer[offset:])
 	e.reply.Buffer = e.reply.Buffer[:offset]
 	e.putIdempotencyRecord(key, reply)
-	// Taking the earlier clock means that one wrong clock cannot move the horizon into the future.
-	e.advanceHorizon(min(nowMs, key.issuedAtMs) - IdempotencyRetention.Milliseconds())
+	e.advanceHorizon(min(clock.Earliest.UnixMilli(), key.issuedAtMs) - IdempotencyRetention.Milliseconds())
 	e.writeReplyWithToken(reply, e.gtid)
 	return nil
 }

@@ -13,11 +13,11 @@ package command
 
 import (
 	"sync"
-	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 )
 
 // Reader reads the two key spaces of a shard. A returned or visited slice needs
@@ -39,8 +39,8 @@ type Transaction interface {
 	// GTID returns the GTID that the transaction gets if it writes. The GTID
 	// before it is always of the same epoch, because an epoch starts with a frame.
 	GTID() gtid.GTID
-	// Time returns the primary's clock.
-	Time() time.Time
+	// Clock returns the bounds on the current time.
+	Clock() shardclock.Interval
 	// FormatVersion returns the shard's active version.
 	FormatVersion() shard.FormatVersion
 	// Rollback discards all writes so far.

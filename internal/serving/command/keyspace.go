@@ -16,7 +16,7 @@ func runDelete(e *execution, call *Call) error {
 		if err := e.deleteElements(value); err != nil {
 			return err
 		}
-		if value.kind == kindPayment && e.usesFormatVersion2() {
+		if value.kind == kindPayment {
 			e.markModified(key)
 			e.transaction.ExpireRecord(key)
 		} else {

@@ -9,34 +9,19 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-type paymentStatus uint64
-
-const (
-	paymentOK paymentStatus = iota
-	paymentInsufficient
-)
-
-func (s paymentStatus) String() string {
-	if s == paymentOK {
-		return "ok"
-	}
-	return "insufficient"
-}
-
 // paymentRecord is the stored outcome of a TRANSFER. With uvarint integers:
 //
-//	record:  status, epoch, sequence, Unix time in ms (kindTimedPayment only), terms
+//	record:  status, epoch, sequence, Unix time in ms (except in kindVersion1Payment), terms
 //	terms:   amount, account (from), account (to), memo bytes
 //	account: length of the prefix shared with payment_key, suffix length, suffix bytes
 //
 // The shared prefix is normally the hash tag. The encoding of the terms is
 // canonical, so a retry is recognized by comparing bytes.
 type paymentRecord struct {
-	status  paymentStatus
-	gtid    gtid.GTID
-	hasTime bool
-	timeMs  int64
-	terms   []byte
+	status paymentStatus
+	gtid   gtid.GTID
+	timeMs int64
+	terms  []byte
 }
 
 // paymentTerms holds the parameters of a TRANSFER.
@@ -45,17 +30,9 @@ type paymentTerms struct {
 	from, to, memo []byte
 }
 
-// appendValue appends the stored value, with its kind.
-func (r paymentRecord) appendValue(buffer []byte) []byte {
-	kind := kindPayment
-	if r.hasTime {
-		kind = kindTimedPayment
-	}
-	buffer = appendGTID(binary.AppendUvarint(append(buffer, byte(kind)), uint64(r.status)), r.gtid)
-	if r.hasTime {
-		buffer = binary.AppendUvarint(buffer, uint64(r.timeMs))
-	}
-	return append(buffer, r.terms...)
+func (r paymentRecord) append(buffer []byte) []byte {
+	buffer = appendGTID(binary.AppendUvarint(buffer, uint64(r.status)), r.gtid)
+	return append(binary.AppendUvarint(buffer, uint64(r.timeMs)), r.terms...)
 }
 
 func (t paymentTerms) append(buffer, paymentKey []byte) []byte {
@@ -81,8 +58,11 @@ func appendGTID(buffer []byte, id gtid.GTID) []byte {
 
 func decodePaymentRecord(value storedValue) (paymentRecord, error) {
 	input := decoder{remaining: value.payload}
-	record := paymentRecord{status: paymentStatus(input.readUvarint()), gtid: input.readGTID(), hasTime: value.hasTime}
-	if record.hasTime {
+	record := paymentRecord{status: paymentStatus(input.readUvarint()), gtid: input.readGTID()}
+	if record.status >= paymentStatus(len(paymentStatuses)) {
+		return paymentRecord{}, errMalformedRecord
+	}
+	if value.encoding != kindVersion1Payment {
 		record.timeMs = int64(input.readUvarint())
 	}
 	record.terms = input.remaining
@@ -104,7 +84,7 @@ func decodePaymentFields(paymentKey []byte, value storedValue) ([]Field, error) 
 		{"status", []byte(record.status.String())},
 		{"gtid", []byte(record.gtid.String())},
 	}
-	if record.hasTime {
+	if value.encoding != kindVersion1Payment {
 		fields = append(fields, Field{"time", strconv.AppendInt(nil, record.timeMs, 10)})
 	}
 	return fields, err

@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"errors"
 	"math"
 
 	"example.com/cascade/internal/model/gtid"
@@ -18,21 +17,14 @@ const (
 	firstOptionIndex
 )
 
-// The texts are constants, so that a declined payment does not allocate either.
 const (
-	errInsufficient       replyError = "INSUFFICIENT the balance of from_key is too low for amount; the decline is final for this payment_key"
-	errPaymentConflict    replyError = "CONFLICT payment_key was already used with other parameters"
-	errPaymentExpired     replyError = "EXPIRED payment_key was used before, and its record was deleted or has expired; this attempt did nothing"
-	errMinBalanceInactive replyError = "ERR MINBALANCE needs format_version=2; finish the upgrade of this shard"
-	errUnknownFrom        replyError = "NOACCOUNT from_key does not exist"
-	errUnknownTo          replyError = "NOACCOUNT to_key does not exist"
-	errBalanceOverflow    replyError = "OVERFLOW the balance of to_key would exceed 9223372036854775807"
+	errPaymentConflict replyError = "CONFLICT payment_key was already used with other parameters"
+	errPaymentExpired  replyError = "EXPIRED payment_key was used before, and its record was deleted or has expired; this attempt did nothing"
 )
 
 // transferOperands is the part of TRANSFER that is computed ahead of execution.
 type transferOperands struct {
 	amount, minBalance int64
-	hasMinBalance      bool
 	// terms is the encoding of the parameters in a paymentRecord.
 	terms []byte
 }
@@ -61,14 +53,14 @@ func parseTransfer(call *Call) error {
 
 // parseOptions accepts MEMO and MINBALANCE, each at most once, in any order.
 func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err error) {
-	for hasMemo := false; len(options) > 0; options = options[2:] {
+	for hasMemo, hasMinBalance := false, false; len(options) > 0; options = options[2:] {
 		switch {
 		case len(options) < 2:
 			return nil, errSyntax
 		case isKeyword(options[0], "memo") && !hasMemo:
 			memo, hasMemo = options[1], true
-		case isKeyword(options[0], "minbalance") && !o.hasMinBalance:
-			if o.minBalance, o.hasMinBalance = resp.ParseInteger(options[1]); !o.hasMinBalance {
+		case isKeyword(options[0], "minbalance") && !hasMinBalance:
+			if o.minBalance, hasMinBalance = resp.ParseInteger(options[1]); !hasMinBalance {
 				return nil, newReplyError("ERR MINBALANCE '%s' is not a 64-bit integer", truncateForError(options[1]))
 			}
 		default:
@@ -80,10 +72,6 @@ func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err erro
 
 // runTransfer is the hot path of the executor goroutine. It does not allocate.
 func runTransfer(e *execution, call *Call) error {
-	paymentKey, fromKey, toKey := call.operands[paymentKeyIndex], call.operands[fromKeyIndex], call.operands[toKeyIndex]
-	if call.transfer.hasMinBalance && !e.usesFormatVersion2() {
-		return errMinBalanceInactive
-	}
 	original, isDuplicate, err := e.findPayment(call)
 	if err != nil {
 		return err
@@ -92,27 +80,37 @@ func runTransfer(e *execution, call *Call) error {
 		e.writePaymentReply("duplicate", original)
 		return nil
 	}
-	fromBalance, err := e.getBalance(fromKey, errUnknownFrom)
+	status, err := e.moveAmount(call)
 	if err != nil {
 		return err
 	}
-	toBalance, err := e.getBalance(toKey, errUnknownTo)
-	if err != nil {
-		return err
+	if status != paymentOK {
+		return e.declinePayment(call, status)
 	}
-	amount := call.transfer.amount
-	if fromBalance < math.MinInt64+amount || fromBalance-amount < call.transfer.minBalance {
-		e.putPayment(paymentKey, paymentInsufficient, call.transfer.terms)
-		return errInsufficient
-	}
-	if toBalance > math.MaxInt64-amount {
-		return errBalanceOverflow
-	}
-	e.putPayment(paymentKey, paymentOK, call.transfer.terms)
-	e.putInteger(fromKey, fromBalance-amount)
-	e.putInteger(toKey, toBalance+amount)
+	e.putPayment(call, paymentOK)
 	e.writePaymentReply("ok", e.gtid)
 	return nil
+}
+
+// moveAmount updates both balances, or returns the reason to decline the payment.
+func (e *execution) moveAmount(call *Call) (paymentStatus, error) {
+	fromKey, toKey, amount := call.operands[fromKeyIndex], call.operands[toKeyIndex], call.transfer.amount
+	fromBalance, status, err := e.getBalance(fromKey, paymentUnknownFrom)
+	if status != paymentOK || err != nil {
+		return status, err
+	}
+	toBalance, status, err := e.getBalance(toKey, paymentUnknownTo)
+	switch {
+	case status != paymentOK || err != nil:
+		return status, err
+	case fromBalance < math.MinInt64+amount || fromBalance-amount < call.transfer.minBalance:
+		return paymentInsufficient, nil
+	case toBalance > math.MaxInt64-amount:
+		return paymentOverflow, nil
+	}
+	e.putInteger(fromKey, fromBalance-amount)
+	e.putInteger(toKey, toBalance+amount)
+	return paymentOK, nil
 }
 
 func (e *execution) writePaymentReply(status string, id gtid.GTID) {
@@ -124,9 +122,9 @@ func (e *execution) writePaymentReply(status string, id gtid.GTID) {
 // findPayment returns the GTID at which the TRANSFER of call has succeeded
 // before. Any other earlier use of its payment_key is a replyError.
 func (e *execution) findPayment(call *Call) (original gtid.GTID, found bool, err error) {
-	existing, err := e.getValue(call.operands[paymentKeyIndex])
+	existing, err := e.readValue(call.operands[paymentKeyIndex])
 	switch {
-	case errors.Is(err, errExpiredKey):
+	case existing.isDigest:
 		return original, false, errPaymentExpired
 	case err != nil || existing.kind == kindAbsent:
 		return original, false, err
@@ -139,22 +137,29 @@ func (e *execution) findPayment(call *Call) (original gtid.GTID, found bool, err
 		return original, false, err
 	case !bytes.Equal(record.terms, call.transfer.terms):
 		return original, false, errPaymentConflict
-	case record.status == paymentInsufficient:
-		return original, false, errInsufficient
+	case record.status != paymentOK:
+		return original, false, record.status.getReply()
 	}
 	return record.gtid, true, nil
 }
 
-func (e *execution) getBalance(key []byte, errUnknownAccount error) (int64, error) {
-	balance, found, err := e.getInteger(key)
-	if err == nil && !found {
-		err = errUnknownAccount
+func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64, paymentStatus, error) {
+	value, err := e.readValue(key)
+	switch {
+	case err != nil || value.kind == kindAbsent:
+		return 0, statusIfAbsent, err
+	case value.kind != kindString:
+		return 0, paymentWrongType, nil
 	}
-	return balance, err
+	if balance, ok := resp.ParseInteger(value.payload); ok {
+		return balance, paymentOK, nil
+	}
+	return 0, paymentNotInteger, nil
 }
 
-func (e *execution) putPayment(key []byte, status paymentStatus, terms []byte) {
-	record := paymentRecord{status: status, gtid: e.gtid, hasTime: e.usesFormatVersion2(), timeMs: e.transaction.Time().UnixMilli(), terms: terms}
+func (e *execution) putPayment(call *Call, status paymentStatus) {
+	key := call.operands[paymentKeyIndex]
+	record := paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
 	e.markModified(key)
-	e.transaction.PutRecord(key, record.appendValue(e.writeBuffer[:0]))
+	e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -42,7 +43,9 @@ func newPaymentFixture(t testing.TB) *paymentFixture {
 
 func (*paymentFixture) GTID() gtid.GTID { return gtid.GTID{Epoch: 12, Sequence: 5_000_000_000} }
 
-func (*paymentFixture) Time() time.Time { return time.UnixMilli(1_800_000_000_000) }
+func (*paymentFixture) Clock() shardclock.Interval {
+	return shardclock.Interval{Latest: time.UnixMilli(1_800_000_000_000)}
+}
 
 func (*paymentFixture) FormatVersion() shard.FormatVersion { return shard.MaxFormatVersion }
 

@@ -13,12 +13,12 @@ import (
 type valueKind byte
 
 const (
-	kindAbsent       valueKind = iota // Never stored.
-	kindString                        // The string's bytes.
-	kindPayment                       // See paymentRecord.
-	kindHash                          // See collection.
-	kindSortedSet                     // See collection.
-	kindTimedPayment                  // A kindPayment with a time, which decodeValue reports as kindPayment.
+	kindAbsent          valueKind = iota // Never stored.
+	kindString                           // The string's bytes.
+	kindVersion1Payment                  // A paymentRecord without a time. It is no longer written.
+	kindHash                             // See collection.
+	kindSortedSet                        // See collection.
+	kindPayment                          // See paymentRecord.
 )
 
 // String returns the reply of TYPE.
@@ -39,36 +39,44 @@ func (k valueKind) isCollection() bool { return k == kindHash || k == kindSorted
 
 // storedValue is a key's value. The payload is valid until the next storage call.
 type storedValue struct {
-	kind    valueKind
-	payload []byte
-	hasTime bool
+	// kind is kindPayment for every encoding of a payment, and otherwise equals encoding.
+	kind, encoding valueKind
+	// isDigest is set, with kindAbsent, for the key of a deleted or expired payment.
+	isDigest bool
+	payload  []byte
 }
 
 func decodeValue(encoded []byte) (storedValue, error) {
-	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindTimedPayment {
+	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindPayment {
 		return storedValue{}, fmt.Errorf("decode value: unknown kind=%x", encoded[:min(len(encoded), 1)])
 	}
-	value := storedValue{kind: valueKind(encoded[0]), payload: encoded[1:]}
-	if value.kind == kindTimedPayment {
-		value.kind, value.hasTime = kindPayment, true
+	value := storedValue{kind: valueKind(encoded[0]), encoding: valueKind(encoded[0]), payload: encoded[1:]}
+	if value.encoding == kindVersion1Payment {
+		value.kind = kindPayment
 	}
 	return value, nil
+}
+
+func (e *execution) readValue(key []byte) (storedValue, error) {
+	encoded, found, err := e.reader.Get(key, e.readBuffer[:0])
+	switch {
+	case err != nil || !found:
+		return storedValue{}, err
+	case string(encoded) == writeset.ExpiredValue:
+		return storedValue{isDigest: true}, nil
+	default:
+		return decodeValue(encoded)
+	}
 }
 
 // getValue treats the key of a deleted or expired payment as absent. A command that
 // may create the key gets errExpiredKey, because a new value would replace the digest.
 func (e *execution) getValue(key []byte) (storedValue, error) {
-	encoded, found, err := e.reader.Get(key, e.readBuffer[:0])
-	switch {
-	case err != nil || !found:
-		return storedValue{}, err
-	case string(encoded) != writeset.ExpiredValue:
-		return decodeValue(encoded)
-	case e.mayCreateKeys:
-		return storedValue{}, errExpiredKey
-	default:
-		return storedValue{}, nil
+	value, err := e.readValue(key)
+	if value.isDigest && e.mayCreateKeys {
+		err = errExpiredKey
 	}
+	return value, err
 }
 
 // getString returns errWrongType if key holds another type.

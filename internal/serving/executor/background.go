@@ -82,7 +82,7 @@ func (p *pipeline) startBackground(group *Group) {
 		precomputation: group.precomputation, generation: p.background.generation + 1, group: group, start: last, cancel: cancel, result: result,
 	}
 	provisional := newTransaction(nil)
-	provisional.id, provisional.now, provisional.formatVersion = gtid.GTID{Epoch: p.epoch, Sequence: last + 1}, p.now, p.progress.FormatVersion
+	provisional.id, provisional.clock, provisional.formatVersion = gtid.GTID{Epoch: p.epoch, Sequence: last + 1}, p.shardTime, p.progress.FormatVersion
 	p.metrics.precomputations.Inc()
 	go func() {
 		defer p.monitor.wake.Notify()

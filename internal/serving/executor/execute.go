@@ -66,7 +66,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 		return true
 	}
 	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
-	p.transaction.now, p.transaction.formatVersion = p.now, p.progress.FormatVersion
+	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	p.overlay.warmCache(group)
 	for index := range group.requests {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {

@@ -36,6 +36,7 @@ import (
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 )
 
 // Replicator is the node's replication, as the executor needs it. Each method
@@ -71,6 +72,8 @@ type Options struct {
 	Shard      int
 	Engine     Engine
 	Replicator Replicator
+	// ShardClock defaults to one that has heard no other voter, so that nothing expires.
+	ShardClock *shardclock.Clock
 	// BatchInterval is the least time between batches that are in flight together.
 	// A longer one saves the voters processor time and adds half of itself to the
 	// mean latency (journal/batch-pacing.md). It defaults to 1 ms.
@@ -123,6 +126,7 @@ type Executor struct {
 	shard      int
 	engine     Engine
 	replicator Replicator
+	shardClock *shardclock.Clock
 	checkSpace func() error
 	limits     limits
 	metrics    *metrics
@@ -161,6 +165,7 @@ func New(options Options) *Executor {
 		shard:            options.Shard,
 		engine:           options.Engine,
 		replicator:       options.Replicator,
+		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
 		checkSpace:       options.CheckSpace,
 		limits:           limits,
 		metrics:          newMetrics(options.Registerer),

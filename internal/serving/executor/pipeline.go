@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -25,8 +26,9 @@ const (
 type pipeline struct {
 	*Executor
 
-	progress shard.Progress
-	now      time.Time
+	progress  shard.Progress
+	now       time.Time
+	shardTime shardclock.Interval
 	// epoch is the epoch of the overlay and of all batches, or 0 on a replica.
 	epoch gtid.Epoch
 	// proposed is the last sequence that the executor has proposed in epoch.
@@ -112,7 +114,7 @@ func (p *pipeline) receive() {
 	p.monitor.mutex.Lock()
 	progress, finalProgress := p.monitor.progress, p.monitor.finalProgress
 	p.monitor.mutex.Unlock()
-	p.progress, p.now = progress, time.Now()
+	p.progress, p.now, p.shardTime = progress, time.Now(), p.shardClock.Now()
 
 	if progress.LeaderEpoch == p.epoch {
 		p.release(progress)

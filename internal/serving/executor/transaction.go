@@ -2,11 +2,11 @@ package executor
 
 import (
 	"errors"
-	"time"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -27,7 +27,7 @@ type transaction struct {
 	guardedReader
 
 	id            gtid.GTID
-	now           time.Time
+	clock         shardclock.Interval
 	formatVersion shard.FormatVersion
 	overlay       *overlay
 	group         *Group
@@ -55,8 +55,8 @@ func newTransaction(engine storage.Reader) *transaction {
 // GTID implements command.Transaction.
 func (t *transaction) GTID() gtid.GTID { return t.id }
 
-// Time implements command.Transaction.
-func (t *transaction) Time() time.Time { return t.now }
+// Clock implements command.Transaction.
+func (t *transaction) Clock() shardclock.Interval { return t.clock }
 
 // FormatVersion implements command.Transaction.
 func (t *transaction) FormatVersion() shard.FormatVersion { return t.formatVersion }

@@ -106,10 +106,7 @@ func classifyReply(reply []byte) errorcode.Outcome {
 	if code == "" || code == errorcode.Stale {
 		return errorcode.OutcomeFinal
 	}
-	if abort, isAbort := errorcode.ParseAbort(getErrorMessage(reply)); isAbort {
-		code = abort.Code
-	}
-	return code.Outcome()
+	return errorcode.Classify(getErrorMessage(reply))
 }
 
 func (r *Request) recordUnknownOutcome() {

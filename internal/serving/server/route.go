@@ -136,11 +136,9 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 	if history.MayContain(token.GTID) {
 		return true
 	}
-	// An applied frame of a later epoch, or at the token's sequence, decides.
 	isDecided := func() bool {
 		history = options.Engine.Applied().History
-		last := history.Last()
-		return last.Sequence >= token.Sequence || last.Epoch > token.Epoch
+		return !history.MayReach(token.GTID)
 	}
 	if !isDecided() {
 		r.pipeline.detach()

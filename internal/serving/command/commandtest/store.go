@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -23,6 +24,8 @@ type Store struct {
 	Next gtid.GTID
 	// Version is the active format version.
 	Version shard.FormatVersion
+	// Now is the time, which only a test advances.
+	Now shardclock.Interval
 	// IsPrecomputing treats every call as a large one.
 	IsPrecomputing bool
 	// Writes holds the write set of the latest call.
@@ -44,10 +47,12 @@ type Store struct {
 
 // NewStore returns an empty store of shard 0 whose first transaction is 1:2.
 func NewStore() *Store {
-	return &Store{
+	store := &Store{
 		Keys: map[string][]byte{}, Elements: map[string][]byte{}, records: map[string]bool{}, tombstones: map[string]bool{},
 		Version: shard.MaxFormatVersion, Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(0),
 	}
+	store.SetTime(time.UnixMilli(1_800_000_000_000))
+	return store
 }
 
 // Connection is one client of a Store.
@@ -164,8 +169,11 @@ func (s *Store) put(space map[string][]byte, key, value []byte) {
 // GTID implements command.Transaction.
 func (s *Store) GTID() gtid.GTID { return s.Next }
 
-// Time implements command.Transaction.
-func (*Store) Time() time.Time { return time.UnixMilli(1_800_000_000_000) }
+// Clock implements command.Transaction.
+func (s *Store) Clock() shardclock.Interval { return s.Now }
+
+// SetTime makes every clock show now.
+func (s *Store) SetTime(now time.Time) { s.Now = shardclock.Interval{Earliest: now, Latest: now} }
 
 // FormatVersion implements command.Transaction.
 func (s *Store) FormatVersion() shard.FormatVersion { return s.Version }

@@ -1,0 +1,114 @@
+package shardclock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	voterCount = 5
+	day        = 24 * time.Hour
+)
+
+// voters runs on the clock of testing/synctest, which is the true time.
+type voters struct {
+	t       *testing.T
+	offsets [voterCount]time.Duration
+	clocks  [voterCount]*Clock
+}
+
+func runVoters(t *testing.T, offsets [voterCount]time.Duration, test func(v *voters)) {
+	synctest.Test(t, func(t *testing.T) {
+		v := &voters{t: t, offsets: offsets}
+		for index := range voterCount {
+			v.startVoter(index, time.Time{})
+		}
+		test(v)
+	})
+}
+
+func (v *voters) startVoter(index int, saved time.Time) {
+	v.clocks[index] = New(func() time.Time { return time.Now().Add(v.offsets[index]) }, saved)
+}
+
+// exchangeReadings lets duration pass, and then synchronizes the first connectedCount voters.
+func (v *voters) exchangeReadings(duration time.Duration, connectedCount int) {
+	time.Sleep(duration)
+	for _, clock := range v.clocks[:connectedCount] {
+		var others []Reading
+		for _, other := range v.clocks[:connectedCount] {
+			if other != clock {
+				others = append(others, other.Read())
+			}
+		}
+		clock.Synchronize(others, voterCount)
+	}
+}
+
+// expectInterval compares the bounds of voter 0 with offsets from the true time.
+func (v *voters) expectInterval(earliest, latest time.Duration) {
+	v.t.Helper()
+	if now := v.clocks[0].Now(); time.Until(now.Earliest) != earliest || time.Until(now.Latest) != latest {
+		v.t.Errorf("interval = [%v, %v], expected [%v, %v]", time.Until(now.Earliest), time.Until(now.Latest), earliest, latest)
+	}
+}
+
+func TestMinorityOfFastClocksAgesNothing(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{100 * day, 100 * day}, func(v *voters) {
+		if v.exchangeReadings(time.Second, 2); !v.clocks[0].Now().Earliest.IsZero() {
+			t.Error("two of five voters have bounded the time")
+		}
+		for _, connectedCount := range []int{3, 4, 5} {
+			v.exchangeReadings(365*day, connectedCount)
+			v.expectInterval(0, 100*day)
+		}
+	})
+}
+
+func TestSlowClockStampsNothingAsOld(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{-100 * day}, func(v *voters) {
+		v.exchangeReadings(time.Second, 4)
+		v.expectInterval(0, 0)
+	})
+}
+
+func TestJumpOfAllClocksIsOnlySlewed(t *testing.T) {
+	for jump, expected := range map[time.Duration][2]time.Duration{100 * day: {time.Minute, 100 * day}, -100 * day: {-100 * day, -time.Minute}} {
+		runVoters(t, [voterCount]time.Duration{}, func(v *voters) {
+			for index, clock := range v.clocks {
+				v.offsets[index] = jump
+				v.startVoter(index, clock.Read().Steady)
+			}
+			v.exchangeReadings(10*time.Minute, voterCount)
+			v.expectInterval(expected[0], expected[1])
+			clear(v.offsets[:])
+			v.exchangeReadings(10*time.Minute, voterCount)
+			v.expectInterval(0, 0)
+		})
+	}
+}
+
+func TestRollingRestartLosesNoTime(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{}, func(v *voters) {
+		for index := range voterCount {
+			saved := v.clocks[index].Read().Steady
+			time.Sleep(day)
+			v.startVoter(index, saved)
+			v.exchangeReadings(time.Second, voterCount)
+		}
+		v.expectInterval(0, 0)
+	})
+}
+
+func TestStoppedShardCatchesUp(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{}, func(v *voters) {
+		for index := range voterCount {
+			v.startVoter(index, time.Now().Add(-time.Hour))
+		}
+		v.exchangeReadings(5*time.Hour, voterCount)
+		v.expectInterval(-30*time.Minute, 0)
+		v.exchangeReadings(6*time.Hour, voterCount)
+		v.expectInterval(0, 0)
+	})
+}
