@@ -13,7 +13,7 @@ func newReparentCommand() *cobra.Command {
 		Short: "Move replicas under another parent",
 		Long: `Move replicas under another parent, without stalling writes or rewinding them.
 The choice is pinned: the planner departs from it only while the parent is down
-or drained. A voter leaves the ack set while its parent is not the primary.`,
+or drained. A moved voter stays in the ack set, and keeps its vote.`,
 		Example: `  cascade reparent s0-reader1 s0-reader2 --to s0-relay2
   cascade reparent s0-reader1 --to auto`,
 		Args: cobra.MinimumNArgs(1),

@@ -148,7 +148,7 @@ func changeTree(r *faulttest.Run, kind adminapi.Kind, target string) (err error)
 	return err
 }
 
-// shrinkAckSetDuringReparents moves or drains all followers but one. It returns each step's error.
+// shrinkAckSetDuringReparents drains all followers but one, which it moves. It returns each step's error.
 func shrinkAckSetDuringReparents(r *faulttest.Run, primary faulttest.Primary) (errs []error) {
 	const moveCount = 200
 	remaining, moved, drained := primary.Followers[0], primary.Followers[1], primary.Followers[2:]
@@ -165,11 +165,7 @@ func shrinkAckSetDuringReparents(r *faulttest.Run, primary faulttest.Primary) (e
 			errs = append(errs, changeTree(r, adminapi.KindDrain, drained[drainIndex]))
 		}
 	}
-	// The drains have recalled the moved voter.
-	errs = append(errs, changeTree(r, adminapi.KindDrain, moved))
-	if r.Reparent(remaining, faulttest.Reader) == nil {
-		errs = append(errs, fmt.Errorf("moving the last acknowledging voter=%s was not refused", remaining))
-	}
+	errs = append(errs, changeTree(r, adminapi.KindDrain, moved), r.Reparent(faulttest.Reader, primary.ID), r.Reparent(remaining, faulttest.Reader))
 	if changeTree(r, adminapi.KindDrain, remaining) == nil {
 		errs = append(errs, fmt.Errorf("draining the last acknowledging voter=%s was not refused", remaining))
 	}

@@ -60,11 +60,10 @@ func moveNodes(h *harness) {
 	defer h.pauseFailover("0")()
 	h.run("switchover 0 --to s0-voter1")
 	h.run("reparent s0-voter4 --to s0-voter3")
-	if shard := h.getShard(0); slices.Contains(shard.AckSet, "s0-voter4") {
-		h.Errorf("ack_set=%v has a voter that does not stream from the primary", shard.AckSet)
+	if shard := h.getShard(0); !slices.Contains(shard.AckSet, "s0-voter4") {
+		h.Errorf("ack_set=%v lacks the moved voter", shard.AckSet)
 	}
-	h.expectRefusal("switchover 0 --to s0-voter4", "not in the ack set")
-	h.run("reparent s0-voter4 --to primary", "add s0-voter4 to the ack set")
+	h.run("reparent s0-voter4 --to primary")
 }
 
 func switchOver(h *harness) {

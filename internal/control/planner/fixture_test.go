@@ -77,7 +77,7 @@ func settle(shardView Shard) Shard {
 	}
 	shardView.Record.Rule = shardView.Layout.Rule
 	shardView.Record.AckSet = convertToMembers(shardView.selectNodes(func(node metadata.NodeSpec) bool {
-		return shardView.belongsInAckSet(node) && shardView.Health[node.ID].Reachable
+		return belongsInAckSet(node) && shardView.Health[node.ID].Reachable
 	}))
 	return shardView
 }

@@ -12,6 +12,9 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
+// fullCopyVoterCount is the smallest ack set with which Majority keeps three copies of a write.
+const fullCopyVoterCount = 4
+
 // NoToleranceWarning starts the entry of Step.Changes that names the voters which a shard can no longer spare.
 const NoToleranceWarning = "warning: writes will stop on the failure of "
 
@@ -93,7 +96,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.
 			(request.Kind == adminapi.KindDrain && len(step.Changes) > 0 || shard.predictTolerance(true).NodeCount > 0) {
 			step.Changes = append(step.Changes, NoToleranceWarning+strings.Join(tolerance.CriticalNodes, " or "))
 		}
-		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), result.getReparentFloor()) {
+		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), fullCopyVoterCount) {
 			step.Changes = append(step.Changes, fmt.Sprintf("warning: only %d voters remain in the ack set, so each write has fewer copies", count))
 		}
 		steps = append(steps, step)
@@ -160,8 +163,8 @@ func (s Shard) assumeCompliance(before Shard) Shard {
 		s.Health[s.Record.Primary] = primary
 	}
 	s.Record.AckSet = convertToMembers(s.selectNodes(func(node metadata.NodeSpec) bool {
-		isJoining := !before.belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
-		return s.belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
+		isJoining := !belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
+		return belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
 	}))
 	return s
 }

@@ -40,7 +40,6 @@ func TestUnsafeRequestsAreRefused(t *testing.T) {
 		{healthy, newSwitchover("east-relay1"), "only a voter"},
 		{zoneDrained, newSwitchover("v3"), "is drained"},
 		{zoneDown, newSwitchover("v3"), "v3 is unreachable"},
-		{mustExecute(t, healthy, newReparent("v2", "v3")), newSwitchover("v2"), "not in the ack set"},
 		{primaryDown, newSwitchover(""), "missing voters: v1"},
 		{Shard{}, newSwitchover(""), "cascade bootstrap"},
 	}

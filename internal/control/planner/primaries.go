@@ -67,8 +67,8 @@ func (s Shard) checkSuccessor(id string) error {
 		return fmt.Errorf("target=%s is drained", id)
 	case !s.isUsable(id):
 		return fmt.Errorf("target %s", s.describeState(id))
-	case !s.isAcknowledging(id) || !s.belongsInAckSet(node):
-		return fmt.Errorf("target=%s is not in the ack set; let it catch up or, if it was moved, run `cascade reparent %[1]s --to primary`", id)
+	case !s.isAcknowledging(id) || !belongsInAckSet(node):
+		return fmt.Errorf("target=%s is not in the ack set; let it catch up", id)
 	}
 	return nil
 }

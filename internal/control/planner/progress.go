@@ -108,16 +108,20 @@ func (s Shard) describePendingMove(node metadata.NodeSpec) string {
 		return ""
 	case !health.Reachable:
 		return s.describeState(node.ID)
+	case node.Role == shard.RoleVoter && parent != s.Record.Primary && s.isUpgrading() && health.Status.State == shard.StateStreaming:
+		return "" // A build without format version 3 has a voter either move or acknowledge.
 	case health.Status.Parent != parent:
 		return strings.TrimSuffix(fmt.Sprintf("%s streams from %s, not from %s: %s",
 			node.ID, cmp.Or(health.Status.Parent, "no parent"), cmp.Or(parent, "a primary"), health.Status.ParentError), ": ")
-	case s.belongsInAckSet(node) && !s.isInAckSet(node.ID):
+	case belongsInAckSet(node) && !s.isInAckSet(node.ID):
 		return node.ID + " has not joined the ack set"
-	case !s.belongsInAckSet(node) && s.isInAckSet(node.ID):
+	case !belongsInAckSet(node) && s.isInAckSet(node.ID):
 		return node.ID + " has not left the ack set"
 	}
 	return ""
 }
+
+func (s Shard) isUpgrading() bool { return len(s.listNodeConflicts(shard.FormatVersion3)) > 0 }
 
 // describePendingDrain says what still depends on node, or returns "" if it can be switched off.
 func (s Shard) describePendingDrain(node metadata.NodeSpec) string {

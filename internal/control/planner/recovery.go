@@ -169,10 +169,10 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 		}
 	}
 	s.Layout.PreferredPrimary = anchor.ID
-	listVoters := func() []metadata.NodeSpec { return s.selectNodes(s.belongsInAckSet) }
+	listVoters := func() []metadata.NodeSpec { return s.selectNodes(belongsInAckSet) }
 	isRelocating := anchor.Role != shard.RoleVoter || !s.canMeetRule(listVoters())
 	for _, node := range []metadata.NodeSpec{source, anchor} {
-		if !s.belongsInAckSet(node) || node.ID == target {
+		if !belongsInAckSet(node) || node.ID == target {
 			node.Drained = false
 			setRole(s.Layout, node, shard.RoleVoter)
 		}
@@ -181,7 +181,7 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 	for isRelocating {
 		voters := listVoters()
 		candidates := s.selectNodes(func(node metadata.NodeSpec) bool {
-			return !s.belongsInAckSet(node) && !node.Drained && s.hasUsableLog(node.ID)
+			return !belongsInAckSet(node) && !node.Drained && s.hasUsableLog(node.ID)
 		})
 		isSufficient := s.canMeetRule(voters)
 		if len(candidates) == 0 && !isSufficient {

@@ -98,7 +98,7 @@ func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
 	}
 	recovered := Shard{Shard: metadata.Shard{Record: plan.Record, Layout: plan.Layout}, Health: shardView.Health, MinAckSetSize: 2}
 	recovered.Record.StoreID = "recovered"
-	voters := recovered.selectNodes(recovered.belongsInAckSet)
+	voters := recovered.selectNodes(belongsInAckSet)
 	isMisplaced := func(voter metadata.NodeSpec) bool { return voter.Region != "west" && voter.ID != "east-relay2" }
 	if len(voters) != recoveredVoterCount || !recovered.canMeetRule(voters) || slices.ContainsFunc(voters, isMisplaced) {
 		t.Errorf("voters=%v; expected the source and four nodes of region west", listIDs(voters))

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -24,7 +23,7 @@ func buildReparent(isSelected selector, to string) Stage {
 		},
 		describePending: waitForNodes(isSelected, func(shard Shard, node metadata.NodeSpec) string {
 			if pin := shard.Layout.Pins[node.ID]; pin != "" && shard.Layout.Parents[node.ID] != pin {
-				return fmt.Sprintf("%s moves under %s once that node is stable and the ack set allows it", node.ID, pin)
+				return fmt.Sprintf("%s moves under %s once that node is stable", node.ID, pin)
 			}
 			return shard.describePendingMove(node)
 		}),
@@ -35,7 +34,7 @@ func buildReparent(isSelected selector, to string) Stage {
 func (s *Shard) moveNode(node metadata.NodeSpec, to string) error {
 	pin, isPinned := s.Layout.Pins[node.ID]
 	// The primary is where the planner puts a voter, and a pin to its ID would
-	// take the voter out of the ack set at the next failover.
+	// keep the voter under that node after a failover.
 	isReturningVoter := node.Role == shard.RoleVoter && (to == adminapi.ToPrimary || to == s.Record.Primary && pin != to)
 	switch {
 	case to == node.ID:
@@ -74,12 +73,7 @@ func (s Shard) checkParent(child metadata.NodeSpec, parentID string) error {
 	case slices.Contains(s.listPath(parentID), child.ID):
 		return fmt.Errorf("parent=%s is below node=%s, so the move would create a cycle", parentID, child.ID)
 	}
-	return s.checkReparentFloor(child, func(id string) bool { return !s.isPinnedAway(id) })
-}
-
-// isPinnedAway reports whether id is pinned under a node other than the primary, even if it cannot move yet.
-func (s Shard) isPinnedAway(id string) bool {
-	return s.Layout.Pins[id] != "" && s.Layout.Pins[id] != s.Record.Primary
+	return nil
 }
 
 // checkMove refuses a move that the nodes cannot make now.
@@ -98,24 +92,5 @@ func checkMove(before, after Shard, node metadata.NodeSpec, to string) error {
 	case !before.Health[pin].Reachable || findOutcome(before, pin) == Down:
 		return fmt.Errorf("parent %s", before.describeState(pin))
 	}
-	return after.checkReparentFloor(node, func(id string) bool { return after.isAcknowledging(id) && after.isUsable(id) })
-}
-
-// checkReparentFloor returns an error if moved is a voter without which too few available ones are left in the ack set (A1).
-func (s Shard) checkReparentFloor(moved metadata.NodeSpec, isAvailable func(id string) bool) error {
-	if moved.Role != shard.RoleVoter || moved.Drained {
-		return nil
-	}
-	remaining := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return node.ID != moved.ID && s.belongsInAckSet(node) && isAvailable(node.ID)
-	})
-	if floor := s.getReparentFloor(); len(remaining) < floor {
-		return fmt.Errorf("moving voter=%s would leave working_voters=%v in the ack set, and a re-parent must leave %d; first bring back the voters that are moved, drained or down",
-			moved.ID, listIDs(remaining), floor)
-	}
 	return nil
-}
-
-func (s Shard) getReparentFloor() int {
-	return durability.GetReparentFloor(len(s.selectNodes(func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter })))
 }

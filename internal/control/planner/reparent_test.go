@@ -8,24 +8,19 @@ import (
 	"example.com/cascade/internal/control/metadata"
 )
 
-func TestReparentLeavesFourOfFiveVoters(t *testing.T) {
+func TestMovedVoterStaysInAckSet(t *testing.T) {
 	healthy := newShard(0)
-	moved := mustExecute(t, healthy, newReparent("v4", "v2"))
 	for name, shard := range map[string]Shard{
-		"another is moved":      moved,
-		"another waits to move": settle(setCondition(repair(setCondition(moved, Down, "v3")), Recovering, "v3")),
-		"another is drained":    mustExecute(t, healthy, newDrain("v4")),
-		"another is down":       setCondition(healthy, Down, "v4"),
+		"another is moved":   mustExecute(t, healthy, newReparent("v4", "v2")),
+		"another is drained": mustExecute(t, healthy, newDrain("v4")),
+		"another is down":    setCondition(healthy, Down, "v4"),
 	} {
-		if _, err := execute(shard, newReparent("v5", "v2")); err == nil || !strings.Contains(err.Error(), "must leave 4") {
-			t.Errorf("%s: error=%v; expected a refusal", name, err)
+		moved := mustExecute(t, shard, newReparent("v5", "v2"))
+		if moved.GetPlannedParent("v5") != "v2" || !moved.isInAckSet("v5") {
+			t.Errorf("%s: parent=%s ack_set=%v; expected v2, and a set with v5", name, moved.GetPlannedParent("v5"), moved.Record.AckSet)
 		}
+		mustExecute(t, moved, newSwitchover("v5"))
 	}
-	both := adminapi.Request{Kind: adminapi.KindReparent, Nodes: []string{"v4", "v5"}, To: "v2"}
-	if _, err := execute(healthy, both); err == nil {
-		t.Error("moving two voters at once was not refused")
-	}
-	mustExecute(t, moved, newReparent("v4", "v3"))
 }
 
 func TestDrainToThreeVotersWarns(t *testing.T) {

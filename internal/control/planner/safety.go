@@ -29,7 +29,7 @@ func convertToMembers(voters []metadata.NodeSpec) []durability.Member {
 // listAvailableVoters returns the working members of the ack set that the layout keeps in it.
 func (s Shard) listAvailableVoters() []metadata.NodeSpec {
 	return s.selectNodes(func(node metadata.NodeSpec) bool {
-		return s.belongsInAckSet(node) && s.isAcknowledging(node.ID) && s.isUsable(node.ID)
+		return belongsInAckSet(node) && s.isAcknowledging(node.ID) && s.isUsable(node.ID)
 	})
 }
 

@@ -58,17 +58,16 @@ func (s Shard) isInAckSet(id string) bool {
 	return found
 }
 
-// belongsInAckSet reports whether the layout lets the primary count node (T1).
-func (s Shard) belongsInAckSet(node metadata.NodeSpec) bool {
-	parent := s.GetPlannedParent(node.ID)
-	return node.Role == shard.RoleVoter && !node.Drained && (parent == "" || parent == s.Record.Primary)
+// belongsInAckSet reports whether the layout lets the primary count node. Its parent does not matter (T1).
+func belongsInAckSet(node metadata.NodeSpec) bool {
+	return node.Role == shard.RoleVoter && !node.Drained
 }
 
 // isAcknowledging reports whether id is in the ack set, or is current with the
 // primary and so about to be added, as a slower voter is just after a switchover.
 func (s Shard) isAcknowledging(id string) bool {
 	status := s.Health[id].Status
-	return s.isInAckSet(id) || status.State == shard.StateStreaming && status.Parent == s.Record.Primary
+	return s.isInAckSet(id) || status.State == shard.StateStreaming && (status.Parent == s.Record.Primary || status.Parent == s.Layout.Parents[id])
 }
 
 // isUsable reports whether id serves now.

@@ -140,7 +140,7 @@ func buildRoleChange(isSelected selector, role shard.Role) Stage {
 			return nil
 		}),
 		describePending: waitForNodes(isSelected, func(shard Shard, node metadata.NodeSpec) string {
-			if !shard.Health[node.ID].Reachable && !shard.belongsInAckSet(node) && !shard.isInAckSet(node.ID) {
+			if !shard.Health[node.ID].Reachable && !belongsInAckSet(node) && !shard.isInAckSet(node.ID) {
 				return "" // It takes the role when it returns.
 			}
 			return shard.describePendingNode(node)

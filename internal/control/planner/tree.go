@@ -147,18 +147,9 @@ func (t *tree) canFollowPin(child metadata.NodeSpec, pin string) bool {
 	case pin == t.Record.Primary && child.Role == shard.RoleVoter:
 		return true
 	case t.Layout.Parents[child.ID] == pin:
-		isAlive := func(id string) bool { return t.Layout.Paused || t.Health[id].Condition != Down }
-		return !t.hasFailed(child, pin, Down) && !t.isNeededInAckSet(child, isAlive)
+		return !t.hasFailed(child, pin, Down)
 	}
-	return t.isSettled(pin) && t.isConnected(child, pin) && !t.isNeededInAckSet(child, t.isSettled)
-}
-
-// isNeededInAckSet reports whether child is a voter without which the available
-// voters are too few, or cannot meet the rule. Writes then take priority over a pin (P4).
-func (t *tree) isNeededInAckSet(child metadata.NodeSpec, isAvailable func(id string) bool) bool {
-	return t.checkReparentFloor(child, isAvailable) != nil || child.Role == shard.RoleVoter && !t.canMeetRule(t.selectNodes(func(node metadata.NodeSpec) bool {
-		return node.ID != child.ID && t.Layout.Pins[node.ID] == "" && t.belongsInAckSet(node) && isAvailable(node.ID)
-	}))
+	return t.isSettled(pin) && t.isConnected(child, pin)
 }
 
 // isConnected reports whether frames reach parent from the primary without

@@ -22,8 +22,9 @@ const (
 // AddPredecessor returns the predecessors of state, followed by latest (E10).
 // After many starts it drops the oldest that is not among members.
 //
-// Those that latest inherited take its entry, so that its mark cannot disprove
-// them once a witness or this list has dropped the older ones.
+// If latest inherited the others, it voted and acknowledged for them, so they take
+// its PromisedEpoch and Last. With their own, lower values, the mark of latest
+// would look like a rollback once this list or a witness has dropped an incarnation.
 func AddPredecessor(state shard.ElectionState, latest shard.Predecessor, members []durability.Member) []shard.Predecessor {
 	predecessors := append(slices.Clone(state.Predecessors), latest)
 	if state.HasInherited {
@@ -43,9 +44,9 @@ func AddPredecessor(state shard.ElectionState, latest shard.Predecessor, members
 	return predecessors
 }
 
-// CountDisproved returns how many of self's predecessors, from the oldest, marks
+// CountRolledBack returns how many of self's predecessors, from the oldest, marks
 // prove to have lost durable state (E12).
-func CountDisproved(self durability.Member, predecessors []shard.Predecessor, marks shard.Marks) (count int) {
+func CountRolledBack(self durability.Member, predecessors []shard.Predecessor, marks shard.Marks) (count int) {
 	markCount := 0
 	for _, mark := range marks {
 		if mark.Node != self.ID {
@@ -65,9 +66,9 @@ func CountDisproved(self durability.Member, predecessors []shard.Predecessor, ma
 	return count
 }
 
-// Inquiry collects the answers that a restarted voter needs before it may
+// MarkQuery collects the answers that a restarted voter needs before it may
 // answer for its predecessors (E12).
-type Inquiry struct {
+type MarkQuery struct {
 	// Self is the restarted voter.
 	Self      shard.Peer
 	StartedAt time.Duration
@@ -77,51 +78,65 @@ type Inquiry struct {
 }
 
 // RecordAnswer reports that the marks of node id have been checked.
-func (i *Inquiry) RecordAnswer(id string) {
-	if !i.HasAnswered(id) {
-		i.answered = append(i.answered, id)
+func (q *MarkQuery) RecordAnswer(id string) {
+	if !q.HasAnswered(id) {
+		q.answered = append(q.answered, id)
 	}
 }
 
 // RecordStoreAnswer reports that the store's marks have been checked.
-func (i *Inquiry) RecordStoreAnswer() { i.hasStoreAnswered = true }
+func (q *MarkQuery) RecordStoreAnswer() { q.hasStoreAnswered = true }
 
 // HasAnswered reports whether node id need not be asked.
-func (i *Inquiry) HasAnswered(id string) bool {
-	return id == i.Self.ID || slices.Contains(i.answered, id)
+func (q *MarkQuery) HasAnswered(id string) bool {
+	return id == q.Self.ID || slices.Contains(q.answered, id)
+}
+
+// ListUnanswered returns the peers that must still be asked.
+func (q *MarkQuery) ListUnanswered(peers []shard.Peer) (ids []string) {
+	for _, peer := range peers {
+		if !q.HasAnswered(peer.ID) {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
 }
 
 // HasStoreAnswered reports whether the store need not be asked.
-func (i *Inquiry) HasStoreAnswered() bool { return i.hasStoreAnswered }
+func (q *MarkQuery) HasStoreAnswered() bool { return q.hasStoreAnswered }
 
 // IsComplete reports whether enough of the store, the shard's peers and the
 // log's members have answered.
-func (i *Inquiry) IsComplete(now time.Duration, peers []shard.Peer, members []durability.Member) bool {
-	isMissing := func(peer shard.Peer) bool { return !i.HasAnswered(peer.ID) }
-	hasAllMembers := !slices.ContainsFunc(members, func(member durability.Member) bool { return !i.HasAnswered(member.ID) })
+func (q *MarkQuery) IsComplete(now time.Duration, peers []shard.Peer, members []durability.Member) bool {
+	isMissing := func(peer shard.Peer) bool { return !q.HasAnswered(peer.ID) }
+	hasAllMembers := !slices.ContainsFunc(members, func(member durability.Member) bool { return !q.HasAnswered(member.ID) })
 	hasAllPeers := hasAllMembers && !slices.ContainsFunc(peers, isMissing)
-	switch waited := now - i.StartedAt; {
+	switch waited := now - q.StartedAt; {
 	case hasAllPeers:
 		// The store knows only what some node has told it.
-		return i.hasStoreAnswered || waited >= storeWait
+		return q.hasStoreAnswered || waited >= storeWait
 	case waited >= witnessWait:
-		return i.hasStoreAnswered || hasAllMembers
+		// Like the store, a relay or reader knows of a rollback that all voters share.
+		hasReplica := slices.ContainsFunc(peers, func(peer shard.Peer) bool {
+			return peer.Role != shard.RoleVoter && peer.ID != q.Self.ID && !isMissing(peer)
+		})
+		return q.hasStoreAnswered || hasAllMembers || hasReplica && q.hasAllRegions(peers)
 	case waited >= shortWitnessWait:
-		return i.hasStoreAnswered && i.hasAllRegions(peers)
+		return q.hasStoreAnswered && q.hasAllRegions(peers)
 	}
 	return false
 }
 
 // hasAllRegions reports whether most nodes of each other region have answered.
 // They would know of a forced failover that this region's store has missed (E13).
-func (i *Inquiry) hasAllRegions(peers []shard.Peer) bool {
+func (q *MarkQuery) hasAllRegions(peers []shard.Peer) bool {
 	margins := map[string]int{}
 	for _, peer := range peers {
-		if i.HasAnswered(peer.ID) {
+		if q.HasAnswered(peer.ID) {
 			margins[peer.Region]++
 		} else {
 			margins[peer.Region]--
 		}
 	}
-	return !slices.ContainsFunc(peers, func(peer shard.Peer) bool { return peer.Region != i.Self.Region && margins[peer.Region] <= 0 })
+	return !slices.ContainsFunc(peers, func(peer shard.Peer) bool { return peer.Region != q.Self.Region && margins[peer.Region] <= 0 })
 }

@@ -14,7 +14,7 @@ func newMark(incarnation string, epoch gtid.Epoch, sequence gtid.Sequence) shard
 	return shard.Mark{Node: "a", Incarnation: incarnation, Reached: gtid.GTID{Epoch: epoch, Sequence: sequence}}
 }
 
-func TestCountDisproved(t *testing.T) {
+func TestCountRolledBack(t *testing.T) {
 	self := durability.Member{ID: "a", Incarnation: "third"}
 	predecessors := []shard.Predecessor{
 		{Incarnation: "first", PromisedEpoch: 5, Last: gtid.GTID{Epoch: 5, Sequence: 50}},
@@ -39,8 +39,8 @@ func TestCountDisproved(t *testing.T) {
 		{"other node", otherNode, 0},
 	}
 	for _, testCase := range testCases {
-		if actual := CountDisproved(self, predecessors, shard.Marks{testCase.mark}); actual != testCase.expected {
-			t.Errorf("%s: CountDisproved = %d, expected %d", testCase.name, actual, testCase.expected)
+		if actual := CountRolledBack(self, predecessors, shard.Marks{testCase.mark}); actual != testCase.expected {
+			t.Errorf("%s: CountRolledBack = %d, expected %d", testCase.name, actual, testCase.expected)
 		}
 	}
 }
@@ -52,8 +52,8 @@ func TestDroppedMarksCountAsUnknown(t *testing.T) {
 		predecessors = append(predecessors, shard.Predecessor{Incarnation: fmt.Sprint(epoch), PromisedEpoch: epoch})
 		marks = marks.Merge(shard.Marks{newMark(fmt.Sprint(epoch), epoch, 0)})
 	}
-	if actual := CountDisproved(newMember("a"), predecessors, marks); actual != 1 {
-		t.Errorf("CountDisproved = %d, expected 1", actual)
+	if actual := CountRolledBack(newMember("a"), predecessors, marks); actual != 1 {
+		t.Errorf("CountRolledBack = %d, expected 1", actual)
 	}
 }
 
@@ -62,8 +62,8 @@ func TestMarkOfReplacedDiskDisprovesNoLaterVoter(t *testing.T) {
 	marks := shard.Marks{{Node: "a", Incarnation: "lost", Reached: lost, Committed: lost}}
 	for endEpoch, expected := range map[gtid.Epoch]int{15: 1, 23: 0} {
 		predecessors := []shard.Predecessor{{Incarnation: "empty", EndEpoch: endEpoch, PromisedEpoch: 23}}
-		if actual := CountDisproved(newMember("a"), predecessors, marks); actual != expected {
-			t.Errorf("CountDisproved with end_epoch=%d = %d, expected %d", endEpoch, actual, expected)
+		if actual := CountRolledBack(newMember("a"), predecessors, marks); actual != expected {
+			t.Errorf("CountRolledBack with end_epoch=%d = %d, expected %d", endEpoch, actual, expected)
 		}
 	}
 }
@@ -78,7 +78,7 @@ func TestCrashLoopKeepsTheMember(t *testing.T) {
 	}
 }
 
-func TestInquiryIsComplete(t *testing.T) {
+func TestMarkQueryIsComplete(t *testing.T) {
 	peers := []shard.Peer{{ID: "a"}, {ID: "b"}, {ID: "c"}, {ID: "reader", Region: "distant"}}
 	testCases := []struct {
 		name             string
@@ -92,15 +92,16 @@ func TestInquiryIsComplete(t *testing.T) {
 		{"all but a region", []string{"b", "c"}, true, witnessWait},
 		{"only the store", nil, true, witnessWait},
 		{"only the members", []string{"b", "c"}, false, witnessWait},
-		{"neither the store nor every member", []string{"b", "reader"}, false, time.Minute},
+		{"only the other region", []string{"reader"}, false, witnessWait},
+		{"only some members", []string{"b"}, false, time.Minute},
 	}
 	for _, testCase := range testCases {
-		inquiry := Inquiry{Self: peers[0], hasStoreAnswered: testCase.hasStoreAnswered}
+		query := MarkQuery{Self: peers[0], hasStoreAnswered: testCase.hasStoreAnswered}
 		for _, id := range testCase.answered {
-			inquiry.RecordAnswer(id)
+			query.RecordAnswer(id)
 		}
 		var wait time.Duration
-		for wait < time.Minute && !inquiry.IsComplete(wait, peers, newMembership("a", "b", "c").ListMembers()) {
+		for wait < time.Minute && !query.IsComplete(wait, peers, newMembership("a", "b", "c").ListMembers()) {
 			wait += 100 * time.Millisecond
 		}
 		if wait != testCase.expectedWait {

@@ -81,6 +81,19 @@ func (t Tally) ListMembers() []durability.Member {
 	return members
 }
 
+// KeepIncarnations returns configuration with each voter under the first incarnation in
+// members that it answers for. Epochs that never commit then add no incarnation to a log (E8).
+func (t Tally) KeepIncarnations(configuration durability.Configuration, members []durability.Member) durability.Configuration {
+	configuration.AckSet = slices.Clone(configuration.AckSet)
+	for _, ballot := range t {
+		index, inheritedIndex := slices.Index(configuration.AckSet, ballot.Member), slices.IndexFunc(members, ballot.AnswersFor)
+		if index >= 0 && inheritedIndex >= 0 {
+			configuration.AckSet[index].Incarnation = members[inheritedIndex].Incarnation
+		}
+	}
+	return configuration
+}
+
 // FindMostAdvanced returns the first ballot with the highest last GTID. The tally must not be empty.
 func (t Tally) FindMostAdvanced() Ballot {
 	return slices.MaxFunc(t, func(a, b Ballot) int { return a.Log.History.Last().Compare(b.Log.History.Last()) })

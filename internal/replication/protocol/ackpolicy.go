@@ -1,28 +1,19 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
 )
 
-// placement is what the plan intends for a follower.
-type placement uint8
-
-const (
-	placementDirect   placement = iota // a voter under the primary
-	placementMoved                     // a voter under another parent
-	placementExcluded                  // drained, or not a voter
-)
-
 // followerHealth is what the primary observes of one follower.
 type followerHealth struct {
-	member    durability.Member
-	placement placement
+	member durability.Member
+	// isPlanned is true for a voter that is not drained.
+	isPlanned bool
 	// isMember is true if the follower is in the present ack set.
 	isMember bool
-	// isCaughtUp is true if it streams from the primary within maxFollowerLag.
+	// isCaughtUp is true if it acknowledges within maxFollowerLag.
 	isCaughtUp bool
 	// isAwaited is true if it lacks the oldest uncommitted frames, which the primary has synced.
 	isAwaited bool
@@ -37,8 +28,6 @@ type ackSetView struct {
 	blockedDuration time.Duration
 	primary         durability.Member
 	followers       []followerHealth
-	// voterCount is the number of voters in the plan.
-	voterCount int
 	// isViable reports whether members may form an ack set under the planned rule.
 	isViable func(members []durability.Member) bool
 }
@@ -56,38 +45,30 @@ type ackSetPolicy struct {
 	primarySuspectedAt time.Duration
 }
 
-// selectMembers returns the preferred ack set, and whether the voters under
-// other parents are needed back. Call it at every tick.
-func (p *ackSetPolicy) selectMembers(view ackSetView) (members []durability.Member, needsVoters bool) {
+// selectMembers returns the preferred ack set. Call it at every tick.
+func (p *ackSetPolicy) selectMembers(view ackSetView) []durability.Member {
 	if !p.isPrimaryResponsive(view.followers) {
 		p.primarySuspectedAt = view.now
 	}
-	var moved, excluded, suspected []durability.Member
-	members = []durability.Member{view.primary}
+	var unplanned, suspected []durability.Member
+	members := []durability.Member{view.primary}
 	for _, f := range view.followers {
 		switch {
 		case !f.isMember && !f.isCaughtUp:
 		case f.isMember && p.hasFailed(f, view, 0):
-			if f.placement != placementExcluded && !p.hasFailed(f, view, p.primarySuspectedAt) {
+			if f.isPlanned && !p.hasFailed(f, view, p.primarySuspectedAt) {
 				suspected = append(suspected, f.member)
 			}
-		case f.placement == placementDirect:
+		case f.isPlanned:
 			members = append(members, f.member)
-		case f.placement == placementExcluded:
-			excluded = append(excluded, f.member)
-		case f.isMember:
-			moved = slices.Insert(moved, 0, f.member) // Keeping a member needs no change.
 		default:
-			moved = append(moved, f.member)
+			unplanned = append(unplanned, f.member)
 		}
 	}
-	missingCount := max(durability.GetReparentFloor(view.voterCount)-len(members), 0)
-	keptCount := min(missingCount, len(moved))
-	members = append(members, moved[:keptCount]...)
 	if !view.isViable(members) {
-		return slices.Concat(members, moved[keptCount:], excluded, suspected), true
+		members = append(members, unplanned...)
 	}
-	return append(members, suspected...), keptCount < missingCount
+	return append(members, suspected...)
 }
 
 // hasFailed reports whether member f has been unreachable or has blocked commits

@@ -8,27 +8,16 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// selectMembers returns the ack set that the leader prefers (A1).
-func (r *Replica) selectMembers() (members []durability.Member) {
-	members, r.leadership.needsVoters = r.leadership.policy.selectMembers(r.buildAckSetView())
-	return members
-}
-
 func (r *Replica) buildAckSetView() ackSetView {
 	l := r.leadership
 	view := ackSetView{
 		now: r.now, blockedDuration: r.getBlockedDuration(), primary: r.getMember(),
 		isViable: func(members []durability.Member) bool { return r.isViable(r.newConfiguration(r.options.ID, members)) },
 	}
-	for _, peer := range r.plan.Peers {
-		if peer.Role == shard.RoleVoter {
-			view.voterCount++
-		}
-	}
 	for _, f := range l.followers {
 		view.followers = append(view.followers, followerHealth{
 			member:     f.Member,
-			placement:  r.getPlacement(f.Member.ID),
+			isPlanned:  r.belongsInAckSet(f.Member.ID),
 			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
 			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
 			isAwaited:  f.synced < l.probe.last && r.log.Synced() >= l.probe.last,
@@ -38,14 +27,10 @@ func (r *Replica) buildAckSetView() ackSetView {
 	return view
 }
 
-func (r *Replica) getPlacement(id string) placement {
-	switch peer, _ := r.findPeer(id); {
-	case peer.Role != shard.RoleVoter || peer.Drained:
-		return placementExcluded
-	case peer.Parent != "" && peer.Parent != r.options.ID:
-		return placementMoved
-	}
-	return placementDirect
+// belongsInAckSet reports whether the plan has node id acknowledge. Its parent does not matter (T1).
+func (r *Replica) belongsInAckSet(id string) bool {
+	peer, _ := r.findPeer(id)
+	return peer.Role == shard.RoleVoter && !peer.Drained
 }
 
 // selectConfiguration returns this leader's configuration with the selected followers.

@@ -30,7 +30,7 @@ type bootProgress struct {
 // HandleBootView takes the result of ReadBoot.
 func (r *Replica) HandleBootView(view shard.BootView) {
 	if r.isActive() {
-		r.witness.handleStoreAnswer(view)
+		r.handleStoredMarks(view)
 		r.advance()
 	}
 	if r.boot.phase != bootReading {
@@ -86,7 +86,7 @@ func (r *Replica) startIncarnation(stateLoss string) {
 		predecessors = nil
 		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
 	}
-	r.witness.setPredecessors(predecessors)
+	r.setPredecessors(predecessors)
 }
 
 // resumeIncarnation keeps the identity by which a record without an origin names

@@ -28,7 +28,7 @@ type elector struct {
 // startElector starts afresh from the origin in the node's state.
 func (r *Replica) startElector() {
 	r.elector = elector{timeout: election.Timeout{Base: r.options.ElectionTimeout}}
-	r.witness = witness{Replica: r, marks: &r.state.Election.Marks}
+	r.markStore, r.inheritance = markStore{marks: &r.state.Election.Marks}, inheritance{}
 	r.primary, r.inherited = primaryState{}, nil
 	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
 	r.loadMembership()
@@ -64,7 +64,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 }
 
 func (r *Replica) advanceElection() {
-	r.witness.advance(r.membership, r.isMembershipFinal(), r.isVoter() || r.elector.preVote.hasMember(r.options.ID))
+	r.advanceMarks(r.isVoter() || r.elector.preVote.hasMember(r.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if r.leadership != nil {
 		r.advancePrimary()
@@ -94,31 +94,6 @@ func (r *Replica) observePromise() {
 	r.observeCandidate()
 }
 
-// recordProgress turns what the leader has counted into marks (E11).
-func (r *Replica) recordProgress() {
-	l := r.leadership
-	if l == nil {
-		return
-	}
-	var marks shard.Marks
-	// A follower that does not count yet gets a mark once it has lasted, so that a crash loop evicts none.
-	needsMark := func(f *follower) bool {
-		return (f.synced > 0 || f.round > 0) && (r.now-f.subscribedAt >= markInterval || slices.ContainsFunc(r.membership.ListMembers(), f.AnswersFor))
-	}
-	for _, member := range r.selectConfiguration(needsMark).AckSet {
-		mark := shard.Mark{Node: member.ID, Incarnation: member.Incarnation, Reached: gtid.GTID{Epoch: l.epoch}}
-		synced := r.getSynced(member)
-		if synced >= l.epochStart {
-			mark.Reached.Sequence = synced
-		}
-		if committed := min(synced, r.commit); l.isPublished {
-			mark.Committed = gtid.GTID{Epoch: r.log.History().EpochAt(committed), Sequence: committed}
-		}
-		marks = append(marks, mark)
-	}
-	r.witness.observeMarks(marks)
-}
-
 func (r *Replica) getPrimary() (string, gtid.Epoch) { return r.leader.id, r.leader.epoch }
 
 func (r *Replica) getPromisedLeader() string {
@@ -129,7 +104,7 @@ func (r *Replica) getPromisedLeader() string {
 }
 
 func (r *Replica) annotate(progress shard.Progress, state FeedState) (shard.Progress, FeedState) {
-	state.Marks = r.witness.marks
+	state.Marks = r.markStore.marks
 	if r.leadership != nil {
 		progress.NeedsControlFrame = r.needsControlFrame()
 		state.Timeout, state.IsBusy = r.elector.timeout.Get(r.now), r.isBusy()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/election"
 )
 
@@ -20,17 +21,32 @@ type feed struct {
 	conflictRound uint64
 	notice        pacer
 	clock         ClockSample
+	// chained is that of the last Ack.
+	chained gtid.Position
 }
 
 // HandleSubscription takes a child's request for a stream.
 func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
-	if subscription.Mode == ModeTail && subscription.Epoch == r.state.PromisedEpoch {
-		r.closeFeeds(func(f *feed) bool { return f.Mode == ModeTail && f.Child.ID == subscription.Child.ID })
-	}
 	f := &feed{id: id, Subscription: subscription}
 	r.feeds = append(r.feeds, f)
+	if f.Mode == ModeTail && f.Epoch == r.state.PromisedEpoch {
+		if r.isDuplicate(f.Child) {
+			r.refuseFeed(f, Refusal{Reason: RefusalDuplicate})
+			return
+		}
+		r.closeFeeds(func(old *feed) bool { return old != f && old.Mode == ModeTail && old.Child.ID == f.Child.ID })
+	}
 	r.sampleClock(f, subscription.Clock)
 	r.advance()
+}
+
+// isDuplicate reports whether another process with the ID of voter is acknowledging to this leader (D3).
+func (r *Replica) isDuplicate(voter durability.Member) bool {
+	if r.leadership == nil {
+		return false
+	}
+	f := r.leadership.followers.findNode(voter.ID)
+	return f != nil && f.Member.Incarnation != voter.Incarnation && r.hasTailFeed(f.Member) && r.isReachable(f)
 }
 
 // HandleFeedFailure reports that a started feed cannot go on. The reason is
@@ -107,8 +123,11 @@ func (r *Replica) canServe(f *feed) bool {
 		return r.leadership != nil && f.Epoch == r.leadership.epoch
 	case ModeCopy:
 		return f.Epoch == r.state.PromisedEpoch && r.truncation == nil
+	case ModeChained:
+		return f.Epoch == r.state.PromisedEpoch && r.upstream.isFollowingLeader()
+	default:
+		return false
 	}
-	return false
 }
 
 // admitFeed compares the child's log with this one (T3).
@@ -142,6 +161,17 @@ func (r *Replica) admitFeed(f *feed) {
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
 	}
+}
+
+// setChained stops or resumes the frames of a voter's feed, as Ack.Chained asks (T1).
+func (r *Replica) setChained(f *feed, chained gtid.Position) {
+	switch wasChained, isChained := f.chained.Sequence > 0, chained.Sequence > 0; {
+	case isChained && !wasChained:
+		r.effects.StartFeed(f.id, ModeHeartbeat, chained, true)
+	case wasChained && !isChained:
+		r.effects.StartFeed(f.id, ModeTail, f.chained, true)
+	}
+	f.chained = chained
 }
 
 // deferFeed keeps the child waiting.

@@ -39,7 +39,7 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	able := votes.Filter(func(vote election.Ballot) bool { return vote.Penalty != election.PenaltyRebuilding })
 	members := able.Filter(isMember)
 	ready := able.Filter(func(vote election.Ballot) bool {
-		return isMember(vote) || r.getPlacement(vote.Member.ID) != placementExcluded && vote.IsCloseTo(best)
+		return isMember(vote) || r.belongsInAckSet(vote.Member.ID) && vote.IsCloseTo(best)
 	})
 	for _, selected := range []election.Tally{members, ready} {
 		// newConfiguration keeps the first incarnation given for each ID.

@@ -68,7 +68,7 @@ func (r *Replica) reviewAlarm(elapsed time.Duration) {
 	previous := r.leadership.followers.findNode(p.previous.ID)
 	// A primary that stays silent has raised nothing, so any raise is owed to earlier alarms.
 	isPreviousLagging := (p.isPreviousBack || p.isSwitchover) && previous != nil &&
-		r.now-previous.currentAt > maxLag && r.getPlacement(p.previous.ID) == placementDirect
+		r.now-previous.currentAt > maxLag && r.belongsInAckSet(p.previous.ID)
 	if p.alarmReview.Tick(elapsed, isPreviousLagging, max(elapsed, r.getBlockedDuration()) > maxLag) {
 		r.elector.timeout.Reset()
 	}

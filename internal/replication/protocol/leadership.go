@@ -24,7 +24,6 @@ type leadership struct {
 	// probe is the oldest heartbeat that is not yet both confirmed and committed.
 	probe            probe
 	requestsFailover bool
-	needsVoters      bool
 	// applied is storage's sequence, unchanged while behind since appliedAt.
 	applied   gtid.Sequence
 	appliedAt time.Duration
@@ -93,6 +92,7 @@ func (r *Replica) HandleAck(id FeedID, ack Ack) {
 		return
 	}
 	r.leadership.followers.find(feed.Child).recordAck(ack, feed.Predecessors, r.now)
+	r.setChained(feed, ack.Chained)
 	r.advance()
 }
 
@@ -218,10 +218,9 @@ func (r *Replica) tickLeadership() {
 		r.penalize(penaltyDuration) // Its longer log would get this node elected again.
 	}
 	if l.announce.tryAcquire(r.now, resendInterval) {
-		// A voter that is to leave the ack set must be notified that it may move.
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
-			return f == nil || r.now-f.heardAt > 2*resendInterval || r.getPlacement(id) != placementDirect
+			return f == nil || r.now-f.heardAt > 2*resendInterval
 		})
 	}
 }
@@ -260,15 +259,13 @@ func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }
 
 // announce tells the selected voters who leads the promised epoch.
 func (r *Replica) announce(isSelected func(id string) bool) {
-	announcement := Announcement{Epoch: r.state.PromisedEpoch, Record: r.record}
+	announcement := Announcement{Epoch: r.state.PromisedEpoch, Record: r.record, NeedsVoters: true}
 	if l := r.leadership; l != nil {
-		announcement.History, announcement.NeedsVoters, announcement.RequestsFailover = r.log.History(), l.needsVoters, l.requestsFailover
+		announcement.History, announcement.RequestsFailover = r.log.History(), l.requestsFailover
 	}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
-			own := announcement
-			own.NeedsVoters = own.NeedsVoters || r.isMember(id) // Its log may not show that yet.
-			r.send(id, Message{Announcement: &own})
+			r.send(id, Message{Announcement: &announcement})
 		}
 	}
 }

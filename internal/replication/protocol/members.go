@@ -44,7 +44,7 @@ func (r *Replica) penalize(duration time.Duration) {
 
 // isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
 func (r *Replica) isVoter() bool {
-	return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) || r.now < r.leader.recalledUntil
+	return r.self.Role == shard.RoleVoter || r.isMember(r.options.ID) || r.now < r.leader.announcedUntil
 }
 
 // isMember reports whether some incarnation of node id counts in commits or elections.

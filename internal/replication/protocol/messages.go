@@ -129,7 +129,7 @@ type Announcement struct {
 	// History is the sender's log. It is empty until the sender has appended
 	// its epoch-start frame, and only then may voters follow it.
 	History gtid.Set
-	// NeedsVoters recalls voters that were moved under other parents.
+	// NeedsVoters is always true. Without it, a moved voter that supports only format version 2 stops acknowledging.
 	NeedsVoters      bool
 	RequestsFailover bool `cbor:"IsAbdicating"`
 }

@@ -20,7 +20,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 		}
 	case r.getOrigin() != nil && origin.Supersedes(*r.getOrigin()):
 		// A reader may not say who the voters are. As a witness, it may refuse.
-		r.witness.refusedBy = "node=" + from
+		r.inheritance.refusedBy = "node=" + from
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:

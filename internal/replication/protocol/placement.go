@@ -4,19 +4,20 @@ import (
 	"cmp"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // This file connects the Replica to its upstream, which selects the parent.
 
 func (r *Replica) advanceUpstream() {
-	r.acknowledge(r.upstream.current)
-	r.acknowledge(r.upstream.standby)
 	if r.leadership != nil || r.copy != nil || r.truncation != nil || r.needsSnapshot() || r.self.ID == "" {
 		r.upstream.suspend(r.now)
 	} else if r.upstream.advance(r.now, r.getTreeView()) {
 		r.state.SnapshotFrom = r.log.Synced() + 1 // A crash may remove the rest, which nobody has counted.
 		r.stopServing()
 	}
+	r.acknowledge(r.upstream.current)
+	r.acknowledge(r.upstream.secondary)
 }
 
 func (r *Replica) getTreeView() treeView {
@@ -24,17 +25,15 @@ func (r *Replica) getTreeView() treeView {
 	return treeView{
 		self: r.self, peers: r.plan.Peers, primary: primary, hasHistory: epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
+		canChain: r.savedState.FormatVersion >= shard.FormatVersion3,
 	}
 }
 
-// getPlannedSource returns where the node should stream from. Its parent is
-// empty if there is no such node now (T1).
+// getPlannedSource returns where the node should stream from, which for a voter is
+// always the leader. Its parent is empty if there is no such node now (T1).
 func (r *Replica) getPlannedSource() source {
-	primary, primaryEpoch := r.getPrimary()
-	isTailNeeded := r.self.Parent == "" || r.self.Parent == r.leader.id || r.isMember(r.options.ID) ||
-		r.leader.needsVoters || r.leader.epoch > primaryEpoch
-	planned := source{parent: cmp.Or(r.self.Parent, primary)}
-	if r.isVoter() && isTailNeeded {
+	planned := source{parent: cmp.Or(r.self.Parent, r.leader.id)}
+	if r.isVoter() {
 		planned = source{parent: r.getPromisedLeader(), mode: ModeTail, epoch: r.state.PromisedEpoch}
 	}
 	if planned.parent == r.options.ID || planned.parent == "" {

@@ -40,7 +40,8 @@ type primaryState struct {
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
-	next := r.membership.Change(r.state.PromisedEpoch, r.chooseConfiguration(r.membership.Current))
+	first := r.elector.campaign.votes.KeepIncarnations(r.chooseConfiguration(r.membership.Current), r.membership.ListMembers())
+	next := r.membership.Change(r.state.PromisedEpoch, first)
 	r.primary, r.elector.campaign = primaryState{previous: previous, isSwitchover: r.elector.campaign.isSwitchover}, nil
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
@@ -82,7 +83,7 @@ func (r *Replica) tickPrimary() {
 	r.checkHigherPromise()
 	if l.marks.tryAcquire(r.now, markInterval) {
 		r.recordProgress()
-		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.witness.marks})
+		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.markStore.marks})
 	}
 }
 
@@ -147,10 +148,10 @@ func (r *Replica) selectFollowers(isSelected func(*follower) bool) func(durabili
 // planChange returns the change to the best configuration that the followers
 // allow (A1), or nil. Its quorums must be caught up, since commits wait for them.
 func (r *Replica) planChange() *durability.Membership {
-	members, isCaughtUp := r.selectMembers(), r.selectFollowers(r.isCaughtUp)
+	members, isCaughtUp := r.leadership.policy.selectMembers(r.buildAckSetView()), r.selectFollowers(r.isCaughtUp)
 	preferred := r.newConfiguration(r.options.ID, members)
 	for _, member := range r.membership.Current.AckSet {
-		if len(preferred.AckSet) < minKeptMemberCount && r.getPlacement(member.ID) == placementDirect {
+		if len(preferred.AckSet) < minKeptMemberCount && r.belongsInAckSet(member.ID) {
 			if larger := r.newConfiguration(r.options.ID, append(slices.Clip(preferred.AckSet), member)); larger.IsSatisfied(isCaughtUp) {
 				preferred = larger
 			}

@@ -20,6 +20,8 @@ type treeView struct {
 	isVoter bool
 	// isVerified is true if the log has matched a primary's history since the process started.
 	isVerified bool
+	// canChain is true if every node supports ModeChained.
+	canChain bool
 }
 
 // The ranks of a substitute for the planned parent. Lower is better.

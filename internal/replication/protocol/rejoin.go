@@ -10,11 +10,10 @@ import (
 
 // leader is the newest candidate or primary that this node could follow.
 type leader struct {
-	id          string
-	epoch       gtid.Epoch
-	needsVoters bool
-	// recalledUntil is when the last announcement that needed this node expires.
-	recalledUntil time.Duration
+	id    string
+	epoch gtid.Epoch
+	// announcedUntil is when its last announcement expires. It sends them only to its voters.
+	announcedUntil time.Duration
 }
 
 // truncation is a pending discard of the log's suffix. While it exists the
@@ -35,10 +34,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
-	r.leader.needsVoters = announcement.NeedsVoters
-	if announcement.NeedsVoters {
-		r.leader.recalledUntil = r.now + parentTimeout
-	}
+	r.leader.announcedUntil = r.now + parentTimeout
 	if s := r.upstream.current; s == nil || s.mode != ModeTail || announcement.RequestsFailover {
 		r.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
 	}

@@ -98,7 +98,8 @@ type Replica struct {
 	bootstrapper bootstrapper
 	elector      elector
 	primary      primaryState
-	witness      witness
+	markStore    markStore
+	inheritance  inheritance
 	// inherited lists the predecessors that this process answers for (E12).
 	inherited []string
 
@@ -229,8 +230,8 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.handleAnnouncement(from, *message.Announcement)
 	case message.LogQuery != nil:
 		r.handleLogQuery(from, *message.LogQuery)
-	case message.isPartOfElection() && r.witness.isAwaiting(from):
-		r.witness.sendQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
+	case message.isPartOfElection() && r.isAwaitingMarks(from):
+		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.Suspicion != nil:
 		if ballot, isValid := r.readBallot(from, message.Suspicion.Ballot); isValid {
 			r.elector.preVote.record(ballot, message.Suspicion.IsRetracted, r.now)
@@ -248,10 +249,9 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.Pong != nil:
 		r.handlePong(from, *message.Pong)
 	case message.MarkQuery != nil:
-		r.recordProgress()
-		r.send(from, Message{MarkReport: &MarkReport{Incarnation: message.MarkQuery.Incarnation, Marks: *r.witness.marks}})
+		r.handleMarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:
-		r.witness.handleAnswer(from, *message.MarkReport)
+		r.handleMarkReport(from, *message.MarkReport)
 	}
 }
 

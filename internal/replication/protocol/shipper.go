@@ -38,13 +38,16 @@ func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipm
 			shipment.CurrentAt, shipment.SentAt = sample.translate(state.CurrentAt), sample.translate(state.SentAt)
 		}
 	}
-	if s.hasSent {
+	if s.Mode != ModeHeartbeat {
+		shipment.Last = 0
+	}
+	if s.hasSent && s.Mode != ModeHeartbeat {
 		var err error
 		if shipment.Frames, err = s.Cursor.Next(state.GetLimit(s.Mode), maxSize); err != nil {
 			return Shipment{}, false, err
 		}
 	}
-	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0 || s.Mode == ModeTail && hasVoterUpdate(s.sent, state)
+	isNeeded := !s.hasSent || isHeartbeatDue || len(shipment.Frames) > 0 || hasVoterUpdate(s.Mode, s.sent, state)
 	if isNeeded {
 		s.sent, s.hasSent = state, true
 	}
@@ -53,20 +56,27 @@ func (s *Shipper) Next(state FeedState, maxSize int, isHeartbeatDue bool) (Shipm
 
 // GetLimit returns the last sequence that a feed in mode may ship (C4).
 func (s FeedState) GetLimit(mode Mode) gtid.Sequence {
-	if mode == ModeCommitted {
+	switch mode {
+	case ModeCommitted:
 		return s.Commit
+	case ModeHeartbeat:
+		return 0
+	default:
+		return s.Last
 	}
-	return s.Last
 }
 
 // HasPendingUpdate reports whether a feed in mode has something to send because the
 // state went from before to after.
 func HasPendingUpdate(mode Mode, before, after FeedState) bool {
-	return after.GetLimit(mode) != before.GetLimit(mode) || mode == ModeTail && hasVoterUpdate(before, after)
+	return after.GetLimit(mode) != before.GetLimit(mode) || hasVoterUpdate(mode, before, after)
 }
 
 // hasVoterUpdate leaves out a commit sequence that later frames will soon supersede.
-func hasVoterUpdate(before, after FeedState) bool {
+func hasVoterUpdate(mode Mode, before, after FeedState) bool {
+	if mode != ModeTail && mode != ModeHeartbeat {
+		return false
+	}
 	return after.Round != before.Round || after.RequestsFailover != before.RequestsFailover ||
 		after.Commit != before.Commit && after.Commit == after.Last
 }

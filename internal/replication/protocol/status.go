@@ -45,7 +45,6 @@ func (r *Replica) GetStatus() shard.Status {
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
-		ParentError:        r.upstream.plannedError,
 		Children:           []string{},
 		Primary:            primary,
 		PrimaryEpoch:       primaryEpoch,
@@ -59,15 +58,13 @@ func (r *Replica) GetStatus() shard.Status {
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.Inherited, status.ElectionTimeout = r.membership, r.inherited, r.elector.timeout.Get(r.now)
 	}
+	status.Parent, status.ParentError = r.upstream.getParent()
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {
 		status.Role, status.ParentError = shard.RolePrimary, ""
 	}
-	if r.upstream.current != nil {
-		status.Parent = r.upstream.current.parent
-	}
 	for _, f := range r.feeds {
-		if f.isStarted && !f.IsStandby {
+		if f.isStarted && !f.IsStandby && f.chained.Sequence == 0 {
 			status.Children = append(status.Children, f.Child.ID)
 		}
 	}

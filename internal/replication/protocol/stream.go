@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // source is what a stream subscribes to.
@@ -36,6 +37,10 @@ type stream struct {
 	lastAck     Ack
 	clockSample pacer
 
+	// lag is how far a ModeChained stream trails the leader, and laggedAt when that last exceeded maxChainLag.
+	lag      election.LagMeter
+	laggedAt time.Duration
+
 	openedAt, heardAt, progressAt time.Duration
 	// isSuperseded is true once a second stream from the same source has been requested.
 	isSuperseded bool
@@ -51,9 +56,10 @@ func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
 	}
 	// Heartbeats delay a stamp at each level of an idle tree.
 	isRecent := shipment.CurrentAt.add(2*FeedHeartbeatInterval) >= r.freshness.currentAt
+	isMove := s == r.upstream.secondary && !s.isStandby && !s.isAccepted
 	if err := r.acceptShipment(s, shipment); err != nil {
 		r.upstream.failStream(s, err.Error())
-	} else if r.upstream.considerProbe(r.now, s, isRecent) {
+	} else if isMove || r.upstream.considerProbe(r.now, s, isRecent) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", s.parent, s.start.GTID)
 	}
 	r.upstream.setAncestors(s, shipment.Ancestors)
@@ -76,7 +82,11 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		}
 	}
 	s.isAccepted, s.heardAt = true, r.now
-	if s.mode == ModeCopy {
+	// A frame of the leader's epoch proves that all before it are the leader's too (C2).
+	if tail := r.upstream.current; s.mode == ModeChained && s.received.Epoch == s.epoch && r.upstream.isFollowingLeader() && s.received.Sequence > tail.received.Sequence {
+		tail.received = s.received
+	}
+	if s.mode == ModeCopy || s.mode == ModeChained {
 		return nil
 	}
 	// Nothing has verified a candidate's log or commit sequence before publication.
@@ -97,7 +107,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		r.observeHeartbeat(s.heartbeat)
 	}
 	if shipment.Marks != nil {
-		r.witness.observeMarks(*shipment.Marks)
+		r.observeMarks(*shipment.Marks)
 	}
 	return nil
 }
@@ -106,6 +116,8 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 func (r *Replica) acceptFrame(s *stream, f frame.Frame) error {
 	end, last := f.Position(), r.log.Last()
 	switch {
+	case s.mode == ModeTail && end.Sequence <= s.received.Sequence:
+		return nil // A ModeChained stream has delivered it.
 	case f.Previous() != s.received || s.mode != ModeCommitted && end.Epoch > s.epoch:
 		return fmt.Errorf("frame=%s does not continue the stream at %s", end, s.received)
 	case f.Previous() == last:
@@ -148,9 +160,10 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	if s == nil {
 		return
 	}
+	isSecondary := s == r.upstream.secondary
 	r.upstream.handleRefusal(r.now, s, refusal.Reason)
 	switch {
-	case s.isStandby || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
+	case isSecondary || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
 	case s.mode == ModeCopy:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
@@ -189,6 +202,9 @@ func (r *Replica) acknowledge(s *stream) {
 	if s.mode == ModeTail && r.isPromiseSaved() {
 		ack.Synced = min(r.log.Synced(), s.received.Sequence)
 		ack.Round, ack.Penalty, ack.InheritedCount = s.heartbeat.Round, r.getPenalty(), len(r.inherited)
+		if r.upstream.measureChain(r.now, r.options.ReadClock()) {
+			ack.Chained = s.received
+		}
 	}
 	if ack != s.lastAck {
 		s.lastAck = ack

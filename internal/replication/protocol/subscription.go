@@ -28,6 +28,10 @@ const (
 	ModeTail
 	// ModeCopy carries the chosen log to a candidate (F3).
 	ModeCopy
+	// ModeChained carries a leader's log from a voter that follows it to a moved voter (T1).
+	ModeChained
+	// ModeHeartbeat is what a ModeTail feed sends while Ack.Chained is set: no frames.
+	ModeHeartbeat
 )
 
 // Subscription opens a stream.
@@ -65,10 +69,11 @@ type FeedState struct {
 	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
 	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
 	// Round is the leader's latest confirmation round (C5).
-	Round            uint64        `cbor:"2,keyasint,omitempty"`
-	RequestsFailover bool          `cbor:"3,keyasint,omitempty"`
-	Last             gtid.Sequence `cbor:"-"`
-	Commit           gtid.Sequence `cbor:"4,keyasint"`
+	Round            uint64 `cbor:"2,keyasint,omitempty"`
+	RequestsFailover bool   `cbor:"3,keyasint,omitempty"`
+	// Last is sent only in ModeHeartbeat.
+	Last   gtid.Sequence `cbor:"21,keyasint,omitempty"`
+	Commit gtid.Sequence `cbor:"4,keyasint"`
 	// Stamp is when the log up to Commit held the whole committed history.
 	Stamp Stamp `cbor:"5,keyasint"`
 	// Ancestors lists the parent's own ancestors, to detect a cycle.
@@ -106,6 +111,8 @@ type Ack struct {
 	Clock Instant `cbor:"4,keyasint,omitempty"`
 	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (E12).
 	InheritedCount int `cbor:"8,keyasint,omitempty"`
+	// Chained is set while the voter needs no frames, because its parent delivers them (T1). It is the last one received.
+	Chained gtid.Position `cbor:"12,keyasint,omitzero"`
 }
 
 // RefusalReason says why a parent does not ship frames.
@@ -119,6 +126,7 @@ const (
 	RefusalPurged      RefusalReason = "parent has purged the next frame"
 	RefusalFarBehind   RefusalReason = "catch up from another voter first"
 	RefusalConflict    RefusalReason = "histories conflict"
+	RefusalDuplicate   RefusalReason = "another process runs with this node's id; stop one of them"
 )
 
 // Refusal answers a subscription in place of shipments.

@@ -25,10 +25,7 @@ type upstream struct {
 
 	current *stream
 	// probes holds one stream at most, except in the search for a purged frame.
-	probes []*stream
-	// standby is a relay's second stream. See advanceStandby.
-	standby      *stream
-	standbyRetry pacer
+	probes       []*stream
 	lastStreamID StreamID
 	// ancestors lists the nodes above this one, the parent last. It is shared
 	// with feeds, and so replaced rather than modified.
@@ -38,6 +35,12 @@ type upstream struct {
 	// plannedError is the last failure of a stream from the planned parent.
 	plannedError string
 	retry        pacer
+
+	// secondary is the second stream of a moved voter or a relay. See advanceSecondary.
+	secondary        *stream
+	plannedSecondary source
+	secondaryError   string
+	secondaryRetry   pacer
 
 	search parentSearch
 }
@@ -73,7 +76,7 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	if isWorking {
 		u.search = parentSearch{startedAt: now}
 	}
-	u.advanceStandby(now, tree, isWorking)
+	u.advanceSecondary(now, tree, isWorking)
 	for index := len(u.probes) - 1; index >= 0; index-- {
 		u.expireProbe(now, u.probes[index], isWorking)
 	}
@@ -145,7 +148,7 @@ func (u *upstream) considerProbe(now time.Duration, probe *stream, isRecent bool
 	if probe.mode != ModeTail && len(u.search.purged) > 0 && probe.received == probe.start {
 		return false // The next frame exists, and only a parent that delivers it may end the search (T6).
 	}
-	u.closeStreams(func(s *stream) bool { return s != probe && s != u.standby })
+	u.closeStreams(func(s *stream) bool { return s != probe && s != u.secondary })
 	u.current, u.probes, probe.progressAt = probe, nil, now
 	if probe.source == u.planned {
 		u.plannedError = ""
@@ -202,8 +205,11 @@ func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 func (u *upstream) recordConflict() { u.search.needsPrimary = true }
 
 func (u *upstream) recordFailure(s *stream, reason string) {
-	if s.source == u.planned {
+	switch s.source {
+	case u.planned:
 		u.plannedError = reason
+	case u.plannedSecondary:
+		u.secondaryError = reason
 	}
 }
 
@@ -246,7 +252,7 @@ func (u *upstream) openProbe(now time.Duration, from source) {
 func (u *upstream) isProbe(s *stream) bool { return slices.Contains(u.probes, s) }
 
 func (u *upstream) findStream(id StreamID) *stream {
-	for _, s := range append([]*stream{u.current, u.standby}, u.probes...) {
+	for _, s := range append([]*stream{u.current, u.secondary}, u.probes...) {
 		if s != nil && s.id == id {
 			return s
 		}
@@ -266,7 +272,7 @@ func (u *upstream) closeStream(s *stream) {
 func (u *upstream) closeAllStreams() { u.closeStreams(func(*stream) bool { return true }) }
 
 func (u *upstream) closeStreams(isSelected func(*stream) bool) {
-	for _, s := range append([]*stream{u.current, u.standby}, u.probes...) {
+	for _, s := range append([]*stream{u.current, u.secondary}, u.probes...) {
 		if s == nil || !isSelected(s) {
 			continue
 		}
@@ -274,8 +280,8 @@ func (u *upstream) closeStreams(isSelected func(*stream) bool) {
 		switch s {
 		case u.current:
 			u.current = nil
-		case u.standby:
-			u.standby = nil
+		case u.secondary:
+			u.secondary = nil
 		default:
 			u.probes = slices.DeleteFunc(u.probes, func(probe *stream) bool { return probe == s })
 		}

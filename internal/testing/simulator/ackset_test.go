@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 // expectThroughout runs the simulation for duration, and expects isTrue to hold all the time.
@@ -46,18 +47,6 @@ func TestSlowPrimaryRemovesNoVoter(t *testing.T) {
 	}
 }
 
-func TestReparentsLeaveFourMembers(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		for _, voter := range s.others[1:] {
-			voter.reparent(s.others[0].id)
-		}
-		s.waitUntilAckSetHas(4)
-		s.expectNoEvent(shard.EventAckSetChanged, func() { s.runFor(5 * time.Second) })
-		s.others[0].powerOffIndefinitely()
-		s.waitUntil("the moved voter replaces the dead one", func() bool { return !s.others[0].isMember() && len(s.store.record.AckSet) == 4 })
-	})
-}
-
 func TestDrainLeavesThreeMembers(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.store.updatePlan(func(plan *shard.Plan) {
@@ -66,4 +55,20 @@ func TestDrainLeavesThreeMembers(t *testing.T) {
 		s.waitUntilAckSetHas(3)
 		s.expectWrites()
 	})
+}
+
+func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.captureImage(voter)
+		s.runFor(time.Second)
+		duplicate := newNode(s.simulation, voter.index, s.store.plan.Peers[voter.index])
+		duplicate.disk.replaceContents(voter.image.root)
+		defer duplicate.kill()
+		s.expectNoEvent(shard.EventAckSetChanged, func() {
+			duplicate.start()
+			s.runFor(3 * time.Second)
+		})
+		s.expect(duplicate.getStatus().ParentError == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
+	}, useOnlyVoters)
 }

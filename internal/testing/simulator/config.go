@@ -26,6 +26,8 @@ type config struct {
 	hasRemoteVoter bool
 	rule           durability.Rule
 	minAckSetSize  int
+	// formatVersion is the one at which the shard starts.
+	formatVersion shard.FormatVersion
 
 	segmentSize, cacheSize, retentionSize int64
 	maxShipmentSize                       int
@@ -41,6 +43,7 @@ func drawConfig(random *rand.Rand) config {
 		readerCount:     drawElement(random, 0, 1, 2, 3),
 		rule:            drawElement(random, durability.Majority, drawElement(random, durability.Rules...)),
 		minAckSetSize:   drawElement(random, 2, 2, 2, 3),
+		formatVersion:   drawElement(random, shard.FormatVersion2, shard.FormatVersion3, shard.FormatVersion3),
 		segmentSize:     drawElement[int64](random, 512, 1024, 2048),
 		cacheSize:       drawElement[int64](random, 256, 4096, 65536),
 		retentionSize:   drawElement[int64](random, 2048, 16384, 1<<20, 1<<20),
@@ -54,9 +57,6 @@ func drawConfig(random *rand.Rand) config {
 	return c
 }
 
-// getReparentFloor restates the size below which re-parents do not take the ack set (A1).
-func (c config) getReparentFloor() int { return c.voterCount - 1 }
-
 // listRules returns the rules that the voters can satisfy.
 func (c config) listRules() []durability.Rule {
 	if c.hasRemoteVoter {
@@ -68,7 +68,7 @@ func (c config) listRules() []durability.Rule {
 // buildPlan spreads the voters over three zones, and puts relays under voters
 // and readers under relays, in another region.
 func (c config) buildPlan() shard.Plan {
-	plan := shard.Plan{Rule: c.rule, FormatVersion: shard.MaxFormatVersion}
+	plan := shard.Plan{Rule: c.rule, FormatVersion: c.formatVersion}
 	getID := func(role shard.Role, index int) string { return fmt.Sprintf("%s%d", role, index+1) }
 	addReplica := func(role shard.Role, index int, parent string) {
 		plan.Peers = append(plan.Peers, shard.Peer{ID: getID(role, index), Role: role, Zone: "d", Region: "distant", Parent: parent})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -19,6 +20,7 @@ const maxFrameDuration = 400 * time.Millisecond
 // connection is a TCP connection that carries one stream.
 type connection struct {
 	child, parent socket
+	subscriber    durability.Member
 	streamID      protocol.StreamID
 	feedID        protocol.FeedID
 
@@ -100,7 +102,7 @@ func (s *socket) receivePacket() {
 func (p *process) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
 	p.tracef(p.id, "  open stream=%d parent=%s mode=%d epoch=%d after=%s", id, parent, subscription.Mode, subscription.Epoch, subscription.Log.Position())
 	p.openedStreamCount++
-	c := &connection{streamID: id}
+	c := &connection{streamID: id, subscriber: subscription.Child}
 	c.child = socket{node: p.node, process: p, peer: &c.parent, receive: c.child.receivePacket, reportClosed: func() {
 		p.tracef(p.id, "  stream=%d closed by parent=%s", id, parent)
 		p.replica.HandleStreamClosed(id)
@@ -130,7 +132,12 @@ func (p *process) findFeed(id protocol.FeedID) int {
 // SendAck implements protocol.Effects.
 func (p *process) SendAck(id protocol.StreamID, ack protocol.Ack) {
 	c := p.streams[p.findStream(id)]
-	c.child.send(func() { c.parent.process.replica.HandleAck(c.feedID, ack) })
+	c.child.send(func() {
+		parent := c.parent.process
+		if parent.replica.HandleAck(c.feedID, ack); c.cursor != nil && !c.parent.isClosed {
+			p.checker.recordAck(parent, c.subscriber, ack.Synced)
+		}
+	})
 }
 
 // CloseStream implements protocol.Effects.
@@ -150,6 +157,9 @@ func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.P
 	if err != nil {
 		p.failFeed(c, err)
 		return
+	}
+	if mode == protocol.ModeHeartbeat {
+		p.statistics["chained_feed"]++
 	}
 	c.cursor, c.shipper = cursor, protocol.Shipper{Feed: id, Mode: mode, Cursor: cursor}
 }

@@ -2,85 +2,11 @@ package simulator
 
 import (
 	"slices"
-	"strings"
-	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
-
-// rollback is a disk that went back to the time of incarnation.
-type rollback struct {
-	incarnation string
-	// promisedEpoch and last describe that disk.
-	promisedEpoch gtid.Epoch
-	last          gtid.GTID
-}
-
-// isProvenBy restates E12 for the disk of node id, so that the checker does not trust package election.
-func (r rollback) isProvenBy(id string, marks shard.Marks) bool {
-	return slices.ContainsFunc(marks, func(mark shard.Mark) bool {
-		return mark.Node == id && mark.Incarnation == r.incarnation &&
-			(mark.Reached.Epoch > max(r.promisedEpoch, r.last.Epoch) || mark.Committed.Compare(r.last) > 0)
-	})
-}
-
-// unwitnessedRollback ends a run that has left the fault model: no witness that
-// answered a restarted voter knew more than its old disk (E12).
-type unwitnessedRollback struct{}
-
-// rollBack restores the node's image. It mostly waits until the store can prove
-// the loss, so that few runs leave the fault model.
-func (n *node) rollBack(duration time.Duration) bool {
-	r := rollback{n.image.state.Incarnation, n.image.state.PromisedEpoch, n.image.history.Last()}
-	if !r.isProvenBy(n.id, n.store.marks.Marks) && !n.drawChance(0.2) {
-		return false
-	}
-	n.rollbacks, n.hasOldDisk = append(n.rollbacks, r), true
-	n.replaceDisk(n.image.root, duration)
-	return true
-}
-
-// checkInheritance checks that an old disk is refused if a witness that answered knows of it (E12).
-func (c *checker) checkInheritance(p *process) {
-	inherited := p.replica.GetStatus().Inherited
-	isOld := false
-	for _, r := range p.rollbacks {
-		if !slices.Contains(inherited, r.incarnation) {
-			continue
-		}
-		if isOld = true; r.isProvenBy(p.id, p.answeredMarks) {
-			c.failf("E12", "node=%s inherits incarnation=%s on a disk that a witness has shown to be old", p.id, r.incarnation)
-		}
-	}
-	if isOld {
-		panic(unwitnessedRollback{})
-	}
-	for _, incarnation := range inherited {
-		c.logs[incarnationKey{p.id, incarnation}] = p.log
-	}
-	c.checkDurability()
-}
-
-// checkLostIncarnation checks that a node with an origin erases its predecessors only for a cause (D2, E12).
-func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
-	if p.lastBooted == p {
-		c.statistics["refused_disk"]++
-	}
-	switch state := p.directory.State(); {
-	case state.Incarnation == "" && (p.hasDamagedLog || p.hasForgedDisk):
-		p.destroyIncarnation() // An earlier fault has come to light.
-	case state.Election == nil && state.StoreID != "" && state.StoreID != c.store.record.StoreID:
-		p.destroyIncarnation() // Only the lost store could check this disk.
-	case state.Election == nil:
-	case p.wasRebuilt,
-		len(c.epochs) > gtid.RecentEpochCount && strings.Contains(event.Detail, "fork point"):
-		p.destroyIncarnation()
-	case !p.hasLostData:
-		c.failf("E12", "node=%s has an intact disk, but %s", p.id, event.Detail)
-	}
-}
 
 // checkElected checks that a winner has everything that older epochs have committed (E7).
 func (c *checker) checkElected(owner *epochOwner) {

@@ -62,6 +62,10 @@ var faults = []fault{
 // injectFaults runs the faulty part of a seed. Each seed enables its own subset
 // of the faults, since a fault that is always on can hide the effects of another.
 func (s *simulation) injectFaults() {
+	for range drawElement(s.random, 0, 0, 1, 3) {
+		drawElement(s.random, s.listVoters()...).reparent(drawElement(s.random, s.listVoters()...).id)
+	}
+	s.schedule(s.drawDuration(0, 8*time.Second), s.activateFormat)
 	s.runFor(s.drawDuration(0, time.Second))
 	if s.drawChance(0.04) {
 		s.checkReparenting()

@@ -37,15 +37,16 @@ func (s *simulation) checkRecoveryWithDeadNodes() {
 }
 
 // checkRecovery runs without faults until writes resume and every replica
-// follows the plan with the whole history.
-func (s *simulation) checkRecovery() {
+// follows the plan with the whole history. It returns false if P4 does not cover the faults.
+func (s *simulation) checkRecovery() bool {
 	if s.checkWritesResume() && s.checkConvergence() {
-		return
+		return true
 	}
 	if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasLostData || n.hasForgedDisk }) {
 		s.failf("P4", "the shard is blocked %s, but no disk has lost anything%s", s.findBlocker(), s.describeShard())
 	}
 	s.statistics["blocked_"+s.findBlocker()]++
+	return false
 }
 
 // checkWritesResume checks P4 from the time that its conditions hold, and
@@ -95,24 +96,17 @@ func (s *simulation) findPlanDeviation() string {
 	if record.Epoch != record.PrimaryEpoch || record.Rule != s.store.plan.Rule {
 		return "the record has an unpublished epoch or another rule than the plan"
 	}
-	floor := s.config.getReparentFloor()
-	if len(record.AckSet) < floor {
-		return fmt.Sprintf("the ack set has fewer than member_count=%d", floor)
-	}
 	for index, peer := range s.store.plan.Peers {
 		status := s.nodes[index].process.replica.GetStatus()
 		member, isMember := record.FindMember(peer.ID)
 		expectedState, expectedParent := shard.StateStreaming, cmp.Or(peer.Parent, record.Primary)
-		if isMember && len(record.AckSet) == floor {
-			expectedParent = record.Primary // A1 keeps this voter from moving.
-		}
 		if peer.ID == record.Primary {
 			expectedState, expectedParent = shard.StateLeading, ""
 		}
 		if status.State != expectedState || status.Parent != expectedParent {
 			return fmt.Sprintf("node=%s is not %s with parent=%s", peer.ID, expectedState, expectedParent)
 		}
-		isExpected := peer.ID == record.Primary || peer.Role == shard.RoleVoter && !peer.Drained && expectedParent == record.Primary
+		isExpected := peer.ID == record.Primary || peer.Role == shard.RoleVoter && !peer.Drained
 		if isExpected != (member.Incarnation == status.Durable.Incarnation) || !isExpected && isMember {
 			return fmt.Sprintf("node=%s has ack set membership other than expected=%t", peer.ID, isExpected)
 		}
@@ -124,8 +118,10 @@ func (s *simulation) findPlanDeviation() string {
 // shard must then refuse writes until a dead node returns or an operator acts.
 func (s *simulation) findBlocker() string {
 	switch {
-	case !s.isRevocableWithout(), s.store.isRestored && !s.store.hasConsent:
+	case !s.isRevocableWithout():
 		return "by_lost_disks"
+	case s.store.isRestored && !s.store.hasConsent && slices.ContainsFunc(s.listVoters(), (*node).needsStore):
+		return "by_lost_store"
 	case !s.hasViableAckSet(),
 		// An errant voter cannot hold the first frame, so it is missing from the previous quorums (E3).
 		s.store.record.Origin != nil && !s.isRevocableWithout(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isErrant() })...):
@@ -134,6 +130,12 @@ func (s *simulation) findBlocker() string {
 		return "by_ambiguous_conflict"
 	}
 	return ""
+}
+
+// needsStore reports whether the node has no origin, and so cannot vote without the store (D1).
+func (n *node) needsStore() bool {
+	p := n.getRunningProcess()
+	return p != nil && p.directory.State().Election == nil
 }
 
 func (n *node) isErrant() bool {
@@ -169,17 +171,24 @@ func (s *simulation) isRevocableWithout(excluded ...*node) bool {
 }
 
 // hasViableAckSet reports whether the live voters without forged frames could
-// publish a primary. Only that primary could have the others rebuilt (T4).
+// commit. Only their primary could have the others rebuilt (T4).
 func (s *simulation) hasViableAckSet() bool {
+	configuration := s.buildConfiguration(func(n *node) bool {
+		return !n.isErrant() && !n.isDead && (n.lastBooted == nil || !n.lastBooted.directory.State().Errant)
+	})
+	return len(configuration.AckSet) >= s.config.minAckSetSize && isRuleMet(configuration, configuration.AckSet)
+}
+
+// buildConfiguration applies the planned rule to the selected voters, the last of which leads.
+func (s *simulation) buildConfiguration(isSelected func(*node) bool) durability.Configuration {
 	configuration := durability.Configuration{Rule: s.store.plan.Rule}
 	for _, n := range s.listVoters() {
-		if !n.isErrant() && !n.isDead && (n.lastBooted == nil || !n.lastBooted.directory.State().Errant) {
-			peer := s.store.plan.Peers[n.index]
+		if peer := s.store.plan.Peers[n.index]; isSelected(n) {
 			configuration.Primary = n.id
 			configuration.AckSet = append(configuration.AckSet, durability.Member{ID: n.id, Zone: peer.Zone, Region: peer.Region})
 		}
 	}
-	return len(configuration.AckSet) >= s.config.minAckSetSize && isRuleMet(configuration, configuration.AckSet)
+	return configuration
 }
 
 func (s *simulation) describeShard() string {

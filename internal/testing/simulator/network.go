@@ -3,8 +3,10 @@ package simulator
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -91,19 +93,20 @@ func (p *process) Send(to string, message protocol.Message) {
 	if p.network.interceptMessage != nil && p.network.interceptMessage(p.node, receiver, message) {
 		return
 	}
-	p.network.transmit(p.index, receiver.index, func() { receiver.deliverMessage(p.id, message) })
+	expectedMarks := p.expectedMarks
+	p.network.transmit(p.index, receiver.index, func() { receiver.deliverMessage(p.id, message, expectedMarks...) })
 }
 
 // deliverMessage passes message to the process that runs now, which need not
-// be the one that ran when it was sent.
-func (n *node) deliverMessage(from string, message protocol.Message) {
+// be the one that ran when it was sent. expectedMarks are the sender's.
+func (n *node) deliverMessage(from string, message protocol.Message, expectedMarks ...shard.Mark) {
 	if p := n.getRunningProcess(); p != nil {
 		p.step(func() {
 			if n.trace != nil {
 				n.tracef(n.id, "  from %s: %s", from, formatMessage(message))
 			}
 			if report := message.MarkReport; report != nil && p.lastBooted == p && report.Incarnation == p.incarnation {
-				p.answeredMarks = append(p.answeredMarks, report.Marks...)
+				p.answeredMarks = slices.Concat(p.answeredMarks, report.Marks, expectedMarks)
 			}
 			p.replica.HandleMessage(from, message)
 		})

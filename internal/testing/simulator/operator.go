@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/shard"
@@ -33,6 +32,11 @@ func (s *simulation) requestSwitchover(target string) {
 	}
 }
 
+// activateFormat ends an upgrade.
+func (s *simulation) activateFormat() {
+	s.store.updatePlan(func(plan *shard.Plan) { plan.FormatVersion = shard.MaxFormatVersion })
+}
+
 func (n *node) changeRule(time.Duration) {
 	n.store.updatePlan(func(plan *shard.Plan) { plan.Rule = drawElement(n.random, n.config.listRules()...) })
 }
@@ -55,14 +59,11 @@ func (n *node) changePeer(time.Duration) {
 	})
 }
 
-// repairPlan restores the first plan's roles, and puts three voters in
-// different zones under the primary. The rest of the tree stays.
+// repairPlan restores the first plan's roles. The tree stays.
 func (s *simulation) repairPlan() {
 	peers := s.config.buildPlan().Peers
 	for index := range peers {
-		if !slices.Contains(s.listVoters()[:3], s.nodes[index]) {
-			peers[index].Parent = s.store.plan.Peers[index].Parent
-		}
+		peers[index].Parent = s.store.plan.Peers[index].Parent
 	}
 	s.store.updatePlan(func(plan *shard.Plan) { plan.Peers, plan.FailoverPaused = peers, false })
 }
@@ -76,8 +77,8 @@ func (s *simulation) checkReparenting() {
 	for range 60 {
 		drawElement(s.random, s.nodes...).reparentAtRandom()
 		s.runFor(s.drawSkewedDuration(400 * time.Millisecond))
-		if floor := s.config.getReparentFloor(); len(s.store.record.AckSet) < floor {
-			s.failf("A1", "re-parenting led to %s, expected at least member_count=%d", formatRecord(s.store.record), floor)
+		if len(s.checker.configuration.AckSet) < s.config.voterCount {
+			s.failf("A1", "re-parenting led to ack_set=%v, expected every voter", s.checker.configuration.AckSet)
 		}
 	}
 	// A frame may wait for one fsync and need another, each with a segment rotation.

@@ -46,8 +46,10 @@ type process struct {
 
 	// committedConfiguration is the payload of the configuration by which this process last committed.
 	committedConfiguration string
-	// answeredMarks holds every mark that the store or a MarkReport has shown this process.
+	// answeredMarks holds every mark that the store or a MarkReport has shown this process, or should have.
 	answeredMarks shard.Marks
+	// expectedMarks are those of checker.recordAck.
+	expectedMarks shard.Marks
 	// lowestParentCommit is the lowest commit sequence in any shipment received.
 	lowestParentCommit gtid.Sequence
 }
@@ -245,6 +247,7 @@ func (p *process) Report(event shard.Event) {
 		p.incarnations, p.lastBooted = append(p.incarnations, p.incarnation), p
 	}
 	if event.Kind == shard.EventErrant {
+		p.wasErrant = true
 		p.destroyIncarnation() // It answers no more fences (T4).
 	}
 	p.checker.checkEvent(p, event)

@@ -47,23 +47,29 @@ func (s *store) restore(backup storeContents) {
 }
 
 // recover does the controller's I/O for `cascade recover-store`, and leaves the
-// decisions to package planner.
+// decisions to package planner. The operator repeats it until it is accepted.
 func (s *store) recover() {
-	s.isRecordAbsent = true
-	s.record.StoreID += "r"
-	s.chooseRecovery()
+	view := s.pollShard()
+	_, refusal := s.planRecovery(view) // The controller fences nobody for a recovery that it would refuse.
+	switch primary, isElected := view.FindElectedPrimary(); {
+	case isElected && !view.IsChangingAckSet(primary):
+		s.record.StoreID += "r"
+		s.rebuildRecord(view, primary)
+	case !isElected && refusal == nil:
+		s.startFencing()
+	default:
+		s.schedule(retransmitInterval, s.recover)
+	}
 }
 
-func (s *store) chooseRecovery() {
-	view := s.pollShard()
-	switch primary, isElected := view.FindElectedPrimary(); {
-	case !isElected:
-		s.fenceNodes(map[string]shard.Status{})
-	case view.IsChangingAckSet(primary):
-		s.schedule(retransmitInterval, s.chooseRecovery)
-	default:
-		s.rebuildRecord(view, primary)
-	}
+func (s *store) startFencing() {
+	s.isRecordAbsent = true
+	s.record.StoreID += "r"
+	s.fenceNodes(map[string]shard.Status{})
+}
+
+func (s *store) planRecovery(view planner.Shard) (planner.RecoveryPlan, error) {
+	return planner.PlanRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}, view, s.marks.Marks)
 }
 
 // rebuildRecord recovers the store without stopping the shard (E13).
@@ -137,8 +143,7 @@ func (s *store) replaceShard(beforeFence map[string]shard.Status) bool {
 		health.Status.Status = planner.KeepEvidence(health.Status.Status, beforeFence[id])
 		view.Health[id] = health
 	}
-	request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: s.hasConsent}
-	recovery, err := planner.PlanRecovery(request, view, append(s.watermarks.ConvertToMarks(), s.marks.Marks...))
+	recovery, err := s.planRecovery(view)
 	if err != nil {
 		s.tracef("operator", "recover the store: %v", err)
 		return false
@@ -154,7 +159,7 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 		n.image = nil // The evidence against an older disk is gone.
 	}
 	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
-	s.marks, s.recoveryEpoch = shard.StoredMarks{}, recovery.Layout.RecoveryEpoch
+	s.marks, s.expectedMarks, s.recoveryEpoch = shard.StoredMarks{}, nil, recovery.Layout.RecoveryEpoch
 	if recovery.IsRebuild {
 		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: recovery.Marks}
 	}

@@ -3,8 +3,6 @@ package simulator
 import (
 	"testing"
 	"time"
-
-	"example.com/cascade/internal/model/shard"
 )
 
 // forceRecovery restores the store, and recovers it by fencing every node. It takes an image of first, which boots before the new origin exists.
@@ -13,8 +11,8 @@ func (s *scenario) forceRecovery(first *node) {
 		s.network.cutBothWays(n.index, s.network.getStoreIndex(), 2*time.Second)
 	}
 	s.store.restore(s.store.takeBackup())
-	s.store.hasConsent, s.store.isRecordAbsent = true, true
-	s.store.fenceNodes(map[string]shard.Status{})
+	s.store.hasConsent = true
+	s.store.startFencing()
 	s.runFor(1500 * time.Millisecond)
 	s.captureImage(first)
 	s.runFor(5 * time.Second)

@@ -30,7 +30,7 @@ type scenario struct {
 // newScenarioConfig returns the product's small topology, with a second relay.
 func newScenarioConfig() config {
 	return config{
-		voterCount: 5, relayCount: 2, readerCount: 2, rule: durability.Majority, minAckSetSize: 2,
+		voterCount: 5, relayCount: 2, readerCount: 2, rule: durability.Majority, minAckSetSize: 2, formatVersion: shard.MaxFormatVersion,
 		segmentSize: 2048, cacheSize: 4096, retentionSize: 1 << 20, maxShipmentSize: 4096,
 		requestInterval: 20 * time.Millisecond, syncLatency: time.Millisecond,
 		zoneLatency: time.Millisecond, regionLatency: 20 * time.Millisecond,
@@ -56,6 +56,9 @@ func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 			s.others = removeNodes(s.listVoters(), s.primary)
 			script(s)
 		})
+		if s.statistics["unwitnessed_rollback"] > 0 {
+			t.Fatalf("seed=%d: the script ended early, since a voter inherited on an old disk", seed)
+		}
 		if err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/shard"
@@ -44,7 +45,11 @@ func Run(seed uint64, trace io.Writer) (Statistics, error) {
 		s.injectFaults()
 		s.stopFaults()
 		s.checkRecoveryWithDeadNodes()
-		s.checkRecovery()
+		// Damage that no node has found yet is a fault still to come.
+		if s.checkRecovery() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasDamagedLog }) && s.drawChance(0.25) {
+			s.checkMarksSpread()
+			s.checkFaultTolerance()
+		}
 	})
 	return s.statistics, err
 }

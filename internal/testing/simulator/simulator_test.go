@@ -77,7 +77,7 @@ func TestSeeds(t *testing.T) {
 func requireCoverage(t *testing.T, totals Statistics) {
 	names := []string{
 		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "store_rebuild", "reparenting_run", "resumed_with_dead_nodes",
-		"origin", "refused_disk", string(shard.EventInherited),
+		"tolerated_losses", "chained_feed", "origin", "refused_disk", string(shard.EventInherited),
 		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
 	}
 	for _, f := range faults {
@@ -89,9 +89,9 @@ func requireCoverage(t *testing.T, totals Statistics) {
 		}
 	}
 	// Most runs must end in a state in which P4 promises writes.
-	blockedCount := totals["blocked_by_lost_disks"] + totals["blocked_by_errant_voters"] + totals["blocked_by_ambiguous_conflict"]
-	if blockedCount > totals["seeds"]/7 {
-		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a seventh", blockedCount, totals["seeds"])
+	blockedCount := totals["blocked_by_lost_disks"] + totals["blocked_by_lost_store"] + totals["blocked_by_errant_voters"] + totals["blocked_by_ambiguous_conflict"]
+	if blockedCount > totals["seeds"]/10 {
+		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a tenth", blockedCount, totals["seeds"])
 	}
 	if count := totals["unwitnessed_rollback"]; count > totals["seeds"]/20 {
 		t.Errorf("unwitnessed_rollback=%d of seed_count=%d, expected at most a twentieth", count, totals["seeds"])

@@ -91,7 +91,7 @@ func (p *process) CancelRebuild() {
 
 func (p *process) installSnapshot(donor *process) {
 	snapshot := donor.storage.applied
-	p.wasRebuilt = true
+	p.hasOlderSnapshot = p.hasOlderSnapshot || snapshot.Position().Sequence < p.log.Last().Sequence
 	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
 	p.maintenanceWorker.submit(func() error {
 		staging := datadir.Layout{FS: p.disk, Path: p.directory.StagingPath()}

@@ -31,6 +31,8 @@ type storeContents struct {
 	boots      []shard.BootRecord
 	watermarks shard.Watermarks
 	marks      shard.StoredMarks
+	// expectedMarks merges those of the processes that have raised marks.
+	expectedMarks shard.Marks
 	// recoveryEpoch is the layout's RecoveryEpoch.
 	recoveryEpoch gtid.Epoch
 }
@@ -104,9 +106,10 @@ func (p *process) requestStore(execute func() (reply func())) {
 func (p *process) ReadBoot() {
 	p.requestStore(func() func() {
 		view := shard.BootView{Record: p.store.record, Boot: p.store.boots[p.index], Watermark: p.store.watermarks[p.id], Marks: p.store.marks}
+		expectedMarks := p.store.expectedMarks
 		return func() {
 			if p.lastBooted == p {
-				p.answeredMarks = append(p.answeredMarks, view.Marks.Marks...)
+				p.answeredMarks = slices.Concat(p.answeredMarks, view.Marks.Marks, expectedMarks)
 			}
 			p.replica.HandleBootView(view)
 		}
@@ -126,9 +129,11 @@ func (p *process) SwapShard(record shard.Record) {
 
 // RaiseMarks implements protocol.Effects.
 func (p *process) RaiseMarks(marks shard.StoredMarks) {
+	expectedMarks := p.expectedMarks
 	p.requestStore(func() func() {
 		if marks.StoreID == p.store.record.StoreID {
 			p.store.marks = shard.StoredMarks{StoreID: marks.StoreID, Marks: p.store.marks.Marks.Merge(marks.Marks)}
+			p.store.expectedMarks = p.store.expectedMarks.Merge(expectedMarks)
 		}
 		return nil
 	})

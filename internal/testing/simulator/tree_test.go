@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -135,16 +134,6 @@ func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
 		s.expect(reader.getStatus().ParentError == string(protocol.RefusalConflict), "the deposed primary refuses the reader")
 		s.expectRecovery()
 	})
-}
-
-func TestVoterMovesOnlyAfterLeavingAckSet(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.separateFromStore(s.primary)
-		s.others[0].reparent(s.others[1].id)
-		s.runFor(time.Second)
-		s.expectWrites()
-		s.expect(s.others[0].getStatus().Parent == s.primary.id, "the member still streams from the primary (T1)")
-	}, func(c *config) { c.rule = durability.All })
 }
 
 func TestStandbyStreamHidesLossOfRelayParent(t *testing.T) {

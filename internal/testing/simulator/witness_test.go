@@ -16,22 +16,51 @@ func (s *scenario) expectDiskRefused(voter *node) {
 	s.expect(s.statistics["refused_disk"] > count, "the old disk is refused")
 }
 
-func TestRestartedShardWaitsForStoreOrEveryMember(t *testing.T) {
+func TestRestartedShardWaitsForWitness(t *testing.T) {
 	for name, restore := range map[string]func(s *scenario){
 		"store":  func(s *scenario) { s.network.heal() },
 		"member": func(s *scenario) { s.primary.restorePower() },
+		"region": func(s *scenario) {
+			s.findNode("reader2").restorePower()
+			s.findNode("relay1").restorePower()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.store.disconnect(forever)
 				s.primary.losePowerEverywhere(0)
-				s.primary.powerOffIndefinitely()
+				for _, n := range removeNodes(removeNodes(s.nodes, s.others...), s.findNode("reader1")) {
+					n.powerOffIndefinitely()
+				}
 				s.expectNoWriteFor(10 * time.Second)
 				restore(s)
 				s.expectWriteWithin(3 * time.Second)
 			})
 		})
 	}
+}
+
+// Every voter restarts after each epoch's first frame is synced by its leader, and before it commits.
+func TestUncommittedEpochsDoNotGrowState(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voters := s.listVoters()
+		restartVoters := func() {
+			s.network.heal()
+			for _, n := range voters {
+				n.kill()
+				n.start()
+			}
+		}
+		for index := range 80 {
+			s.allowPromotionOf(voters[index%len(voters)])
+			s.interruptAtEvent(shard.EventEstablished, restartVoters, func(n *node) { s.separate(n, voters...) })
+		}
+		for _, n := range voters {
+			status := n.getStatus()
+			s.expect(len(status.Membership.Previous) <= 1 && len(status.Durable.Election.Predecessors) <= 65, "configurations and predecessors are bounded")
+		}
+		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
 }
 
 func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {

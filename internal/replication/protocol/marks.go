@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// markStore holds what this node has witnessed of all voters (E11).
+type markStore struct {
+	// marks is shared with feeds, and so replaced rather than modified.
+	marks     *shard.Marks
+	isUnsaved bool
+	save      pacer
+}
+
+func (s *markStore) merge(marks shard.Marks) {
+	if merged := s.marks.Merge(marks); !slices.Equal(merged, *s.marks) {
+		s.marks, s.isUnsaved = &merged, true
+	}
+}
+
+// flush returns state, or a copy with the present marks if they are due to be saved.
+func (s *markStore) flush(now time.Duration, state *shard.ElectionState) *shard.ElectionState {
+	if !s.isUnsaved || !s.save.tryAcquire(now, markInterval) {
+		return state
+	}
+	flushed := *state
+	flushed.Marks, s.isUnsaved = *s.marks, false
+	return &flushed
+}
+
+func (r *Replica) observeMarks(marks shard.Marks) {
+	r.eraseRolledBack(marks)
+	r.markStore.merge(marks)
+}
+
+func (r *Replica) handleMarkQuery(from string, query MarkQuery) {
+	r.recordProgress()
+	r.send(from, Message{MarkReport: &MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks}})
+}
+
+// recordProgress turns what the leader has counted into marks (E11).
+func (r *Replica) recordProgress() {
+	l := r.leadership
+	if l == nil {
+		return
+	}
+	var marks shard.Marks
+	// A follower that does not count yet gets a mark once it has lasted, so that a crash loop evicts none.
+	needsMark := func(f *follower) bool {
+		return (f.synced > 0 || f.round > 0) && (r.now-f.subscribedAt >= markInterval || slices.ContainsFunc(r.membership.ListMembers(), f.AnswersFor))
+	}
+	for _, member := range r.selectConfiguration(needsMark).AckSet {
+		mark := shard.Mark{Node: member.ID, Incarnation: member.Incarnation, Reached: gtid.GTID{Epoch: l.epoch}}
+		synced := r.getSynced(member)
+		if synced >= l.epochStart {
+			mark.Reached.Sequence = synced
+		}
+		if committed := min(synced, r.commit); l.isPublished {
+			mark.Committed = gtid.GTID{Epoch: r.log.History().EpochAt(committed), Sequence: committed}
+		}
+		marks = append(marks, mark)
+	}
+	r.observeMarks(marks)
+}
