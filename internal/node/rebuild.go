@@ -101,7 +101,7 @@ func (i *instance) rebuild(ctx context.Context, donors []string) error {
 	i.stagingMutex.Lock()
 	defer i.stagingMutex.Unlock()
 	err := i.fetchSnapshot(ctx, func() []string { return donors }, i.checkRoomBeside)
-	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot()))
+	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot(i.log.Last().GTID)))
 	return nil
 }
 

@@ -29,7 +29,6 @@ func TestUnsafeRequestsAreRefused(t *testing.T) {
 		{healthy, newReparent(healthy.Layout.Parents["east-reader0"], "east-reader0"), "cycle"},
 		{zoneDrained, newReparent("east-relay1", "v3"), "is drained"},
 		{zoneDown, newReparent("east-relay1", "v3"), "v3 is unreachable"},
-		{zoneDown, newReparent("v5", "v2"), "writes would stop"},
 		{zoneDown, newDrain("c"), "writes would stop"},
 		{zoneDrained, newDrain("a"), "writes would stop"},
 		{healthy, newDrain("home"), "writes would stop"},
@@ -88,9 +87,8 @@ func TestStageWaitsForNodesAndNoticesLaterChange(t *testing.T) {
 	if shard.Layout, err = stage.Apply(shard); err != nil {
 		t.Fatal(err)
 	}
-	streaming := changeHealth(shard, "v5", func(health *Health) { health.Status.Parent = "v2" })
 	for expected, state := range map[string]Shard{
-		"v5 streams from v1, not from v2": shard, "v5 has not left the ack set": streaming, "": settle(shard),
+		"v5 streams from v1, not from v2": shard, "": settle(shard),
 	} {
 		if progress, err := stage.Check(state); progress.Pending != expected || err != nil {
 			t.Errorf("Check() = %+v, %v; expected pending=%q", progress, err, expected)

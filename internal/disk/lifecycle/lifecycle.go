@@ -4,6 +4,7 @@ package lifecycle
 
 import (
 	"errors"
+	"math"
 
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
@@ -82,10 +83,27 @@ func RestartUnchanged(reason string) error {
 	return &RestartError{Reason: reason, Change: func(*datadir.Directory) error { return nil }}
 }
 
-// RestartWithSnapshot returns the restart that installs the staged snapshot (T4, T6).
-func RestartWithSnapshot() error {
+// RestartWithSnapshot returns the restart that installs the staged snapshot in place of a log that
+// ends at last (T4, T6). A log that is more advanced stays, unless errant: an election may need it.
+func RestartWithSnapshot(last gtid.GTID) error {
 	return &RestartError{Reason: "install a snapshot", KeepsIncarnation: true, Change: func(directory *datadir.Directory) error {
-		return directory.InstallStaging(directory.State().Errant)
+		if directory.State().Errant {
+			return directory.InstallStaging(true)
+		}
+		staging := datadir.Layout{FS: directory.FS, Path: directory.StagingPath()}
+		staged, err := wal.OpenReadOnly(wal.Options{FS: staging.FS, Directory: staging.LogPath(), VerifyAfter: math.MaxUint64})
+		if err != nil {
+			return err
+		}
+		end := staged.Last()
+		if err := staged.Close(); err != nil || end.Compare(last) < 0 {
+			return err
+		}
+		// A later epoch has replaced any frames beyond end, so dropping them is no loss (D2).
+		if err := updateState(directory, func(state *shard.DurableState) { state.SnapshotFrom = min(state.SnapshotFrom, end.Sequence+1) }); err != nil {
+			return err
+		}
+		return directory.InstallStaging(false)
 	}}
 }
 

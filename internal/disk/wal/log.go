@@ -252,15 +252,19 @@ func (l *Log) Contains(position gtid.Position) (bool, error) {
 	if position.Sequence == 0 {
 		return position.Hash == 0, nil
 	}
-	cursor, err := l.NewCursor(position.Sequence)
-	if errors.Is(err, ErrNotFrameBoundary) {
-		return false, nil
-	}
+	found, err := l.FindPosition(position.Sequence)
+	return found == position, err
+}
+
+// FindPosition returns the end of the last frame that ends at or before sequence.
+// It reads the disk for a sequence before the in-memory tail.
+func (l *Log) FindPosition(sequence gtid.Sequence) (gtid.Position, error) {
+	cursor, err := l.NewCursorNear(sequence)
 	if err != nil {
-		return false, err
+		return gtid.Position{}, err
 	}
 	defer cursor.Close()
-	return cursor.Position() == position, nil
+	return cursor.Position(), nil
 }
 
 func (l *Log) getBase() gtid.Position {

@@ -222,7 +222,7 @@ func (f Frame) Extend(checkpoint gtid.Checkpoint) gtid.Checkpoint {
 	checkpoint.History, checkpoint.Hash = checkpoint.History.Extend(position.GTID), position.Hash
 	if f.Kind() == KindConfiguration {
 		// Only format version 2 has this kind and summaries, and each of its epochs holds one.
-		checkpoint.History, checkpoint.Configuration = checkpoint.History.Compact(), string(f.Payload())
+		checkpoint.History, checkpoint.Configuration = checkpoint.History.Compact(gtid.RecentEpochCount), string(f.Payload())
 	}
 	return checkpoint
 }

@@ -21,7 +21,7 @@ func (l modelLog) getGTID(sequence int) GTID {
 
 func (l modelLog) extend(epoch Epoch) modelLog {
 	l.epochs = append(slices.Clip(l.epochs), epoch)
-	l.set = l.set.Extend(l.getGTID(len(l.epochs))).Compact()
+	l.set = l.set.Extend(l.getGTID(len(l.epochs))).Compact(RecentEpochCount)
 	return l
 }
 
@@ -104,7 +104,7 @@ func TestMillionEpochsKeepTokensDecidable(t *testing.T) {
 		if next.Epoch > last.Epoch+8 {
 			lost = append(lost, GTID{last.Epoch, last.Sequence + 1}, GTID{last.Epoch + 8, last.Sequence - 1}, GTID{last.Epoch + 80, last.Sequence + 1_000_000})
 		}
-		if set, last = set.Extend(next).Compact(), next; index%33 == 0 {
+		if set, last = set.Extend(next).Compact(RecentEpochCount), next; index%33 == 0 {
 			committed = append(committed, GTID{last.Epoch, last.Sequence - 5})
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"sort"
 )
 
-// RecentEpochCount is the number of epochs that Compact leaves exact.
+// RecentEpochCount is the number of epochs that a log leaves exact.
 const RecentEpochCount = 32
 
 // Set is the set of GTIDs in a log: adjacent sequence intervals that cover
@@ -48,11 +48,11 @@ func (s Set) Extend(last GTID) Set {
 	return s
 }
 
-// Compact merges all but the last RecentEpochCount intervals into summaries.
+// Compact merges all but the last exactCount intervals into summaries.
 // No summary spans a recovery, so the GTIDs that one lost stay excluded. Builds
 // that support only format version 1 cannot parse the result.
-func (s Set) Compact() Set {
-	oldCount := len(s.earlier) + 1 - RecentEpochCount
+func (s Set) Compact(exactCount int) Set {
+	oldCount := len(s.earlier) + 1 - exactCount
 	if oldCount < 2 {
 		return s
 	}

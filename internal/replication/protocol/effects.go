@@ -18,9 +18,10 @@ type Log interface {
 	Base() gtid.Sequence
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
-	// Contains is the only method that may read the disk. It is called only
-	// to vet the log of a restarted voter during a failover.
+	// Only these may read the disk. They are called only on a node that follows
+	// no leader, to vet its log during a failover or to find its fork point.
 	Contains(gtid.Position) (bool, error)
+	FindPosition(gtid.Sequence) (gtid.Position, error)
 }
 
 // Effects carries out a Replica's decisions. No method may block or call back

@@ -2,17 +2,34 @@ package protocol
 
 import "example.com/cascade/internal/model/gtid"
 
-// findForkPoint returns the sequence after which a log must be truncated to
-// follow a leader's (F6), or false if that is unknown.
-//
-// A node that was away for many epochs finds its own only in a summary of the
-// leader's set. It then keeps what it knows to be committed. That may drop
-// frames which it once acknowledged, so it needs isConfirmed: the leader has
-// committed in its epoch, so other logs hold them. It is still a loss under D2.
-func findForkPoint(own, leader gtid.Set, commit gtid.Sequence, isConfirmed bool) (gtid.Sequence, bool) {
-	proven, possible := own.CommonPrefix(leader), own.MaxCommonPrefix(leader)
-	if proven == possible {
-		return proven, true
-	}
-	return max(proven, commit), isConfirmed && commit <= possible && commit < own.Last().Sequence
+// forkSearch bounds the sequence after which a log must be truncated to follow
+// the leader of epoch (F6). The two GTID sets give it at once, unless either
+// holds it in a summary. The node then bisects: it subscribes after an earlier
+// frame, and the leader, which compares the hashes, accepts or refuses.
+type forkSearch struct {
+	leader string
+	epoch  gtid.Epoch
+	// The leader has every frame that ends at or before low, and none that ends after high.
+	low, high gtid.Sequence
 }
+
+// recordConflict takes the leader's refusal of a log that ended at sequence
+// refused. own is the node's whole log, which is committed up to commit.
+func (f *forkSearch) recordConflict(leader string, refusal Refusal, refused gtid.Sequence, own gtid.Set, commit gtid.Sequence) {
+	if f.epoch != refusal.Epoch {
+		*f = forkSearch{leader: leader, epoch: refusal.Epoch, high: refused}
+	}
+	f.low = max(f.low, own.CommonPrefix(refusal.History), commit)
+	f.high = min(f.high, own.MaxCommonPrefix(refusal.History), refused-1)
+}
+
+// getMiddle returns the sequence to test next.
+func (f *forkSearch) getMiddle() gtid.Sequence { return f.high - (f.high-f.low)/2 }
+
+// recordMatch reports that the leader has accepted the log up to sequence.
+func (f *forkSearch) recordMatch(sequence gtid.Sequence) { f.low = max(f.low, sequence) }
+
+func (f *forkSearch) isRunning() bool { return f.low < f.high }
+
+// isErrant reports a conflict that no failover explains: in the hashes of equal GTIDs, or in a committed frame (T4).
+func (f *forkSearch) isErrant() bool { return f.low > f.high }

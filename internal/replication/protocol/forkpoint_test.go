@@ -7,30 +7,38 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-func TestFindForkPoint(t *testing.T) {
+func TestForkSearch(t *testing.T) {
 	const leaderText = "1-40:1-500,48:501-600"
 	for _, testCase := range []struct {
-		name, own   string
-		commit      gtid.Sequence
-		isConfirmed bool
-		// expected is 0 if the fork point is unknown.
-		expected gtid.Sequence
+		name, own         string
+		commit, forkPoint gtid.Sequence
+		maxStepCount      int
+		isErrant          bool
 	}{
-		{"in an exact epoch", "1-40:1-500,48:501-700", 10, false, 600},
-		{"at the end of a summary", "1:1-100,40:101-550", 10, false, 500},
-		{"inside a summary, leader unconfirmed", "1:1-100,8:101-200", 150, false, 0},
-		{"inside a summary, leader confirmed", "1:1-100,8:101-200", 150, true, 150},
-		{"the whole log is committed, so it is errant", "1:1-100,8:101-200", 200, true, 0},
-		{"the leader excludes a committed frame", "1:1-100,8:101-550", 520, true, 0},
+		{"in an exact epoch", "1-40:1-500,48:501-700", 10, 600, 0, false},
+		{"at the end of a summary", "1:1-100,40:101-550", 10, 500, 0, false},
+		{"inside the leader's summary", "1:1-100,8:101-200", 150, 177, 6, false},
+		{"inside both summaries", "1-9:1-190,10:191-200", 0, 3, 8, false},
+		{"the whole log is committed", "1:1-100,8:101-200", 200, 177, 0, true},
+		{"the leader excludes a committed frame", "1:1-100,8:101-550", 520, 177, 0, true},
+		{"equal GTIDs", "1-40:1-500,48:501-550", 10, 540, 0, true},
 	} {
 		own, ownErr := gtid.ParseSet(testCase.own)
-		leader, leaderErr := gtid.ParseSet(leaderText)
+		history, leaderErr := gtid.ParseSet(leaderText)
 		if err := errors.Join(ownErr, leaderErr); err != nil {
 			t.Fatal(err)
 		}
-		actual, isKnown := findForkPoint(own, leader, testCase.commit, testCase.isConfirmed)
-		if isKnown != (testCase.expected != 0) || isKnown && actual != testCase.expected {
-			t.Errorf("%s: fork_point=%d is_known=%t, expected %d", testCase.name, actual, isKnown, testCase.expected)
+		var search forkSearch
+		refusal, stepCount := Refusal{Epoch: 48, History: history}, 0
+		for search.recordConflict("leader", refusal, own.Last().Sequence, own, testCase.commit); search.isRunning(); stepCount++ {
+			if middle := search.getMiddle(); middle <= testCase.forkPoint {
+				search.recordMatch(middle)
+			} else {
+				search.recordConflict("leader", refusal, middle, own, testCase.commit)
+			}
+		}
+		if search.isErrant() != testCase.isErrant || !testCase.isErrant && search.high != testCase.forkPoint || stepCount > testCase.maxStepCount {
+			t.Errorf("%s: search=%+v after step_count=%d, expected %+v", testCase.name, search, stepCount, testCase)
 		}
 	}
 }

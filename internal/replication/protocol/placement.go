@@ -33,7 +33,13 @@ func (r *Replica) getTreeView() treeView {
 // always the leader. Its parent is empty if there is no such node now (T1).
 func (r *Replica) getPlannedSource() source {
 	planned := source{parent: cmp.Or(r.self.Parent, r.leader.id)}
-	if r.isVoter() {
+	switch {
+	case r.fork.isRunning():
+		planned = source{parent: r.fork.leader, testedSequence: r.fork.getMiddle()}
+		if r.isVoter() {
+			planned.mode, planned.epoch = ModeCopy, r.fork.epoch // The leader may not have committed anything yet.
+		}
+	case r.isVoter():
 		planned = source{parent: r.getPromisedLeader(), mode: ModeTail, epoch: r.state.PromisedEpoch}
 	}
 	if planned.parent == r.options.ID || planned.parent == "" {
@@ -45,6 +51,12 @@ func (r *Replica) getPlannedSource() source {
 // dialStream implements streamDialer.
 func (r *Replica) dialStream(id StreamID, from source) (gtid.Position, Stamp) {
 	log := gtid.Checkpoint{History: r.log.History(), Hash: r.log.Last().Hash}
+	if from.testedSequence > 0 {
+		// After a read error the leader refuses the whole log again, until the damage is repaired.
+		if middle, err := r.log.FindPosition(from.testedSequence); err == nil {
+			log = gtid.Checkpoint{History: log.History.Truncate(middle.GTID), Hash: middle.Hash}
+		}
+	}
 	r.effects.OpenStream(id, from.parent, Subscription{
 		Child: r.getMember(), Mode: from.mode, Epoch: from.epoch, Log: log, IsStandby: from.isStandby, Clock: r.readClock(),
 		Predecessors: r.state.Election.ListPredecessors(),

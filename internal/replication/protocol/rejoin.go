@@ -50,12 +50,12 @@ func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 }
 
 // discardSuffix schedules the discard of the frames that history, the log of
-// the promised epoch, lacks (F6). It returns false if that is not allowed:
-// history may be out of date about epoch's own frames, and a committed frame
-// is never discarded.
+// the promised epoch, lacks (F6). It returns false if a summary hides the fork
+// point, or if the discard is not allowed: history may be out of date about
+// epoch's own frames, and a committed frame is never discarded.
 func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
-	common, isKnown := findForkPoint(r.log.History(), history, r.commit, false)
-	return isKnown && r.discardAfter(epoch, common)
+	common := r.log.History().CommonPrefix(history)
+	return common == r.log.History().MaxCommonPrefix(history) && r.discardAfter(epoch, common)
 }
 
 func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
@@ -86,7 +86,7 @@ func (r *Replica) advanceTruncation() {
 
 // HandleTruncated reports that TruncateLog has finished.
 func (r *Replica) HandleTruncated() {
-	r.truncation = nil
+	r.truncation, r.fork = nil, forkSearch{}
 	r.loadMembership()
 	r.upstream.retryNow()
 	r.advance()
@@ -102,23 +102,19 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 		return
 	}
 	r.raisePromise(refusal.Epoch)
-	// With equal GTIDs the conflict is in the hashes, which no failover explains.
-	isHashConflict := refusal.History.Contains(s.start.GTID)
-	common, isKnown := findForkPoint(r.log.History(), refusal.History, r.commit, refusal.IsConfirmed)
-	if !isHashConflict && isKnown && r.discardAfter(refusal.Epoch, common) {
-		if common < r.log.History().MaxCommonPrefix(refusal.History) {
-			// Without its committed configuration frames, the node could vote in a quorum that they replaced (D2).
-			r.startIncarnation(fmt.Sprintf("the fork point is unknown, so the discard after sequence=%d may include committed frames", common))
-		}
-		return
-	}
-	if !refusal.IsConfirmed {
+	r.fork.recordConflict(s.parent, refusal, s.start.Sequence, r.log.History(), r.commit)
+	if r.continueForkSearch() || !refusal.IsConfirmed {
 		return
 	}
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
 		s.start, r.log.History(), refusal.History, s.parent)
 	r.state.Errant = true
 	r.stopServing()
+}
+
+// continueForkSearch schedules the discard once the fork point is known. It returns false if none can repair the log.
+func (r *Replica) continueForkSearch() bool {
+	return r.fork.isRunning() || !r.fork.isErrant() && r.discardAfter(r.fork.epoch, r.fork.high)
 }
 
 // needsSnapshot reports whether the node has fallen behind every retained log

@@ -89,6 +89,7 @@ type Replica struct {
 	readableFrom gtid.Sequence
 	isRebuilding bool
 	truncation   *truncation
+	fork         forkSearch
 
 	// membership is the one in force in the log, since a frame at or before membershipEnd.
 	// Until the shard has an origin, it is the record's.
@@ -300,7 +301,7 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	}
 	r.stepDown(fmt.Sprintf("promised epoch=%d", epoch))
 	r.state.PromisedEpoch = epoch
-	r.copy = nil
+	r.copy, r.fork = nil, forkSearch{}
 	r.observePromise()
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil

@@ -17,6 +17,8 @@ type source struct {
 	mode      Mode
 	epoch     gtid.Epoch
 	isStandby bool
+	// testedSequence, unless 0, marks a stream that only asks whether the parent has the log up to it (F6).
+	testedSequence gtid.Sequence
 }
 
 // stream is the child's end of a subscription. One that is not in
@@ -52,6 +54,13 @@ func (s *stream) isSilent(now time.Duration) bool { return now-s.heardAt >= pare
 func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
 	s := r.upstream.findStream(id)
 	if s == nil {
+		return
+	}
+	if s.testedSequence > 0 {
+		r.upstream.closeStream(s)
+		r.fork.recordMatch(s.testedSequence)
+		r.continueForkSearch()
+		r.advance()
 		return
 	}
 	// Heartbeats delay a stamp at each level of an idle tree.
@@ -164,7 +173,7 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	r.upstream.handleRefusal(r.now, s, refusal.Reason)
 	switch {
 	case isSecondary || refusal.Reason == RefusalBehind || refusal.Reason == RefusalFarBehind:
-	case s.mode == ModeCopy:
+	case s.mode == ModeCopy && s.testedSequence == 0:
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)

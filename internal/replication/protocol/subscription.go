@@ -26,7 +26,7 @@ const (
 	// ModeTail carries the whole log of an epoch's leader to a voter, which
 	// acknowledges it (C1, C2).
 	ModeTail
-	// ModeCopy carries the chosen log to a candidate (F3).
+	// ModeCopy carries uncommitted frames to a voter that does not acknowledge them, such as a candidate (F3).
 	ModeCopy
 	// ModeChained carries a leader's log from a voter that follows it to a moved voter (T1).
 	ModeChained

@@ -64,6 +64,7 @@ func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
 		s.runFor(time.Second)
 		duplicate := newNode(s.simulation, voter.index, s.store.plan.Peers[voter.index])
 		duplicate.disk.replaceContents(voter.image.root)
+		duplicate.hasLostData = true
 		defer duplicate.kill()
 		s.expectNoEvent(shard.EventAckSetChanged, func() {
 			duplicate.start()

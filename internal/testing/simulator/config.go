@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -26,6 +27,8 @@ type config struct {
 	hasRemoteVoter bool
 	rule           durability.Rule
 	minAckSetSize  int
+	// recentEpochCount is the number of epochs that the protocol sees exactly in a GTID set.
+	recentEpochCount int
 	// formatVersion is the one at which the shard starts.
 	formatVersion shard.FormatVersion
 
@@ -38,20 +41,21 @@ type config struct {
 
 func drawConfig(random *rand.Rand) config {
 	c := config{
-		voterCount:      drawElement(random, 3, 5),
-		relayCount:      drawElement(random, 0, 1, 1, 2),
-		readerCount:     drawElement(random, 0, 1, 2, 3),
-		rule:            drawElement(random, durability.Majority, drawElement(random, durability.Rules...)),
-		minAckSetSize:   drawElement(random, 2, 2, 2, 3),
-		formatVersion:   drawElement(random, shard.FormatVersion2, shard.FormatVersion3, shard.FormatVersion3),
-		segmentSize:     drawElement[int64](random, 512, 1024, 2048),
-		cacheSize:       drawElement[int64](random, 256, 4096, 65536),
-		retentionSize:   drawElement[int64](random, 2048, 16384, 1<<20, 1<<20),
-		maxShipmentSize: drawElement(random, 1, 256, 4096),
-		requestInterval: drawMilliseconds(random, 40, 100, 250),
-		syncLatency:     drawMilliseconds(random, 1, 1, 4, 10),
-		zoneLatency:     drawMilliseconds(random, 1, 1, 3),
-		regionLatency:   drawMilliseconds(random, 5, 20, 35),
+		voterCount:       drawElement(random, 3, 5),
+		relayCount:       drawElement(random, 0, 1, 1, 2),
+		readerCount:      drawElement(random, 0, 1, 2, 3),
+		rule:             drawElement(random, durability.Majority, drawElement(random, durability.Rules...)),
+		minAckSetSize:    drawElement(random, 2, 2, 2, 3),
+		formatVersion:    drawElement(random, shard.FormatVersion2, shard.FormatVersion3, shard.FormatVersion3),
+		recentEpochCount: drawElement(random, 1, 2, 4, gtid.RecentEpochCount),
+		segmentSize:      drawElement[int64](random, 512, 1024, 2048),
+		cacheSize:        drawElement[int64](random, 256, 4096, 65536),
+		retentionSize:    drawElement[int64](random, 2048, 16384, 1<<20, 1<<20),
+		maxShipmentSize:  drawElement(random, 1, 256, 4096),
+		requestInterval:  drawMilliseconds(random, 40, 100, 250),
+		syncLatency:      drawMilliseconds(random, 1, 1, 4, 10),
+		zoneLatency:      drawMilliseconds(random, 1, 1, 3),
+		regionLatency:    drawMilliseconds(random, 5, 20, 35),
 	}
 	c.hasRemoteVoter = c.rule == durability.CrossRegion || random.IntN(8) == 0
 	return c

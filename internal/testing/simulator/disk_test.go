@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/shard"
 )
@@ -111,8 +113,22 @@ func TestOlderSnapshotCostsIncarnation(t *testing.T) {
 		state := voter.process.directory.State()
 		state.SnapshotFrom = voter.process.log.Last().Sequence + 1
 		s.expect(voter.process.directory.SaveState(state) == nil, "the state can be saved")
-		s.interruptAtEvent(shard.EventBooted, func() { voter.process.installSnapshot(donor.process) }, func(*node) {})
+		// A node that has removed its storage to make room installs any snapshot.
+		install := &lifecycle.RestartError{KeepsIncarnation: true, Change: func(directory *datadir.Directory) error { return directory.InstallStaging(false) }}
+		voter.destroyIncarnation()
+		s.interruptAtEvent(shard.EventBooted, func() { voter.process.stageSnapshot(donor.process, install) }, func(*node) {})
 		s.expectRecovery()
+	}, useThreeVoters)
+}
+
+func TestVoterKeepsLogThatIsAheadOfSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, donor := s.others[0], s.findNode("reader1")
+		donor.applyStalledUntil = forever
+		s.expectWrites()
+		restart := lifecycle.RestartWithSnapshot(voter.process.log.Last().GTID)
+		s.interruptAtEvent(shard.EventBooted, func() { voter.process.stageSnapshot(donor.process, restart) }, func(*node) { s.primary.powerOffIndefinitely() })
+		s.expectWriteWithin(time.Second)
 	}, useThreeVoters)
 }
 

@@ -52,3 +52,45 @@ func TestCandidateWithDoubtfulLogAdoptsAnother(t *testing.T) {
 		s.expectWrites()
 	}, useOnlyVoters)
 }
+
+// forkAndPowerOff makes voter the primary, and cuts its power while only its own log has the last frames.
+func (s *scenario) forkAndPowerOff(voter *node) {
+	s.switchOverTo(voter)
+	s.separate(voter, s.nodes...)
+	s.extendLog(voter, 20)
+	s.runFor(10 * time.Millisecond)
+	voter.powerOffIndefinitely()
+	s.expectWrites()
+	s.network.heal()
+}
+
+// summarizeHistory starts so many epochs, on first and second in turn, that all earlier ones are in a summary.
+func (s *scenario) summarizeHistory(first, second *node) {
+	for range s.config.recentEpochCount + 2 {
+		s.switchOverTo(removeNodes([]*node{first, second}, s.getPrimary())[0])
+	}
+}
+
+func TestMemberWithSummarizedForkCompletesQuorum(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.forkAndPowerOff(s.primary)
+		s.summarizeHistory(s.others[0], s.others[1])
+		s.getPrimary().powerOffIndefinitely()
+		s.primary.restorePower()
+		s.expectWriteWithin(3 * time.Second)
+	}, useThreeVoters, useOnlyVoters)
+}
+
+func TestVotersWithSummarizedForksSupplySecondZone(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voters := s.listVoters() // Their zones are a, b, c, a, b.
+		s.forkAndPowerOff(voters[1])
+		s.forkAndPowerOff(voters[4])
+		s.waitUntilAckSetHas(3)
+		s.summarizeHistory(voters[0], voters[3])
+		voters[2].powerOffIndefinitely()
+		voters[1].restorePower()
+		voters[4].restorePower()
+		s.expectWriteWithin(5 * time.Second)
+	}, useOnlyVoters)
+}

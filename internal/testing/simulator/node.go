@@ -42,8 +42,8 @@ type node struct {
 	rollbacks []rollback
 	// These faults can stay hidden through a change of incarnation.
 	hasLostData, hasForgedDisk, hasDamagedLog bool
-	// wasErrant is true once the log has been found errant, and hasOlderSnapshot once a snapshot has shortened it (D2).
-	wasErrant, hasOlderSnapshot bool
+	// wasErrant is true once the log has been found errant (T4).
+	wasErrant bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// hasOldDisk is true from a rollback behind the watermark until the node has booted.

@@ -256,7 +256,7 @@ func (p *process) Report(event shard.Event) {
 	}
 }
 
-// checkedLog shows each appended frame to the checker.
+// checkedLog shows each appended frame to the checker, and summarizes epochs as early as the seed says.
 type checkedLog struct {
 	*wal.Log
 	process *process
@@ -265,4 +265,19 @@ type checkedLog struct {
 func (l checkedLog) Append(f frame.Frame) error {
 	l.process.checker.checkAppend(l.process, f)
 	return l.Log.Append(f)
+}
+
+func (l checkedLog) History() gtid.Set {
+	return l.Log.History().Compact(l.process.config.recentEpochCount)
+}
+
+func (l checkedLog) Checkpoint() gtid.Checkpoint {
+	checkpoint := l.Log.Checkpoint()
+	checkpoint.History = l.History()
+	return checkpoint
+}
+
+func (l checkedLog) FindPosition(sequence gtid.Sequence) (gtid.Position, error) {
+	l.process.statistics["fork_search_step"]++
+	return l.Log.FindPosition(sequence)
 }

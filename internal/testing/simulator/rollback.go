@@ -78,7 +78,6 @@ func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
 	case state.Election == nil:
 	case state.Incarnation == "" && p.wasErrant:
 		p.destroyIncarnation()
-	case p.hasOlderSnapshot: // No fault has caused this loss, so it excuses no outage.
 	case !p.hasLostData:
 		c.failf("E12", "node=%s has an intact disk, but %s", p.id, event.Detail)
 	}

@@ -77,7 +77,7 @@ func TestSeeds(t *testing.T) {
 func requireCoverage(t *testing.T, totals Statistics) {
 	names := []string{
 		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "store_rebuild", "reparenting_run", "resumed_with_dead_nodes",
-		"tolerated_losses", "chained_feed", "origin", "refused_disk", string(shard.EventInherited),
+		"tolerated_losses", "chained_feed", "fork_search_step", "origin", "refused_disk", string(shard.EventInherited),
 		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
 	}
 	for _, f := range faults {

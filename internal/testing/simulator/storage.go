@@ -76,7 +76,7 @@ func (p *process) Rebuild(donors []string) {
 		for _, id := range donors {
 			donor := p.findNode(id).getRunningProcess()
 			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
-				p.installSnapshot(donor)
+				p.stageSnapshot(donor, lifecycle.RestartWithSnapshot(p.log.Last().GTID))
 				return
 			}
 		}
@@ -89,15 +89,15 @@ func (p *process) CancelRebuild() {
 	p.schedule(0, func() { p.stop(lifecycle.RestartUnchanged("cancel the rebuild")) })
 }
 
-func (p *process) installSnapshot(donor *process) {
+// stageSnapshot copies the storage of donor, and then stops the replica with restart.
+func (p *process) stageSnapshot(donor *process, restart error) {
 	snapshot := donor.storage.applied
-	p.hasOlderSnapshot = p.hasOlderSnapshot || snapshot.Position().Sequence < p.log.Last().Sequence
-	p.tracef(p.id, "install snapshot=%s of donor=%s", snapshot.Position(), donor.id)
+	p.tracef(p.id, "stage snapshot=%s of donor=%s", snapshot.Position(), donor.id)
 	p.maintenanceWorker.submit(func() error {
 		staging := datadir.Layout{FS: p.disk, Path: p.directory.StagingPath()}
 		if err := errors.Join(writeStorage(p.disk, staging.StoragePath(), snapshot), wal.Create(p.disk, staging.LogPath(), snapshot)); err != nil {
 			return err
 		}
-		return lifecycle.RestartWithSnapshot()
+		return restart
 	}, nil)
 }
