@@ -105,7 +105,7 @@ func (i *instance) runSyncer(ctx context.Context) error {
 // runMaintenance starts the disk's monitors. It
 // purges the log to its retention (T6) and settles discards (F6).
 func (i *instance) runMaintenance(ctx context.Context) error {
-	for _, task := range []func(context.Context) error{i.runRetention, i.runScrubs, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor} {
+	for _, task := range []func(context.Context) error{i.runRetention, i.runScrubs, i.runBudgetForecasts, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor} {
 		i.spawn(task)
 	}
 	ticker := time.NewTicker(maintainInterval)

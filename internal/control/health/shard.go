@@ -43,7 +43,7 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 		status.Warnings = o.listRisks(status)
 	}
 	faults := append(planner.ListWarnings(stored), diskFaults...)
-	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, o.listStoreAccessWarnings(view)), len(faults) == 0
+	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, listBudgetWarnings(status.Nodes), o.listStoreAccessWarnings(view)), len(faults) == 0
 	status.Healthy = len(status.Warnings) == 0
 	return status
 }

@@ -29,9 +29,20 @@ type DiskStatus struct {
 	// RebuildError says why a snapshot cannot be received now.
 	RebuildError string `json:"rebuild_error,omitempty"`
 	// IsWarming is set after a start, until storage can serve at full speed.
-	IsWarming bool `json:"is_warming,omitempty"`
+	IsWarming      bool           `json:"is_warming,omitempty"`
+	BudgetShortage BudgetShortage `json:"budget_shortage,omitzero"`
 	// ScrubbedAt is when this process last finished reading all its data without an error.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
+}
+
+// BudgetDayCount is the time for which BudgetShortage.RequiredBytes lasts.
+const BudgetDayCount = 30
+
+// BudgetShortage is zero unless the filters of a node's keys will soon outgrow memory_budget.
+type BudgetShortage struct {
+	SecondsLeft int64 `json:"seconds_left"`
+	// RequiredBytes is the memory_budget that their recent growth needs.
+	RequiredBytes int64 `json:"required_bytes"`
 }
 
 // RecordPath answers a RecordRequest with the record's bytes, or with null.

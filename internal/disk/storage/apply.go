@@ -70,7 +70,7 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 // applyPayload adds the writes of payload to the tables, and updates next to show them.
 func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next *view) error {
 	a.table.populateArena(len(payload))
-	hasElements, hasRecords := false, false
+	hasElements, mark := false, next.active.mark
 	for len(payload) > 0 {
 		var write writeset.Write
 		size := write.Decode(payload)
@@ -86,7 +86,9 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
 			err = next.horizons.advance(&write)
 		default:
-			hasRecords = hasRecords || write.Kind == writeset.PutRecord
+			if write.Kind == writeset.PutRecord {
+				mark.RecordCount++
+			}
 			err = a.addKeyWrite(&write, payload[:size], next)
 		}
 		if err != nil {
@@ -97,8 +99,8 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 	}
 	a.insertPending(next.cache, next.sequence)
 
-	if hasRecords {
-		next.active.mark = flushMark{Sequence: next.sequence, Time: max(next.active.mark.Time, frameTime.UnixNano())}
+	if mark != next.active.mark {
+		next.active.mark = flushMark{Sequence: next.sequence, Time: max(mark.Time, frameTime.UnixNano()), RecordCount: mark.RecordCount}
 	}
 	if hasElements {
 		next.active.elements = a.elements.clone()

@@ -2,14 +2,15 @@ package storage
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,41 +18,61 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
 var (
-	accountCount = flag.Int("accounts", 1_000_000, "accounts in BenchmarkPayments")
+	accountCount = flag.Int("accounts", 1_000_000, "accounts in the benchmarks")
+	hasTimedIDs  = flag.Bool("uuidv7", false, "use time-ordered payment ids in the benchmarks")
+	frameSize    = flag.Int("frame-payments", 100, "payments per frame in the benchmarks")
 	budgetMiB    = flag.Int64("budget-mib", DefaultMemoryBudget>>20, "MemoryBudget in BenchmarkPayments")
-	frameSize    = flag.Int("frame-payments", 100, "payments per frame in BenchmarkPayments")
-	prefetchSize = flag.Int("prefetch-payments", 0, "payments per Prefetch in BenchmarkPayments; 0 calls only Get")
 	probesSync   = flag.Bool("probe-sync", false, "time a log's fdatasync beside BenchmarkPayments; inflates apply-cpu-ns")
 	paymentRate  = flag.Int("rate", 0, "payments per second in BenchmarkPayments; 0 is unlimited")
 )
 
-// payment holds the keys of one payment: a random 128-bit id, a uniform source
-// and a destination that approximates Zipf 0.99.
-type payment struct{ key, from, to []byte }
+const (
+	// A payment has its own key, a source and a destination.
+	keysPerPayment         = 3
+	paymentsPerMillisecond = 40
+)
+
+func newBenchmarkOptions(b *testing.B, budget int64) Options {
+	return Options{Directory: b.TempDir(), MemoryBudget: budget, GetFormatVersion: func() shard.FormatVersion { return shard.MaxFormatVersion }}
+}
 
 func formatAccountKey(buffer []byte, index int) []byte {
 	return strconv.AppendInt(append(buffer[:0], "{0}a:"...), int64(index), 10)
 }
 
-func (p *payment) generate(random *rand.Rand) {
-	p.key = binary.LittleEndian.AppendUint64(append(p.key[:0], "{0}p:"...), random.Uint64())
-	p.key = binary.LittleEndian.AppendUint64(p.key, random.Uint64())
-	p.from = formatAccountKey(p.from, random.IntN(*accountCount))
-	p.to = formatAccountKey(p.to, int(math.Pow(1+random.Float64()*(math.Pow(float64(*accountCount), 0.01)-1), 100))-1)
+// formatPaymentKey returns a key with 128 pseudorandom bits, or with a UUIDv7.
+func formatPaymentKey(buffer []byte, index int) []byte {
+	id := xxh3.Hash128Seed(nil, uint64(index)).Bytes()
+	if buffer = append(buffer[:0], "{0}p:"...); !*hasTimedIDs {
+		return append(buffer, id[:]...)
+	}
+	binary.BigEndian.PutUint64(id[:], uint64(index/paymentsPerMillisecond)<<16|0x7000)
+	id[8] = 0x80
+	for _, group := range [][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
+		buffer = append(hex.AppendEncode(buffer, group), '-')
+	}
+	return hex.AppendEncode(buffer, id[10:])
 }
 
 // paymentLog builds frames without retaining them.
 type paymentLog struct {
-	builder  writeset.Builder
-	position gtid.Position
+	accountCount int
+	// retainedCount, unless 0, is the number of payments after which one expires.
+	retainedCount              int
+	paymentCount, expiredCount int
+	builder                    writeset.Builder
+	position                   gtid.Position
+	keys                       [][]byte
 }
 
 func (l *paymentLog) cutFrame() []frame.Frame {
@@ -61,25 +82,65 @@ func (l *paymentLog) cutFrame() []frame.Frame {
 	return []frame.Frame{next}
 }
 
-func (l *paymentLog) generatePayments(paymentCount int, emit func([]frame.Frame)) {
-	start := time.Now()
-	source := rand.NewChaCha8([32]byte{})
-	random, record, balance := rand.New(source), make([]byte, 149), []byte(nil)
-	var next payment
-	for index := range paymentCount {
-		next.generate(random)
-		_, _ = source.Read(record) // Never fails.
-		balance = strconv.AppendInt(balance[:0], 1e9+random.Int64N(1e6), 10)
-		l.builder.Put(next.from, balance)
-		l.builder.Put(next.to, balance)
-		l.builder.PutRecord(next.key, record)
-		l.builder.EndTransaction()
-		if l.builder.Count() == *frameSize || index == paymentCount-1 {
-			if *paymentRate > 0 {
-				time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(*paymentRate))))
-			}
-			emit(l.cutFrame())
+func (l *paymentLog) createAccounts(b *testing.B, engine *Engine) {
+	configuration := frame.Build(l.position, frame.Header{Kind: frame.KindConfiguration, Epoch: 1, Count: 1}, []byte("{}"))
+	l.position = configuration.Position()
+	requireNoError(b, engine.Apply([]frame.Frame{configuration}))
+	for index := range l.accountCount {
+		l.builder.Put(formatAccountKey(nil, index), []byte("1000000000"))
+		if l.builder.EndTransaction(); l.builder.Count() == 1000 || index == l.accountCount-1 {
+			requireNoError(b, engine.Apply(l.cutFrame()))
 		}
+	}
+	requireNoError(b, engine.Flush())
+}
+
+// generateKeys returns the keys of count new payments, with a uniform source and a
+// destination that approximates Zipf 0.99. They are valid until the next call.
+func (l *paymentLog) generateKeys(count int) [][]byte {
+	l.keys = slices.Grow(l.keys[:0], count*keysPerPayment)[:count*keysPerPayment]
+	zipfRange := math.Pow(float64(l.accountCount), 0.01) - 1
+	for keys := range slices.Chunk(l.keys, keysPerPayment) {
+		keys[0] = formatPaymentKey(keys[0], l.paymentCount)
+		keys[1] = formatAccountKey(keys[1], rand.N(l.accountCount))
+		keys[2] = formatAccountKey(keys[2], int(math.Pow(1+rand.Float64()*zipfRange, 100))-1)
+		l.paymentCount++
+	}
+	return l.keys
+}
+
+func (l *paymentLog) generatePayments(count int, emit func(frames []frame.Frame, keys [][]byte)) {
+	start, terms := time.Now(), make([]byte, 142)
+	var record, balance []byte
+	for doneCount := 0; doneCount < count; doneCount += *frameSize {
+		frameKeys := l.generateKeys(min(*frameSize, count-doneCount))
+		l.advanceHorizon()
+		for keys := range slices.Chunk(frameKeys, keysPerPayment) {
+			balance = strconv.AppendInt(balance[:0], 1e9+rand.Int64N(1e6), 10)
+			record = append(binary.AppendUvarint(append(record[:0], 2, 0, 1), uint64(l.position.Sequence)+uint64(l.builder.Count())+1), terms...)
+			l.builder.Put(keys[1], balance)
+			if l.builder.Put(keys[2], balance); *hasTimedIDs {
+				l.builder.PutTimedRecord(keys[0], record)
+			} else {
+				l.builder.PutRecord(keys[0], record)
+			}
+			l.builder.EndTransaction()
+		}
+		if *paymentRate > 0 {
+			time.Sleep(time.Until(start.Add(time.Duration(doneCount) * time.Second / time.Duration(*paymentRate))))
+		}
+		emit(l.cutFrame(), frameKeys)
+	}
+}
+
+func (l *paymentLog) advanceHorizon() {
+	if l.retainedCount == 0 || l.paymentCount <= l.retainedCount+*frameSize {
+		return
+	}
+	if l.expiredCount = l.paymentCount - l.retainedCount; *hasTimedIDs {
+		l.builder.AdvanceTimeHorizon(writeset.KeyTime(l.expiredCount / paymentsPerMillisecond))
+	} else {
+		l.builder.AdvanceHorizon(l.position.Sequence - gtid.Sequence(l.retainedCount))
 	}
 }
 
@@ -94,36 +155,26 @@ func measureCPU(b *testing.B, operationCount int, run func()) (nanoseconds, peak
 	return float64(elapsed) / float64(operationCount), float64(after.Maxrss) / 1024
 }
 
-// readPayments makes the three reads of paymentCount new payments on four
-// goroutines, or only generates their keys if engine is nil.
-func readPayments(b *testing.B, engine *Engine, paymentCount int) {
-	var readers sync.WaitGroup
-	for range 4 {
-		readers.Go(func() {
-			random, buffer := rand.New(rand.NewPCG(rand.Uint64(), 0)), make([]byte, 0, 256)
-			group, keys := make([]payment, max(*prefetchSize, 1)), [][]byte(nil)
-			for range paymentCount / 4 / len(group) {
-				keys = keys[:0]
-				for index := range group {
-					group[index].generate(random)
-					keys = append(keys, group[index].key, group[index].from, group[index].to)
-				}
-				if engine == nil {
-					continue
-				}
-				if *prefetchSize > 0 {
-					engine.GetResident(keys, func(int, []byte, bool) {})
-				}
-				for index, key := range keys {
-					if _, found, err := engine.Get(key, buffer); err != nil || found != (index%3 > 0) {
-						b.Errorf("Get(%q) = %t, %v; expected found=%t", key, found, err, index%3 > 0)
-						return
-					}
-				}
-			}
-		})
+// readKeys reads the keys of new payments as a primary does, and returns how many needed a file.
+func readKeys(b *testing.B, engine *Engine, keys [][]byte) (missCount int) {
+	isResident := make([]bool, len(keys))
+	check := func(index int, found bool, err error) {
+		if isExpected := index%keysPerPayment > 0; err != nil || found != isExpected {
+			b.Errorf("key=%q has found=%t err=%v, expected found=%t", keys[index], found, err, isExpected)
+		}
 	}
-	readers.Wait()
+	engine.GetResident(keys, func(index int, _ []byte, found bool) {
+		isResident[index] = true
+		check(index, found, nil)
+	})
+	for index, key := range keys {
+		if !isResident[index] {
+			_, found, err := engine.Get(key, nil)
+			check(index, found, err)
+			missCount++
+		}
+	}
+	return missCount
 }
 
 // startSyncProbe overwrites and syncs part of a file every millisecond, as the
@@ -165,19 +216,12 @@ func BenchmarkPayments(b *testing.B) {
 	if b.N == 1 {
 		return // The testing package's trial run.
 	}
-	options := Options{Directory: b.TempDir(), MemoryBudget: *budgetMiB << 20}
-	engine := openEngine(b, options)
-	var log paymentLog
-	for index := range *accountCount {
-		log.builder.Put(formatAccountKey(nil, index), []byte("1000000000"))
-		if log.builder.EndTransaction(); log.builder.Count() == 1000 || index == *accountCount-1 {
-			requireNoError(b, engine.Apply(log.cutFrame()))
-		}
-	}
-	requireNoError(b, engine.Flush())
+	options := newBenchmarkOptions(b, *budgetMiB<<20)
+	engine, log := openEngine(b, options), &paymentLog{accountCount: *accountCount}
+	log.createAccounts(b, engine)
 
-	sampleCount := b.N / 5
-	inputCPU, _ := measureCPU(b, sampleCount, func() { new(paymentLog).generatePayments(sampleCount, func([]frame.Frame) {}) })
+	sampleCount, sample := b.N/5, &paymentLog{accountCount: *accountCount}
+	inputCPU, _ := measureCPU(b, sampleCount, func() { sample.generatePayments(sampleCount, func([]frame.Frame, [][]byte) {}) })
 	stopProbe := func() {}
 	if *probesSync {
 		stopProbe = startSyncProbe(b)
@@ -185,7 +229,7 @@ func BenchmarkPayments(b *testing.B) {
 	before, start := engine.Metrics(), time.Now()
 	applyMicroseconds := hdrhistogram.New(1, time.Minute.Microseconds(), 2)
 	applyCPU, _ := measureCPU(b, b.N, func() {
-		log.generatePayments(b.N, func(frames []frame.Frame) {
+		log.generatePayments(b.N, func(frames []frame.Frame, _ [][]byte) {
 			applyStart := time.Now()
 			requireNoError(b, engine.Apply(frames))
 			requireNoError(b, applyMicroseconds.RecordValue(time.Since(applyStart).Microseconds()))
@@ -204,9 +248,19 @@ func BenchmarkPayments(b *testing.B) {
 	b.ReportMetric(float64(after.FilterBytes)/(1<<20), "filter-MiB")
 	b.ReportMetric(float64(after.RunCount), "runs")
 
-	sampleCount = min(b.N, 2_000_000)
-	inputCPU, _ = measureCPU(b, sampleCount, func() { readPayments(b, nil, sampleCount) })
-	readCPU, peakMiB := measureCPU(b, sampleCount, func() { readPayments(b, engine, sampleCount) })
+	const groupSize, groupCount = 10, 100_000
+	missCount := 0
+	inputCPU, _ = measureCPU(b, groupCount*groupSize, func() {
+		for range groupCount {
+			sample.generateKeys(groupSize)
+		}
+	})
+	readCPU, peakMiB := measureCPU(b, groupCount*groupSize, func() {
+		for range groupCount {
+			missCount += readKeys(b, engine, log.generateKeys(groupSize))
+		}
+	})
+	b.ReportMetric(float64(missCount)/(groupCount*groupSize), "misses")
 	b.ReportMetric(readCPU-inputCPU, "read-cpu-ns")
 	b.ReportMetric(peakMiB, "peak-rss-MiB")
 
@@ -224,6 +278,11 @@ func BenchmarkPayments(b *testing.B) {
 	start = time.Now()
 	engine = openEngine(b, options)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
+	for !engine.IsWarm() {
+		time.Sleep(time.Millisecond)
+	}
+	b.ReportMetric(time.Since(start).Seconds()*1000, "warm-ms")
+	b.ReportMetric(float64(readKeys(b, engine, log.generateKeys(groupCount)))/groupCount, "restart-misses")
 	b.ReportMetric(0, "ns/op")
 	requireNoError(b, engine.Close())
 }

@@ -72,7 +72,8 @@ type flushMark struct {
 	// Time is the latest of those frames' times, in Unix nanoseconds.
 	Time int64 `json:"time,string"`
 	// EndAddress follows the last record, once it has been flushed.
-	EndAddress int64 `json:"end_address"`
+	EndAddress  int64 `json:"end_address"`
+	RecordCount int   `json:"record_count,omitempty"`
 }
 
 func formatMarkKey(sequence gtid.Sequence) string {

@@ -58,9 +58,11 @@ func formatFileName(number uint64, suffix string) string {
 // listDataFiles returns the names of the runs and record files on disk.
 func (s *fileStore) listDataFiles() ([]string, error) {
 	names, err := s.fs.List(s.directory)
-	return slices.DeleteFunc(names, func(name string) bool {
-		return !slices.Contains([]string{runSuffix, recordSuffix, packedSuffix}, path.Ext(name))
-	}), err
+	return slices.DeleteFunc(names, func(name string) bool { return !isDataFile(name) }), err
+}
+
+func isDataFile(name string) bool {
+	return slices.Contains([]string{runSuffix, recordSuffix, packedSuffix}, path.Ext(name))
 }
 
 // removeOrphans removes the files that a crash left out of the catalog.

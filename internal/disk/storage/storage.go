@@ -112,13 +112,12 @@ func (o Options) withDefaults() Options {
 		o.SyncLog = func(gtid.Sequence) error { return nil }
 	}
 	o.tuning = tuning{
-		// The cap bounds the log that a restart replays.
-		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(o.MemoryBudget/8, 256<<20))),
+		memtableSize:     cmp.Or(o.tuning.memtableSize, int(getMemtableSize(o.MemoryBudget))),
 		flushInterval:    cmp.Or(o.tuning.flushInterval, 30*time.Second),
 		splitSize:        cmp.Or(o.tuning.splitSize, 32<<20),
 		recordFileSize:   cmp.Or(o.tuning.recordFileSize, 256<<20),
-		cacheSize:        cmp.Or(o.tuning.cacheSize, int(o.MemoryBudget/4)),
-		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, min(o.MemoryBudget/16, 1<<30)),
+		cacheSize:        cmp.Or(o.tuning.cacheSize, int(getReservedCacheSize(o.MemoryBudget))),
+		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, getElementCacheSize(o.MemoryBudget)),
 		keyHasher:        cmp.Or(o.tuning.keyHasher, math.MaxUint64),
 	}
 	return o
