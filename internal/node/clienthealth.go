@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,8 +15,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/shard"
 )
 
 const (
@@ -28,25 +25,17 @@ const (
 	// until it has had none for clientRecoveryDuration.
 	failedProbeCount       = 3
 	clientRecoveryDuration = 3 * time.Second
-	// The least time between a node's handovers doubles within these bounds, in case
-	// the cause follows the primary role. It starts over after the longest.
-	minHandoverInterval = 5 * time.Second
-	maxHandoverInterval = 10 * time.Minute
-	// successorQueryTimeout bounds the wait for the other voters' own health.
-	successorQueryTimeout = 200 * time.Millisecond
 	// Clients leave 1/descriptorReserveDivisor of the file descriptors unused.
 	descriptorReserveDivisor = 8
 )
 
 // clientHealth decides from probes whether clients can use the node.
 type clientHealth struct {
-	// cause is nil while they can. It is the only field that other goroutines read.
+	// cause is nil while they can. isUnusable is true if the node should not be the primary.
 	cause        atomic.Pointer[error]
+	isUnusable   atomic.Bool
 	failureCount int
 	failedAt     time.Time
-
-	handedOverAt     time.Time
-	handoverInterval time.Duration
 }
 
 func (h *clientHealth) getError() string {
@@ -66,19 +55,7 @@ func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
 	return h.failureCount >= failedProbeCount && h.cause.Swap(&err) == nil
 }
 
-func (h *clientHealth) shouldHandOver(now time.Time) bool {
-	return h.failureCount >= failedProbeCount && now.Sub(h.handedOverAt) >= h.handoverInterval
-}
-
-func (h *clientHealth) recordHandover(now time.Time) {
-	if now.Sub(h.handedOverAt) >= h.handoverInterval+maxHandoverInterval {
-		h.handoverInterval = 0
-	}
-	h.handedOverAt, h.handoverInterval = now, min(max(2*h.handoverInterval, minHandoverInterval), maxHandoverInterval)
-}
-
-// watchClientHealth probes the node as a client would use it, and hands over the
-// primary role while that fails.
+// watchClientHealth probes the node as a client would use it.
 func (i *instance) watchClientHealth(ctx context.Context) error {
 	health, previousCommit, committedAt := &i.clientHealth, i.getCommit(), time.Now()
 	for ctx.Err() == nil {
@@ -94,15 +71,15 @@ func (i *instance) watchClientHealth(ctx context.Context) error {
 		if commit := i.getCommit(); commit != previousCommit {
 			previousCommit, committedAt = commit, now
 		}
-		if i.executor.Progress().LeaderEpoch == 0 {
-			i.waitForElection(ctx, replicaProbeInterval)
-			continue
-		}
 		// Clients that fill the primary while they use it would fill its successor too.
-		if health.shouldHandOver(now) && (portErr != nil || now.Sub(committedAt) >= clientRecoveryDuration) && i.handOverToUsableVoter(ctx) {
-			health.recordHandover(now)
+		isPrimary := i.executor.Progress().LeaderEpoch != 0
+		isInUse := isPrimary && portErr == nil && now.Sub(committedAt) < clientRecoveryDuration
+		health.isUnusable.Store(health.cause.Load() != nil && !isInUse)
+		if isPrimary {
+			wakeup.Sleep(ctx, primaryProbeInterval)
+		} else {
+			i.waitForElection(ctx, replicaProbeInterval)
 		}
-		wakeup.Sleep(ctx, primaryProbeInterval)
 	}
 	return nil
 }
@@ -155,49 +132,4 @@ func (i *instance) probeClientPort(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("client address=%s accepts no connection: %w", i.spec.Client.Address, err)
-}
-
-// handOverToUsableVoter reports whether another voter has taken the primary role.
-func (i *instance) handOverToUsableVoter(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
-	for _, target := range i.listUsableVoters(ctx) {
-		if result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{Target: target}); err == nil {
-			i.Logger.Warn("handed over the primary role because clients cannot connect", "primary", result.Primary, "epoch", result.Epoch)
-			return true
-		}
-	}
-	return false
-}
-
-// listUsableVoters returns the other voters that clients can use, and then those that
-// did not answer: without a free file descriptor this node can ask none. It returns
-// none while an operator has paused automatic failover.
-func (i *instance) listUsableVoters(ctx context.Context) []string {
-	view := i.view.Load()
-	if view == nil || view.Plan.FailoverPaused {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, successorQueryTimeout)
-	defer cancel()
-	var usable, unknown []string
-	var mutex sync.Mutex
-	var queries sync.WaitGroup
-	for id, spec := range view.Nodes {
-		if spec.Role != shard.RoleVoter || id == i.NodeID {
-			continue
-		}
-		queries.Go(func() {
-			route, err := i.queryRoute(ctx, spec.AdminAddress)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				unknown = append(unknown, id)
-			} else if route.ClientError == "" {
-				usable = append(usable, id)
-			}
-		})
-	}
-	queries.Wait()
-	return append(usable, unknown...)
 }

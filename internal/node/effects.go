@@ -38,6 +38,14 @@ func (e effects) TruncateLog(sequence gtid.Sequence) {
 	})
 }
 
+func (e effects) CompareLog(candidate string, query protocol.LogQuery) {
+	e.i.spawn(func(context.Context) error {
+		report := query.Compare(e.i.NodeID, e.i.log)
+		e.i.step(func(replica *protocol.Replica) { replica.HandleLogCompared(candidate, report) })
+		return nil
+	})
+}
+
 func (e effects) Rebuild(donors []string) {
 	e.i.spawn(func(ctx context.Context) error { return e.i.rebuild(ctx, donors) })
 }

@@ -113,6 +113,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Log:             d.log,
 		Effects:         effects{i.transport, i},
 		ReadClock:       func() time.Duration { return time.Since(n.startedAt) },
+		GetService:      i.getService,
 		GetApplied:      d.engine.AppliedSequence,
 		State:           n.directory.State(),
 		OwnsIncarnation: n.ownsIncarnation,
@@ -217,6 +218,7 @@ func (i *instance) applyView() {
 		i.updatePeers(view)
 		replica.HandleRecord(view.Record)
 		plan := view.Plan
+		plan.Peers = countHostPrimaries(view, i.routes.Load(), i.spec.Shard)
 		plan.FormatVersion = max(plan.FormatVersion, i.FormatVersion()) // A peer may be ahead of the store.
 		replica.HandlePlan(plan)
 	})

@@ -59,7 +59,7 @@ func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
 	progress := i.executor.Progress()
 	return nodeapi.Route{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Epoch: progress.PrimaryEpoch, Primary: progress.Primary,
-		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard(), ClientError: i.clientHealth.getError(),
+		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard(),
 	}, nil
 }
 

@@ -44,9 +44,7 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() {
 		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
 			n.view.Store(&view)
-			if i := n.instance.Load(); i != nil {
-				i.viewChanged.Notify()
-			}
+			n.notifyViewChange()
 			viewFile.save(&savedView{view, view.Record.Revision})
 		})
 	})
@@ -55,6 +53,13 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 func (n *node) setRoutes(routes *metadata.Routes) {
 	if n.routes.Swap(routes) == nil {
 		close(n.routesKnown)
+	}
+	n.notifyViewChange()
+}
+
+func (n *node) notifyViewChange() {
+	if i := n.instance.Load(); i != nil {
+		i.viewChanged.Notify()
 	}
 }
 

@@ -101,18 +101,14 @@ func TestRepeatedStalls(t *testing.T) {
 		r.WaitForSuccessor(primary)
 		r.Finish()
 	})
-	t.Run("of every primary stop causing failovers", func(t *testing.T) {
-		// The third false alarm raises the election timeout above stallDuration.
-		const maxFailoverCount = 3
+	t.Run("of every primary are hidden from clients, and delay no later failover", func(t *testing.T) {
 		r := faulttest.Start(t, timedOptions)
-		for range maxFailoverCount {
-			stallProcess(r, r.WaitForPrimary().ID, stallDuration)
-		}
-		primary := r.WaitForPrimary()
-		for range stallCount - maxFailoverCount {
-			stallProcess(r, primary.ID, stallDuration)
-		}
-		r.ExpectSamePrimary(primary)
+		r.ExpectMaxWriteGap(maxFailoverGap, func() {
+			for range stallCount {
+				stallProcess(r, r.WaitForPrimary().ID, stallDuration)
+			}
+			r.Require(r.PowerLoss(r.WaitForPrimary().ID))
+		})
 		r.Finish()
 	})
 }

@@ -219,3 +219,19 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	r.Finish()
 	checkIncarnation()
 }
+
+func TestPrimaryWithFullDiskHandsOver(t *testing.T) {
+	r := startWithSmallTables(t)
+	voter := r.WaitForPrimary().Followers[0]
+	disk := moveToSmallDisk(t, r, voter)
+	_, err := r.Execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: voter})
+	r.Require(err)
+	primary := r.WaitForPrimary()
+	r.WaitUntil("the space is full", func() bool {
+		disk.fill(r, 96)
+		return r.GetStatus(voter).Disk.Space == nodeapi.SpaceFull
+	})
+	if successor := r.WaitForSuccessor(primary); successor.ID == voter {
+		t.Errorf("primary=%s has a full disk, expected another voter to accept the payments", voter)
+	}
+}

@@ -19,8 +19,6 @@ type Route struct {
 	Primary   string     `json:"primary"`
 	// IsCurrent is true if the node is a working primary or hears from one.
 	IsCurrent bool `json:"is_current"`
-	// ClientError says why clients cannot use this node, if they cannot.
-	ClientError string `json:"client_error,omitempty"`
 }
 
 // GetRoute returns the Route of the node at address.

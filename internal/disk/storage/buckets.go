@@ -156,7 +156,11 @@ func (b *bucketReader) visitBuckets(source bucketFile, firstIndex, count int, vi
 	}
 	base := offsets.get(0)
 	b.data = resizeBuffer(b.data, int(offsets.get(count)-base))
-	if err := source.file.readAt(b.data, base); err != nil {
+	read := source.file.readTimed
+	if count > 1 {
+		read = source.file.readAt // No payment waits for a scan.
+	}
+	if err := read(b.data, base); err != nil {
 		return err
 	}
 	for index := range count {

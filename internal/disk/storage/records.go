@@ -133,7 +133,7 @@ func (r recordFiles) resolveEntry(source entry, write *writeset.Write, reader *b
 		return file.readPacked(location.address, write, reader)
 	}
 	reader.data = resizeBuffer(reader.data, location.size)
-	if err := file.file.readAt(reader.data, fileHeaderSize+location.address-file.Address); err != nil {
+	if err := file.file.readTimed(reader.data, fileHeaderSize+location.address-file.Address); err != nil {
 		return err
 	}
 	return file.decodeRecord(location.address, reader.data, write)

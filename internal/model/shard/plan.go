@@ -26,6 +26,8 @@ type Peer struct {
 	Parent     string
 	Promotable bool
 	Drained    bool
+	// HostPrimaryCount counts the primaries of other shards on the node's host.
+	HostPrimaryCount int
 }
 
 // Plan is what operators and the planner ask of a shard. Safety never depends
@@ -35,7 +37,7 @@ type Plan struct {
 	Peers []Peer
 	// Rule is the rule that the primary changes to (A1).
 	Rule durability.Rule
-	// PreferredPrimary, if not empty, wins among equally advanced candidates.
+	// PreferredPrimary, if not empty, is the first primary of a new or recovered shard.
 	PreferredPrimary string
 	// FailoverPaused stops automatic failover. Switchovers still run.
 	FailoverPaused bool

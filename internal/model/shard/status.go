@@ -43,7 +43,7 @@ type Status struct {
 	Membership durability.Membership `json:"membership,omitzero"`
 	// Inherited lists the earlier incarnations that a voter answers for (E12).
 	Inherited []string `json:"inherited,omitempty"`
-	// ElectionTimeout is the silence after which a voter now suspects a busy primary (E9).
+	// ElectionTimeout is the silence after which a voter now replaces the primary (E9).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`
 	// ReplicaStartedAt is when the node last opened its data, on the clock of CurrentAt.
 	ReplicaStartedAt time.Time `json:"replica_started_at,omitzero"`

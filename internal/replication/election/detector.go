@@ -2,36 +2,43 @@ package election
 
 import "time"
 
-// Detector decides whether a voter suspects the leader (E9). The zero value does.
-type Detector struct {
-	// remaining is the time until suspicion.
-	remaining time.Duration
-	// margin is the length of a tick, which may have begun before the last heartbeat.
-	margin time.Duration
+// HeartbeatsPerTimeout is how many heartbeats, and ticks, fit into a timeout.
+const HeartbeatsPerTimeout = 4
+
+// Detector measures a silence against a timeout (E9). In the zero value it has expired.
+//
+// Suspicion starts one heartbeat before the timeout expires, so that the
+// pre-votes have arrived everywhere by the time that a candidate may run.
+type Detector struct{ timeout, remaining time.Duration }
+
+// Tick reports that the node has listened for elapsed.
+func (d *Detector) Tick(elapsed time.Duration) { d.remaining -= elapsed }
+
+// Restart ends the silence. sinceTick is the part of the next Tick that has already passed.
+func (d *Detector) Restart(timeout, sinceTick time.Duration) {
+	d.timeout, d.remaining = timeout, timeout+sinceTick
 }
 
-// Tick reports that elapsed has passed in a tick of length interval. A late
-// tick counts for little, so a voter's own pause is not the leader's silence.
-func (d *Detector) Tick(elapsed, interval time.Duration) {
-	d.remaining -= min(elapsed, interval+interval/2)
-	d.margin = interval
+// Expire skips the rest of the timeout.
+func (d *Detector) Expire() { d.remaining = min(d.remaining, 0) }
+
+// GetRemaining returns the time until the timeout expires, which is negative afterwards.
+func (d *Detector) GetRemaining() time.Duration { return d.remaining }
+
+// GetTimeToSuspicion returns the time until IsSuspecting, which is negative afterwards.
+func (d *Detector) GetTimeToSuspicion() time.Duration {
+	return d.remaining - d.timeout/HeartbeatsPerTimeout
 }
 
-// ObserveHeartbeat ends any suspicion until timeout has passed without another.
-func (d *Detector) ObserveHeartbeat(timeout time.Duration) {
-	d.remaining = timeout + d.margin
-}
+// IsSuspecting reports whether the timeout has expired or is about to.
+func (d *Detector) IsSuspecting() bool { return d.GetTimeToSuspicion() <= 0 }
 
-// Postpone ends any suspicion for at least duration.
-func (d *Detector) Postpone(duration time.Duration) {
-	d.remaining = max(d.remaining, duration+d.margin)
-}
+// Backoff counts the epochs that a voter has promised since one was last seen to commit.
+type Backoff int
 
-// ObserveLoss starts suspicion at once.
-func (d *Detector) ObserveLoss() { d.remaining = 0 }
-
-// IsSuspecting reports whether the timeout has passed. With isCorroborated,
-// another voter has already seen it pass, so this one does not wait for its next tick.
-func (d *Detector) IsSuspecting(isCorroborated bool) bool {
-	return d.remaining <= 0 || isCorroborated && d.remaining <= d.margin
+// Scale doubles timeout for each failed attempt, up to limit, so that an election
+// finishes on any disks and links.
+func (b Backoff) Scale(timeout, limit time.Duration) time.Duration {
+	const maxDoublingCount = 8
+	return max(timeout, min(timeout<<min(max(b-1, 0), maxDoublingCount), limit))
 }

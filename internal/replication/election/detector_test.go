@@ -6,69 +6,52 @@ import (
 )
 
 const (
-	testTick    = 5 * time.Millisecond
 	testTimeout = 20 * time.Millisecond
+	testTick    = testTimeout / HeartbeatsPerTimeout
 )
 
 func TestDetector(t *testing.T) {
 	var detector Detector
-	expectSuspicion := func(step string, expectedAlone, expectedCorroborated bool) {
+	expectState := func(step string, expectedSuspicion bool, expectedRemaining time.Duration) {
 		t.Helper()
-		if alone, corroborated := detector.IsSuspecting(false), detector.IsSuspecting(true); alone != expectedAlone || corroborated != expectedCorroborated {
-			t.Errorf("%s: alone=%t corroborated=%t, expected %t and %t", step, alone, corroborated, expectedAlone, expectedCorroborated)
+		if detector.IsSuspecting() != expectedSuspicion || detector.GetRemaining() != expectedRemaining {
+			t.Errorf("%s: is_suspecting=%t remaining=%s, expected %t and %s", step, detector.IsSuspecting(), detector.GetRemaining(), expectedSuspicion, expectedRemaining)
 		}
 	}
-	detector.Tick(testTick, testTick)
-	detector.ObserveHeartbeat(testTimeout)
-	for range testTimeout/testTick - 1 {
-		detector.Tick(testTick, testTick)
-	}
-	expectSuspicion("before the timeout", false, false)
-	detector.Tick(testTick, testTick)
-	expectSuspicion("within a tick of the timeout", false, true)
-	detector.Tick(testTick, testTick)
-	expectSuspicion("after the timeout", true, true)
-
-	detector.ObserveHeartbeat(testTimeout)
-	detector.Tick(15*time.Second, testTick)
-	expectSuspicion("after the voter's own pause", false, false)
-	detector.ObserveLoss()
-	expectSuspicion("after a closed stream", true, true)
-	detector.Postpone(testTimeout)
-	expectSuspicion("after a candidate's request", false, false)
+	expectState("before any heartbeat", true, 0)
+	detector.Restart(testTimeout, time.Millisecond)
+	detector.Tick(testTimeout - testTick)
+	expectState("after a heartbeat between two ticks", false, testTick+time.Millisecond)
+	detector.Tick(time.Millisecond)
+	expectState("one heartbeat before the timeout", true, testTick)
+	detector.Expire()
+	expectState("after a closed stream", true, 0)
 }
 
-func TestTimeoutRisesOnRepeatedFalseAlarmsAndDecays(t *testing.T) {
-	const stall = 200 * time.Millisecond
-	timeout := Timeout{Base: testTimeout}
-	timeout.RecordFalseAlarm(0, stall)
-	if actual := timeout.Get(time.Second); actual <= testTimeout || actual >= 2*testTimeout || timeout.Get(firstHold) != testTimeout {
-		t.Errorf("one false alarm gives timeout=%s, expected a slight and brief rise", actual)
+func TestBackoff(t *testing.T) {
+	for backoff, expected := range map[Backoff]time.Duration{0: testTimeout, 1: testTimeout, 3: 4 * testTimeout, 1000: time.Second} {
+		if actual := backoff.Scale(testTimeout, time.Second); actual != expected {
+			t.Errorf("backoff=%d gives timeout=%s, expected %s", backoff, actual, expected)
+		}
 	}
-
-	successor := Timeout{Base: testTimeout}
-	successor.Adopt(time.Second, timeout.Get(time.Second))
-	successor.RecordFalseAlarm(2*time.Second, stall)
-	if actual := successor.Get(2 * time.Second); actual != testTimeout*3/2 || successor.Get(2*time.Second+firstHold) != testTimeout {
-		t.Errorf("a second one gives timeout=%s, expected a brief rise to %s", actual, testTimeout*3/2)
-	}
-	successor.RecordFalseAlarm(2*time.Second, stall)
-	if held, decayed := successor.Get(time.Minute), successor.Get(2*time.Minute); held <= stall || decayed != testTimeout {
-		t.Errorf("a third one gives timeout=%s and then %s, expected over %s and then %s", held, decayed, stall, testTimeout)
-	}
-	for range 10 {
-		successor.RecordFalseAlarm(3*time.Second, stall)
-	}
-	if actual := successor.Get(3 * time.Second); actual != MaxTimeout {
-		t.Errorf("many give timeout=%s, expected %s", actual, MaxTimeout)
+	if actual := Backoff(3).Scale(time.Minute, time.Second); actual != time.Minute {
+		t.Errorf("timeout=%s, expected the configured minute", actual)
 	}
 }
 
-func TestFalseAlarmNeverLowersConfiguredTimeout(t *testing.T) {
-	timeout := Timeout{Base: 5 * MaxTimeout}
-	timeout.RecordFalseAlarm(0, 0)
-	timeout.RecordFalseAlarm(0, 0)
-	if actual := timeout.Get(0); actual < timeout.Base {
-		t.Errorf("timeout=%s, expected at least %s", actual, timeout.Base)
+func TestStallRaisesNoRoundTrip(t *testing.T) {
+	var quorum QuorumMonitor
+	quorum.Observe(0, 1, 0, 0, 0)
+	if _, isMeasured := quorum.GetRoundTrip(); isMeasured {
+		t.Error("expected no round trip before the first commit")
+	}
+	quorum.Observe(3, 2, 1, 0, 0)
+	quorum.Tick(10, 10, false)
+	if actual := quorum.GetSilence(); actual != 7 {
+		t.Errorf("silence=%d, expected only the 7 since the last frame", actual)
+	}
+	quorum.Observe(500, 2, 2, 0, 0)
+	if actual, _ := quorum.GetRoundTrip(); actual != 3 {
+		t.Errorf("round_trip=%d, expected 3", actual)
 	}
 }

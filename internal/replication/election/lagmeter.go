@@ -1,6 +1,9 @@
 package election
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // LagMeter samples how long one counter takes to follow another, such as a log's synced sequence its last.
 type LagMeter struct {
@@ -10,12 +13,15 @@ type LagMeter struct {
 	isRunning bool
 	// latest is the last complete sample, which ended at endedAt.
 	latest, endedAt time.Duration
+	// shortest is 0 until a sample is complete.
+	shortest time.Duration
 }
 
 // Observe takes both counters at time now.
 func (m *LagMeter) Observe(now time.Duration, issued, completed uint64) {
 	if m.isRunning && completed >= min(m.target, issued) {
 		m.latest, m.endedAt, m.isRunning = now-m.startedAt, now, false
+		m.shortest = min(m.getShortest(), max(m.latest, 1))
 	}
 	if !m.isRunning && completed < issued {
 		m.target, m.startedAt, m.isRunning = issued, now, true
@@ -32,3 +38,5 @@ func (m *LagMeter) Get(now time.Duration) (lag time.Duration) {
 	}
 	return lag
 }
+
+func (m *LagMeter) getShortest() time.Duration { return cmp.Or(m.shortest, Unavailable) }

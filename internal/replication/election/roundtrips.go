@@ -6,53 +6,86 @@ import (
 	"example.com/cascade/internal/model/durability"
 )
 
-// Unmeasured stands for the round trip to a voter that has not answered.
-const Unmeasured = time.Hour
+// Unavailable is the latency of what does not answer.
+const Unavailable = time.Hour
 
-// RoundTrips measures how long the other voters take to answer a voter's pings.
-type RoundTrips struct{ links map[string]*link }
+// RoundTrips holds the results of a voter's latest series of pings (E14).
+type RoundTrips struct {
+	links               map[string]*link
+	startedAt, pingedAt time.Duration
+}
 
 type link struct {
 	latest time.Duration
 	// unansweredAt is when the first ping since the last answer was sent, if isWaiting.
 	unansweredAt time.Duration
 	isWaiting    bool
+	// reportedLatency is what the other voter said at answeredAt.
+	reportedLatency, answeredAt time.Duration
 }
 
 // RecordPing reports that a ping was sent to id.
 func (r *RoundTrips) RecordPing(id string, now time.Duration) {
 	if r.links == nil {
-		r.links = map[string]*link{}
+		r.links, r.startedAt = map[string]*link{}, now
 	}
-	if r.links[id] == nil {
-		r.links[id] = &link{latest: Unmeasured}
+	if r.pingedAt = now; r.links[id] == nil {
+		r.links[id] = &link{latest: Unavailable, reportedLatency: Unavailable}
 	}
 	if l := r.links[id]; !l.isWaiting {
 		l.unansweredAt, l.isWaiting = now, true
 	}
 }
 
-// RecordAnswer reports that id has answered the ping sent at sentAt.
-func (r *RoundTrips) RecordAnswer(id string, sentAt, now time.Duration) {
+// RecordAnswer reports that id has answered the ping sent at sentAt, with the latency that it would have as the primary.
+func (r *RoundTrips) RecordAnswer(id string, sentAt, now, reportedLatency time.Duration) {
 	if l := r.links[id]; l != nil && sentAt <= now {
-		l.latest, l.isWaiting = now-sentAt, false
+		*l = link{latest: now - sentAt, reportedLatency: reportedLatency, answeredAt: now}
 	}
+}
+
+// Expire forgets a series that has ended.
+func (r *RoundTrips) Expire(now, lifetime time.Duration) {
+	if now-r.pingedAt > lifetime {
+		*r = RoundTrips{}
+	}
+}
+
+// HasAnswered reports whether node id has answered after since.
+func (r *RoundTrips) HasAnswered(id string, since time.Duration) bool {
+	return r.links[id] != nil && r.links[id].answeredAt > since
+}
+
+// GetReportedLatency returns the latency that node id would have as the primary.
+func (r *RoundTrips) GetReportedLatency(id string) time.Duration {
+	if l := r.links[id]; l != nil {
+		return l.reportedLatency
+	}
+	return Unavailable
+}
+
+// GetDuration returns how long the series has lasted, or 0 if there is none.
+func (r *RoundTrips) GetDuration(now time.Duration) time.Duration {
+	if r.links == nil {
+		return 0
+	}
+	return now - r.startedAt
 }
 
 // EstimateCommit returns the time in which the members that configuration needs
 // answer its primary, which is this voter. An unanswered ping counts with its age.
 func (r *RoundTrips) EstimateCommit(configuration durability.Configuration, now time.Duration) time.Duration {
-	// The watermark of the time left until Unmeasured is the lowest latency that satisfies the rule.
-	return Unmeasured - time.Duration(durability.FindWatermark(configuration, func(member durability.Member) uint64 {
+	// The watermark of the time left until Unavailable is the lowest latency that satisfies the rule.
+	return Unavailable - time.Duration(durability.FindWatermark(configuration, func(member durability.Member) uint64 {
 		switch l := r.links[member.ID]; {
 		case member.ID == configuration.Primary:
-			return uint64(Unmeasured)
+			return uint64(Unavailable)
 		case l == nil:
 			return 0
 		case l.isWaiting:
-			return uint64(max(Unmeasured-max(l.latest, now-l.unansweredAt), 0))
+			return uint64(max(Unavailable-max(l.latest, now-l.unansweredAt), 0))
 		default:
-			return uint64(max(Unmeasured-l.latest, 0))
+			return uint64(max(Unavailable-l.latest, 0))
 		}
 	}))
 }

@@ -1,12 +1,11 @@
 // Package election holds the decisions of an election among a shard's voters:
-// when to suspect the primary, who runs, who has won, and which incarnations a
-// restarted voter answers for. Each type owns its state, and has no I/O, clock
-// or goroutine. Package protocol connects them. Comments cite the rules of
-// docs/protocol.md.
+// when to suspect the primary, who runs, who has won, when a primary steps down,
+// and which incarnations a restarted voter answers for. Each type owns its
+// state, and has no I/O, clock or goroutine. Package protocol connects them.
+// Comments cite the rules of docs/protocol.md.
 package election
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/cascade/internal/model/durability"
@@ -24,17 +23,6 @@ func (v Voter) AnswersFor(member durability.Member) bool {
 	return member.ID == v.Member.ID && (member.Incarnation == v.Member.Incarnation || slices.Contains(v.Inherited, member.Incarnation))
 }
 
-// CandidatePenalty ranks voters as candidates. Lower is better.
-type CandidatePenalty uint8
-
-// The penalties.
-const (
-	PenaltyNone CandidatePenalty = iota
-	PenaltyApplyBacklog
-	PenaltyUnhealthy  // recently failed as a candidate or primary, or has a slow disk
-	PenaltyRebuilding // cannot lead
-)
-
 // Ballot describes a voter in a vote or a pre-vote.
 type Ballot struct {
 	Voter
@@ -44,6 +32,7 @@ type Ballot struct {
 	// IsRestarted is true if the voter has followed no primary since it started.
 	IsRestarted bool
 	Penalty     CandidatePenalty `cbor:"Handicap"`
+	Condition   Condition        `cbor:",omitempty"`
 	// Membership is the one in force at the end of Log. The receiver sets it.
 	Membership durability.Membership `cbor:"-"`
 }
@@ -60,6 +49,15 @@ func (t *Tally) Add(ballot Ballot) {
 // Remove forgets the ballot of node id.
 func (t *Tally) Remove(id string) {
 	*t = slices.DeleteFunc(*t, func(ballot Ballot) bool { return ballot.Member.ID == id })
+}
+
+// Find returns the ballot of node id.
+func (t Tally) Find(id string) (Ballot, bool) {
+	index := slices.IndexFunc(t, func(ballot Ballot) bool { return ballot.Member.ID == id })
+	if index < 0 {
+		return Ballot{}, false
+	}
+	return t[index], true
 }
 
 // Filter returns the ballots for which isKept is true.
@@ -126,36 +124,4 @@ const maxCheapCopy = 2000
 func (b Ballot) IsCloseTo(best Ballot) bool {
 	last := b.Log.History.Last()
 	return best.Log.History.Contains(last) && last.Sequence+maxCheapCopy >= best.Log.History.Last().Sequence
-}
-
-// RankCandidates returns the tally's nodes, the best successor first. Among
-// equally fit ones it follows order, which also selects the eligible nodes (E9).
-func (t Tally) RankCandidates(order []string) []string {
-	best := t.FindMostAdvanced()
-	getCost := func(ballot Ballot) (cost int) {
-		// The last attempt of a voter with a penalty may have failed at even a brief copy.
-		if !ballot.IsCloseTo(best) || ballot.Penalty != PenaltyNone && ballot.Log.Position() != best.Log.Position() {
-			cost += 2
-		}
-		if ballot.IsRestarted {
-			cost++ // Its caches are cold.
-		}
-		return cost
-	}
-	eligible := t.Filter(func(ballot Ballot) bool {
-		return ballot.Penalty != PenaltyRebuilding && slices.Contains(order, ballot.Member.ID)
-	})
-	slices.SortFunc(eligible, func(a, b Ballot) int {
-		return cmp.Or(cmp.Compare(a.Penalty, b.Penalty), getCost(a)-getCost(b), slices.Index(order, a.Member.ID)-slices.Index(order, b.Member.ID))
-	})
-	return durability.ListIDs(eligible.ListMembers())
-}
-
-// rankCount is the number of ranks that an epoch's low bits distinguish.
-const rankCount = 8
-
-// GetNextEpoch returns the epoch in which a candidate of rank runs, given the
-// highest known one. The best-ranked of racing candidates gets the highest (E9).
-func GetNextEpoch(highest gtid.Epoch, rank int) gtid.Epoch {
-	return (highest/rankCount+2)*rankCount - gtid.Epoch(min(rank+1, rankCount))
 }

@@ -55,30 +55,6 @@ func TestFindWinningLog(t *testing.T) {
 	}
 }
 
-func TestRankCandidates(t *testing.T) {
-	const last = 2 * maxCheapCopy
-	votes := Tally{
-		newBallot("unhealthy", 1, last, func(b *Ballot) { b.Penalty = PenaltyUnhealthy }),
-		newBallot("rebuilding", 1, last, func(b *Ballot) { b.Penalty = PenaltyRebuilding }),
-		newBallot("behind", 1, 6), newBallot("restarted", 1, last, restartVoter),
-		newBallot("second", 1, last), newBallot("first", 1, last-10), newBallot("ineligible", 1, last),
-	}
-	actual := votes.RankCandidates([]string{"absent", "rebuilding", "unhealthy", "behind", "restarted", "first", "second"})
-	if expected := []string{"first", "second", "restarted", "behind", "unhealthy"}; !slices.Equal(actual, expected) {
-		t.Errorf("RankCandidates = %v, expected %v", actual, expected)
-	}
-}
-
-func TestBetterRankGetsHigherEpoch(t *testing.T) {
-	for highest := range gtid.Epoch(3 * rankCount) {
-		for rank := range rankCount - 1 {
-			if better, worse := GetNextEpoch(highest, rank), GetNextEpoch(highest, rank+1); better <= worse || GetNextEpoch(highest, 100) <= highest {
-				t.Errorf("after epoch=%d, rank=%d gets epoch=%d and the next rank epoch=%d", highest, rank, better, worse)
-			}
-		}
-	}
-}
-
 func TestComparisonExcludesTheSideInDoubt(t *testing.T) {
 	owner, other := newBallot("owner", 1, 90, restartVoter), newBallot("other", 1, 9, restartVoter)
 	testCases := []struct {

@@ -23,17 +23,27 @@ func (r *Replica) finishLogComparison(comparison *election.Comparison, owner str
 	}
 }
 
-func (r *Replica) handleLogQuery(coordinator string, query LogQuery) {
-	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil {
-		conflicts := listConflicts(r.options.ID, r.log, query.Positions)
-		r.send(coordinator, Message{LogReport: &LogReport{Epoch: query.Epoch, Conflicts: conflicts}})
+func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
+	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
+		r.isComparingLog = true
+		r.effects.CompareLog(candidate, query)
 	}
 }
 
-// listConflicts returns the voteres that hold a GTID of owner's log under
-// another hash, or owner alone if its log cannot be read (F3).
-func listConflicts(owner string, log Log, voteres []VoterPosition) (conflicts []string) {
-	for _, voter := range voteres {
+// HandleLogCompared takes the result of CompareLog. While the promise is the
+// query's, only a winner of that epoch, which needs no report, can have changed the log.
+func (r *Replica) HandleLogCompared(candidate string, report LogReport) {
+	if r.isComparingLog = false; report.Epoch == r.state.PromisedEpoch {
+		r.send(candidate, Message{LogReport: &report})
+	}
+	r.advance()
+}
+
+// Compare reports the voters that hold a GTID of owner's log under
+// another hash, or owner alone if its log cannot be read (F3). It may read the disk.
+func (q LogQuery) Compare(owner string, log Log) LogReport {
+	report := LogReport{Epoch: q.Epoch}
+	for _, voter := range q.Positions {
 		if !log.History().Contains(voter.Position.GTID) {
 			continue
 		}
@@ -43,10 +53,10 @@ func listConflicts(owner string, log Log, voteres []VoterPosition) (conflicts []
 		case err != nil && voter.Position.Epoch < log.Last().Epoch:
 			// The election of the log's last epoch gave it every committed frame of older ones (E7).
 		case err != nil:
-			return []string{owner}
+			return LogReport{Epoch: q.Epoch, Conflicts: []string{owner}}
 		case !isContained:
-			conflicts = append(conflicts, voter.ID)
+			report.Conflicts = append(report.Conflicts, voter.ID)
 		}
 	}
-	return conflicts
+	return report
 }

@@ -18,8 +18,7 @@ type Log interface {
 	Base() gtid.Sequence
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
-	// Only these may read the disk. They are called only on a node that follows
-	// no leader, to vet its log during a failover or to find its fork point.
+	// Only these may read the disk. A Replica calls them only to find its fork point, while it follows no leader.
 	Contains(gtid.Position) (bool, error)
 	FindPosition(gtid.Sequence) (gtid.Position, error)
 }
@@ -35,6 +34,8 @@ type Effects interface {
 	// TruncateLog durably discards the frames after sequence, keeping them for
 	// audit, then calls HandleTruncated.
 	TruncateLog(sequence gtid.Sequence)
+	// CompareLog passes the result of query.Compare to HandleLogCompared.
+	CompareLog(candidate string, query LogQuery)
 	// Rebuild replaces the node's data with a snapshot from one of donors,
 	// and starts a new Replica. An errant node loses its mark and its incarnation.
 	Rebuild(donors []string)

@@ -14,26 +14,33 @@ import (
 type elector struct {
 	// highestEpoch is the highest promise known of any node.
 	highestEpoch gtid.Epoch
-	// attemptCount counts the epochs promised since one was last seen to commit.
-	attemptCount int
+	backoff      election.Backoff
 
-	detector election.Detector
-	timeout  election.Timeout
-	preVote  preVote
+	detector   election.Detector
+	health     election.Health
+	roundTrips election.RoundTrips
+	ping       pacer
+
+	preVotes election.PreVotes
+	// hasPreVoted is true if this node's last Suspicion was not a retraction.
+	hasPreVoted bool
+	resend      pacer
+	// campaignAt is when this node will run unless another does, or 0.
+	campaignAt time.Duration
+
 	vote     vote
 	campaign *campaign // non-nil while this node is a candidate
-	health   healthMonitor
 }
 
 // startElector starts afresh from the origin in the node's state.
 func (r *Replica) startElector() {
-	r.elector = elector{timeout: election.Timeout{Base: r.options.ElectionTimeout}}
+	r.elector = elector{}
 	r.markStore, r.inheritance = markStore{marks: &r.state.Election.Marks}, inheritance{}
 	r.primary, r.inherited = primaryState{}, nil
 	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
 	r.loadMembership()
 	if r.membership.Current.Primary != "" {
-		r.elector.detector.Postpone(r.options.FailureTimeout)
+		r.elector.detector.Restart(r.options.FailureTimeout, 0)
 	}
 }
 
@@ -54,17 +61,28 @@ func (r *Replica) isMembershipFinal() bool {
 }
 
 func (r *Replica) tickElection(elapsed time.Duration) {
-	r.elector.detector.Tick(elapsed, r.TickInterval())
+	e, service := &r.elector, r.options.GetService()
+	// A late tick counts for little, so that this node's own stall is not another's silence.
+	running := min(elapsed, r.getHeartbeatInterval()*3/2)
+	e.detector.Tick(running)
+	e.preVotes.Expire(r.now)
+	e.roundTrips.Expire(r.now, preVoteLifetime)
+
+	stalled := max(elapsed-r.getHeartbeatInterval()-timerResolution, 0)
+	e.health.Tick(elapsed, stalled)
+	e.health.ObserveStorage(r.now, r.commit, r.options.GetApplied(), service)
+	if max(stalled, e.health.GetLatency(r.now, 0, false).GetMax()) > r.options.ElectionTimeout {
+		r.penalize(election.RecoveryDuration)
+	}
 	if r.leadership != nil {
 		r.tickPrimary()
-	} else if r.isBusy() && !r.elector.detector.IsSuspecting(false) {
-		r.repeatAck(r.upstream.current)
+		r.reviewLeadership(running, service.ProcessorTime)
+		r.sendHeartbeats()
 	}
-	r.tickHealth(min(elapsed, maxTickStep))
 }
 
 func (r *Replica) advanceElection() {
-	r.advanceMarks(r.isVoter() || r.elector.preVote.hasMember(r.options.ID))
+	r.advanceMarks(r.isVoter() || r.elector.preVotes.HasMember(r.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if r.leadership != nil {
 		r.advancePrimary()
@@ -88,9 +106,9 @@ func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ball
 
 func (r *Replica) observePromise() {
 	r.elector.campaign, r.elector.vote, r.primary = nil, vote{}, primaryState{}
-	r.elector.preVote.clear()
-	r.elector.attemptCount++
-	r.elector.detector.ObserveLoss()
+	r.elector.preVotes = election.PreVotes{}
+	r.elector.backoff++
+	r.elector.detector.Expire()
 	r.observeCandidate()
 }
 
@@ -107,8 +125,8 @@ func (r *Replica) annotate(progress shard.Progress, state FeedState) (shard.Prog
 	state.Marks = r.markStore.marks
 	if r.leadership != nil {
 		progress.NeedsControlFrame = r.needsControlFrame()
-		state.Timeout, state.IsBusy = r.elector.timeout.Get(r.now), r.isBusy()
-	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.detector.IsSuspecting(false)) {
+		state.Timeout = r.primary.timeout
+	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.detector.IsSuspecting()) {
 		progress.PrimaryLost = true
 	}
 	progress.IsVoter = progress.IsVoter || r.elector.vote.isPending

@@ -15,6 +15,7 @@ type follower struct {
 	synced                gtid.Sequence
 	round                 uint64
 	penalty               election.CandidatePenalty
+	condition             election.Condition
 	subscribedAt, heardAt time.Duration
 	// currentAt is the latest time whose whole log the follower has synced,
 	// if isCurrentKnown. It moves each time that the follower passes target.
@@ -26,7 +27,7 @@ type follower struct {
 // recordAck takes an acknowledgement on a stream whose subscription listed predecessors.
 func (f *follower) recordAck(ack Ack, predecessors []string, now time.Duration) {
 	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
-	f.penalty, f.heardAt = ack.Penalty, now
+	f.penalty, f.condition, f.heardAt = ack.Penalty, ack.Condition, now
 	f.Inherited = predecessors[len(predecessors)-min(max(ack.InheritedCount, 0), len(predecessors)):]
 }
 

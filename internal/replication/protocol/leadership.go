@@ -24,11 +24,6 @@ type leadership struct {
 	// probe is the oldest heartbeat that is not yet both confirmed and committed.
 	probe            probe
 	requestsFailover bool
-	// applied is storage's sequence, unchanged while behind since appliedAt.
-	applied   gtid.Sequence
-	appliedAt time.Duration
-	// proposedSize is the size of the frames proposed since the last tick.
-	proposedSize int
 
 	heartbeat, announce, marks pacer
 }
@@ -48,8 +43,8 @@ func (r *Replica) Propose(proposed frame.Frame) error {
 		return shard.ErrNotPrimary
 	}
 	r.appendFrame(proposed)
-	r.leadership.proposedSize += len(proposed.Payload())
-	r.busyUntil = r.now + busyDuration
+	r.primary.busyUntil = r.now + busyDuration
+	r.measureLags()
 	r.publish()
 	return nil
 }
@@ -73,6 +68,7 @@ func (r *Replica) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error
 		return 0, shard.ErrNotPrimary
 	}
 	r.leadership.round++
+	r.measureLags()
 	r.publish()
 	return r.leadership.round, nil
 }
@@ -102,14 +98,14 @@ func (r *Replica) isPrimary() bool {
 	return r.leadership != nil
 }
 
-func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.isHoldingRequests() }
+func (r *Replica) isAccepting() bool { return r.isPrimary() && r.primary.transfer == nil }
 
 // startEpoch appends the first frame of the promised epoch (E8).
 func (r *Replica) startEpoch(first durability.Membership) {
 	epoch := r.state.PromisedEpoch
 	r.appendMembership(first)
 	r.leadership = &leadership{
-		epoch: epoch, epochStart: r.log.Last().Sequence, appliedAt: r.now,
+		epoch: epoch, epochStart: r.log.Last().Sequence,
 		policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout},
 	}
 	r.leadership.probe = r.startProbe()
@@ -125,7 +121,7 @@ func (r *Replica) appendMembership(membership durability.Membership) {
 // startLeading follows the commit of the epoch's first frame.
 func (r *Replica) startLeading() {
 	l := r.leadership
-	l.isPublished, l.appliedAt = true, r.now
+	l.isPublished = true
 	// The notification of the commit may be delayed, but the probe precedes the commit itself.
 	r.confirmProbe(0)
 	r.hasFollowedPrimary = true
@@ -205,7 +201,7 @@ func (r *Replica) confirmProbe(stampIndex uint64) {
 
 func (r *Replica) tickLeadership() {
 	l := r.leadership
-	if r.isBusy() || l.heartbeat.tryAcquire(r.now, idleHeartbeatInterval) {
+	if l.heartbeat.tryAcquire(r.now, roundInterval) {
 		l.round++
 		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
 			r.confirmProbe(r.stamp.Index + 1)
@@ -213,10 +209,6 @@ func (r *Replica) tickLeadership() {
 		}
 	}
 	l.followers.updateLags(r.startProbe(), r.options.FailureTimeout)
-	l.requestsFailover = r.shouldRequestFailover()
-	if l.requestsFailover {
-		r.penalize(penaltyDuration) // Its longer log would get this node elected again.
-	}
 	if l.announce.tryAcquire(r.now, resendInterval) {
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
@@ -233,27 +225,6 @@ func (r *Replica) isCaughtUp(f *follower) bool { return r.isReachable(f) && f.is
 
 // getBlockedDuration returns how long the oldest heartbeat or frame has waited.
 func (r *Replica) getBlockedDuration() time.Duration { return r.now - r.leadership.probe.startedAt }
-
-// shouldRequestFailover reports whether the primary cannot commit and cannot mend
-// that by changing the ack set. Voters then treat it as lost (F0).
-func (r *Replica) shouldRequestFailover() bool {
-	l, blocked := r.leadership, r.getBlockedDuration()
-	if applied := r.options.GetApplied(); applied != l.applied || applied >= r.commit {
-		l.applied, l.appliedAt = applied, r.now
-	}
-	if blocked > blockedTimeout || r.now-l.appliedAt > blockedTimeout {
-		return true
-	}
-	if blocked <= r.options.FailureTimeout || !l.isPublished && blocked <= slowMemberTimeout {
-		return false
-	}
-	if !r.isViable(r.selectConfiguration(r.isReachable)) {
-		return true
-	}
-	// A disk that is slow on every voter is no reason to fail over.
-	return blocked > slowMemberTimeout && r.log.Synced() < l.probe.last &&
-		r.isViable(r.selectConfiguration(func(f *follower) bool { return f.synced >= l.probe.last }))
-}
 
 func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }) }
 

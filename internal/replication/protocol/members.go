@@ -22,7 +22,7 @@ func (r *Replica) getVoter() election.Voter {
 func (r *Replica) buildBallot() election.Ballot {
 	return election.Ballot{
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
-		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(),
+		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.health.GetCondition(),
 	}
 }
 
@@ -30,7 +30,7 @@ func (r *Replica) getPenalty() election.CandidatePenalty {
 	switch {
 	case r.needsSnapshot():
 		return election.PenaltyRebuilding
-	case r.now < r.penalizedUntil:
+	case r.elector.health.IsPenalized(r.now):
 		return election.PenaltyUnhealthy
 	case r.commit > r.options.GetApplied()+maxApplyBacklog:
 		return election.PenaltyApplyBacklog
@@ -38,9 +38,7 @@ func (r *Replica) getPenalty() election.CandidatePenalty {
 	return election.PenaltyNone
 }
 
-func (r *Replica) penalize(duration time.Duration) {
-	r.penalizedUntil = max(r.penalizedUntil, r.now+duration)
-}
+func (r *Replica) penalize(duration time.Duration) { r.elector.health.Penalize(r.now + duration) }
 
 // isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
 func (r *Replica) isVoter() bool {

@@ -17,6 +17,7 @@ type Message struct {
 	// Origin is the sender's, if it has one. It then takes the place of StoreID.
 	Origin *shard.Origin `cbor:",omitempty"`
 
+	Heartbeat    *Heartbeat    `cbor:",omitempty"`
 	Suspicion    *Suspicion    `cbor:",omitempty"`
 	VoteRequest  *VoteRequest  `cbor:",omitempty"`
 	Vote         *Vote         `cbor:",omitempty"`
@@ -40,6 +41,9 @@ func (m Message) IsOpenToReplicas() bool {
 func (m Message) isPartOfElection() bool {
 	return m.Suspicion != nil || m.VoteRequest != nil || m.Vote != nil
 }
+
+// Heartbeat says that the leader of Epoch is running. It shares no queue with frames (E9).
+type Heartbeat struct{ Epoch gtid.Epoch }
 
 // Suspicion is a pre-vote: the sender has lost the leader, or has found it again (E9).
 type Suspicion struct {
@@ -73,7 +77,8 @@ type TakeOver struct {
 	Epoch gtid.Epoch
 	// HighestEpoch is the highest promise that the primary knows of.
 	HighestEpoch gtid.Epoch
-	Timeout      time.Duration
+	// MinTenure is how long the successor of a slow primary stays if it is slow too (E14).
+	MinTenure time.Duration
 }
 
 // Ping measures a round trip while the primary seems slow (E14).
@@ -82,8 +87,8 @@ type Ping struct{ SentAt time.Duration }
 // Pong answers a Ping.
 type Pong struct {
 	SentAt time.Duration
-	// CommitRoundTrip is the round trip that the sender's commits would take if it led.
-	CommitRoundTrip time.Duration
+	// Latency is what a payment would get from the sender if it led.
+	Latency time.Duration `cbor:"CommitRoundTrip"`
 }
 
 // MarkQuery asks a witness for its marks, on behalf of the sender's Incarnation (E12).

@@ -22,27 +22,29 @@ type primaryState struct {
 	// previous is the primary that this one replaced.
 	previous     durability.Member
 	isSwitchover bool
-	// isPreviousBack is true once the process of previous has acknowledged.
-	isPreviousBack bool
-	// quorumHeardAt is the last tick at which enough followers had answered since the one before.
-	quorumHeardAt time.Duration
-	// higherPromiseRound is the first round begun after learning of a higher promise, or 0.
-	higherPromiseRound uint64
-	higherPromisePing  pacer
 	// next is the change that awaits a sequence from the executor.
 	next          *durability.Membership
 	plan, publish pacer
-	handover      *handover
-	slowness      election.Slowness
-	alarmReview   election.AlarmReview
+
+	// timeout is the one stated to the followers. The shard counts as idle from busyUntil.
+	timeout, busyUntil time.Duration
+	quorum             election.QuorumMonitor
+	stepDown           election.StepDown
+	ping               pacer
+	transfer           *leadershipTransfer
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
-	first := r.elector.campaign.votes.KeepIncarnations(r.chooseConfiguration(r.membership.Current), r.membership.ListMembers())
+	first := r.elector.campaign.Votes.KeepIncarnations(r.chooseConfiguration(r.membership.Current), r.membership.ListMembers())
 	next := r.membership.Change(r.state.PromisedEpoch, first)
-	r.primary, r.elector.campaign = primaryState{previous: previous, isSwitchover: r.elector.campaign.isSwitchover}, nil
+	r.primary = primaryState{previous: previous, timeout: r.getLongTimeout()}
+	if takeOver := r.elector.campaign.takeOver; takeOver != nil {
+		r.primary.isSwitchover = true
+		r.primary.stepDown.Restart(takeOver.MinTenure)
+	}
+	r.elector.campaign = nil
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
 	r.recordProgress()
@@ -59,15 +61,14 @@ func (r *Replica) advancePrimary() {
 		if !l.isPublished {
 			r.startLeading()
 			r.reportPromotion(r.primary.previous.ID, r.primary.isSwitchover)
-			r.elector.attemptCount = 0
-			r.elector.detector.ObserveHeartbeat(r.getSuspicionTimeout(false))
+			r.elector.backoff = 0
 		}
 	}
 	if l.isPublished {
 		l.confirmedRound = max(l.confirmedRound, durability.FindJointWatermark(r.membership, r.getRound))
 		r.publishRecord()
 	}
-	r.advanceHandover()
+	r.advanceTransfer()
 }
 
 func (r *Replica) tickPrimary() {
@@ -78,63 +79,10 @@ func (r *Replica) tickPrimary() {
 	if !l.isPublished {
 		return
 	}
-	r.checkFollowersAnswer()
-	r.checkFalseAlarm()
-	r.checkHigherPromise()
 	if l.marks.tryAcquire(r.now, markInterval) {
 		r.recordProgress()
 		r.effects.RaiseMarks(shard.StoredMarks{StoreID: r.state.StoreID, Marks: *r.markStore.marks})
 	}
-}
-
-// checkFollowersAnswer requests a failover if the primary is heard but does not hear (E9).
-func (r *Replica) checkFollowersAnswer() {
-	hasAnswered := r.selectFollowers(func(f *follower) bool { return f.heardAt >= r.primary.quorumHeardAt })
-	if current := r.membership.Current; current.IsSatisfied(hasAnswered) || current.ListElectors().HasQuorum(hasAnswered) {
-		r.primary.quorumHeardAt = r.now
-		r.elector.detector.ObserveHeartbeat(r.getSuspicionTimeout(r.isBusy()))
-	} else if r.elector.detector.IsSuspecting(true) {
-		r.leadership.requestsFailover = true
-		r.penalize(unhealthyDuration)
-	}
-}
-
-// checkFalseAlarm raises the timeout if the replaced primary was only briefly silent (E9).
-func (r *Replica) checkFalseAlarm() {
-	p := &r.primary
-	f := r.leadership.followers.findNode(p.previous.ID)
-	if p.isPreviousBack || f == nil || f.round == 0 || f.Member != p.previous {
-		return
-	}
-	p.isPreviousBack = true
-	if silence := r.readClock().subtract(r.primaryHeardAt); !p.isSwitchover && silence < election.MaxTimeout {
-		r.elector.timeout.RecordFalseAlarm(r.now, silence)
-	}
-}
-
-// checkHigherPromise starts a new epoch for the sake of a node whose promise to a
-// failed candidate keeps it from following. It first confirms that the candidate did fail.
-func (r *Replica) checkHigherPromise() {
-	switch l, p := r.leadership, &r.primary; {
-	case r.elector.highestEpoch <= l.epoch || p.handover != nil:
-	case p.higherPromiseRound == 0:
-		p.higherPromiseRound = l.round + 1
-	case l.confirmedRound < p.higherPromiseRound:
-	case r.canBeReplaced():
-		r.startSwitchover(r.options.ID)
-	case p.higherPromisePing.tryAcquire(r.now, 2*pingDuration):
-		r.elector.health.pingUntil = r.now + pingDuration
-	}
-}
-
-// canBeReplaced reports whether the reachable members would win an election. One that
-// does not follow counts by its pre-vote, if a Pong shows that its link works both ways.
-func (r *Replica) canBeReplaced() bool {
-	isFollowing := r.selectFollowers(r.isReachable)
-	return r.membership.IsWonBy(func(member durability.Member) bool {
-		_, hasAnswered := r.elector.health.estimates[member.ID]
-		return isFollowing(member) || hasAnswered && r.elector.preVote.ballots.Includes(member)
-	})
 }
 
 // selectFollowers returns a predicate for this node, and the members whose follower is selected.
@@ -171,7 +119,7 @@ func (r *Replica) canFinalize() bool {
 }
 
 func (r *Replica) needsControlFrame() bool {
-	return r.leadership != nil && r.primary.handover == nil && (r.canFinalize() || r.primary.next != nil)
+	return r.leadership != nil && r.primary.transfer == nil && (r.canFinalize() || r.primary.next != nil)
 }
 
 // appendNextMembership appends the frame that needsControlFrame asks for (E2, E4).
@@ -185,7 +133,6 @@ func (r *Replica) appendNextMembership() {
 	r.recordProgress()
 	r.appendMembership(next)
 	r.leadership.announce = pacer{}
-	r.elector.detector.Postpone(r.getSuspicionTimeout(r.isBusy())) // The next quorum may have to answer from another region.
 }
 
 // publishRecord tells the store what the voters have committed. Nothing waits for it.

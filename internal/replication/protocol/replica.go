@@ -19,6 +19,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // Options configures a Replica.
@@ -31,6 +32,8 @@ type Options struct {
 	Effects  Effects
 	// GetApplied returns the last sequence that storage has applied.
 	GetApplied func() gtid.Sequence
+	// GetService is called at every tick.
+	GetService func() election.Service
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// State is the durable state found at start.
@@ -84,12 +87,13 @@ type Replica struct {
 	// hasFollowedPrimary is true once that primary was this node or its parent (F2).
 	hasFollowedPrimary bool
 	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
-	isChosen     bool
-	isReadable   bool
-	readableFrom gtid.Sequence
-	isRebuilding bool
-	truncation   *truncation
-	fork         forkSearch
+	isChosen       bool
+	isReadable     bool
+	readableFrom   gtid.Sequence
+	isRebuilding   bool
+	isComparingLog bool
+	truncation     *truncation
+	fork           forkSearch
 
 	// membership is the one in force in the log, since a frame at or before membershipEnd.
 	// Until the shard has an origin, it is the record's.
@@ -109,10 +113,6 @@ type Replica struct {
 	leadership *leadership // non-nil from the epoch's first frame until deposed
 	// primaryHeardAt is the time of the last heartbeat of a primary.
 	primaryHeardAt Instant
-	// busyUntil is when the shard counts as idle, unless more is written.
-	busyUntil time.Duration
-	// penalizedUntil makes other candidates preferred.
-	penalizedUntil time.Duration
 
 	upstream upstream
 	feeds    []*feed
@@ -134,6 +134,7 @@ func New(options Options) *Replica {
 	}
 	r.upstream = upstream{dialer: r, random: options.Random}
 	r.startedAt = r.readClock()
+	r.tickClock = r.startedAt
 	return r
 }
 
@@ -151,19 +152,23 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 	r.advance()
 }
 
-// TickInterval returns how often the replica needs Tick in its present role.
+// TickInterval returns how soon after the last Tick the replica needs the next.
 func (r *Replica) TickInterval() time.Duration {
-	switch {
-	case r.isBusy():
-		return busyTickInterval
-	case r.isVoter(), r.self.ID == "": // The plan may arrive, and this node be elected, before the next tick.
-		return voterTickInterval
+	interval, e := r.getHeartbeatInterval(), &r.elector
+	for _, deadline := range []time.Duration{e.detector.GetTimeToSuspicion(), e.detector.GetRemaining(), e.campaignAt - r.now} {
+		if deadline > 0 {
+			interval = min(interval, deadline)
+		}
 	}
-	return maxTickStep
+	return max(interval, timerResolution/4)
 }
 
-// isBusy reports whether the shard is being written, so that a failure must be noticed quickly (E9).
-func (r *Replica) isBusy() bool { return r.now < r.busyUntil }
+func (r *Replica) getTimeSinceTick() time.Duration {
+	return min(r.readClock().subtract(r.tickClock), maxTickStep)
+}
+
+// getExactTime returns what now would be after a Tick.
+func (r *Replica) getExactTime() time.Duration { return r.now + r.getTimeSinceTick() }
 
 // HandlePlan replaces the plan.
 func (r *Replica) HandlePlan(plan shard.Plan) {
@@ -227,6 +232,8 @@ func (r *Replica) dispatch(from string, message Message) {
 		if message.Introduction != nil && message.Introduction.Member.ID == from {
 			r.bootstrapper.record(*message.Introduction)
 		}
+	case message.Heartbeat != nil:
+		r.handleHeartbeat(*message.Heartbeat)
 	case message.Announcement != nil:
 		r.handleAnnouncement(from, *message.Announcement)
 	case message.LogQuery != nil:
@@ -234,21 +241,19 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.isPartOfElection() && r.isAwaitingMarks(from):
 		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.Suspicion != nil:
-		if ballot, isValid := r.readBallot(from, message.Suspicion.Ballot); isValid {
-			r.elector.preVote.record(ballot, message.Suspicion.IsRetracted, r.now)
-		}
+		r.handleSuspicion(from, *message.Suspicion)
 	case message.VoteRequest != nil:
 		r.handleVoteRequest(from, *message.VoteRequest)
 	case message.Vote != nil:
 		r.handleVote(from, *message.Vote)
 	case message.LogReport != nil && r.isCampaigning(message.LogReport.Epoch):
-		r.finishLogComparison(&c.comparison, from, *message.LogReport, c.votes)
+		r.finishLogComparison(&c.Comparison, from, *message.LogReport, c.Votes)
 	case message.TakeOver != nil:
 		r.handleTakeOver(*message.TakeOver)
 	case message.Ping != nil:
 		r.handlePing(from, *message.Ping)
 	case message.Pong != nil:
-		r.handlePong(from, *message.Pong)
+		r.elector.roundTrips.RecordAnswer(from, message.Pong.SentAt, r.getExactTime(), message.Pong.Latency)
 	case message.MarkQuery != nil:
 		r.handleMarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:

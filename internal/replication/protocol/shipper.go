@@ -77,6 +77,6 @@ func hasVoterUpdate(mode Mode, before, after FeedState) bool {
 	if mode != ModeTail && mode != ModeHeartbeat {
 		return false
 	}
-	return after.Round != before.Round || after.RequestsFailover != before.RequestsFailover ||
+	return after.Round != before.Round || after.RequestsFailover != before.RequestsFailover || after.Timeout != before.Timeout ||
 		after.Commit != before.Commit && after.Commit == after.Last
 }

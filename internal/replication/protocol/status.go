@@ -56,7 +56,7 @@ func (r *Replica) GetStatus() shard.Status {
 		CurrentAt:          r.convertToTime(r.freshness.currentAt),
 	}
 	if r.getOrigin() != nil && r.isVoter() {
-		status.Membership, status.Inherited, status.ElectionTimeout = r.membership, r.inherited, r.elector.timeout.Get(r.now)
+		status.Membership, status.Inherited, status.ElectionTimeout = r.membership, r.inherited, r.getTimeout()
 	}
 	status.Parent, status.ParentError = r.upstream.getParent()
 	status.State, status.Detail = r.describeState()

@@ -184,7 +184,7 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 }
 
 // HandleStreamClosed reports that a stream's connection failed or ended. For
-// the leader's stream this is evidence at once (F0), unless this node has asked
+// the leader's stream this is evidence at once (E9), unless this node has asked
 // for a new one: a live leader then closes the old one.
 func (r *Replica) HandleStreamClosed(id StreamID) {
 	s := r.upstream.findStream(id)
@@ -210,7 +210,8 @@ func (r *Replica) acknowledge(s *stream) {
 	}
 	if s.mode == ModeTail && r.isPromiseSaved() {
 		ack.Synced = min(r.log.Synced(), s.received.Sequence)
-		ack.Round, ack.Penalty, ack.InheritedCount = s.heartbeat.Round, r.getPenalty(), len(r.inherited)
+		ack.Round, ack.InheritedCount = s.heartbeat.Round, len(r.inherited)
+		ack.Penalty, ack.Condition = r.getPenalty(), r.elector.health.GetCondition()
 		if r.upstream.measureChain(r.now, r.options.ReadClock()) {
 			ack.Chained = s.received
 		}
@@ -218,13 +219,5 @@ func (r *Replica) acknowledge(s *stream) {
 	if ack != s.lastAck {
 		s.lastAck = ack
 		r.effects.SendAck(s.id, ack)
-	}
-}
-
-// repeatAck shows the leader that this voter is alive while the stream's reader
-// is occupied with a large frame (E9).
-func (r *Replica) repeatAck(s *stream) {
-	if s != nil && s.mode == ModeTail && s.isAccepted && r.now-s.heardAt >= 2*busyTickInterval {
-		r.effects.SendAck(s.id, s.lastAck)
 	}
 }

@@ -86,9 +86,8 @@ type FeedState struct {
 	// HasClock is always true. Without it, a build of format version 2 ignores CurrentAt.
 	HasClock     bool          `cbor:"8,keyasint,omitempty"`
 	ClockSamples []ClockSample `cbor:"-"`
-	// Timeout is the leader's election timeout. IsBusy promises the heartbeats that it needs (E9).
-	Timeout time.Duration `cbor:"16,keyasint,omitempty"`
-	IsBusy  bool          `cbor:"17,keyasint,omitempty"`
+	// Timeout is the silence after which voters replace the leader (E9). A build of format version 2 states none.
+	Timeout time.Duration `cbor:"15,keyasint,omitempty"`
 	// Marks are the parent's (E11). A Shipper sends them only when the pointer changes.
 	Marks *shard.Marks `cbor:"18,keyasint,omitempty"`
 }
@@ -112,7 +111,8 @@ type Ack struct {
 	// InheritedCount is how many of the newest Subscription.Predecessors the voter answers for (E12).
 	InheritedCount int `cbor:"8,keyasint,omitempty"`
 	// Chained is set while the voter needs no frames, because its parent delivers them (T1). It is the last one received.
-	Chained gtid.Position `cbor:"12,keyasint,omitzero"`
+	Chained   gtid.Position      `cbor:"12,keyasint,omitzero"`
+	Condition election.Condition `cbor:"15,keyasint,omitempty"`
 }
 
 // RefusalReason says why a parent does not ship frames.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,7 +25,11 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if r.IsCoordinating() {
 		return "", fmt.Errorf("%w: another switchover from epoch=%d is still running", ErrSwitchoverRefused, r.leadership.epoch)
 	}
-	target = cmp.Or(target, r.chooseSuccessor())
+	for _, successor := range r.rankFollowers() {
+		if target == "" && r.checkSuccessor(successor.ID) == nil {
+			target = successor.ID
+		}
+	}
 	if target == "" {
 		return "", fmt.Errorf("%w: no promotable voter is within max_lag=%s of the primary", ErrSwitchoverRefused, maxFollowerLag)
 	}
@@ -36,31 +39,14 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if !r.canBeReplaced() {
 		return "", fmt.Errorf("%w: an election is missing ack set members %v", ErrSwitchoverRefused, r.listMissingMembers(r.selectConfiguration(r.isReachable).AckSet))
 	}
-	r.startSwitchover(target)
+	r.primary.transfer = &leadershipTransfer{target: target, drainedBy: r.now + drainTimeout}
 	r.advance()
 	return target, nil
 }
 
 // IsCoordinating reports whether this node is running a failover or switchover.
-func (r *Replica) IsCoordinating() bool { return r.isCoordinating() }
-
-func (r *Replica) chooseSuccessor() string {
-	var best *follower
-	for _, f := range r.leadership.followers {
-		if r.checkSuccessor(f.Member.ID) != nil {
-			continue
-		}
-		if f.Member.ID == r.plan.PreferredPrimary {
-			return f.Member.ID
-		}
-		if best == nil || f.synced > best.synced {
-			best = f
-		}
-	}
-	if best == nil {
-		return ""
-	}
-	return best.Member.ID
+func (r *Replica) IsCoordinating() bool {
+	return r.primary.transfer != nil || r.elector.campaign != nil
 }
 
 func (r *Replica) checkSuccessor(id string) error {
@@ -79,16 +65,4 @@ func (r *Replica) checkSuccessor(id string) error {
 		return fmt.Errorf("has more than max_backlog=%d transactions left to apply", maxApplyBacklog)
 	}
 	return nil
-}
-
-// isDrained reports whether fencing would leave no write in doubt and nothing
-// for target to copy. Only a working primary has anything to drain.
-func (r *Replica) isDrained(target string) bool {
-	if !r.isPrimary() || r.leadership.requestsFailover {
-		return true
-	}
-	last := r.log.Last().Sequence
-	return r.commit == last && !slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return f.Member.ID == target && f.synced < last
-	})
 }

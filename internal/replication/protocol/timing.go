@@ -10,16 +10,22 @@ const (
 	DefaultElectionTimeout = 20 * time.Millisecond
 	DefaultFailureTimeout  = 300 * time.Millisecond
 
+	// maxTimeout bounds what failed elections add to those timeouts.
+	maxTimeout = time.Second
+	// minRoundTripsPerTimeout lengthens the timeout of a shard whose links are slow.
+	minRoundTripsPerTimeout = 4
+	// busyDuration is how long after each write the election timeout applies.
+	busyDuration = time.Second
+
+	// timerResolution is how late an idle machine's timers may be.
+	timerResolution = time.Millisecond
+	// voterTickInterval is the longest interval between a voter's ticks.
 	voterTickInterval = 10 * time.Millisecond
-	// busyTickInterval is a voter's tick, and the primary's heartbeat, for
-	// busyDuration after each write.
-	busyTickInterval = 5 * time.Millisecond
-	busyDuration     = time.Second
 	// maxTickStep is the most that one Tick advances the replica's time.
 	maxTickStep = 100 * time.Millisecond
 
-	// idleHeartbeatInterval paces the primary's confirmation rounds when idle.
-	idleHeartbeatInterval = 25 * time.Millisecond
+	// roundInterval paces the confirmation rounds that no read has requested.
+	roundInterval = 25 * time.Millisecond
 	// resendInterval paces pre-votes, introductions and announcements.
 	resendInterval = 50 * time.Millisecond
 	// preVoteLifetime is how long a pre-vote counts after it arrives.
@@ -30,11 +36,21 @@ const (
 	// markInterval paces the spreading and saving of marks (E11).
 	markInterval = time.Second
 
+	// rankDelay is how much longer each rank waits before it runs. firstRankDelay replaces
+	// it while no client can be waiting, so that a new shard gets its preferred primary.
+	rankDelay      = 6 * time.Millisecond
+	firstRankDelay = 250 * time.Millisecond
+	// requestInterval paces a candidate's requests, and a primary's request to take over.
+	requestInterval = 20 * time.Millisecond
+	// candidateTimeout is the least silence after which voters give up on a candidate.
+	candidateTimeout = 3 * requestInterval
+	// campaignTimeout is the least time without progress after which a candidate gives up.
+	campaignTimeout = 150 * time.Millisecond
 	// firstElectionWait lets every voter of a new shard join its first ack set.
 	firstElectionWait = 2 * time.Second
 	// penaltyDuration is how long a failed candidate or a slow primary ranks last.
 	penaltyDuration = 10 * time.Second
-	// drainTimeout bounds how long a switchover holds requests before it fences.
+	// drainTimeout bounds how long a switchover holds requests before the election.
 	drainTimeout = 500 * time.Millisecond
 	// maxFollowerLag is the most by which a voter may lag to join the ack set
 	// or to be the target of a switchover.
@@ -45,10 +61,9 @@ const (
 
 	// removalTimeout removes an unreachable member that does not block commits.
 	removalTimeout = 2 * time.Second
-	// slowMemberTimeout removes a reachable member that blocks commits, and
-	// makes a primary whose own disk blocks them give up its role.
+	// slowMemberTimeout removes a reachable member that blocks commits.
 	slowMemberTimeout = time.Second
-	// blockedTimeout makes a primary give up its role whatever blocks it.
+	// blockedTimeout makes a primary or a candidate give up, whatever blocks it.
 	blockedTimeout = 4 * time.Second
 
 	// FeedHeartbeatInterval is the longest that a feed may stay silent.

@@ -15,7 +15,7 @@ type vote struct {
 func (r *Replica) handleVoteRequest(candidate string, request VoteRequest) {
 	isRepeated := request.Epoch == r.elector.vote.request.Epoch && request.Incarnation == r.elector.vote.request.Incarnation
 	// The candidate's pre-votes concerned an older leader than this node's working one.
-	isOutdated := request.ReplacedEpoch < r.leader.epoch && r.leader.epoch == r.state.PromisedEpoch && !r.elector.preVote.isSuspecting
+	isOutdated := request.ReplacedEpoch < r.leader.epoch && r.leader.epoch == r.state.PromisedEpoch && !r.elector.hasPreVoted
 	if !isRepeated && (request.Epoch <= r.state.PromisedEpoch || isOutdated) {
 		return
 	}

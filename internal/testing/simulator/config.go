@@ -72,7 +72,7 @@ func (c config) listRules() []durability.Rule {
 // buildPlan spreads the voters over three zones, and puts relays under voters
 // and readers under relays, in another region.
 func (c config) buildPlan() shard.Plan {
-	plan := shard.Plan{Rule: c.rule, FormatVersion: c.formatVersion}
+	plan := shard.Plan{Rule: c.rule, PreferredPrimary: "voter1", FormatVersion: c.formatVersion}
 	getID := func(role shard.Role, index int) string { return fmt.Sprintf("%s%d", role, index+1) }
 	addReplica := func(role shard.Role, index int, parent string) {
 		plan.Peers = append(plan.Peers, shard.Peer{ID: getID(role, index), Role: role, Zone: "d", Region: "distant", Parent: parent})

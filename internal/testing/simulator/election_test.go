@@ -55,7 +55,7 @@ func TestWriteGapWithoutStore(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.store.disconnect(forever)
 				fail(s)
-				s.expectWriteWithin(80 * time.Millisecond)
+				s.expectWriteWithin(50 * time.Millisecond)
 				s.expect(len(s.checker.configuration.AckSet) == 5, "the new epoch keeps every member")
 				s.expectRecovery()
 			}, useSteadyLoad)
@@ -95,52 +95,6 @@ func TestOneBadLinkChangesNoPrimary(t *testing.T) {
 			for _, voter := range s.others {
 				s.network.cutBothWays(s.primary.index, voter.index, time.Second)
 				s.runFor(2 * time.Second)
-			}
-		})
-	})
-}
-
-func TestSustainedJitterChangesPrimaryRarely(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		pausePrimaries := func(duration time.Duration) {
-			for end := s.now + duration; s.now < end; s.runFor(time.Second) {
-				s.getPrimary().pause(150 * time.Millisecond)
-			}
-		}
-		pausePrimaries(5 * time.Second)
-		before := s.countElections()
-		pausePrimaries(time.Minute)
-		s.expect(s.countElections() <= before+1, "the primary changes at most once a minute")
-	}, useThreeVoters)
-}
-
-func TestSlowPrimaryHandsOver(t *testing.T) {
-	for name, slowDown := range map[string]func(*node, time.Duration){
-		"link":      (*node).throttleLink,
-		"processor": (*node).throttleProcessor,
-		"disk":      func(n *node, duration time.Duration) { n.diskStalledUntil = n.now + duration },
-		"storage":   func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				slowDown(s.primary, forever)
-				s.runFor(2 * time.Second)
-				s.expect(s.getPrimary() != s.primary, "another voter leads")
-				s.expectNoEvent(shard.EventEstablished, func() { s.runFor(2 * time.Second) })
-				s.expectRecovery()
-			})
-		})
-	}
-}
-
-func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.expectNoEvent(shard.EventDeposed, func() {
-			for range 10 {
-				for _, voter := range s.listVoters() {
-					voter.diskStalledUntil = s.now + 600*time.Millisecond
-				}
-				s.runFor(650 * time.Millisecond)
 			}
 		})
 	})

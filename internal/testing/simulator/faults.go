@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // maxFaultDuration is longer than every timeout of the protocol.
@@ -41,6 +42,10 @@ var faults = []fault{
 
 	{"disk_stall", func(n *node, duration time.Duration) { n.diskStalledUntil = n.now + duration }},
 	{"apply_stall", func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration }},
+	{"slow_reads", func(n *node, duration time.Duration) {
+		n.service.ReadLatency = duration / 10
+		n.schedule(duration, func() { n.service.ReadLatency = 0 })
+	}},
 	{"disk_full", func(n *node, duration time.Duration) {
 		n.disk.isFull = true
 		n.schedule(duration, func() { n.disk.isFull = false })
@@ -123,7 +128,7 @@ func (s *simulation) stopFaults() {
 	s.network.heal()
 	for _, n := range s.nodes {
 		n.diskStalledUntil, n.applyStalledUntil, n.disk.isFull, n.disk.isSyncFailing = 0, 0, false, false
-		n.slowLinkUntil, n.slowProcessorUntil = 0, 0
+		n.slowLinkUntil, n.slowProcessorUntil, n.service = 0, 0, election.Service{}
 		n.pause(0)
 		n.start()
 	}

@@ -93,8 +93,11 @@ func (p *process) Send(to string, message protocol.Message) {
 	if p.network.interceptMessage != nil && p.network.interceptMessage(p.node, receiver, message) {
 		return
 	}
-	expectedMarks := p.expectedMarks
-	p.network.transmit(p.index, receiver.index, func() { receiver.deliverMessage(p.id, message, expectedMarks...) })
+	// The message waits behind the frames on a slow link.
+	queueDelay, expectedMarks := p.reserveLink(0), p.expectedMarks
+	p.network.transmit(p.index, receiver.index, func() {
+		p.simulation.schedule(queueDelay, func() { receiver.deliverMessage(p.id, message, expectedMarks...) })
+	})
 }
 
 // deliverMessage passes message to the process that runs now, which need not

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // node is a machine with its disk. It outlives the processes that run on it.
@@ -27,6 +28,7 @@ type node struct {
 	slowLinkUntil, linkIdleAt time.Duration
 	slowProcessorUntil        time.Duration
 	clockOffset               time.Duration
+	service                   election.Service
 
 	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).
 	savedPlan   shard.Plan

@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -163,6 +164,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
+		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), OwnsIncarnation: ownsIncarnation, Random: p.random,
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
@@ -226,6 +228,11 @@ func (p *process) TruncateLog(sequence gtid.Sequence) {
 		p.checker.checkConfiguration(p)
 		p.replica.HandleTruncated()
 	})
+}
+
+// CompareLog implements protocol.Effects.
+func (p *process) CompareLog(candidate string, query protocol.LogQuery) {
+	p.schedule(p.drawDuration(0, p.config.syncLatency), func() { p.replica.HandleLogCompared(candidate, query.Compare(p.id, p.log)) })
 }
 
 // Publish implements protocol.Effects.

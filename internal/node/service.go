@@ -1,0 +1,43 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
+)
+
+// This file gives the election what it cannot see in the log (E9, E14).
+
+func (i *instance) getService() election.Service {
+	var processorTime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processorTime) // It fails only for an unknown clock.
+	return election.Service{
+		ReadLatency:   i.engine.GetReadLatency(),
+		ProcessorTime: time.Duration(processorTime.Nano()),
+		IsCold:        !i.engine.IsWarm(),
+		IsUnusable:    i.isDiskFull.Load() || i.clientHealth.isUnusable.Load(),
+	}
+}
+
+// countHostPrimaries returns the planned peers with their HostPrimaryCount.
+func countHostPrimaries(view *metadata.ShardView, routes *metadata.Routes, shardID int) []shard.Peer {
+	if routes == nil {
+		return view.Plan.Peers
+	}
+	primaryCounts := map[string]int{}
+	for otherID, route := range routes.Shards {
+		if primary, found := route.FindNode(route.Primary); found && otherID != shardID {
+			primaryCounts[primary.Host]++
+		}
+	}
+	peers := slices.Clone(view.Plan.Peers)
+	for index, peer := range peers {
+		peers[index].HostPrimaryCount = primaryCounts[view.Nodes[peer.ID].Host]
+	}
+	return peers
+}

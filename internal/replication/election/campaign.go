@@ -1,0 +1,77 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+)
+
+// unverifiedVoteWait is the wait for more votes when only those of restarted voters win (F3).
+const unverifiedVoteWait = 200 * time.Millisecond
+
+// Verdict says what a candidate's votes allow.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictLacksVotes      Verdict = iota
+	VerdictAwaitsVerified          // the votes win, but more may make a restarted voter's log unnecessary
+	VerdictNeedsComparison         // the winning log must first be compared with the others
+	VerdictWon
+)
+
+// Campaign counts a candidate's votes (E7, F3).
+type Campaign struct {
+	Votes      Tally
+	Comparison Comparison
+	// lackedVotesAt is the last time that the votes did not win.
+	lackedVotesAt time.Duration
+	// progress was last seen to change at progressAt.
+	progress   int
+	progressAt time.Duration
+}
+
+// NewCampaign returns a campaign without votes.
+func NewCampaign(now time.Duration) Campaign { return Campaign{lackedVotesAt: now, progressAt: now} }
+
+// MeasureStall returns the time since the last vote, or since copiedCount last changed.
+func (c *Campaign) MeasureStall(now time.Duration, copiedCount int) time.Duration {
+	if progress := len(c.Votes) + copiedCount; progress != c.progress {
+		c.progress, c.progressAt = progress, now
+	}
+	return now - c.progressAt
+}
+
+// ChooseLog returns the log to lead with. isViable says whether the voters could satisfy
+// the rule, and isComplete whether every member has voted.
+func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isViable, isComplete bool) (Ballot, Verdict) {
+	trusted := c.Comparison.ListTrusted(c.Votes)
+	best, isWon := trusted.FindWinningLog()
+	if !isWon || !c.Votes.Includes(candidate) || !isViable {
+		c.lackedVotesAt = now
+		return Ballot{}, VerdictLacksVotes
+	}
+	// No primary has verified the log of a restarted voter, so it is used only if the others do not suffice.
+	if verified, found := trusted.Filter(func(vote Ballot) bool { return !vote.IsRestarted }).FindWinningLog(); found {
+		return verified, VerdictWon
+	}
+	if !isComplete && now < c.lackedVotesAt+unverifiedVoteWait {
+		c.progressAt = now
+		return Ballot{}, VerdictAwaitsVerified
+	}
+	if !c.Comparison.IsAccepted(best) {
+		return best, VerdictNeedsComparison
+	}
+	return best, VerdictWon
+}
+
+// ListVoters returns known and the nodes that the votes' logs name, each once.
+func (c *Campaign) ListVoters(known []string) []string {
+	ids := slices.Clone(known)
+	for _, vote := range c.Votes {
+		ids = append(ids, durability.ListIDs(vote.Membership.ListMembers())...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

@@ -1,0 +1,118 @@
+package election
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+const (
+	// Clients do not notice storage that trails the commits by up to hiddenApplyLag,
+	// or fsyncs of up to hiddenSyncLag on a primary that commits do not wait for.
+	hiddenApplyLag = time.Second
+	hiddenSyncLag  = 250 * time.Millisecond
+	// RecoveryDuration is how long a node must be fast before it counts as healthy again.
+	RecoveryDuration = time.Second
+	// loadWindow is the time over which a machine's load is averaged.
+	loadWindow = 5 * time.Second
+)
+
+// CandidatePenalty says why a voter would be a bad primary. Lower is better.
+type CandidatePenalty uint8
+
+// The penalties.
+const (
+	PenaltyNone CandidatePenalty = iota
+	PenaltyApplyBacklog
+	PenaltyUnhealthy  // is slow, or recently failed as a candidate or primary
+	PenaltyRebuilding // cannot lead
+)
+
+// Condition tells healthy voters apart. The zero value is the best.
+type Condition struct {
+	// IsCold is true until storage has loaded its filters and caches.
+	IsCold bool `cbor:"1,keyasint,omitempty"`
+	// StalledPercent is the share of time in which the process waited for a processor.
+	StalledPercent int `cbor:"2,keyasint,omitempty"`
+}
+
+// Service is what a node knows of its ability to serve clients, beyond its log.
+type Service struct {
+	// ReadLatency is how long storage's reads of the disk take now.
+	ReadLatency time.Duration
+	// ProcessorTime is the total that the process has used.
+	ProcessorTime time.Duration
+	IsCold        bool
+	// IsUnusable is true if the disk is full, or clients cannot connect.
+	IsUnusable bool
+}
+
+// Health measures the latency that a voter's own machine would add to a payment (E14).
+type Health struct {
+	service           Service
+	syncLag, applyLag LagMeter
+	stalledShare      share
+	penalizedUntil    time.Duration
+}
+
+// ObserveLog takes the ends of the log, and of its durable prefix.
+func (h *Health) ObserveLog(now time.Duration, last, synced gtid.Sequence) {
+	h.syncLag.Observe(now, uint64(last), uint64(synced))
+}
+
+// ObserveStorage takes the commit sequence, and the last one that storage has applied.
+func (h *Health) ObserveStorage(now time.Duration, commit, applied gtid.Sequence, service Service) {
+	h.applyLag.Observe(now, uint64(commit), uint64(applied))
+	h.service = service
+}
+
+// Tick reports that elapsed has passed, of which the process did not run for stalled.
+func (h *Health) Tick(elapsed, stalled time.Duration) {
+	h.stalledShare.add(stalled, elapsed, loadWindow)
+}
+
+// Latency is how long the slowest steps of a payment take on one voter, apart from its wait behind other requests.
+type Latency struct {
+	// Writing covers the log, which every voter writes at the same rate.
+	Writing time.Duration
+	// Serving covers storage, processors and links, which only the primary's clients load.
+	Serving time.Duration
+}
+
+// GetMax returns the latency of the slowest step.
+func (l Latency) GetMax() time.Duration { return max(l.Writing, l.Serving) }
+
+// GetLatency returns this voter's latency as a primary whose commits take roundTrip.
+func (h *Health) GetLatency(now, roundTrip time.Duration, isSyncOptional bool) Latency {
+	latency := Latency{Writing: h.syncLag.Get(now), Serving: max(roundTrip, h.applyLag.Get(now)-hiddenApplyLag, h.service.ReadLatency)}
+	if h.service.IsUnusable {
+		latency.Writing = Unavailable
+	} else if isSyncOptional {
+		latency.Writing -= hiddenSyncLag
+	}
+	return latency
+}
+
+// Describe returns the parts of GetLatency, for an event.
+func (h *Health) Describe(now time.Duration) string {
+	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s unusable=%t", h.syncLag.Get(now), h.applyLag.Get(now), h.service.ReadLatency, h.service.IsUnusable)
+}
+
+// GetCondition returns what the voter tells the others.
+func (h *Health) GetCondition() Condition {
+	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare)}
+}
+
+// Penalize makes IsPenalized true at least until the given time.
+func (h *Health) Penalize(until time.Duration) { h.penalizedUntil = max(h.penalizedUntil, until) }
+
+// IsPenalized reports whether the voter has PenaltyUnhealthy.
+func (h *Health) IsPenalized(now time.Duration) bool { return now < h.penalizedUntil }
+
+// share is a moving average of one duration as a fraction of the elapsed time.
+type share float64
+
+func (s *share) add(part, elapsed, window time.Duration) {
+	*s = (*s*share(window) + share(part)) / share(window+elapsed)
+}

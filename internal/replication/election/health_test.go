@@ -1,0 +1,85 @@
+package election
+
+import (
+	"testing"
+	"time"
+)
+
+// tickUntilDue returns how long a primary that is slow in every period-th tick stays, up to an hour.
+func tickUntilDue(stepDown *StepDown, period int, processorCount float64) (elapsed time.Duration) {
+	for index := 0; !stepDown.IsDue(testTimeout) && elapsed < time.Hour; index++ {
+		elapsed += testTick
+		var latency Latency
+		if index%period == 0 {
+			latency.Serving = time.Second
+		}
+		stepDown.Tick(testTick, testTimeout, latency, stepDown.processorTime+time.Duration(processorCount*float64(testTick)))
+	}
+	return elapsed
+}
+
+func TestStepDown(t *testing.T) {
+	testCases := []struct {
+		name                     string
+		period                   int
+		processorCount           float64
+		minExpected, maxExpected time.Duration
+	}{
+		{"slow at its usual load", 1, 1, 2 * testTimeout, 2 * testTimeout},
+		{"slow half of the time", 2, 1, 4 * testTimeout, 6 * testTimeout},
+		{"rarely slow", 10, 1, time.Hour, time.Hour},
+		{"overloaded", 1, 4, 2 * time.Second, 4 * time.Second},
+	}
+	for _, testCase := range testCases {
+		stepDown := StepDown{recentUsage: 1, usualUsage: 1}
+		if actual := tickUntilDue(&stepDown, testCase.period, testCase.processorCount); actual < testCase.minExpected || actual > testCase.maxExpected {
+			t.Errorf("%s: the primary stays for %s, expected %s to %s", testCase.name, actual, testCase.minExpected, testCase.maxExpected)
+		}
+	}
+}
+
+func TestMinimumTenureEndsOnceSuccessorIsFast(t *testing.T) {
+	var stepDown StepDown
+	stepDown.Restart(8 * time.Second)
+	if actual := tickUntilDue(&stepDown, 1, 0); actual != 8*time.Second || stepDown.GetNextTenure() != 16*time.Second {
+		t.Errorf("tenure=%s next_tenure=%s, expected 8s and 16s", actual, stepDown.GetNextTenure())
+	}
+	stepDown.Restart(8 * time.Second)
+	stepDown.Tick(RecoveryDuration, testTimeout, Latency{}, 0)
+	if actual := tickUntilDue(&stepDown, 1, 0); actual != 2*testTimeout {
+		t.Errorf("a successor that was fast stays slow for %s, expected %s", actual, 2*testTimeout)
+	}
+}
+
+func TestEstimateCommit(t *testing.T) {
+	var roundTrips RoundTrips
+	configuration := newMembership("a", "b", "c").Current
+	expectEstimate := func(now, expected time.Duration) {
+		t.Helper()
+		if actual := roundTrips.EstimateCommit(configuration, now); actual != expected {
+			t.Errorf("at time=%s EstimateCommit = %s, expected %s", now, actual, expected)
+		}
+	}
+	roundTrips.RecordPing("b", 0)
+	roundTrips.RecordPing("c", 0)
+	expectEstimate(1, Unavailable)
+	roundTrips.RecordAnswer("b", 0, 2, 0)
+	expectEstimate(50, 2)
+	roundTrips.RecordPing("b", 50)
+	roundTrips.RecordPing("b", 70)
+	expectEstimate(90, 40)
+}
+
+func TestLagMeter(t *testing.T) {
+	var meter LagMeter
+	for _, step := range []struct {
+		now               time.Duration
+		issued, completed uint64
+		expected          time.Duration
+	}{{0, 5, 0, 0}, {30, 9, 4, 30}, {40, 9, 5, 40}, {45, 9, 9, 5}, {100, 9, 9, 0}} {
+		meter.Observe(step.now, step.issued, step.completed)
+		if actual := meter.Get(step.now); actual != step.expected {
+			t.Errorf("after %+v lag=%s", step, actual)
+		}
+	}
+}

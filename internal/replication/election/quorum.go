@@ -1,0 +1,41 @@
+package election
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// QuorumMonitor measures how long a leader waits for its followers (E9).
+type QuorumMonitor struct {
+	commitLag, roundLag LagMeter
+	silence             time.Duration
+}
+
+// Observe takes the end of the log and the newest round, and how much of each the followers have answered.
+func (q *QuorumMonitor) Observe(now time.Duration, last, commit gtid.Sequence, round, confirmedRound uint64) {
+	q.commitLag.Observe(now, uint64(last), uint64(commit))
+	q.roundLag.Observe(now, round, confirmedRound)
+}
+
+// Tick reports that the leader has listened for elapsed, and whether a quorum has answered since the silence began.
+func (q *QuorumMonitor) Tick(now, elapsed time.Duration, hasAnswered bool) {
+	if q.silence = min(q.silence+elapsed, q.GetWait(now)); hasAnswered {
+		q.silence = 0
+	}
+}
+
+// GetWait returns how long a commit or a confirmation takes now.
+func (q *QuorumMonitor) GetWait(now time.Duration) time.Duration {
+	return max(q.commitLag.Get(now), q.roundLag.Get(now))
+}
+
+// GetSilence returns how long the leader has waited without hearing a quorum.
+func (q *QuorumMonitor) GetSilence() time.Duration { return q.silence }
+
+// GetRoundTrip returns the shortest wait so far, if one has ended. It depends
+// on the length of the links, and no stall or false alarm can raise it.
+func (q *QuorumMonitor) GetRoundTrip() (roundTrip time.Duration, isMeasured bool) {
+	roundTrip = min(q.commitLag.getShortest(), q.roundLag.getShortest())
+	return roundTrip, roundTrip < Unavailable
+}

@@ -1,0 +1,86 @@
+package election
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// stalledPercentStep is by how much a machine must stall more than the best one to rank lower.
+const stalledPercentStep = 8
+
+// Successor is what is known of a voter that could become the primary.
+type Successor struct {
+	shard.Peer
+	// IsSilent is true if its Penalty and Condition are unknown. It then ranks as if they were the best.
+	IsSilent  bool
+	Penalty   CandidatePenalty
+	Condition Condition
+	// IsBehind is true if the voter would have to fetch or discard frames first.
+	IsBehind bool
+	IsMember bool
+	// ChildCount counts the relays and readers that the voter feeds.
+	ChildCount int
+}
+
+// Succession describes a change of primary.
+type Succession struct {
+	// Previous is the leader to replace, if there is one, and Epoch its epoch.
+	Previous shard.Peer
+	Epoch    gtid.Epoch
+	// Preferred is the plan's choice of a first primary.
+	Preferred string
+}
+
+// RankSuccessors orders successors, the best first (E9). Failovers, switchovers
+// and a slow primary all choose by it.
+func (s Succession) RankSuccessors(successors []Successor) {
+	minStalledPercent := 100
+	for _, voter := range successors {
+		if !voter.IsSilent {
+			minStalledPercent = min(minStalledPercent, voter.Condition.StalledPercent)
+		}
+	}
+	slices.SortFunc(successors, func(a, b Successor) int {
+		return slices.Compare(s.getSortKey(a, minStalledPercent), s.getSortKey(b, minStalledPercent))
+	})
+}
+
+func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
+	isFirst := s.Previous.ID == ""
+	return []int{
+		int(voter.Penalty),
+		countTrue(voter.IsBehind),
+		countTrue(isFirst && voter.ID != s.Preferred),
+		countTrue(voter.Condition.IsCold),
+		countTrue(voter.ID == s.Previous.ID),
+		countTrue(!voter.IsMember),
+		countTrue(voter.Region != s.Previous.Region),
+		max(voter.Condition.StalledPercent-minStalledPercent, 0) / stalledPercentStep,
+		voter.HostPrimaryCount,
+		countTrue(voter.Zone == s.Previous.Zone), // It may be failing with the primary.
+		voter.ChildCount,
+		// Shards that fail over together must not all choose the same host.
+		int(xxhash.Sum64String(fmt.Sprint(s.Epoch, voter.ID))),
+	}
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// GetNextEpoch returns the epoch in which a candidate runs, given the highest known one,
+// its rank and its index among the voters. The best-ranked of racing candidates gets the
+// highest. Those that claim the same rank still differ, so they split no vote (E9).
+func GetNextEpoch(highest gtid.Epoch, rank, voterIndex int) gtid.Epoch {
+	const rankCount, indexCount = 2, 8
+	const stride = rankCount * indexCount
+	return (highest/stride+2)*stride - 1 - gtid.Epoch(min(rank, rankCount-1)*indexCount+voterIndex%indexCount)
+}

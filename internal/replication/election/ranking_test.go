@@ -1,0 +1,64 @@
+package election
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestRankSuccessors(t *testing.T) {
+	// Each drawback is worse than the one before.
+	drawbacks := []struct {
+		id   string
+		edit func(*Successor)
+	}{
+		{"best", func(s *Successor) { s.Condition.StalledPercent += stalledPercentStep - 1 }},
+		{"feeds_relay", func(s *Successor) { s.ChildCount = 1 }},
+		{"in_failed_zone", func(s *Successor) { s.Zone = "a" }},
+		{"beside_primary", func(s *Successor) { s.HostPrimaryCount = 1 }},
+		{"starved", func(s *Successor) { s.Condition.StalledPercent += stalledPercentStep }},
+		{"distant", func(s *Successor) { s.Region = "east" }},
+		{"non_member", func(s *Successor) { s.IsMember = false }},
+		{"previous", func(*Successor) {}},
+		{"cold", func(s *Successor) { s.Condition.IsCold = true }},
+		{"behind", func(s *Successor) { s.IsBehind = true }},
+		{"unhealthy", func(s *Successor) { s.Penalty = PenaltyUnhealthy }},
+	}
+	var expected []Successor
+	for _, drawback := range drawbacks {
+		successor := Successor{Peer: shard.Peer{ID: drawback.id, Zone: "b"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
+		drawback.edit(&successor)
+		expected = append(expected, successor)
+	}
+	actual := slices.Clone(expected)
+	slices.Reverse(actual)
+	Succession{Previous: shard.Peer{ID: "previous", Zone: "a"}, Preferred: "feeds_relay"}.RankSuccessors(actual)
+	if !slices.Equal(actual, expected) {
+		t.Errorf("RankSuccessors = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestEqualSuccessorsTakeTurns(t *testing.T) {
+	successors := []Successor{{Peer: shard.Peer{ID: "a"}}, {Peer: shard.Peer{ID: "b"}}, {Peer: shard.Peer{ID: "c"}}}
+	winCounts := map[string]int{}
+	for epoch := range gtid.Epoch(90) {
+		Succession{Epoch: epoch}.RankSuccessors(successors)
+		winCounts[successors[0].ID]++
+	}
+	if min(winCounts["a"], winCounts["b"], winCounts["c"]) < 20 {
+		t.Errorf("win_counts=%v, expected about 30 each", winCounts)
+	}
+}
+
+func TestRacingCandidatesGetDistinctEpochs(t *testing.T) {
+	for highest := range gtid.Epoch(40) {
+		epochs := []gtid.Epoch{GetNextEpoch(highest, 0, 0), GetNextEpoch(highest, 0, 6), GetNextEpoch(highest, 1, 0), GetNextEpoch(highest, 5, 6), highest}
+		for index, epoch := range epochs[1:] {
+			if epoch >= epochs[index] {
+				t.Errorf("epochs=%v, expected a falling order", epochs)
+			}
+		}
+	}
+}

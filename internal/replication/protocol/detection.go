@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/replication/election"
+)
+
+// This file connects heartbeats and timeouts to the failure detector (E9).
+
+// getTimeout returns the silence after which this voter replaces its leader
+// or, as the leader, asks to be replaced. The leader states it in every shipment.
+func (r *Replica) getTimeout() time.Duration {
+	if r.leadership != nil {
+		return r.primary.timeout
+	}
+	// A long link delays and loses packets too often for a short timeout.
+	leader, _ := r.membership.Current.FindMember(r.leader.id)
+	if s := r.upstream.current; s != nil && s.heartbeat.Timeout > 0 && leader.Region == r.self.Region && r.isMember(r.options.ID) {
+		return s.heartbeat.Timeout
+	}
+	return r.getLongTimeout()
+}
+
+func (r *Replica) getLongTimeout() time.Duration {
+	return r.elector.backoff.Scale(max(r.options.FailureTimeout, 3*roundInterval), maxTimeout)
+}
+
+// chooseTimeout returns the timeout that the leader states. A short one
+// needs frequent heartbeats, which an idle shard is spared.
+func (r *Replica) chooseTimeout() time.Duration {
+	roundTrip, isMeasured := r.primary.quorum.GetRoundTrip()
+	if !isMeasured {
+		return r.getLongTimeout()
+	}
+	timeout := max(r.getLatencyLimit(), min(minRoundTripsPerTimeout*roundTrip, blockedTimeout))
+	if r.now >= r.primary.busyUntil {
+		return max(timeout, r.getLongTimeout())
+	}
+	return timeout
+}
+
+// getLatencyLimit returns the latency above which this leader is slow.
+func (r *Replica) getLatencyLimit() time.Duration {
+	if r.membership.IsSatisfied(func(member durability.Member) bool { return member.Region == r.self.Region }) {
+		return r.options.ElectionTimeout
+	}
+	return r.options.FailureTimeout
+}
+
+// getHeartbeatInterval returns the interval between ticks if no deadline is nearer.
+func (r *Replica) getHeartbeatInterval() time.Duration {
+	if !r.isVoter() && r.self.ID != "" { // Otherwise the plan may arrive, and this node be elected, before the next tick.
+		return maxTickStep
+	}
+	return min(r.getTimeout()/election.HeartbeatsPerTimeout, voterTickInterval)
+}
+
+// sendHeartbeats supplements the rounds while those are too rare for the timeout.
+func (r *Replica) sendHeartbeats() {
+	if r.primary.timeout < election.HeartbeatsPerTimeout*roundInterval {
+		r.sendToVoters(Message{Heartbeat: &Heartbeat{Epoch: r.leadership.epoch}})
+	}
+}
+
+// handleHeartbeat ignores a heartbeat that the end of the leader's stream has overtaken.
+func (r *Replica) handleHeartbeat(heartbeat Heartbeat) {
+	if s := r.upstream.current; s != nil && s.mode == ModeTail && s.epoch == heartbeat.Epoch {
+		r.observeHeartbeat(s.heartbeat)
+	}
+}
+
+func (r *Replica) observeHeartbeat(state FeedState) {
+	if state.RequestsFailover {
+		r.observeLeaderLost()
+		return
+	}
+	if state.LeaderEpoch != 0 && state.Stamp.Epoch == state.LeaderEpoch {
+		r.elector.backoff, r.primaryHeardAt = 0, r.readClock()
+	}
+	r.elector.detector.Restart(r.getTimeout(), min(r.getTimeSinceTick(), r.getHeartbeatInterval()))
+}
+
+func (r *Replica) observeCandidate() {
+	timeout := r.elector.backoff.Scale(max(r.options.ElectionTimeout, candidateTimeout), maxTimeout)
+	r.elector.detector.Restart(max(timeout, r.elector.detector.GetRemaining()), 0)
+}
+
+func (r *Replica) observeLeaderLost() { r.elector.detector.Expire() }

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// leadershipTransfer is a primary's request that target take its role. While it
+// exists, the primary holds new requests. If target does not run, the primary resumes.
+type leadershipTransfer struct {
+	target    string
+	minTenure time.Duration
+	// drainedBy is when the primary stops waiting for the writes in flight.
+	drainedBy time.Duration
+	resend    pacer
+}
+
+func (r *Replica) advanceTransfer() {
+	t := r.primary.transfer
+	if t == nil || r.now < t.drainedBy && !r.isDrained(t.target) {
+		return
+	}
+	t.drainedBy = min(t.drainedBy, r.now)
+	if r.now >= t.drainedBy+r.options.FailureTimeout {
+		r.report(shard.EventAbandoned, r.leadership.epoch, "target=%s did not take over", t.target)
+		r.primary.transfer = nil
+	} else if t.resend.tryAcquire(r.now, requestInterval) {
+		r.send(t.target, Message{TakeOver: &TakeOver{Epoch: r.leadership.epoch, HighestEpoch: r.elector.highestEpoch, MinTenure: t.minTenure}})
+	}
+}
+
+func (r *Replica) handleTakeOver(request TakeOver) {
+	if request.Epoch == r.state.PromisedEpoch && !r.needsSnapshot() {
+		r.elector.highestEpoch = max(r.elector.highestEpoch, request.HighestEpoch)
+		r.startCampaign(0, &request)
+	}
+}
+
+// isDrained reports whether an election would leave no write in doubt and nothing
+// for target to copy. Only a working primary has anything to drain.
+func (r *Replica) isDrained(target string) bool {
+	f, last := r.leadership.followers.findNode(target), r.log.Last().Sequence
+	return r.leadership.requestsFailover || r.commit == last && (f == nil || f.synced == last)
+}
+
+// canBeReplaced reports whether the reachable members would win an election. One that
+// does not follow counts by its pre-vote, if a Pong shows that its link works both ways.
+func (r *Replica) canBeReplaced() bool {
+	isFollowing := r.selectFollowers(r.isReachable)
+	return r.membership.IsWonBy(func(member durability.Member) bool {
+		return isFollowing(member) || r.elector.roundTrips.HasAnswered(member.ID, 0) && r.elector.preVotes.ListBallots().Includes(member)
+	})
+}

@@ -1,0 +1,154 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestSlowPrimaryHandsOver(t *testing.T) {
+	for name, slowDown := range map[string]func(*node, time.Duration){
+		"link":      (*node).throttleLink,
+		"processor": (*node).throttleProcessor,
+		"disk":      func(n *node, duration time.Duration) { n.diskStalledUntil = n.now + duration },
+		"storage":   func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration },
+		"reads":     func(n *node, _ time.Duration) { n.service.ReadLatency = time.Second },
+		"full_disk": func(n *node, _ time.Duration) { n.service.IsUnusable = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				slowDown(s.primary, forever)
+				s.runFor(2 * time.Second)
+				s.expect(s.getPrimary() != s.primary, "another voter leads")
+				s.expectNoEvent(shard.EventEstablished, func() { s.runFor(2 * time.Second) })
+				s.expectRecovery()
+			})
+		})
+	}
+}
+
+func TestEquallySlowVotersKeepTheirPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expectNoEvent(shard.EventDeposed, func() {
+			for range 10 {
+				for _, voter := range s.listVoters() {
+					voter.diskStalledUntil = s.now + 600*time.Millisecond
+				}
+				s.runFor(650 * time.Millisecond)
+			}
+		})
+	})
+}
+
+func TestFalseAlarmsDelayNoFailover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for range 8 {
+			s.getPrimary().pause(150 * time.Millisecond)
+			s.expectWriteWithin(40 * time.Millisecond)
+			s.runFor(300 * time.Millisecond)
+		}
+		s.getPrimary().powerOffIndefinitely()
+		s.expectWriteWithin(40 * time.Millisecond)
+	}, useSteadyLoad, useOnlyVoters)
+}
+
+func TestLinksSlowerThanTheTimeoutKeepTheirPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.config.zoneLatency = 5 * electionTimeout
+		s.runFor(10 * time.Second)
+		s.expectNoEvent(shard.EventFailover, func() {
+			for range 20 {
+				s.expectWriteWithin(time.Second)
+			}
+		})
+	}, useOnlyVoters)
+}
+
+func TestSlowPrimaryChoosesNoLaggingVoter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		lagging := s.others[0]
+		s.preferHostOf(lagging)
+		for _, c := range s.primary.process.feeds {
+			if c.child.node == lagging {
+				c.shipper.Cursor = stalledCursor{}
+			}
+		}
+		s.primary.diskStalledUntil = forever
+		s.waitUntil("another voter leads", func() bool { return s.getPrimary() != s.primary })
+		s.expect(s.getPrimary() != lagging, "a current voter leads")
+	}, useOnlyVoters)
+}
+
+type stalledCursor struct{}
+
+func (stalledCursor) Next(gtid.Sequence, int) ([]frame.Frame, error) { return nil, nil }
+
+// preferHostOf puts a primary of another shard on the host of each other node.
+func (s *scenario) preferHostOf(voter *node) {
+	s.store.updatePlan(func(plan *shard.Plan) {
+		for _, n := range removeNodes(s.nodes, voter) {
+			plan.Peers[n.index].HostPrimaryCount = 1
+		}
+	})
+	s.runFor(10 * time.Millisecond)
+}
+
+func TestEveryChangeOfPrimaryAvoidsHostsWithPrimaries(t *testing.T) {
+	for name, replacePrimary := range map[string]func(*scenario){
+		"crash":        func(s *scenario) { s.primary.kill() },
+		"power_loss":   func(s *scenario) { s.primary.powerOffIndefinitely() },
+		"switchover":   func(s *scenario) { s.requestSwitchover("") },
+		"slow_primary": func(s *scenario) { s.primary.service.ReadLatency = time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				expected := drawElement(s.random, s.others...)
+				s.preferHostOf(expected)
+				replacePrimary(s)
+				s.runFor(200 * time.Millisecond)
+				s.expect(s.getPrimary() == expected, "node="+expected.id+" leads")
+			}, useSteadyLoad)
+		})
+	}
+}
+
+func TestBurstDeposesNoPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.service.ReadLatency = 5 * electionTimeout
+		s.expectThroughout(2*time.Second, "the primary stays", func() bool {
+			s.primary.service.ProcessorTime += time.Millisecond
+			return s.getPrimary() == s.primary
+		})
+	}, useOnlyVoters)
+}
+
+func TestSlownessThatFollowsTheRoleChangesPrimaryRarely(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		countChanges := func(duration time.Duration) int {
+			before := s.countElections()
+			for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
+				for _, n := range s.nodes {
+					n.service.ReadLatency = 0
+				}
+				s.getPrimary().service.ReadLatency = time.Second
+			}
+			return s.countElections() - before
+		}
+		s.expect(countChanges(20*time.Second) == 5, "the primaries stay for 1, 2, 4 and 8 s")
+	}, useOnlyVoters)
+}
+
+func TestLateVotesShrinkNoAckSet(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// Two of the four members win, and the third is only paused.
+		s.others[0].powerOffIndefinitely()
+		s.waitUntilAckSetHas(4)
+		s.others[2].pause(100 * time.Millisecond)
+		s.primary.pause(100 * time.Millisecond)
+		s.expectThroughout(time.Second, "three members remain", func() bool { return len(s.checker.configuration.AckSet) >= 3 })
+		s.expect(s.getPrimary() != s.primary, "another voter leads")
+	}, useOnlyVoters, useSteadyLoad)
+}
