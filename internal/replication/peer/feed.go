@@ -2,11 +2,9 @@ package peer
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -37,13 +35,14 @@ type feed struct {
 // feedOrder sends refusal or, if that is nil, starts shipping.
 type feedOrder struct {
 	refusal  *protocol.Refusal
+	mode     protocol.Mode
 	after    gtid.Position
 	isUrgent bool
 }
 
 // StartFeed implements protocol.Effects.
-func (t *Transport) StartFeed(id protocol.FeedID, _ protocol.Mode, after gtid.Position, isUrgent bool) {
-	t.orderFeed(id, feedOrder{after: after, isUrgent: isUrgent})
+func (t *Transport) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, isUrgent bool) {
+	t.orderFeed(id, feedOrder{mode: mode, after: after, isUrgent: isUrgent})
 }
 
 // SendRefusal implements protocol.Effects.
@@ -129,23 +128,17 @@ func (t *Transport) executeOrder(ctx context.Context, id protocol.FeedID, f *fee
 	if order.refusal != nil {
 		return c.writePacket(delivery{Refusal: order.refusal}, nil)
 	}
-	cursor, err := t.options.Log.NewCursor(order.after.Sequence)
+	cursor, err := OpenFeedCursor(t.options.Log, order.after)
 	if err == nil {
 		defer cursor.Close()
-		if cursor.Position() != order.after {
-			err = wal.ErrNotFrameBoundary
-		} else {
-			sender := feedSender{transport: t, id: id, feed: f, connection: c, cursor: cursor, isUrgent: order.isUrgent}
-			err = sender.run(ctx)
-		}
+		t.mutex.Lock()
+		f.mode = order.mode
+		t.mutex.Unlock()
+		sender := feedSender{transport: t, id: id, feed: f, connection: c, cursor: cursor, isUrgent: order.isUrgent}
+		err = sender.run(ctx)
 	}
-	var reason protocol.RefusalReason
-	switch {
-	case errors.Is(err, wal.ErrNotFrameBoundary):
-		reason = protocol.RefusalConflict
-	case errors.Is(err, wal.ErrPurged):
-		reason = protocol.RefusalPurged
-	default:
+	reason, isRefusal := FindRefusalReason(err)
+	if !isRefusal {
 		return err
 	}
 	t.options.Step(func(replica *protocol.Replica) { replica.HandleFeedFailure(id, reason) })

@@ -1,13 +1,13 @@
 package simulator
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -150,10 +150,7 @@ func (p *process) CloseStream(id protocol.StreamID) {
 // StartFeed implements protocol.Effects.
 func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, _ bool) {
 	c := p.feeds[p.findFeed(id)]
-	cursor, err := p.log.NewCursor(after.Sequence)
-	if err == nil && cursor.Position() != after {
-		err = wal.ErrNotFrameBoundary
-	}
+	cursor, err := peer.OpenFeedCursor(p.log, after)
 	if err != nil {
 		p.failFeed(c, err)
 		return
@@ -165,14 +162,12 @@ func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.P
 }
 
 func (p *process) failFeed(c *connection, err error) {
-	reason := protocol.RefusalUnavailable
-	if errors.Is(err, wal.ErrPurged) {
-		reason = protocol.RefusalPurged
-	} else if errors.Is(err, wal.ErrNotFrameBoundary) {
-		reason = protocol.RefusalConflict
-	}
 	c.cursor = nil
-	p.schedule(0, func() { p.replica.HandleFeedFailure(c.feedID, reason) })
+	if reason, isRefusal := peer.FindRefusalReason(err); isRefusal {
+		p.schedule(0, func() { p.replica.HandleFeedFailure(c.feedID, reason) })
+	} else {
+		p.schedule(0, c.parent.reportClosed)
+	}
 }
 
 // SendRefusal implements protocol.Effects.
