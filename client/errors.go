@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/valkey-io/valkey-go"
 
@@ -13,9 +14,11 @@ import (
 // Errors for use with errors.Is. Any other error reply of a node is returned
 // as a *valkey.ValkeyError.
 var (
-	// ErrInsufficientFunds means that a payment was declined. The decline is
-	// stored, so the same payment key can never succeed.
-	ErrInsufficientFunds = errors.New("payment declined")
+	// ErrDeclined means that a payment moved no money, as for an unknown account. The
+	// decline is stored, so the same payment key can never succeed.
+	ErrDeclined = errors.New("payment declined")
+	// ErrInsufficientFunds is the ErrDeclined of a balance that is too low.
+	ErrInsufficientFunds = fmt.Errorf("%w for lack of funds", ErrDeclined)
 	// ErrConflict means that a payment key or request id was already used
 	// with other parameters.
 	ErrConflict = errors.New("key reused with other parameters")
@@ -83,6 +86,8 @@ func wrapError(reply Reply) Reply {
 	}
 	if exported := errorsByCode[code]; exported != nil {
 		err = fmt.Errorf("%w: %w", exported, err)
+	} else if strings.HasSuffix(err.Error(), errorcode.FinalSuffix) {
+		err = fmt.Errorf("%w: %w", ErrDeclined, err)
 	}
 	if isAbort {
 		err = &LegError{Index: abort.Index, Err: err}

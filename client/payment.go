@@ -13,7 +13,7 @@ import (
 // Payment moves Amount between two accounts. Its three keys must share a hash
 // tag, as in "payment:{eu}:17", "account:{eu}:1" and "account:{eu}:2".
 type Payment struct {
-	// Key is the payment's unique id and the key of its record.
+	// Key is the payment's unique id and the key of its record. End it with NewPaymentID.
 	Key      string
 	From, To string
 	Amount   int64
@@ -22,12 +22,12 @@ type Payment struct {
 	MinBalance int64
 }
 
-func (p Payment) buildCommand(includesMinBalance bool) []string {
+func (p Payment) buildCommand() []string {
 	command := append(make([]string, 0, 9), "TRANSFER", p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10))
 	if p.Memo != "" {
 		command = append(command, "MEMO", p.Memo)
 	}
-	if includesMinBalance {
+	if p.MinBalance != 0 {
 		command = append(command, "MINBALANCE", strconv.FormatInt(p.MinBalance, 10))
 	}
 	return command
@@ -63,7 +63,7 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
 	requests := make([]request, len(payments))
 	for index, payment := range payments {
-		requests[index].addCommand(c, true, payment.buildCommand(payment.MinBalance != 0))
+		requests[index].addCommand(c, true, payment.buildCommand())
 	}
 	c.execute(ctx, requests)
 	results := make([]TransferResult, len(payments))
@@ -82,8 +82,7 @@ func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt
 	requests := make([]request, 1)
 	requests[0].AppendStrings("MULTI")
 	for _, leg := range legs {
-		// A shard whose transactions could apply some legs without the others refuses MINBALANCE.
-		requests[0].addCommand(c, true, leg.buildCommand(true))
+		requests[0].addCommand(c, true, leg.buildCommand())
 	}
 	requests[0].AppendStrings("EXEC")
 	c.execute(ctx, requests)

@@ -24,6 +24,7 @@ func newHandler(l *ledger, declines *declineCounter) http.Handler {
 		}
 		return parseAccount(request), l.openAccount(request.Context(), parseAccount(request), body.Balance)
 	}))
+	mux.Handle("POST /payment-ids", endpoint(func(*http.Request) (any, error) { return client.NewPaymentID(), nil }))
 	mux.Handle("PUT /payments/{id}", endpoint(func(request *http.Request) (any, error) {
 		var p payment
 		if err := decodeBody(request, &p); err != nil {
@@ -80,7 +81,7 @@ func getStatusCode(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errUnknownAccount):
 		return http.StatusNotFound
-	case errors.Is(err, client.ErrInsufficientFunds):
+	case errors.Is(err, client.ErrDeclined):
 		return http.StatusPaymentRequired
 	case errors.Is(err, client.ErrConflict):
 		return http.StatusConflict

@@ -25,7 +25,7 @@ func (d *declineCounter) followShard(ctx context.Context, cascade *client.Client
 			return err
 		}
 		for _, p := range change.Payments {
-			if p.Status == "insufficient" {
+			if p.Status != "ok" {
 				d.mutex.Lock()
 				d.counts[p.From]++
 				d.mutex.Unlock()

@@ -11,11 +11,19 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"example.com/cascade/client"
 )
 
-// pageSize bounds a statement, and the payments that one recovery pass completes per book.
-const pageSize = 100
+const (
+	// pageSize bounds a statement, and the payments that one recovery pass completes per book.
+	pageSize = 100
+	// A payment's id must be from this range around the present. payment_retention must far
+	// exceed maxIDAge, so that no id expires between the payment's two transfers.
+	maxIDAge  = 24 * time.Hour
+	maxIDLead = time.Minute
+)
 
 var (
 	errInvalid        = errors.New("invalid request")
@@ -43,7 +51,7 @@ func formatKey(book string, parts ...string) string {
 func (a account) formatBalanceKey() string   { return formatKey(a.Book, "balance", a.Name) }
 func (a account) formatStatementKey() string { return formatKey(a.Book, "statement", a.Name) }
 
-// payment is identified by its ID within the sender's book.
+// payment is identified by its ID, a UUIDv7, within the sender's book.
 type payment struct {
 	ID     string  `json:"id"`
 	From   account `json:"from"`
@@ -75,6 +83,17 @@ func (l *ledger) checkAccountName(target account) error {
 	return nil
 }
 
+func checkPaymentID(text string) error {
+	id, err := uuid.Parse(text)
+	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 || id.String() != text {
+		return fmt.Errorf("%w: id=%q is not a UUIDv7 in lower case; POST /payment-ids returns one", errInvalid, text)
+	}
+	if age := time.Since(time.Unix(id.Time().UnixTime())); age > maxIDAge || age < -maxIDLead {
+		return fmt.Errorf("%w: id=%s has age=%v, expected at most %v", errInvalid, text, age, maxIDAge)
+	}
+	return nil
+}
+
 // openAccount does nothing if the account exists.
 func (l *ledger) openAccount(ctx context.Context, target account, balance int64) error {
 	if err := l.checkAccountName(target); err != nil {
@@ -92,6 +111,9 @@ func (l *ledger) openAccount(ctx context.Context, target account, balance int64)
 func (l *ledger) submitPayment(ctx context.Context, p payment) (receipt, error) {
 	if p.Amount <= 0 || p.From == p.To {
 		return receipt{}, fmt.Errorf("%w: amount=%d must be positive and the accounts must differ", errInvalid, p.Amount)
+	}
+	if err := checkPaymentID(p.ID); err != nil {
+		return receipt{}, err
 	}
 	// Accounts are never deleted, so after this check the second transfer cannot lack its recipient.
 	for _, party := range []account{p.From, p.To} {
@@ -185,8 +207,9 @@ func (l *ledger) addEntry(ctx context.Context, key string, p payment) (token str
 	return written.String(), err
 }
 
+// isDeclined excludes client.ErrExpired: that debit may have been made, so its payment stays pending.
 func isDeclined(err error) bool {
-	return errors.Is(err, client.ErrInsufficientFunds) || errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExpired)
+	return errors.Is(err, client.ErrDeclined) || errors.Is(err, client.ErrConflict)
 }
 
 func wrapNotFound(err error, target account) error {

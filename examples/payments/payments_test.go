@@ -86,7 +86,9 @@ func (s service) openAccount(t *testing.T, book, name string) account {
 }
 
 func TestPaymentsService(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, IsSecure: true})
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, IsSecure: true, Configure: func(cluster *config.Cluster) {
+		cluster.Settings.PaymentIDs = config.PaymentIDsUUIDv7
+	}})
 	// The service writes to the primaries and reads from the distant region's readers.
 	cascade, err := client.Connect(t.Context(), client.Options{
 		Addresses: cluster.ListClientAddresses(), Region: "east",
@@ -104,7 +106,7 @@ func TestPaymentsService(t *testing.T) {
 	api := service{newHandler(&ledger{database: cascade, books: books}, declines)}
 
 	t.Run("a decline reaches the fraud check through the change feed", func(t *testing.T) {
-		api.sendPayment(t, payment{"d1", api.openAccount(t, "eu", "dan"), api.openAccount(t, "eu", "fay"), 101}, http.StatusPaymentRequired)
+		api.sendPayment(t, payment{client.NewPaymentID(), api.openAccount(t, "eu", "dan"), api.openAccount(t, "eu", "fay"), 101}, http.StatusPaymentRequired)
 		for timeout := time.After(time.Minute); api.send(t, http.MethodGet, "/accounts/eu/dan/declines", "", http.StatusOK) != "1"; {
 			select {
 			case err := <-feedErrors:
@@ -118,16 +120,17 @@ func TestPaymentsService(t *testing.T) {
 
 	t.Run("a repeated payment is applied once and can be read at once", func(t *testing.T) {
 		ann, bob, eve := api.openAccount(t, "eu", "ann"), api.openAccount(t, "eu", "bob"), api.openAccount(t, "us", "eve")
-		local, foreign := payment{"p1", ann, bob, 30}, payment{"p2", ann, eve, 20}
+		local, foreign := payment{client.NewPaymentID(), ann, bob, 30}, payment{client.NewPaymentID(), ann, eve, 20}
 		for range 2 {
 			api.expectAccount(t, bob, api.sendPayment(t, local, http.StatusOK).ToToken, 130, local)
 		}
 		result := api.sendPayment(t, foreign, http.StatusOK)
 		api.expectAccount(t, eve, result.ToToken, 120, foreign)
-		api.sendPayment(t, payment{"p2", ann, bob, 20}, http.StatusConflict)
-		api.sendPayment(t, payment{"p3", ann, eve, 51}, http.StatusPaymentRequired)
-		api.sendPayment(t, payment{"p4", ann, account{"us", "missing"}, 1}, http.StatusNotFound)
-		api.sendPayment(t, payment{"p5", ann, eve, -1}, http.StatusBadRequest)
+		api.sendPayment(t, payment{foreign.ID, ann, bob, 20}, http.StatusConflict)
+		api.sendPayment(t, payment{client.NewPaymentID(), ann, eve, 51}, http.StatusPaymentRequired)
+		api.sendPayment(t, payment{client.NewPaymentID(), ann, account{"us", "missing"}, 1}, http.StatusNotFound)
+		api.sendPayment(t, payment{client.NewPaymentID(), ann, eve, -1}, http.StatusBadRequest)
+		api.sendPayment(t, payment{"p1", ann, eve, 1}, http.StatusBadRequest)
 		api.expectAccount(t, ann, api.sendPayment(t, foreign, http.StatusOK).FromToken, 50, foreign, local)
 	})
 
@@ -136,7 +139,7 @@ func TestPaymentsService(t *testing.T) {
 		var interrupted []payment
 		for writeCount := 1; writeCount < writesPerPayment; writeCount++ {
 			name := fmt.Sprint("crash", writeCount)
-			p := payment{name, api.openAccount(t, "eu", name), api.openAccount(t, "us", name), 10}
+			p := payment{client.NewPaymentID(), api.openAccount(t, "eu", name), api.openAccount(t, "us", name), 10}
 			newService(&crashingDatabase{cascade, writeCount}).sendPayment(t, p, http.StatusServiceUnavailable)
 			interrupted = append(interrupted, p)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -125,7 +126,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	})
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, ShardClock: n.shardClock, CheckSpace: i.checkSpace,
-		BatchInterval: settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
+		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7,
+		BatchInterval:     settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,

@@ -3,32 +3,61 @@ package node
 import (
 	"context"
 	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
 )
 
-const retentionInterval = 5 * time.Second
+const (
+	// servingCheckInterval is how soon a new primary starts to expire payments.
+	servingCheckInterval = 200 * time.Millisecond
+	retentionInterval    = 5 * time.Second
+	// The time horizon advances in steps of this share of the retention, and of maxTimeHorizonStep at most.
+	timeHorizonStepDivisor = 16
+	maxTimeHorizonStep     = 30 * time.Second
+)
 
 // runRetention expires, while the node is the primary, the payments that are both
 // older than payment_retention and archived. Replicas follow the log, not a clock.
 func (i *instance) runRetention(ctx context.Context) error {
 	retention := time.Duration(i.Cluster.Settings.PaymentRetention)
-	if retention == 0 {
-		return nil
-	}
-	for ticks := time.Tick(min(retentionInterval, retention)); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		now := i.shardClock.Now().Earliest
-		if !i.executor.IsServing() || now.IsZero() {
-			continue
-		}
-		horizon, err := i.engine.FindHorizon(now.Add(-retention))
-		if err != nil {
-			i.Logger.Warn("expire payments", "error", err)
-		} else if horizon = min(horizon, i.getArchivedSequence()); horizon > i.engine.Horizon() {
-			i.executor.ExpireRecords(horizon)
+	for retention > 0 && wakeup.Sleep(ctx, servingCheckInterval) {
+		if now := i.shardClock.Now().Earliest; i.executor.IsServing() && !now.IsZero() {
+			i.executor.AdvanceHorizons(writeset.Horizons{Sequence: i.findSequenceHorizon(now.Add(-retention)), Time: i.findTimeHorizon(now, retention)})
+			wakeup.Sleep(ctx, min(retentionInterval, retention))
 		}
 	}
+	return nil
+}
+
+// findSequenceHorizon returns 0 if no further record has expired.
+func (i *instance) findSequenceHorizon(cutoff time.Time) gtid.Sequence {
+	horizon, err := i.engine.FindHorizon(cutoff)
+	if err != nil {
+		i.Logger.Warn("expire payments", "error", err)
+	} else if horizon = min(horizon, i.getArchivedSequence()); horizon > i.engine.Horizon() {
+		return horizon
+	}
+	return 0
+}
+
+// findTimeHorizon returns 0 if the time horizon should stay.
+func (i *instance) findTimeHorizon(now time.Time, retention time.Duration) writeset.KeyTime {
+	if i.getArchivedSequence() == 0 {
+		return 0
+	}
+	// A payment that is not archived yet may have any key time after the horizon, which therefore stops with the backup.
+	if backup := i.backup.progress.Load(); !backup.IsZero() && backup.CurrentAt.Before(now) {
+		now = backup.CurrentAt
+	}
+	horizon, current := writeset.KeyTime(now.Add(-retention).UnixMilli()), i.engine.TimeHorizon()
+	newest, step := i.engine.NewestKeyTime(), min(retention/timeHorizonStepDivisor, maxTimeHorizonStep)
+	// After a return to other ids, the horizon only has to pass the remaining timed records.
+	isNeeded := i.Cluster.Settings.PaymentIDs == config.PaymentIDsUUIDv7 || newest > 0 && newest >= current
+	if !isNeeded || int64(horizon-current) < step.Milliseconds() {
+		return 0
+	}
+	return horizon
 }

@@ -65,11 +65,22 @@ type Settings struct {
 	FrameInterval time.Duration `yaml:"frame_interval"`
 	// PaymentRetention is the age at which a payment's record expires. 0 keeps records for ever.
 	PaymentRetention Retention `yaml:"payment_retention,omitempty"`
+	// PaymentIDs is the form of new payment keys. Empty means PaymentIDsAny.
+	PaymentIDs PaymentIDs `yaml:"payment_ids,omitempty"`
 	// StoreElectionTimeout is the silence after which the embedded etcd members
 	// elect a leader. It bounds the write gap when that leader dies with a
 	// primary, and needs to be five round trips between controllers or more.
 	StoreElectionTimeout time.Duration `yaml:"store_election_timeout"`
 }
+
+// PaymentIDs is a form of payment keys.
+type PaymentIDs string
+
+// With PaymentIDsUUIDv7, a key must end in a UUIDv7, and leaves no digest when it expires.
+const (
+	PaymentIDsAny    PaymentIDs = "any"
+	PaymentIDsUUIDv7 PaymentIDs = "uuidv7"
+)
 
 // NewCluster returns a cluster that has the default of every optional key.
 func NewCluster() *Cluster {

@@ -105,6 +105,7 @@ func (v *validator) checkSettings(s Settings) {
 	v.check(s.MaxConnections >= 1, "settings.max_connections", s.MaxConnections, "expected at least 1")
 	v.check(s.ClientBufferSize >= 16*MiB, "settings.client_buffer_size", s.ClientBufferSize, "expected at least 16MiB")
 	v.check(s.FrameInterval > 0 && s.FrameInterval <= 100*time.Millisecond, "settings.frame_interval", s.FrameInterval, "expected 1ns to 100ms")
+	v.check(s.PaymentIDs == "" || s.PaymentIDs == PaymentIDsAny || s.PaymentIDs == PaymentIDsUUIDv7, "settings.payment_ids", s.PaymentIDs, "expected any or uuidv7")
 	v.check(s.PaymentRetention == 0 || s.PaymentRetention >= Retention(time.Second), "settings.payment_retention", s.PaymentRetention, "expected 0, or at least 1s")
 	v.check(s.StoreElectionTimeout >= 100*time.Millisecond && s.StoreElectionTimeout <= 50*time.Second,
 		"settings.store_election_timeout", s.StoreElectionTimeout, "expected 100ms to 50s")

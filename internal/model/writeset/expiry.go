@@ -27,6 +27,26 @@ func (w *Write) Horizon() (gtid.Sequence, error) {
 	return gtid.Sequence(horizon), err
 }
 
+// Horizons says which records have expired.
+type Horizons struct {
+	// Sequence is the last at which the records of PutRecord have become digests.
+	Sequence gtid.Sequence
+	// Time is the first key time of the timed records that remain.
+	Time KeyTime
+}
+
+// Advance applies an AdvanceHorizon or an AdvanceTimeHorizon.
+func (h *Horizons) Advance(write *Write) (err error) {
+	var next Horizons
+	if write.Kind == AdvanceHorizon {
+		next.Sequence, err = write.Horizon()
+	} else {
+		next.Time, err = write.TimeHorizon()
+	}
+	*h = Horizons{max(h.Sequence, next.Sequence), max(h.Time, next.Time)}
+	return err
+}
+
 // DecodeRecordSequence returns the sequence that the value of a PutRecord holds.
 // That value starts with one byte and three uvarints, of which the last is the
 // sequence of its transaction. Any other value never expires.

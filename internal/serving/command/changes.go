@@ -10,13 +10,14 @@ type ChangeOperation string
 
 // docs/change-feed.md describes each operation.
 const (
-	ChangeSet            ChangeOperation = "set"
-	ChangeDelete         ChangeOperation = "del"
-	ChangeHashSet        ChangeOperation = "hset"
-	ChangeHashDelete     ChangeOperation = "hdel"
-	ChangeSortedAdd      ChangeOperation = "zadd"
-	ChangeSortedRemove   ChangeOperation = "zrem"
-	ChangeExpirePayments ChangeOperation = "expire_payments"
+	ChangeSet              ChangeOperation = "set"
+	ChangeDelete           ChangeOperation = "del"
+	ChangeHashSet          ChangeOperation = "hset"
+	ChangeHashDelete       ChangeOperation = "hdel"
+	ChangeSortedAdd        ChangeOperation = "zadd"
+	ChangeSortedRemove     ChangeOperation = "zrem"
+	ChangeExpirePayments   ChangeOperation = "expire_payments"
+	ChangeExpirePaymentIDs ChangeOperation = "expire_payment_ids"
 	// ChangeUnknownKey is a member that the first release overwrote without logging its key.
 	ChangeUnknownKey ChangeOperation = "set_member"
 )
@@ -50,12 +51,14 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 	c.Payments, c.Writes, c.collections = c.Payments[:0], c.Writes[:0], nil
 	for _, write := range writes {
 		switch write.Kind {
-		case writeset.Put, writeset.PutRecord:
+		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord:
 			err = c.addValue(write.Key, write.Value)
-		case writeset.Delete, writeset.ExpireRecord:
+		case writeset.Delete, writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			c.Writes = append(c.Writes, WriteChange{Operation: ChangeDelete, Key: write.Key})
 		case writeset.AdvanceHorizon:
 			c.Writes = append(c.Writes, WriteChange{Operation: ChangeExpirePayments, Value: write.Key})
+		case writeset.AdvanceTimeHorizon:
+			c.Writes = append(c.Writes, WriteChange{Operation: ChangeExpirePaymentIDs, Value: write.Key})
 		case writeset.PutElement, writeset.DeleteElement:
 			c.addElement(write, writes)
 		case writeset.DeleteElementRange, writeset.EndTransaction: // The write of its key implies a collection's end.

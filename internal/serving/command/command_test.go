@@ -229,7 +229,7 @@ func TestCommandMetadata(t *testing.T) {
 }
 
 func listCommandNames() []string {
-	return regexp.MustCompile(`[a-z_]+`).FindAllString(getCommandReply("COMMAND LIST"), -1)
+	return regexp.MustCompile(`[a-z_.]+`).FindAllString(getCommandReply("COMMAND LIST"), -1)
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {

@@ -140,7 +140,7 @@ func (e *execution) getLatestGTID() gtid.GTID {
 }
 
 func (e *execution) writeToken(id gtid.GTID) {
-	e.reply.WriteBulk(gtid.Token{Shard: e.primary.shard, GTID: id}.Append(e.shortStringBuffer[:0]))
+	e.reply.WriteBulk(gtid.Token{Shard: e.primary.Shard, GTID: id}.Append(e.shortStringBuffer[:0]))
 }
 
 func (e *execution) writeOK() { e.reply.WriteSimpleString("OK") }

@@ -77,8 +77,8 @@ func runIdempotent(e *execution, call *Call) error {
 		return e.replayRequest(record, key.fingerprint)
 	}
 	clock := e.transaction.Clock()
-	if nowMs := clock.Latest.UnixMilli(); key.issuedAtMs > nowMs+IdempotencyRetention.Milliseconds() {
-		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, IdempotencyRetention, nowMs)
+	if nowMs := clock.Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
+		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, maxClockLead, nowMs)
 	}
 	const recordOverhead = 256
 	if err := e.reserveWriteSize(recordOverhead + len(key.requestID)); err != nil {

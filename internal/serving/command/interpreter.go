@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // Reader reads the two key spaces of a shard. A returned or visited slice needs
@@ -41,6 +42,8 @@ type Transaction interface {
 	GTID() gtid.GTID
 	// Clock returns the bounds on the current time.
 	Clock() shardclock.Interval
+	// Horizons says which records have expired. Get may still return them.
+	Horizons() writeset.Horizons
 	// FormatVersion returns the shard's active version.
 	FormatVersion() shard.FormatVersion
 	// Rollback discards all writes so far.
@@ -50,6 +53,9 @@ type Transaction interface {
 	PutRecord(key, value []byte)
 	// ExpireRecord replaces a record by its digest, which reads as writeset.ExpiredValue.
 	ExpireRecord(key []byte)
+	// PutTimedRecord and ExpireTimedRecord are the same for a record that the time horizon removes.
+	PutTimedRecord(key, value []byte)
+	ExpireTimedRecord(key []byte)
 	Delete(key []byte)
 	PutElement(key, value []byte)
 	DeleteElement(key []byte)
@@ -66,18 +72,26 @@ type Interpreter struct {
 	state     primaryState
 }
 
+// Settings configures an Interpreter.
+type Settings struct {
+	// Shard is the index that tokens name.
+	Shard int
+	// RequiresTimedKeys refuses a new payment unless its key ends in a UUIDv7.
+	RequiresTimedKeys bool
+}
+
 // primaryState is what commands share between transactions. None of it is replicated.
 type primaryState struct {
-	shard   int
+	Settings
 	epoch   gtid.Epoch
 	watches watchTable
 	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
 	idempotencyHorizon int64
 }
 
-// NewInterpreter returns an Interpreter whose tokens name shardIndex.
-func NewInterpreter(shardIndex int) *Interpreter {
-	return &Interpreter{state: primaryState{shard: shardIndex}}
+// NewInterpreter returns an Interpreter that has executed nothing.
+func NewInterpreter(settings Settings) *Interpreter {
+	return &Interpreter{state: primaryState{Settings: settings}}
 }
 
 // Execute runs a prepared call as one transaction and appends its reply. A call
@@ -94,7 +108,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	precomputation.resetUse()
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
-		i.state = primaryState{shard: i.state.shard, epoch: e.gtid.Epoch}
+		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch}
 	}
 	err := e.runCall(call)
 	if err == nil {

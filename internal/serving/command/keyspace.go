@@ -16,11 +16,13 @@ func runDelete(e *execution, call *Call) error {
 		if err := e.deleteElements(value); err != nil {
 			return err
 		}
-		if value.kind == kindPayment {
-			e.markModified(key)
+		switch e.markModified(key); {
+		case value.encoding == kindTimedPayment:
+			e.transaction.ExpireTimedRecord(key)
+		case value.kind == kindPayment:
 			e.transaction.ExpireRecord(key)
-		} else {
-			e.deleteKey(key)
+		default:
+			e.transaction.Delete(key)
 		}
 		deletedCount++
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // Positions in the operands of TRANSFER.
@@ -19,12 +20,14 @@ const (
 
 const (
 	errPaymentConflict replyError = "CONFLICT payment_key was already used with other parameters"
-	errPaymentExpired  replyError = "EXPIRED payment_key was used before, and its record was deleted or has expired; this attempt did nothing"
+	errPaymentExpired  replyError = "EXPIRED payment_key is older than payment_retention, or its record was deleted; this attempt did nothing"
 )
 
 // transferOperands is the part of TRANSFER that is computed ahead of execution.
 type transferOperands struct {
 	amount, minBalance int64
+	keyTime            writeset.KeyTime
+	hasKeyTime         bool
 	// terms is the encoding of the parameters in a paymentRecord.
 	terms []byte
 }
@@ -39,6 +42,7 @@ func parseTransfer(call *Call) error {
 		return replyError("ERR from_key and to_key must differ")
 	}
 	call.transfer = transferOperands{amount: amount, terms: call.transfer.terms[:0]}
+	call.transfer.keyTime, call.transfer.hasKeyTime = writeset.ParseKeyTime(operands[paymentKeyIndex])
 	memo, err := call.transfer.parseOptions(operands[firstOptionIndex:])
 	if err != nil {
 		return err
@@ -120,14 +124,16 @@ func (e *execution) writePaymentReply(status string, id gtid.GTID) {
 }
 
 // findPayment returns the GTID at which the TRANSFER of call has succeeded
-// before. Any other earlier use of its payment_key is a replyError.
+// before. Any other reason not to use its payment_key is a replyError.
 func (e *execution) findPayment(call *Call) (original gtid.GTID, found bool, err error) {
 	existing, err := e.readValue(call.operands[paymentKeyIndex])
 	switch {
 	case existing.isDigest:
 		return original, false, errPaymentExpired
-	case err != nil || existing.kind == kindAbsent:
+	case err != nil:
 		return original, false, err
+	case existing.kind == kindAbsent:
+		return original, false, e.checkNewPaymentKey(call)
 	case existing.kind != kindPayment:
 		return original, false, errWrongType
 	}
@@ -161,5 +167,9 @@ func (e *execution) putPayment(call *Call, status paymentStatus) {
 	key := call.operands[paymentKeyIndex]
 	record := paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
 	e.markModified(key)
-	e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))
+	if e.writesTimedRecords() {
+		e.transaction.PutTimedRecord(key, record.append(e.startValue(kindTimedPayment)))
+	} else {
+		e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))
+	}
 }

@@ -26,12 +26,12 @@ type paymentFixture struct {
 	reply       resp.Writer
 }
 
-const fixturePaymentKey = "{s17}p:0123456789abcdef"
+const fixturePaymentKey = "{s17}p:017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
 
 func newPaymentFixture(t testing.TB) *paymentFixture {
 	connection := newConnection()
 	execute(t, connection, "SET", "a", "1000000000")
-	fixture := &paymentFixture{balance: connection.Store.Keys["a"], interpreter: command.NewInterpreter(0)}
+	fixture := &paymentFixture{balance: connection.Store.Keys["a"], interpreter: command.NewInterpreter(command.Settings{RequiresTimedKeys: true})}
 	for _, argument := range []string{
 		"TRANSFER", fixturePaymentKey, "{s17}a:123456", "{s17}a:654321", "1250", "MEMO", strings.Repeat("m", 100),
 	} {
@@ -48,6 +48,8 @@ func (*paymentFixture) Clock() shardclock.Interval {
 }
 
 func (*paymentFixture) FormatVersion() shard.FormatVersion { return shard.MaxFormatVersion }
+
+func (*paymentFixture) Horizons() writeset.Horizons { return writeset.Horizons{} }
 
 func (f *paymentFixture) Rollback() { f.AbortTransaction() }
 

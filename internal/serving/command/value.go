@@ -19,6 +19,7 @@ const (
 	kindHash                             // See collection.
 	kindSortedSet                        // See collection.
 	kindPayment                          // See paymentRecord.
+	kindTimedPayment                     // A paymentRecord that expires by the time in its key.
 )
 
 // String returns the reply of TYPE.
@@ -47,11 +48,11 @@ type storedValue struct {
 }
 
 func decodeValue(encoded []byte) (storedValue, error) {
-	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindPayment {
+	if len(encoded) == 0 || valueKind(encoded[0]) < kindString || valueKind(encoded[0]) > kindTimedPayment {
 		return storedValue{}, fmt.Errorf("decode value: unknown kind=%x", encoded[:min(len(encoded), 1)])
 	}
 	value := storedValue{kind: valueKind(encoded[0]), encoding: valueKind(encoded[0]), payload: encoded[1:]}
-	if value.encoding == kindVersion1Payment {
+	if value.encoding == kindVersion1Payment || value.encoding == kindTimedPayment {
 		value.kind = kindPayment
 	}
 	return value, nil
@@ -64,9 +65,24 @@ func (e *execution) readValue(key []byte) (storedValue, error) {
 		return storedValue{}, err
 	case string(encoded) == writeset.ExpiredValue:
 		return storedValue{isDigest: true}, nil
-	default:
-		return decodeValue(encoded)
 	}
+	value, err := decodeValue(encoded)
+	if value.kind == kindPayment && e.transaction != nil {
+		value = value.applyHorizons(key, encoded, e.transaction.Horizons())
+	}
+	return value, err
+}
+
+// applyHorizons returns a payment's record as storage will show it once it has applied horizons.
+func (v storedValue) applyHorizons(key, encoded []byte, horizons writeset.Horizons) storedValue {
+	if v.encoding == kindTimedPayment {
+		if keyTime, _ := writeset.ParseKeyTime(key); keyTime < horizons.Time {
+			return storedValue{}
+		}
+	} else if writeset.DecodeRecordSequence(encoded) <= horizons.Sequence {
+		return storedValue{isDigest: true}
+	}
+	return v
 }
 
 // getValue treats the key of a deleted or expired payment as absent. A command that

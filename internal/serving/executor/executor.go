@@ -37,6 +37,8 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 // Replicator is the node's replication, as the executor needs it. Each method
@@ -65,6 +67,8 @@ type Engine interface {
 	ReadAhead(key []byte)
 	Applied() gtid.Checkpoint
 	AppliedSequence() gtid.Sequence
+	Horizon() gtid.Sequence
+	TimeHorizon() writeset.KeyTime
 }
 
 // Options configures an Executor.
@@ -72,6 +76,8 @@ type Options struct {
 	Shard      int
 	Engine     Engine
 	Replicator Replicator
+	// RequiresTimedKeys is that of command.Settings.
+	RequiresTimedKeys bool
 	// ShardClock defaults to one that has heard no other voter, so that nothing expires.
 	ShardClock *shardclock.Clock
 	// BatchInterval is the least time between batches that are in flight together.
@@ -123,7 +129,7 @@ const timeoutCheckInterval = 20 * time.Millisecond
 
 // Executor executes the requests of one node. Its methods are safe for concurrent use.
 type Executor struct {
-	shard      int
+	settings   command.Settings
 	engine     Engine
 	replicator Replicator
 	shardClock *shardclock.Clock
@@ -137,7 +143,7 @@ type Executor struct {
 	// servingEpoch is the epoch that this node executes requests in, or 0. An earlier
 	// primary may have acknowledged writes up to inheritedSequence.
 	servingEpoch, inheritedSequence atomic.Uint64
-	requestedHorizon                atomic.Uint64
+	requestedHorizons               atomic.Pointer[writeset.Horizons]
 	checksumRequests                chan chan<- checksumResult
 	prefetchWorkers                 *semaphore.Weighted
 
@@ -162,7 +168,7 @@ func New(options Options) *Executor {
 	limits := defaultLimits
 	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
 	return &Executor{
-		shard:            options.Shard,
+		settings:         command.Settings{Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys},
 		engine:           options.Engine,
 		replicator:       options.Replicator,
 		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
@@ -190,7 +196,7 @@ func (e *Executor) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		hasMore := p.step()
 		if p.failure != nil {
-			return fmt.Errorf("replicate on shard=%d: %w", e.shard, p.failure)
+			return fmt.Errorf("replicate on shard=%d: %w", e.settings.Shard, p.failure)
 		}
 		if hasMore {
 			yielder.YieldIfDue()
@@ -243,7 +249,7 @@ func (e *Executor) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
 		case result := <-results:
 			return result.id, result.err
 		case <-ctx.Done():
-			return gtid.GTID{}, fmt.Errorf("propose checksum on shard=%d: %w", e.shard, ctx.Err())
+			return gtid.GTID{}, fmt.Errorf("propose checksum on shard=%d: %w", e.settings.Shard, ctx.Err())
 		}
 	}
 }

@@ -36,6 +36,8 @@ type layer struct {
 	size     int
 	// last is the sequence of the newest transaction in the layer.
 	last gtid.Sequence
+	// horizons are the highest so far. They outlast reset.
+	horizons writeset.Horizons
 }
 
 func newLayer() *layer {
@@ -50,10 +52,12 @@ func (l *layer) add(encoded []byte) {
 	for writes := writeset.NewIterator(encoded); writes.Next(); {
 		l.size += entryOverhead
 		switch writes.Kind {
-		case writeset.Put, writeset.PutRecord, writeset.Delete:
+		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord, writeset.Delete:
 			l.keys.put(writes.Key, entry{writes.Value, writes.Kind != writeset.Delete})
-		case writeset.ExpireRecord:
+		case writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
+		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
+			_ = l.horizons.Advance(&writes.Write) // Storage fails on an invalid one.
 		case writeset.PutElement, writeset.DeleteElement:
 			copied, keySize := slices.Concat(writes.Key, writes.Value), len(writes.Key)
 			l.elements.Set(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})

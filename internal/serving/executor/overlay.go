@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // retirementMargin is how many more bytes are written before a layer that
@@ -26,9 +27,10 @@ type overlay struct {
 	retireAtSize int
 }
 
-func newOverlay(floor gtid.Sequence) *overlay {
+// newOverlay takes the horizons of storage at floor or later.
+func newOverlay(floor gtid.Sequence, horizons writeset.Horizons) *overlay {
 	o := &overlay{active: newLayer(), retiring: newLayer(), floor: floor}
-	o.active.last, o.retiring.last = floor, floor
+	o.active.last, o.retiring.last, o.active.horizons = floor, floor, horizons
 	return o
 }
 
@@ -72,7 +74,7 @@ func (o *overlay) raiseFloor(sequence, applied gtid.Sequence) bool {
 func (o *overlay) rotate() {
 	o.floor, o.retireAtSize = o.retiring.last, 0
 	o.retiring.reset()
-	o.retiring.last = o.active.last
+	o.retiring.last, o.retiring.horizons = o.active.last, o.active.horizons
 	o.active, o.retiring = o.retiring, o.active
 }
 

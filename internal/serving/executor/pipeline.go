@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -93,7 +94,7 @@ func (p *pipeline) step() (hasMore bool) {
 	if len(p.checksumRequests) > 0 {
 		p.proposeChecksum(<-p.checksumRequests)
 	}
-	p.proposeHorizon()
+	p.proposeHorizons()
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
 	}
@@ -181,7 +182,7 @@ func (p *pipeline) updateOverlay() {
 	if p.overlay = p.loadOverlay(); p.overlay == nil {
 		return
 	}
-	p.interpreter = command.NewInterpreter(p.shard)
+	p.interpreter = command.NewInterpreter(p.settings)
 	p.inheritedSequence.Store(uint64(p.last))
 	p.servingEpoch.Store(uint64(p.epoch))
 }
@@ -198,14 +199,15 @@ func (p *pipeline) loadOverlay() *overlay {
 			floor = min(floor, group.prefetchedAt)
 		}
 	}
+	horizons := writeset.Horizons{Sequence: p.engine.Horizon(), Time: p.engine.TimeHorizon()}
 	payloads, err := p.replicator.ReadPayloads(floor, p.last, p.limits.uncommittedSize)
 	if err != nil && applied == p.last {
-		return newOverlay(applied)
+		return newOverlay(applied, horizons)
 	}
 	if err != nil {
 		return nil
 	}
-	loaded := newOverlay(floor)
+	loaded := newOverlay(floor, horizons)
 	for _, payload := range payloads {
 		loaded.add(p.last, payload)
 	}

@@ -3,8 +3,8 @@ package executor
 import (
 	"errors"
 
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // These frames come from the node itself, and each takes one sequence between two batches.
@@ -40,26 +40,32 @@ func (p *pipeline) proposeControlFrame() bool {
 	return true
 }
 
-// ExpireRecords asks the primary to expire the payment records up to horizon, an
-// applied sequence. It does not wait, and does nothing if the node cannot write now.
-func (e *Executor) ExpireRecords(horizon gtid.Sequence) {
-	e.requestedHorizon.Store(uint64(horizon))
+// AdvanceHorizons asks the primary to commit horizons. It does not wait, and does
+// nothing if the node cannot write now.
+func (e *Executor) AdvanceHorizons(horizons writeset.Horizons) {
+	e.requestedHorizons.Store(&horizons)
 	e.monitor.wake.Notify()
 }
 
-func (p *pipeline) proposeHorizon() {
-	horizon := gtid.Sequence(p.requestedHorizon.Swap(0))
-	if horizon == 0 || p.progress.FormatVersion < shard.FormatVersion2 {
+func (p *pipeline) proposeHorizons() {
+	horizons := p.requestedHorizons.Swap(nil)
+	if horizons == nil {
 		return
 	}
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	// The overlay must not keep showing the records.
-	if horizon > p.last || !p.overlay.raiseFloor(horizon, p.engine.AppliedSequence()) {
+	current := p.overlay.active.horizons
+	if horizons.Sequence > current.Sequence && horizons.Sequence <= p.last {
+		p.transaction.AdvanceHorizon(horizons.Sequence)
+	}
+	if horizons.Time > current.Time && p.progress.FormatVersion >= shard.FormatVersion3 {
+		p.transaction.AdvanceTimeHorizon(horizons.Time)
+	}
+	if p.transaction.Size() == 0 {
 		return
 	}
-	p.transaction.AdvanceHorizon(horizon)
+	p.overlay.add(p.last+1, p.transaction.Pending())
 	p.transaction.EndTransaction()
 	p.last++
 	p.open.first = p.last

@@ -28,6 +28,7 @@ type transaction struct {
 
 	id            gtid.GTID
 	clock         shardclock.Interval
+	horizons      writeset.Horizons
 	formatVersion shard.FormatVersion
 	overlay       *overlay
 	group         *Group
@@ -58,12 +59,15 @@ func (t *transaction) GTID() gtid.GTID { return t.id }
 // Clock implements command.Transaction.
 func (t *transaction) Clock() shardclock.Interval { return t.clock }
 
+// Horizons implements command.Transaction.
+func (t *transaction) Horizons() writeset.Horizons { return t.horizons }
+
 // FormatVersion implements command.Transaction.
 func (t *transaction) FormatVersion() shard.FormatVersion { return t.formatVersion }
 
 // begin starts the transaction of one request of group. It gets id if it writes.
 func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, request *request) {
-	t.id, t.overlay, t.group = id, overlay, group
+	t.id, t.overlay, t.group, t.horizons = id, overlay, group, overlay.active.horizons
 	t.isBudgeted, t.elementCount = group.precomputation != nil && !group.needsPrecomputation, 0
 	t.layers = append(t.layers[:0], t.ownWrites, overlay.active, overlay.retiring)
 	t.view.layers = t.layers[1:]

@@ -60,7 +60,7 @@ func describeValue(write writeset.Write) []command.Field {
 		return nil
 	case writeset.DeleteElementRange:
 		return []command.Field{{Name: "end", Value: write.Value}}
-	case writeset.Put, writeset.PutRecord:
+	case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord:
 		if fields := command.DescribeValue(write.Key, write.Value); fields != nil {
 			return fields
 		}

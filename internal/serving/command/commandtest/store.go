@@ -49,7 +49,7 @@ type Store struct {
 func NewStore() *Store {
 	store := &Store{
 		Keys: map[string][]byte{}, Elements: map[string][]byte{}, records: map[string]bool{}, tombstones: map[string]bool{},
-		Version: shard.MaxFormatVersion, Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(0),
+		Version: shard.MaxFormatVersion, Next: gtid.GTID{Epoch: 1, Sequence: 2}, interpreter: command.NewInterpreter(command.Settings{}),
 	}
 	store.SetTime(time.UnixMilli(1_800_000_000_000))
 	return store
@@ -175,6 +175,9 @@ func (s *Store) Clock() shardclock.Interval { return s.Now }
 // SetTime makes every clock show now.
 func (s *Store) SetTime(now time.Time) { s.Now = shardclock.Interval{Earliest: now, Latest: now} }
 
+// Horizons implements command.Transaction. Nothing expires.
+func (*Store) Horizons() writeset.Horizons { return writeset.Horizons{} }
+
 // FormatVersion implements command.Transaction.
 func (s *Store) FormatVersion() shard.FormatVersion { return s.Version }
 
@@ -266,6 +269,12 @@ func (s *Store) ExpireRecord(key []byte) {
 	s.Writes.ExpireRecord(key)
 	s.put(s.Keys, key, []byte(writeset.ExpiredValue))
 }
+
+// PutTimedRecord implements command.Transaction.
+func (s *Store) PutTimedRecord(key, value []byte) { s.PutRecord(key, value) }
+
+// ExpireTimedRecord implements command.Transaction.
+func (s *Store) ExpireTimedRecord(key []byte) { s.ExpireRecord(key) }
 
 // Delete implements command.Transaction.
 func (s *Store) Delete(key []byte) {

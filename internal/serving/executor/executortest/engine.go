@@ -48,13 +48,6 @@ func (e *Engine) Apply(last gtid.GTID, payload []byte) {
 			next.keys[key] = value
 		case writeset.ExpireRecord:
 			next.keys[key] = writeset.ExpiredValue
-		case writeset.AdvanceHorizon:
-			horizon, _ := writes.Horizon() // An invalid one expires nothing.
-			for key, value := range next.keys {
-				if writeset.DecodeRecordSequence([]byte(value)) <= horizon {
-					next.keys[key] = writeset.ExpiredValue
-				}
-			}
 		case writeset.Delete:
 			delete(next.keys, key)
 		case writeset.PutElement:
@@ -73,6 +66,12 @@ func (e *Engine) Applied() gtid.Checkpoint { return e.getState().checkpoint }
 
 // AppliedSequence implements executor.Engine.
 func (e *Engine) AppliedSequence() gtid.Sequence { return e.Applied().Position().Sequence }
+
+// Horizon implements executor.Engine. Tests of expiry use real storage.
+func (e *Engine) Horizon() gtid.Sequence { return 0 }
+
+// TimeHorizon implements executor.Engine.
+func (e *Engine) TimeHorizon() writeset.KeyTime { return 0 }
 
 // View implements executor.Engine.
 func (e *Engine) View(read func(storage.Reader) error) error { return read(e.getState()) }
