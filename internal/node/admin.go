@@ -88,7 +88,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 		},
 	}
 	status.OutdatedReader = n.outdatedReader.getBuild()
-	status.Disk = n.diskReport.get()
+	status.Disk, status.Clock = n.diskReport.get(), n.shardClock.Read()
 	if err := n.store.GetWatchError(); err != nil {
 		status.StoreError = err.Error()
 	}

@@ -87,6 +87,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauge("commit_sequence", "End of the log's committed prefix.", float64(status.Commit))
 	gauge("applied_sequence", "Last sequence applied to storage.", float64(status.AppliedGTID.Sequence))
 	gauge("lag_seconds", "How far the stored state trails the primary.", status.LagMs/1000)
+	gauge("clock_seconds", "The node's wall clock.", float64(status.Clock.Wall.UnixMilli())/1000)
+	gauge("steady_clock_offset_seconds", "How far the clock by which payments expire is ahead of the wall clock.", status.Clock.Steady.Sub(status.Clock.Wall).Seconds())
 	gauge("children", "Streams that the node feeds.", float64(len(status.Children)))
 	counter("snapshots_total", "Rebuilds from a snapshot.", float64(status.Counters.Snapshots))
 	counter("stream_opens_total", "Streams opened to a parent.", float64(status.Counters.StreamOpens))

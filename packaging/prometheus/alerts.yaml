@@ -71,6 +71,22 @@ groups:
         annotations:
           summary: "Disk space is low on {{ $labels.host }}. Free or add space."
 
+      - alert: CascadeClockOffset
+        expr: >-
+          max by (host) (label_replace(abs(cascade_node_clock_seconds - timestamp(cascade_node_clock_seconds)),
+          "host", "$1", "instance", "(.*):[0-9]+")) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.host }} is off by {{ $value | humanizeDuration }}."
+
+      - alert: CascadeSteadyClockOffset
+        expr: count(abs(cascade_node_steady_clock_offset_seconds) > 3600 and on (instance) cascade_node_state{role="primary"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock by which payments expire is over an hour from the wall clock on {{ $value }} primaries."
+
       - alert: CascadeDiskDamaged
         expr: increase(cascade_node_storage_damage_total[1h]) > 0 or increase(cascade_node_log_damage_total[1h]) > 0
         labels: {severity: warning}

@@ -117,3 +117,19 @@ tests:
           - {labels: '{alertname="CascadeDiskDamaged"}', value: 1}
           - {labels: '{alertname="CascadeStoreSurvivesNoFailure"}', value: 1}
           - {labels: '{alertname="CascadeFrequentPrimaryChanges", shard="0"}', value: 1}
+
+  - name: a wrong clock raises one alert for its host
+    interval: 30s
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x20}
+      - {series: 'cascade_node_clock_seconds{instance="db1:9000"}', values: 60+30x20}
+      - {series: 'cascade_node_clock_seconds{instance="db1:9001"}', values: 60+30x20}
+      - {series: 'cascade_node_clock_seconds{instance="db2:9000"}', values: 1+30x20}
+      - {series: 'cascade_node_steady_clock_offset_seconds{instance="db2:9000"}', values: -7200x20}
+      - {series: 'cascade_node_state{instance="db2:9000", role="primary", state="leading"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, host) (ALERTS{alertstate="firing", alertname=~".*Clock.*"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CascadeClockOffset", host="db1"}', value: 1}
+          - {labels: '{alertname="CascadeSteadyClockOffset"}', value: 1}

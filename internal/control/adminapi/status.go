@@ -112,6 +112,10 @@ type NodeStatus struct {
 	DataDirectory string `json:"data_directory"`
 
 	Health NodeHealth `json:"health"`
+	// ClockOffsetMs is how far the node's wall clock is certainly ahead of the controller's, and
+	// SteadyClockOffsetMs how far its steady clock is ahead of its wall clock.
+	ClockOffsetMs       int64 `json:"clock_offset_ms"`
+	SteadyClockOffsetMs int64 `json:"steady_clock_offset_ms,omitempty"`
 	// Disk is zero for an unreachable node.
 	Disk nodeapi.DiskStatus `json:"disk,omitzero"`
 	// ElectionTimeoutMs is the silence after which a voter now suspects a busy primary.

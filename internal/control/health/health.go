@@ -42,7 +42,7 @@ func (o Observation) BuildStatus() adminapi.Status {
 	}
 	status.Store, status.Warnings = o.describeStore()
 	status.Warnings = slices.Concat(status.Warnings, planner.ListControllerConflicts(o.Controllers, highestVersion),
-		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards))
+		listSpaceWarnings(status.Shards), listBackupWarnings(status.Shards), listClockWarnings(status.Shards, o.ControllerID))
 	return status
 }
 

@@ -76,6 +76,9 @@ func describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatu
 		Detail: cmp.Or(report.Detail, report.ParentError, report.ClientError), Disk: report.Disk,
 		ElectionTimeoutMs: report.ElectionTimeout.Milliseconds(),
 	}
+	if observed.Reachable {
+		status.ClockOffsetMs, status.SteadyClockOffsetMs = report.ClockOffset.Milliseconds(), report.Clock.Steady.Sub(report.Clock.Wall).Milliseconds()
+	}
 	_, status.Pinned = view.Layout.Pins[node.ID]
 	if report.ID != "" {
 		status.Build = report.ApplyDefaults()

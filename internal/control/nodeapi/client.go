@@ -32,7 +32,12 @@ func (c *Client) PollStatus(ctx context.Context, address string, eventsAfter tim
 	if !eventsAfter.IsZero() {
 		url += fmt.Sprintf("?events_after=%d", eventsAfter.UnixNano())
 	}
-	return jsonhttp.Call[NodeStatus](ctx, c.httpClient, http.MethodGet, url, nil)
+	sentAt := time.Now()
+	status, err := jsonhttp.Call[NodeStatus](ctx, c.httpClient, http.MethodGet, url, nil)
+	if wall := status.Clock.Wall; !wall.IsZero() {
+		status.ClockOffset = max(time.Until(wall), 0) + min(wall.Sub(sentAt), 0)
+	}
+	return status, err
 }
 
 // Switchover calls Node.Switchover on a primary.

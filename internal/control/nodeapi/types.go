@@ -15,6 +15,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 )
 
 // Node is the server side of the API. An error is a refusal and its reason.
@@ -47,8 +48,11 @@ type NodeStatus struct {
 	// LagMs is the age of the node's knowledge of the committed history.
 	LagMs float64 `json:"lag_ms"`
 	// IsLinkLimited is true if the link from Parent causes the lag. Detail then describes it.
-	IsLinkLimited bool      `json:"link_limited,omitempty"`
-	StartedAt     time.Time `json:"started_at"`
+	IsLinkLimited bool               `json:"link_limited,omitempty"`
+	StartedAt     time.Time          `json:"started_at"`
+	Clock         shardclock.Reading `json:"clock,omitzero"`
+	// ClockOffset is how far Clock.Wall is outside the time of the Client's request.
+	ClockOffset time.Duration `json:"-"`
 	// ClientError says why clients cannot connect to the node, if they cannot.
 	ClientError string `json:"client_error,omitempty"`
 	// StoreError says why the node cannot read the store, if it cannot.

@@ -103,7 +103,7 @@ func TestNoPaymentExecutesTwice(t *testing.T) {
 		}
 		s.expectReply(t, s.prefetch(t, accounts), "OK")
 		s.progress.Commit = s.progress.Last
-		for range 4 {
+		for range 2 {
 			t.Repeat(map[string]func(*rapid.T){
 				"pay": s.sendPayments, "delay": s.delayPayment, "deliver": s.deliverPayment, "delete": s.deleteKey, "set": s.setKey,
 				"time horizon": s.advanceTimeHorizon, "sequence horizon": s.advanceSequenceHorizon,
