@@ -97,7 +97,7 @@ func (n *node) getMembers() map[string]metadata.NodeSpec {
 // findServer returns the ID of the member that should answer at address.
 func (n *node) findServer(address string) string {
 	for id, member := range n.getMembers() {
-		if address == member.PeerAddress || address == member.AdminAddress {
+		if address == member.PeerAddress || address == member.AdminAddress || address == member.ClientAddress {
 			return id
 		}
 	}

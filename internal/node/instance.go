@@ -133,8 +133,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
 		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
-		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert),
-		BufferSize:   int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
+		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert), Dial: n.Network.Dial,
+		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
 	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
 		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit,

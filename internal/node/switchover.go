@@ -15,9 +15,9 @@ const (
 	pollInterval      = 2 * time.Millisecond
 	switchoverTimeout = 30 * time.Second
 	// handoverTimeout bounds the switchover of a primary that is stopping, and
-	// redirectDuration is how long it then stays to redirect its clients.
-	handoverTimeout  = 2 * time.Second
-	redirectDuration = 200 * time.Millisecond
+	// redirectTimeout how long it then stays to redirect its clients.
+	handoverTimeout = 2 * time.Second
+	redirectTimeout = 8 * time.Second
 )
 
 var errStopped = errors.New("the replica is stopping or restarting")
@@ -71,7 +71,9 @@ func (i *instance) handOver() {
 		return
 	}
 	i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
-	time.Sleep(redirectDuration)
+	ctx, cancel = context.WithTimeout(i.ctx, redirectTimeout)
+	defer cancel()
+	i.server.WaitForRedirects(ctx)
 }
 
 // waitUntil polls isDone. It serves operators' requests, not clients'.

@@ -124,8 +124,20 @@ func (c *Call) Reset() {
 }
 
 // RequiresPrimary reports whether only Interpreter.Execute can run the call.
-func (c *Call) RequiresPrimary() bool {
-	return c.IsWrite() || len(c.watches) > 0 || c.spec == watchSpec
+func (c *Call) RequiresPrimary() bool { return c.IsWrite() || c.UsesWatch() }
+
+// UsesWatch reports whether the call is WATCH, or an EXEC that depends on one.
+func (c *Call) UsesWatch() bool { return len(c.watches) > 0 || c.spec == watchSpec }
+
+// VisitCommands visits the commands that repeat the call on another connection: for EXEC, all from MULTI on.
+func (c *Call) VisitCommands(visit func(arguments [][]byte)) {
+	if c.spec == execSpec {
+		visit([][]byte{[]byte(multiSpec.Name)})
+	}
+	for _, queued := range c.queued {
+		visit(queued.Arguments)
+	}
+	visit(c.Arguments)
 }
 
 // ReadAfter returns the token of a READAFTER call. The caller must not execute

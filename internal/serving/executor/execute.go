@@ -26,6 +26,8 @@ func (p *pipeline) executeQueued() bool {
 		switch {
 		case group.followsRefusal():
 			p.refuse(group, p.progress, refusalOrder)
+		case group.Stream.IsForwarding():
+			p.forwardOrRefuse(group, refusalOrder)
 		case p.shouldDefer(group):
 			p.deferred.insert(len(p.deferred.groups), group)
 		default:

@@ -220,6 +220,11 @@ func (e *Executor) Run(ctx context.Context) error {
 // called, possibly before Submit returns.
 func (e *Executor) Submit(group *Group) {
 	group.burst, group.submittedAt = group.Stream.burst.Load(), time.Now()
+	// The rest of a refused pipeline takes no room in the queue, so that its client can soon try again.
+	if group.followsRefusal() {
+		e.refuse(group, e.Progress(), refusalOrder)
+		return
+	}
 	e.inboxMutex.Lock()
 	if e.isStopped {
 		e.inboxMutex.Unlock()

@@ -38,13 +38,13 @@ type Stream struct {
 	// FindAddress returns the client address of another node of the shard, or "".
 	FindAddress func(nodeID string) string
 
-	burst atomic.Uint64
+	burst, firstAcceptedBurst atomic.Uint64
+	forwardedCount            atomic.Int32
 	// isResumable is set by Resume.
 	isResumable atomic.Bool
 	// The rest belongs to the executor's goroutine.
-	firstAcceptedBurst uint64
-	deferredCount      int
-	lastScan           uint64
+	deferredCount int
+	lastScan      uint64
 }
 
 // BeginBurst records that the next requests arrived after a pause in the
@@ -62,6 +62,12 @@ func (s *Stream) Resume() {
 	s.burst.Add(1)
 }
 
+// RefuseBurst extends a refusal to the requests that the stream has received so far.
+func (s *Stream) RefuseBurst() { s.firstAcceptedBurst.Store(s.burst.Load() + 1) }
+
+// IsRefusing reports whether the next request will be refused because an earlier one was.
+func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurst.Load() }
+
 // Group is consecutive requests of one stream: the unit of every hand-off
 // between a connection and the executor. From Submit until OnComplete it
 // belongs to the executor.
@@ -74,6 +80,10 @@ type Group struct {
 	Memory memorybudget.Reservation
 	// OnComplete is called once Replies may be sent. It must not block.
 	OnComplete func()
+	// Forward, if set, is offered a group that would be redirected, in the order of the stream. It
+	// must not block. deposedAt is when the node last lost the primary role, or zero. If it
+	// returns true, it has the group executed elsewhere and then calls FinishForwarding.
+	Forward func(deposedAt time.Time) bool
 
 	requests    []request
 	requestSize int
@@ -140,7 +150,7 @@ func (g *Group) needsPacing() bool {
 }
 
 // followsRefusal reports whether the client sent the group before it could see an earlier refusal.
-func (g *Group) followsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst }
+func (g *Group) followsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst.Load() }
 
 // addCost accounts for call, which is about to be appended.
 func (g *Group) addCost(call *command.Call) {

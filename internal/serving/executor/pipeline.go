@@ -34,6 +34,8 @@ type pipeline struct {
 	epoch gtid.Epoch
 	// proposed is the last sequence that the executor has proposed in epoch.
 	proposed gtid.Sequence
+	// deposedAt is when the last epoch that this node led ended.
+	deposedAt time.Time
 
 	// overlay and interpreter are nil while the node cannot execute.
 	overlay     *overlay
@@ -124,7 +126,9 @@ func (p *pipeline) receive() {
 	if finalProgress.LeaderEpoch == p.epoch {
 		p.release(finalProgress)
 	}
-	p.abandonEpoch()
+	if p.abandonEpoch(); p.epoch != 0 {
+		p.deposedAt = p.now
+	}
 	p.epoch = progress.LeaderEpoch
 }
 

@@ -36,18 +36,23 @@ func (p *pipeline) refuseQueued() {
 	hasOtherPrimary := p.epoch == 0 && !p.progress.PrimaryLost
 	for len(p.queue) > 0 && len(p.unresolved) == 0 {
 		group := p.queue[0]
-		canRedirect := hasOtherPrimary && group.Stream.FindAddress(p.progress.Primary) != ""
-		if !canRedirect && p.now.Sub(group.submittedAt) < p.limits.holdTimeout {
+		switch {
+		case hasOtherPrimary && group.Stream.FindAddress(p.progress.Primary) != "":
+			p.forwardOrRefuse(p.popQueued(), reason)
+		case p.now.Sub(group.submittedAt) >= p.limits.holdTimeout:
+			p.refuseInOrder(p.popQueued(), reason)
+		case group.followsRefusal():
+			p.refuseInOrder(p.popQueued(), refusalOrder)
+		default:
 			return
 		}
-		p.refuseInOrder(p.popQueued(), reason)
 	}
 }
 
 // refuseInOrder refuses group, and later the rest of its stream's current burst.
 func (p *pipeline) refuseInOrder(group *Group, reason refusal) {
-	if stream := group.Stream; group.burst >= stream.firstAcceptedBurst {
-		stream.firstAcceptedBurst = stream.burst.Load() + 1
+	if !group.followsRefusal() {
+		group.Stream.RefuseBurst()
 	}
 	p.refuse(group, p.progress, reason)
 }
@@ -142,8 +147,8 @@ func (e *Executor) refuse(group *Group, progress shard.Progress, reason refusal)
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {
-	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() {
-		stream.firstAcceptedBurst = max(stream.firstAcceptedBurst, group.burst+1)
+	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() && !group.followsRefusal() {
+		stream.firstAcceptedBurst.Store(group.burst + 1)
 	}
 	e.WriteRefusal(&group.Replies, reason.reason, reason.message)
 }

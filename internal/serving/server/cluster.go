@@ -52,7 +52,7 @@ func runCluster(c *connection, operands [][]byte) {
 		writeSubcommandError(&c.replies, "cluster", operands[0])
 	case topology.checkRoutes(&c.replies, routes):
 		// Clients take an empty list for the truth, whereas an error makes them ask another node.
-		if shards := topology.listShards(routes, c.session.name, c.socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
+		if shards := topology.listShards(routes, c.session.Name, c.socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
 			writeTopology(topology, &c.replies, shards)
 		} else {
 			c.router.refuse("no_primary", errorcode.ClusterDown, "This node knows no working primary; ask another node")

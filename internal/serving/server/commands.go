@@ -19,22 +19,22 @@ type localCommand struct {
 }
 
 var localCommands = []localCommand{
-	{name: "auth", arity: -2, run: bindSession((*session).runAuth), isAllowedBeforeAuthentication: true},
+	{name: "auth", arity: -2, run: bindSession((*session).RunAuth), isAllowedBeforeAuthentication: true},
 	{name: "cascade.changes", arity: -2, run: runChanges},
 	{name: "cascade.resume", arity: 1, run: runResume},
 	{name: "cascade.route", arity: 2, run: runRoute},
 	{name: "cascade.waitprimary", arity: 3, run: runWaitPrimary},
-	{name: "client", arity: -2, run: bindSession((*session).runClient)},
+	{name: "client", arity: -2, run: bindSession((*session).RunClient)},
 	{name: "cluster", arity: -2, run: runCluster},
 	{name: "command", arity: -1, run: runCommand},
 	{name: "config", arity: -2, run: runConfig},
-	{name: "hello", arity: -1, run: bindSession((*session).runHello), isAllowedBeforeAuthentication: true},
+	{name: "hello", arity: -1, run: bindSession((*session).RunHello), isAllowedBeforeAuthentication: true},
 	{name: "info", arity: -1, run: runInfo},
 	{name: "quit", arity: -1, run: bindSession((*session).runQuit), isAllowedBeforeAuthentication: true, endsTransaction: true},
 	{name: "readonly", arity: 1, run: bindSession((*session).runReadOnly)},
 	{name: "readwrite", arity: 1, run: bindSession((*session).runReadWrite)},
 	{name: "reset", arity: 1, run: bindSession((*session).runReset), isAllowedBeforeAuthentication: true, endsTransaction: true},
-	{name: "select", arity: 2, run: bindSession((*session).runSelect)},
+	{name: "select", arity: 2, run: bindSession((*session).RunSelect)},
 }
 
 // findLocalCommand runs for every request. The lengths reject nearly all names at once.

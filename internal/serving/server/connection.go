@@ -131,7 +131,7 @@ func (c *connection) readRequests() error {
 	}
 	reader := resp.NewReader(c)
 	for isTimerSet := true; !c.session.isQuitting; {
-		if c.session.isAuthenticated() && isTimerSet {
+		if c.session.IsAuthenticated() && isTimerSet {
 			authenticationTimer.Stop()
 			isTimerSet = false
 		}
@@ -153,7 +153,7 @@ func (c *connection) readRequests() error {
 // Read feeds the parser. It is called only when the buffered requests are used
 // up, which is therefore when they are handed on as one group.
 func (c *connection) Read(buffer []byte) (int, error) {
-	if !c.session.isAuthenticated() && c.unfinishedSize > freeInputSize {
+	if !c.session.IsAuthenticated() && c.unfinishedSize > freeInputSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	c.quota.reserveInput(c.unfinishedSize, c.session.Size())
@@ -179,7 +179,7 @@ func (c *connection) handleRequest() {
 	call := c.pipeline.call
 	local := findLocalCommand(call.Arguments[0])
 	switch {
-	case !c.session.isAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
+	case !c.session.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		c.replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
 	case local != nil && !local.endsTransaction && c.session.InTransaction():
 		c.session.Abort()

@@ -111,7 +111,7 @@ func TestConnectionCommands(t *testing.T) {
 		{"HELLO 3 SETNAME ledger", hello},
 		{"HELLO 3 BOGUS", "-ERR Syntax error"},
 		{"CLIENT GETNAME", "ledger"},
-		{"CLIENT SETNAME " + strings.Repeat("x", maxClientNameSize+1), "-ERR Client names"},
+		{"CLIENT SETNAME " + strings.Repeat("x", 257), "-ERR Client names"},
 		{"CLIENT ID", "1"},
 		{"CLIENT SETINFO lib-name test", "OK"},
 		{"CLIENT CAPA unknown redirect", "OK"},

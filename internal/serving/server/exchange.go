@@ -3,8 +3,10 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/routing"
 )
 
 // exchange is a group on its way through the executor, in its connection's queue.
@@ -12,6 +14,9 @@ type exchange struct {
 	executor.Group
 	output *output
 	next   *exchange
+	// forwardQueue is nil unless the group may be forwarded, with identity.
+	forwardQueue *forwardQueue
+	identity     routing.Identity
 	// class filled the group, and counts classSize bytes of it as pending.
 	class     *trafficClass
 	classSize int
@@ -30,8 +35,14 @@ func newExchange(p *pipeline) *exchange {
 	if !ok {
 		x = new(exchange)
 		x.OnComplete = x.complete
+		x.Forward = func(deposedAt time.Time) bool {
+			return x.forwardQueue != nil && x.forwardQueue.tryForward(x, deposedAt)
+		}
 	}
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
+	if p.session.mayForward() {
+		x.forwardQueue, x.identity = &p.forwardQueue, p.session.getIdentity()
+	}
 	return x
 }
 
@@ -58,5 +69,6 @@ func (x *exchange) recycle() {
 	x.Reset()
 	x.isComplete.Store(false)
 	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, recycleChunk(x.trailer)
+	x.forwardQueue, x.identity = nil, routing.Identity{}
 	exchangePool.Put(x)
 }

@@ -98,13 +98,15 @@ func startServices(t testing.TB, executor *executor.Executor, server *Server, li
 
 // runServer runs test on in-memory connections and a synctest clock.
 func runServer(t *testing.T, options Options, test func(f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
-		pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
-		f := startFixture(t, options, pipes)
-		f.pipes = pipes
-		synctest.Wait()
-		test(f)
-	})
+	synctest.Test(t, func(t *testing.T) { test(startInMemory(t, options)) })
+}
+
+func startInMemory(t *testing.T, options Options) *fixture {
+	pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
+	f := startFixture(t, options, pipes)
+	f.pipes = pipes
+	synctest.Wait()
+	return f
 }
 
 // pauseReplication stops commits and confirmations until the returned function is called.
@@ -127,6 +129,16 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	}
 }
 
+func (l pipeListener) dial(ctx context.Context) (net.Conn, error) {
+	local, remote := net.Pipe()
+	select {
+	case l.sockets <- remote:
+		return local, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (l pipeListener) Close() error   { close(l.closed); return nil }
 func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
@@ -143,8 +155,7 @@ type client struct {
 
 // connectWithoutReading returns a client that takes no reply before startReading.
 func (f *fixture) connectWithoutReading() *client {
-	local, remote := net.Pipe()
-	f.pipes.sockets <- remote
+	local, _ := f.pipes.dial(context.Background()) // Only the context can make it fail.
 	c := &client{t: f.t, socket: local, requests: make(chan string, 16)}
 	go func() {
 		for request := range c.requests {

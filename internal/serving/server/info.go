@@ -10,10 +10,8 @@ import (
 
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/handshake"
 )
-
-// compatibleVersion is the Redis version that clients are told, and choose features by.
-const compatibleVersion = "7.2.4"
 
 // formatRole returns the protocol's word for a role. Its word for a replica depends on the reply.
 func formatRole(isPrimary bool, replicaWord string) string {
@@ -36,7 +34,7 @@ func runInfo(c *connection, operands [][]byte) {
 	s := c.server
 	progress, applied := s.executor.Progress(), s.options.Engine.Applied().History.Last()
 	sections := []struct{ name, lines string }{
-		{"Server", formatLines("redis_version", compatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
+		{"Server", formatLines("redis_version", handshake.CompatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
 			"process_id", os.Getpid(), "uptime_in_seconds", int(s.clock.getUptime().Seconds()), "node_id", s.options.NodeID,
 			"cascade_version", shard.CurrentBuild.Version, "max_format_version", shard.MaxFormatVersion,
 			"format_version", max(progress.FormatVersion, shard.FormatVersion1))},

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	requests          prometheus.Counter
+	forwardedRequests prometheus.Counter
 	closedConnections *prometheus.CounterVec
 }
 
@@ -24,6 +25,9 @@ func newMetrics(server *Server) *metrics {
 		requests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_requests_total",
 			Help: "Requests received from clients."}),
+		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cascade_requests_forwarded_total",
+			Help: "Requests that a former primary forwarded to its successor."}),
 		closedConnections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cascade_client_connections_closed_total",
 			Help: "Client connections that the server closed."}, []string{"reason"}),

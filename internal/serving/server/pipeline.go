@@ -27,15 +27,17 @@ type pipeline struct {
 	ctx      context.Context
 	executor *executor.Executor
 	requests prometheus.Counter
+	session  *session
 	replies  *resp.Writer
 	output   *output
 	quota    *quota
 
 	// call is the request being read.
-	call   *command.Call
-	group  *exchange
-	stream executor.Stream
-	permit permit
+	call         *command.Call
+	group        *exchange
+	stream       executor.Stream
+	permit       permit
+	forwardQueue forwardQueue
 	// replyMemory covers replies.
 	replyMemory  memorybudget.Reservation
 	requestCount int
@@ -45,7 +47,8 @@ type pipeline struct {
 
 func (p *pipeline) initialize(c *connection) {
 	p.ctx, p.executor, p.requests = c.ctx, c.server.executor, c.server.metrics.requests
-	p.replies, p.output, p.quota = &c.replies, &c.output, &c.quota
+	p.forwardQueue.forwarder = c.server.forwarder
+	p.session, p.replies, p.output, p.quota = &c.session, &c.replies, &c.output, &c.quota
 	p.call, p.permit = new(command.Call), permit{scheduler: c.server.scheduler, socket: c.socket}
 	p.replyMemory.Account, p.stream.FindAddress = c.quota.account, c.server.topology.findPeerAddress
 }
@@ -59,6 +62,9 @@ func (p *pipeline) beginRequest(bufferedSize int) {
 // acquirePermit returns once the connection may work on a request of class requested.
 func (p *pipeline) acquirePermit(requested *trafficClass, mayBlock bool) {
 	class := p.permit.classify(requested)
+	if p.stream.IsRefusing() {
+		class = p.permit.scheduler.local
+	}
 	if class != p.permit.class && (p.permit.class != nil || len(p.replies.Buffer) > 0 && mayBlock) {
 		p.flush()
 	}
@@ -147,6 +153,10 @@ func (p *pipeline) readCommitted() error {
 
 // submit adds call to the open group.
 func (p *pipeline) submit() error {
+	// After a re-election, a pipeline without a pause would otherwise be forwarded to this node itself.
+	if p.stream.IsForwarding() && p.executor.IsServing() {
+		p.drain()
+	}
 	if p.shouldReadCommitted() {
 		if err := p.addToGroup(true); !errors.Is(err, executor.ErrNotServing) {
 			return err

@@ -33,7 +33,7 @@ func (r *registry) add(c *connection) bool {
 		return false
 	}
 	r.lastID++
-	c.session.id, r.members[c] = r.lastID, struct{}{}
+	c.session.ID, r.members[c] = r.lastID, struct{}{}
 	return true
 }
 

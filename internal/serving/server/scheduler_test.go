@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 func TestPaymentsPassBacklogOfOtherRequests(t *testing.T) {
@@ -57,4 +59,18 @@ func TestRequestsAfterPaymentShareItsClass(t *testing.T) {
 			t.Errorf("read number %d after a payment has is_payment=%t", count, isPayment)
 		}
 	}
+}
+
+func TestRefusedPipelineEndsAtOnce(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		const requestCount = 30_000 // Several times maxPendingDataSize.
+		f.Update(func(progress *shard.Progress) { progress.Accepting = false })
+		c := f.connect().send(slices.Repeat([]string{"INCR {a}"}, requestCount)...)
+		time.Sleep(1100 * time.Millisecond)
+		if count := len(c.takeReplies()); count != requestCount {
+			f.t.Fatalf("reply_count=%d after the first refusal, expected %d", count, requestCount)
+		}
+		f.Update(func(progress *shard.Progress) { progress.Accepting = true })
+		c.send("INCR {a}").expectReplies("1")
+	})
 }

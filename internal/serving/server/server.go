@@ -54,6 +54,8 @@ type Options struct {
 	GetConnectivity func() Connectivity
 	// GetTLSConfig is called for each handshake. Nil disables TLS.
 	GetTLSConfig func(*tls.ClientHelloInfo) (*tls.Config, error)
+	// Dial connects to the client address of a member of the shard. Nil disables forwarding.
+	Dial network.DialFunc
 	// Users must authenticate, if there are any.
 	Users          config.Accounts
 	MaxConnections int
@@ -80,6 +82,7 @@ type Server struct {
 	topology    *topology
 	memory      *memoryPool
 	scheduler   *scheduler
+	forwarder   *forwarder
 	connections registry
 }
 
@@ -108,6 +111,7 @@ func New(options Options) *Server {
 	s.topology = &topology{&s.options}
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
+	s.forwarder = newForwarder(s)
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
 	}
@@ -128,6 +132,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
+	s.forwarder.ctx = ctx
 	loop := eventloop.Start(poller)
 	defer loop.Close()
 	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}

@@ -12,7 +12,8 @@ import (
 	"example.com/cascade/internal/base/eventloop"
 )
 
-const receiveBufferSize = 32 << 10
+// A write of up to receiveBufferSize bytes arrives without a pause.
+const receiveBufferSize = 1 << 20
 
 type poller struct {
 	events chan eventloop.Event
@@ -69,8 +70,7 @@ type descriptor struct {
 }
 
 func (d *descriptor) receive() {
-	for {
-		buffer := make([]byte, receiveBufferSize)
+	for buffer := make([]byte, receiveBufferSize); ; {
 		count, err := d.connection.Read(buffer)
 		if err != nil {
 			close(d.received)
@@ -78,7 +78,7 @@ func (d *descriptor) receive() {
 			return
 		}
 		select {
-		case d.received <- buffer[:count]:
+		case d.received <- bytes.Clone(buffer[:count]):
 			d.poller.report(eventloop.Event{Socket: d.socket, IsReadable: true})
 		case <-d.closed:
 			return

@@ -1,0 +1,48 @@
+package executor
+
+import (
+	"iter"
+	"slices"
+
+	"example.com/cascade/internal/serving/command"
+)
+
+// forwardOrRefuse offers group, which this node cannot execute now, to its owner.
+func (p *pipeline) forwardOrRefuse(group *Group, reason refusal) {
+	stream := group.Stream
+	stream.forwardedCount.Add(1)
+	if !group.canForward() || !group.Forward(p.deposedAt) {
+		stream.forwardedCount.Add(-1)
+		p.refuseInOrder(group, reason)
+	}
+}
+
+// canForward excludes large groups, which would delay the others on their connection to the primary.
+func (g *Group) canForward() bool {
+	return g.Forward != nil && !g.followsRefusal() && !g.isLarge() &&
+		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesWatch() || r.call.UsesSession() })
+}
+
+// Calls returns the requests in order.
+func (g *Group) Calls() iter.Seq[*command.Call] {
+	return func(yield func(*command.Call) bool) {
+		for _, request := range g.requests {
+			if !yield(request.call) {
+				return
+			}
+		}
+	}
+}
+
+// HasPayment reports whether some request is a TRANSFER, or a transaction with one.
+func (g *Group) HasPayment() bool { return g.hasPayment }
+
+// FinishForwarding completes a group that Forward has taken, once Replies is filled.
+func (g *Group) FinishForwarding() {
+	g.Stream.forwardedCount.Add(-1)
+	g.OnComplete()
+}
+
+// IsForwarding reports whether a forwarded group is unanswered. Until it is, later groups
+// are not executed here, even if the node has become the primary again.
+func (s *Stream) IsForwarding() bool { return s.forwardedCount.Load() > 0 }

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/model/config"
+)
+
+// succession is two nodes with unrelated data. Both lead, until a test makes former follow "other", which is successor.
+type succession struct {
+	former, successor *fixture
+	isPartitioned     atomic.Bool
+}
+
+func runSuccession(t *testing.T, options Options, test func(s *succession)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &succession{successor: startInMemory(t, Options{Users: options.Users})}
+		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			switch {
+			case address == "self:6379":
+				return s.former.pipes.dial(ctx)
+			case s.isPartitioned.Load():
+				return nil, errors.New("partitioned")
+			default:
+				return s.successor.pipes.dial(ctx)
+			}
+		}
+		s.former = startInMemory(t, options)
+		test(s)
+	})
+}
+
+func TestFormerPrimaryForwardsInOrder(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connect()
+		s.former.Follow(2, "other")
+		c.send("MSET {a}from 9 {a}to 0", "GET {a}to", "PING", "FCALL transfer 3 {a}p {a}from {a}to 100", "INCR {a}to",
+			"MULTI", "INCR {a}to", "HSET {a}h field 1", "EXEC", "HGETALL {a}h", "GET {b}").
+			expectReplies("OK", "0", "PONG", "-INSUFFICIENT", "1", "OK", "QUEUED", "QUEUED", "[2 1]", "[field 1]", movedToForeign)
+		c.send(slices.Repeat([]string{"INCR {a}"}, 1000)...).expectReplies(formatEach(1000, "%d")...)
+		s.successor.connect().send("GET {a}to").expectReplies("2")
+		if count := s.former.GetFrameCount(); count != 0 {
+			t.Errorf("the former primary has frame_count=%d, expected 0", count)
+		}
+	})
+}
+
+func TestRequestsInFlightAreForwardedOnlyIfDiscarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		resume := s.former.pauseReplication()
+		c := s.former.connect().send("INCRBY {a}kept 5")
+		time.Sleep(batchTimeout)
+		c.send("INCR {a}kept", "MULTI", "INCR {a}kept")
+		s.former.Depose()
+		c.send("EXEC").expectNoReply()
+		s.former.DiscardFrames(1)
+		s.former.Follow(2, "other")
+		resume()
+		// The successor's own count starts at 0, and so shows that the first request stayed here.
+		c.expectReplies("5", "1", "OK", "QUEUED", "[2]")
+	})
+}
+
+func TestForwardingUsesClientsPermissions(t *testing.T) {
+	users := config.Accounts{
+		{Name: "operator", Role: config.RoleReadWrite, PasswordSHA256: config.HashPassword("all")},
+		{Name: "shop", Role: config.RolePayments, PasswordSHA256: config.HashPassword("pay")},
+	}
+	runSuccession(t, Options{Users: users}, func(s *succession) {
+		s.former.Follow(2, "other")
+		// Only the successor can know that the key exists, which the payments role must not replace.
+		s.former.connect().send("SET {a} 0", "AUTH operator all", "SET {a} 1", "AUTH shop pay", "SET {a} 2", "GET {a}").
+			expectReplies("-NOAUTH", "OK", "OK", "OK", "-NOPERM", "1")
+	})
+}
+
+func TestSomeRequestsAreRedirectedAtOnce(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		watcher := s.former.connect().send("WATCH {a}")
+		s.former.Follow(2, "other")
+		watcher.send("MULTI", "INCR {a}", "EXEC").send("WATCH {a}").expectReplies("OK", "OK", "QUEUED", movedToOther, movedToOther)
+		s.former.connect().send("INCR {a}", "CLIENT CAPA redirect", "INCR {a}").expectReplies("1", "OK", movedToOther)
+		s.former.connect().send("SET {a} " + strings.Repeat("x", 2<<20)).expectReplies(movedToOther)
+	})
+}
+
+func TestClientsAreRedirectedGradually(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		clients := []*client{s.former.connect(), s.former.connect(), s.former.connect(), s.former.connect()}
+		s.former.Follow(2, "other")
+		for _, step := range []struct {
+			delay         time.Duration
+			expectedCount int
+		}{{0, 0}, {redirectDelay, 1}, {redirectInterval / 2, 1}, {redirectInterval, 2}, {forwardingPeriod, len(clients)}} {
+			time.Sleep(step.delay)
+			for index, c := range clients {
+				if c.send("GET {a}"); index < step.expectedCount {
+					c.expectReplies(movedToOther)
+				} else {
+					c.expectReplies("nil")
+				}
+			}
+		}
+		s.former.Promote(3)
+		clients[0].send("SET {a} local").expectReplies("OK")
+		s.former.Follow(4, "other")
+		clients[0].send("GET {a}").expectReplies("nil")
+	})
+}
+
+func TestForwardingTimeoutStatesOutcome(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.isPartitioned.Store(true)
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("INCR {a}")
+		time.Sleep(forwardTimeout / 2)
+		c.send("INCR {a}").expectNoReply()
+		time.Sleep(forwardTimeout / 2)
+		c.expectReplies("-CLUSTERDOWN", "-CLUSTERDOWN")
+		s.isPartitioned.Store(false)
+		time.Sleep(forwardTimeout)
+		s.successor.connect().send("GET {a}").expectReplies("nil")
+	})
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("INCR {a}")
+		s.successor.pauseReplication()
+		c.send("INCR {a}", "GET {a}", "INCR {a}")
+		time.Sleep(forwardTimeout)
+		c.expectReplies("1", "-UNCERTAIN", "-CLUSTERDOWN", "-CLUSTERDOWN")
+	})
+}
+
+func TestReelectionKeepsOrderOfForwardedRequests(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.isPartitioned.Store(true)
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("INCR {a}")
+		s.former.Depose()
+		c.send("INCR {a}").expectNoReply()
+		s.former.Promote(3)
+		c.send("INCR {a}").expectReplies("1", "2", "3")
+	})
+}
+
+func TestForwardedRepliesStayWithinBudget(t *testing.T) {
+	runSuccession(t, Options{BufferSize: testBufferSize}, func(s *succession) {
+		const readCount = 100
+		s.successor.connect().send("SET {a} " + largeValue).expectReplies("OK")
+		s.former.Follow(2, "other")
+		c := s.former.connectWithoutReading().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
+		s.former.checkMemoryBound()
+		if replies := c.startReading().takeReplies(); len(replies) != readCount || replies[0] != largeValue || !strings.HasPrefix(replies[readCount-1], "-OOM") {
+			t.Errorf("replies=%.20q, expected the value and later OOM", replies)
+		}
+	})
+}
+
+func TestShutdownAnswersForwardedRequests(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("INCR {a}")
+		s.successor.pauseReplication()
+		c.send("INCR {a}")
+		s.former.stop()
+		c.expectReplies("1", "-UNCERTAIN")
+	})
+}

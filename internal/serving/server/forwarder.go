@@ -1,0 +1,100 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// One MOVED makes a client open a whole pool of connections to the new primary. A node that
+// has lost that role therefore sends none for redirectDelay, then one in each redirectInterval,
+// and forwards all other requests until forwardingPeriod has passed (journal/forwarding.md).
+const (
+	redirectDelay    = 2 * time.Second
+	redirectInterval = 50 * time.Millisecond
+	forwardingPeriod = time.Minute
+	// forwardingIdleTime without a request means that all clients have left.
+	forwardingIdleTime = 200 * time.Millisecond
+)
+
+// forwarder holds what the connections of a former primary share. It is safe for concurrent use.
+type forwarder struct {
+	// ctx is that of Server.Serve.
+	ctx      context.Context
+	options  *Options
+	topology *topology
+	metrics  *metrics
+
+	mutex         sync.Mutex
+	redirects     *rate.Limiter
+	lastRequestAt time.Time
+	// shard is nil until the first request is forwarded.
+	shard   *routing.Shard
+	streams map[streamKey]*routing.Stream
+}
+
+// streamKey separates payments from other requests, as the primary does for its connections.
+type streamKey struct {
+	identity   routing.Identity
+	hasPayment bool
+}
+
+func newForwarder(server *Server) *forwarder {
+	return &forwarder{
+		options: &server.options, topology: server.topology, metrics: server.metrics,
+		redirects: rate.NewLimiter(rate.Every(redirectInterval), 1), streams: make(map[streamKey]*routing.Stream),
+	}
+}
+
+// tryRedirect reports whether the caller's connection is the next to get MOVED.
+func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lastRequestAt = time.Now()
+	elapsed := f.lastRequestAt.Sub(deposedAt)
+	return elapsed >= forwardingPeriod || elapsed >= redirectDelay && f.redirects.AllowN(f.lastRequestAt, 1)
+}
+
+// getStream returns a stream that authenticates as the client did, and so has its permissions.
+// Only valid credentials make a key, which bounds the number of streams.
+func (f *forwarder) getStream(key streamKey) *routing.Stream {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.shard == nil {
+		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, len(f.options.Routes().Shards))
+		go f.followPrimary(f.publishPrimary())
+	}
+	if f.streams[key] == nil {
+		f.streams[key] = f.shard.OpenStream(f.ctx, routing.StreamOptions{Identity: key.identity})
+	}
+	return f.streams[key]
+}
+
+// publishPrimary names this node too, whose re-election may find forwarded requests unanswered.
+func (f *forwarder) publishPrimary() gtid.Epoch {
+	progress := f.options.Executor.Progress()
+	f.shard.PublishPrimary(progress.PrimaryEpoch, f.topology.findShardMember(f.options.Routes(), progress.Primary).ClientAddress)
+	return progress.PrimaryEpoch
+}
+
+func (f *forwarder) followPrimary(epoch gtid.Epoch) {
+	for ; f.ctx.Err() == nil; epoch = f.publishPrimary() {
+		f.options.Executor.WaitForPrimary(f.ctx, epoch)
+	}
+}
+
+// WaitForRedirects blocks a former primary that is about to stop until its
+// clients have moved to the new one, or ctx ends.
+func (s *Server) WaitForRedirects(ctx context.Context) {
+	for remaining := forwardingIdleTime; remaining > 0 && wakeup.Sleep(ctx, remaining); {
+		s.forwarder.mutex.Lock()
+		remaining = forwardingIdleTime - time.Since(s.forwarder.lastRequestAt)
+		s.forwarder.mutex.Unlock()
+	}
+}
