@@ -30,6 +30,8 @@ type Progress struct {
 	// PrimaryLost is true while Primary is unreachable from this voter or is
 	// being replaced: requests are better held than redirected to it.
 	PrimaryLost bool
+	// IsCandidate is true while this node runs for election.
+	IsCandidate bool
 	// Last, Synced and Commit are the ends of the log, of its durable prefix
 	// and of its prefix known to be committed. A frame proposed in an epoch is
 	// committed only if Commit passes it while LeaderEpoch is that epoch.

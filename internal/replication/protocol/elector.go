@@ -129,6 +129,7 @@ func (r *Replica) annotate(progress shard.Progress, state FeedState) (shard.Prog
 	} else if progress.IsVoter && (r.getOrigin() == nil || r.state.PromisedEpoch > r.leader.epoch || r.elector.detector.IsSuspecting()) {
 		progress.PrimaryLost = true
 	}
+	progress.IsCandidate = r.elector.campaign != nil
 	progress.IsVoter = progress.IsVoter || r.elector.vote.isPending
 	return progress, state
 }

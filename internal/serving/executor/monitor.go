@@ -24,7 +24,7 @@ type monitor struct {
 	// finalProgress is the last report of the last epoch that this node led. It
 	// keeps a commit visible when the next report deposes the node.
 	finalProgress shard.Progress
-	// primaryChanged is closed and replaced when PrimaryEpoch changes.
+	// primaryChanged is closed and replaced when PrimaryEpoch changes, or the node becomes a candidate.
 	primaryChanged chan struct{}
 	appliedWaiters []appliedWaiter
 	// appliedCurrentAt is the CurrentAt of the newest sample that storage has
@@ -48,7 +48,7 @@ func (e *Executor) Observe(progress shard.Progress) {
 	if previous.LeaderEpoch != 0 && previous.LeaderEpoch != progress.LeaderEpoch {
 		m.finalProgress = previous
 	}
-	if previous.PrimaryEpoch != progress.PrimaryEpoch {
+	if previous.PrimaryEpoch != progress.PrimaryEpoch || progress.IsCandidate && !previous.IsCandidate {
 		close(m.primaryChanged)
 		m.primaryChanged = make(chan struct{})
 	}
@@ -134,7 +134,7 @@ func (e *Executor) WaitUntilApplied(ctx context.Context, sequence gtid.Sequence)
 }
 
 // WaitForPrimary blocks until the node knows a primary of an epoch above
-// afterEpoch, or ctx ends.
+// afterEpoch or becomes a candidate, or ctx ends.
 func (e *Executor) WaitForPrimary(ctx context.Context, afterEpoch gtid.Epoch) {
 	m := &e.monitor
 	for ctx.Err() == nil {
@@ -146,6 +146,9 @@ func (e *Executor) WaitForPrimary(ctx context.Context, afterEpoch gtid.Epoch) {
 		}
 		select {
 		case <-changed:
+			if e.Progress().IsCandidate {
+				return
+			}
 		case <-ctx.Done():
 		}
 	}

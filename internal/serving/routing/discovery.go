@@ -155,6 +155,10 @@ func (d *discovery) waitForPrimary(socket net.Conn) error {
 		return fmt.Errorf("the node does not know the primary of epoch=%d", epoch)
 	}
 	d.shard.PublishPrimary(gtid.Epoch(epoch), address)
+	if len(fields) > 3 {
+		candidate, _ := fields[3].ToString()
+		d.shard.PublishCandidate(gtid.Epoch(epoch), candidate)
+	}
 	return nil
 }
 

@@ -6,18 +6,22 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 )
 
-// route is the primary of one epoch. It is immutable.
+// candidateTimeout is several times the length of a campaign.
+const candidateTimeout = 100 * time.Millisecond
+
+// route is the primary of one epoch, or a candidate to replace it. It is immutable.
 type route struct {
 	epoch gtid.Epoch
 	// address is empty until a primary is known.
 	address string
-	// replaced is closed when a higher epoch is published.
+	// replaced is closed when another route is published.
 	replaced chan struct{}
 	// leadership ends when another address is published. It outlasts a re-election.
 	leadership    context.Context
@@ -33,6 +37,8 @@ type Shard struct {
 
 	mutex  sync.Mutex
 	voters []string
+	// elected is the address of the newest known primary.
+	elected string
 }
 
 // NewShard returns a Shard without a primary.
@@ -46,10 +52,33 @@ func NewShard(dialer *Dialer, shardIndex, shardCount int) *Shard {
 func (s *Shard) PublishPrimary(epoch gtid.Epoch, address string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.route.Load()
-	if address == "" || epoch <= previous.epoch {
+	if address != "" && epoch > s.route.Load().epoch {
+		s.elected = address
+		s.replaceRoute(epoch, address)
+	}
+}
+
+// PublishCandidate moves every stream to a voter that is running to replace the primary
+// of epoch, so that the requests are there when it wins. They return unless it does so in time.
+func (s *Shard) PublishCandidate(epoch gtid.Epoch, address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.route.Load(); address == "" || epoch != current.epoch || current.address != s.elected {
 		return
 	}
+	s.replaceRoute(epoch, address)
+	time.AfterFunc(candidateTimeout, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.route.Load().epoch == epoch {
+			s.replaceRoute(epoch, s.elected)
+		}
+	})
+}
+
+// replaceRoute needs the mutex.
+func (s *Shard) replaceRoute(epoch gtid.Epoch, address string) {
+	previous := s.route.Load()
 	next := *previous
 	next.epoch, next.address, next.replaced = epoch, address, make(chan struct{})
 	if address != previous.address {

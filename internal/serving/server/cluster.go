@@ -156,7 +156,8 @@ func runRoute(c *connection, operands [][]byte) {
 
 // runWaitPrimary handles CASCADE.WAITPRIMARY epoch timeout_ms. It blocks until the
 // node knows a primary of a higher epoch, or for the timeout, and then replies
-// [shard, epoch, address] of the newest primary known.
+// [shard, epoch, address] of the newest primary known. A node that becomes a
+// candidate replies at once, and adds its own address.
 func runWaitPrimary(c *connection, operands [][]byte) {
 	epoch, isEpochValid := resp.ParseInteger(operands[0])
 	timeoutMs, isTimeoutValid := resp.ParseInteger(operands[1])
@@ -170,7 +171,11 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 	s.executor.WaitForPrimary(ctx, gtid.Epoch(epoch))
 	cancel()
 	progress := s.executor.Progress()
-	c.replies.WriteArray(3)
-	writeValues(&c.replies, int64(s.options.Shard), int64(progress.PrimaryEpoch),
-		s.topology.findShardMember(s.options.Routes(), progress.Primary).ClientAddress)
+	findAddress := func(id string) string { return s.topology.findShardMember(s.options.Routes(), id).ClientAddress }
+	fields := []any{int64(s.options.Shard), int64(progress.PrimaryEpoch), findAddress(progress.Primary)}
+	if progress.IsCandidate {
+		fields = append(fields, findAddress(s.options.NodeID))
+	}
+	c.replies.WriteArray(len(fields))
+	writeValues(&c.replies, fields...)
 }

@@ -107,6 +107,12 @@ func TestWaitPrimary(t *testing.T) {
 		f.Follow(2, "other")
 		c.expectReplies("[1 2 other:6379]", "PONG")
 
+		c.send("CASCADE.WAITPRIMARY 2 1000").expectNoReply()
+		progress := f.server.executor.Progress()
+		progress.IsCandidate = true
+		f.server.executor.Observe(progress)
+		c.expectReplies("[1 2 other:6379 self:6379]")
+
 		c.send("CASCADE.WAITPRIMARY 2 60000").socket.Close()
 		synctest.Wait()
 		if count := f.server.connections.count(); count != 0 {
