@@ -131,7 +131,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
-		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
+		ReportUnreachable: i.reportUnreachable,
+		ClusterID:         n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert), Dial: n.Network.Dial,
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,

@@ -7,8 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 // This file gives the election what it cannot see in the log (E9, E14).
@@ -22,6 +24,10 @@ func (i *instance) getService() election.Service {
 		IsCold:        !i.engine.IsWarm(),
 		IsUnusable:    i.isDiskFull.Load() || i.clientHealth.isUnusable.Load(),
 	}
+}
+
+func (i *instance) reportUnreachable(epoch gtid.Epoch) {
+	i.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch) })
 }
 
 // countHostPrimaries returns the planned peers with their HostPrimaryCount.

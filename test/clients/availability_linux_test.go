@@ -3,18 +3,21 @@
 package clients
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
@@ -127,4 +130,25 @@ func TestIdleConnectionsLeaveFileDescriptorsForStorage(t *testing.T) {
 		socket.Close()
 	}
 	r.Finish()
+}
+
+func TestPrimaryThatOnlyClientsCannotReachHandsOver(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	blockedAddress := r.GetNode(r.WaitForPrimary().ID).Client.Address
+	r.StopLoad()
+	writer, err := client.Connect(t.Context(), client.Options{
+		Addresses: r.ListClientAddresses(),
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == blockedAddress {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	r.Require(err)
+	defer writer.Close()
+	start := time.Now()
+	reply, _ := writer.Write(r.NewContext(faulttest.RecoveryTimeout), "SET", "key", "value")
+	r.Require(reply.Error())
+	t.Logf("the write succeeded after %v", time.Since(start))
 }

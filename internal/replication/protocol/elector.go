@@ -16,10 +16,10 @@ type elector struct {
 	highestEpoch gtid.Epoch
 	backoff      election.Backoff
 
-	detector   election.Detector
-	health     election.Health
-	roundTrips election.RoundTrips
-	ping       pacer
+	detector     election.Detector
+	health       election.Health
+	roundTrips   election.RoundTrips
+	ping, report pacer
 
 	preVotes election.PreVotes
 	// hasPreVoted is true if this node's last Suspicion was not a retraction.
@@ -70,6 +70,8 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 
 	stalled := max(elapsed-r.getHeartbeatInterval()-timerResolution, 0)
 	e.health.Tick(elapsed, stalled)
+	// A client that cannot connect is alone in that while others write.
+	service.IsUnusable = service.IsUnusable || r.primary.busyUntil <= r.now && r.now < r.primary.unreachableUntil
 	e.health.ObserveStorage(r.now, r.commit, r.options.GetApplied(), service)
 	if max(stalled, e.health.GetLatency(r.now, 0, false).GetMax()) > r.options.ElectionTimeout {
 		r.penalize(election.RecoveryDuration)

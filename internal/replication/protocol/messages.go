@@ -25,6 +25,7 @@ type Message struct {
 	LogReport    *LogReport    `cbor:",omitempty"`
 	Announcement *Announcement `cbor:",omitempty"`
 	TakeOver     *TakeOver     `cbor:",omitempty"`
+	Unreachable  *Unreachable  `cbor:",omitempty"`
 	Ping         *Ping         `cbor:",omitempty"`
 	Pong         *Pong         `cbor:",omitempty"`
 	MarkQuery    *MarkQuery    `cbor:",omitempty"`
@@ -80,6 +81,9 @@ type TakeOver struct {
 	// MinTenure is how long the successor of a slow primary stays if it is slow too (E14).
 	MinTenure time.Duration
 }
+
+// Unreachable says that a client of the sender cannot connect to the primary of Epoch (E14).
+type Unreachable struct{ Epoch gtid.Epoch }
 
 // Ping measures a round trip while the primary seems slow (E14).
 type Ping struct{ SentAt time.Duration }

@@ -28,10 +28,12 @@ type primaryState struct {
 
 	// timeout is the one stated to the followers. The shard counts as idle from busyUntil.
 	timeout, busyUntil time.Duration
-	quorum             election.QuorumMonitor
-	stepDown           election.StepDown
-	ping               pacer
-	transfer           *leadershipTransfer
+	// unreachableUntil is when a client's last report that it cannot connect expires.
+	unreachableUntil time.Duration
+	quorum           election.QuorumMonitor
+	stepDown         election.StepDown
+	ping             pacer
+	transfer         *leadershipTransfer
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).

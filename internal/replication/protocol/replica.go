@@ -250,6 +250,8 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.finishLogComparison(&c.Comparison, from, *message.LogReport, c.Votes)
 	case message.TakeOver != nil:
 		r.handleTakeOver(*message.TakeOver)
+	case message.Unreachable != nil && message.Unreachable.Epoch == r.state.PromisedEpoch:
+		r.primary.unreachableUntil = r.now + election.RecoveryDuration
 	case message.Ping != nil:
 		r.handlePing(from, *message.Ping)
 	case message.Pong != nil:

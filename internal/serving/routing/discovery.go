@@ -127,8 +127,23 @@ func (d *discovery) watchVoter(ctx context.Context, address string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	socket, err := d.cluster.dialer.connect(ctx, address, d.cluster.identity)
+	if route := d.shard.route.Load(); err != nil && address == route.address && !errors.As(err, new(*RejectionError)) {
+		d.reportUnreachable(ctx, route)
+	}
 	for err == nil {
 		err = d.waitForPrimary(socket)
+	}
+}
+
+// reportUnreachable tells another voter that the primary of route accepts no connection from here.
+// A primary that no client reaches then gives up its role. The next failure repeats the report.
+func (d *discovery) reportUnreachable(ctx context.Context, route *route) {
+	others := slices.DeleteFunc(slices.Clone(d.shard.listVoters()), func(address string) bool { return address == route.address })
+	if len(others) == 0 {
+		return
+	}
+	if socket, err := d.cluster.dialer.connect(ctx, others[rand.IntN(len(others))], d.cluster.identity); err == nil {
+		_, _ = exchangeCommands(socket, watchGrace, []string{"CASCADE.UNREACHABLE", fmt.Sprint(uint64(route.epoch))})
 	}
 }
 

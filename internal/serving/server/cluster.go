@@ -179,3 +179,14 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 	c.replies.WriteArray(len(fields))
 	writeValues(&c.replies, fields...)
 }
+
+// runUnreachable handles CASCADE.UNREACHABLE epoch: the client cannot connect to that epoch's primary.
+func runUnreachable(c *connection, operands [][]byte) {
+	epoch, isValid := resp.ParseInteger(operands[0])
+	if !isValid || epoch < 0 {
+		writeErrorf(&c.replies, "epoch=%.32q must be a non-negative integer", operands[0])
+		return
+	}
+	c.server.options.ReportUnreachable(gtid.Epoch(epoch))
+	c.replies.WriteSimpleString("OK")
+}

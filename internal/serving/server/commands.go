@@ -23,6 +23,7 @@ var localCommands = []localCommand{
 	{name: "cascade.changes", arity: -2, run: runChanges},
 	{name: "cascade.resume", arity: 1, run: runResume},
 	{name: "cascade.route", arity: 2, run: runRoute},
+	{name: "cascade.unreachable", arity: 2, run: runUnreachable},
 	{name: "cascade.waitprimary", arity: 3, run: runWaitPrimary},
 	{name: "client", arity: -2, run: bindSession((*session).RunClient)},
 	{name: "cluster", arity: -2, run: runCluster},

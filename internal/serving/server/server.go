@@ -22,6 +22,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
 )
@@ -52,6 +53,8 @@ type Options struct {
 	VerifyRoutes func()
 	// GetConnectivity may be nil for a node that is always Connected.
 	GetConnectivity func() Connectivity
+	// ReportUnreachable takes the epoch of a primary to which a client cannot connect. It may be nil.
+	ReportUnreachable func(gtid.Epoch)
 	// GetTLSConfig is called for each handshake. Nil disables TLS.
 	GetTLSConfig func(*tls.ClientHelloInfo) (*tls.Config, error)
 	// Dial connects to the client address of a member of the shard. Nil disables forwarding.
@@ -94,6 +97,9 @@ func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.VerifyRoutes == nil {
 		options.VerifyRoutes = func() {}
+	}
+	if options.ReportUnreachable == nil {
+		options.ReportUnreachable = func(gtid.Epoch) {}
 	}
 	if options.GetConnectivity == nil {
 		options.GetConnectivity = func() Connectivity { return Connected }

@@ -161,7 +161,7 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 		return handle(address, command[:2])
 	case "PING":
 		return "+PONG\r\n"
-	case "READONLY", "CLIENT":
+	case "READONLY", "CLIENT", "CASCADE.UNREACHABLE":
 		return "+OK\r\n"
 	case "CASCADE.ROUTE":
 		shard, _ := strconv.Atoi(command[1])
