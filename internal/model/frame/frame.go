@@ -73,7 +73,7 @@ type Kind uint8
 const (
 	// KindTransactions holds one write set for each transaction.
 	KindTransactions Kind = iota + 1
-	// KindEpochStart is the first frame of an epoch that the store allocated (F4). It takes one
+	// KindEpochStart is the first frame of an epoch at format version 1. It takes one
 	// sequence and writes nothing. Its payload names the primary.
 	KindEpochStart
 	// KindChecksum asks every replica for a checksum of its state at this

@@ -84,7 +84,7 @@ type Replica struct {
 	// isVerified is true once the log has matched a published primary's
 	// history since this process started.
 	isVerified bool
-	// hasFollowedPrimary is true once that primary was this node or its parent (F2).
+	// hasFollowedPrimary is true once that primary was this node or its parent (F3).
 	hasFollowedPrimary bool
 	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
 	isChosen       bool
@@ -301,7 +301,7 @@ func (r *Replica) observeRecord(record shard.Record) {
 }
 
 // raisePromise stops everything that this node does on behalf of epochs below
-// epoch (C2, C5, F2).
+// epoch (C2, C5, E6).
 func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	if epoch <= r.state.PromisedEpoch {
 		return
