@@ -32,7 +32,10 @@ func TestFencedVotersAcknowledgeNothing(t *testing.T) {
 			for _, voter := range s.others {
 				s.network.cutBothWays(s.primary.index, voter.index, 2*failureTimeout)
 			}
-		}, (*node).powerOffIndefinitely)
+		}, func(winner *node) {
+			s.separate(winner, s.nodes...)
+			s.network.interceptMessage = func(*node, *node, protocol.Message) bool { return true }
+		})
 		s.runFor(1500 * time.Millisecond)
 		s.expectRecovery()
 	})

@@ -10,13 +10,15 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-func TestCompetingCoordinatorsElectOnePrimary(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		// Each step of an attempt now takes about as long as the failure timeout.
-		s.config.zoneLatency, s.config.syncLatency = 150*time.Millisecond, 200*time.Millisecond
-		s.primary.powerOffIndefinitely()
-		s.expectWrites()
-	})
+func TestElectionFinishesOnSlowDisksAndLinks(t *testing.T) {
+	// Each step of a campaign takes about as long as its first timeout, or always longer.
+	for _, latency := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond} {
+		runScenario(t, func(s *scenario) {
+			s.config.zoneLatency, s.config.syncLatency = latency, 200*time.Millisecond
+			s.primary.powerOffIndefinitely()
+			s.expectWrites()
+		})
+	}
 }
 
 func TestOwnerOfBestLogCannotReachStore(t *testing.T) {
