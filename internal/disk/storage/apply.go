@@ -134,7 +134,9 @@ func (a *activeMemtable) addKeyWrite(write *writeset.Write, encoded []byte, next
 	}
 	hash := next.hasher.hashKey(write.Key)
 	a.table.prefetchSlot(hash)
-	next.cache.prefetch(hash)
+	if getFamily(write.Kind) == valueFamily {
+		next.cache.getSegment(hash).prefetch(hash)
+	}
 	if a.pending = append(a.pending, pendingWrite{entry{hash, encoded}, *write}); len(a.pending) == prefetchBatchSize {
 		a.insertPending(next.cache, next.sequence)
 	}
@@ -153,9 +155,13 @@ func (a *activeMemtable) insertPending(values *cache, sequence gtid.Sequence) {
 		a.table.prefetchWrite(a.pending[index].hash)
 	}
 	for index := range a.pending {
-		write := &a.pending[index]
-		values.update(write.hash, write.Key, write.Value, write.Kind == writeset.Put, sequence)
-		a.table.insert(write.hash, write.Key, write.encoded)
+		// The key of a record was absent or a record before, and so is not cached.
+		if write := &a.pending[index]; getFamily(write.Kind) == valueFamily {
+			values.getSegment(write.hash).update(write.hash, write.Key, write.Value, write.Kind == writeset.Put, sequence)
+		}
+	}
+	for index := range a.pending {
+		a.table.insert(a.pending[index].hash, a.pending[index].Key, a.pending[index].encoded)
 	}
 	clear(a.pending)
 	a.pending = a.pending[:0]
@@ -190,6 +196,12 @@ func (e *Engine) rotateMemtable(payloadSize int) {
 		next.active = e.startMemtable(payloadSize)
 	})
 	e.active.table.release()
+	for _, segment := range e.current.Load().cache {
+		if !segment.isUndersized() {
+			segment.evictionCount.Store(0)
+		}
+	}
+	e.cacheResizeDue.Notify() // The summaries have grown.
 }
 
 // startMemtable replaces e.active. The caller releases the new table.

@@ -111,7 +111,7 @@ func (f bucketFile) readAhead(firstIndex, count int) {
 	if f.summary != nil {
 		start, end = f.summary.offsets.get(firstIndex), f.summary.offsets.get(firstIndex+count)
 	}
-	_ = f.file.handle.Prefetch(start, end-start) // Only advice.
+	f.file.readAhead(start, end-start)
 }
 
 // scanBuckets reads and verifies the whole file, and visits its entries in batches.
@@ -159,6 +159,9 @@ func (b *bucketReader) visitBuckets(source bucketFile, firstIndex, count int, vi
 	read := source.file.readTimed
 	if count > 1 {
 		read = source.file.readAt // No payment waits for a scan.
+		if count == source.getMaxReadCount() {
+			source.file.readAhead(offsets.get(count), 2*maxReadSize)
+		}
 	}
 	if err := read(b.data, base); err != nil {
 		return err

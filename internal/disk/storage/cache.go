@@ -12,28 +12,34 @@ import (
 )
 
 const (
-	cacheSetSize     = 256
-	minCacheSize     = 128 << 10
-	cacheGrowthRatio = 4
+	cacheSegmentBits  = 3
+	cacheSegmentCount = 1 << cacheSegmentBits
+	minSegmentSize    = 16 << 10
+	cacheSetSize      = 256
 	// cacheEntryHeaderSize covers one byte each for the key and value sizes.
 	cacheEntryHeaderSize = 2
+	// A segment is too small if it evicts maxEvictionCount times while one memtable fills.
+	maxEvictionCount = 256
 )
 
 // cache is a set-associative, write-through cache of small values. Because
 // Apply writes through it, a replica that serves no reads still holds the
-// hottest balances when it becomes the primary.
-type cache struct {
+// hottest balances when it becomes the primary. Its segments divide the hashes,
+// and are resized one at a time, which needs little memory for the copy.
+type cache [cacheSegmentCount]*cacheSegment
+
+type cacheSegment struct {
 	resource
 	sets []cacheSet
-	// undersized is signalled when evictionCount reaches a quarter of len(sets).
+	// undersized is signalled when isUndersized becomes true.
 	undersized    wakeup.Signal
 	evictionCount atomic.Int64
-	// successor, if set, is being filled to replace this cache, and receives
+	// successor, if set, is being filled to replace this segment, and receives
 	// every update too. Engine.mutex guards it.
-	successor *cache
+	successor *cacheSegment
 }
 
-// cacheSet packs entries, newest first, into adjacent CPU cache lines.
+// cacheSet packs entries into adjacent CPU cache lines.
 type cacheSet struct {
 	mutex sync.Mutex
 	// lastWrite is the sequence of the last frame that wrote a key of this set.
@@ -43,27 +49,44 @@ type cacheSet struct {
 	entries   [cacheSetSize - 17]byte
 }
 
-// getInitialCacheSize returns a small size that growth takes exactly to maxSize.
-func getInitialCacheSize(maxSize int) int {
-	for maxSize >= cacheGrowthRatio*minCacheSize {
-		maxSize /= cacheGrowthRatio
+// newCache returns a small cache that doubling takes exactly to reservedSize.
+func newCache(reservedSize int, undersized wakeup.Signal) *cache {
+	size, segments := reservedSize/cacheSegmentCount, new(cache)
+	for size >= 2*minSegmentSize {
+		size /= 2
 	}
-	return maxSize
+	for index := range segments {
+		segments[index] = newCacheSegment(size, undersized)
+	}
+	return segments
 }
 
-func newCache(size int, undersized wakeup.Signal) *cache {
+func getSegmentIndex(hash uint64) int { return int(hash >> (64 - cacheSegmentBits)) }
+
+func (c *cache) getSegment(hash uint64) *cacheSegment { return c[getSegmentIndex(hash)] }
+
+func (c *cache) getSize() (size int) {
+	for _, segment := range c {
+		size += segment.getSize()
+	}
+	return size
+}
+
+func newCacheSegment(size int, undersized wakeup.Signal) *cacheSegment {
 	memory := offheap.Allocate(size)
-	c := &cache{sets: unsafe.Slice((*cacheSet)(unsafe.Pointer(&memory[0])), size/cacheSetSize), undersized: undersized}
+	c := &cacheSegment{sets: unsafe.Slice((*cacheSet)(unsafe.Pointer(&memory[0])), size/cacheSetSize), undersized: undersized}
 	c.initialize(func() { offheap.Free(memory) })
 	return c
 }
 
-func (c *cache) getSize() int { return len(c.sets) * cacheSetSize }
+func (c *cacheSegment) getSize() int { return len(c.sets) * cacheSetSize }
 
-func (c *cache) getSet(hash uint64) *cacheSet { return &c.sets[scaleHash(hash, len(c.sets))] }
+func (c *cacheSegment) getSet(hash uint64) *cacheSet {
+	return &c.sets[scaleHash(hash<<cacheSegmentBits, len(c.sets))]
+}
 
 // get appends the value of key in the view at sequence to buffer.
-func (c *cache) get(hash uint64, key []byte, sequence gtid.Sequence, buffer []byte) (value []byte, found bool) {
+func (c *cacheSegment) get(hash uint64, key []byte, sequence gtid.Sequence, buffer []byte) (value []byte, found bool) {
 	set := c.getSet(hash)
 	set.mutex.Lock()
 	if start, end := set.findEntry(key); start < end && set.lastWrite <= sequence {
@@ -73,7 +96,7 @@ func (c *cache) get(hash uint64, key []byte, sequence gtid.Sequence, buffer []by
 	return buffer, found
 }
 
-func (c *cache) contains(hash uint64, key []byte) bool {
+func (c *cacheSegment) contains(hash uint64, key []byte) bool {
 	set := c.getSet(hash)
 	set.mutex.Lock()
 	start, end := set.findEntry(key)
@@ -83,25 +106,25 @@ func (c *cache) contains(hash uint64, key []byte) bool {
 
 // fill caches the value that the view at sequence has read for key, unless a
 // later frame may have changed it.
-func (c *cache) fill(hash uint64, key, value []byte, sequence gtid.Sequence) {
+func (c *cacheSegment) fill(hash uint64, key, value []byte, sequence gtid.Sequence) {
 	set := c.getSet(hash)
 	set.mutex.Lock()
 	if set.lastWrite <= sequence {
-		set.removeEntry(key)
-		c.insertEntry(set, key, value)
+		c.storeEntry(set, key, value)
 	}
 	set.mutex.Unlock()
 }
 
 // update records a write by the frame that ends at sequence. It drops key, and
 // caches value in its place if isCacheable.
-func (c *cache) update(hash uint64, key, value []byte, isCacheable bool, sequence gtid.Sequence) {
+func (c *cacheSegment) update(hash uint64, key, value []byte, isCacheable bool, sequence gtid.Sequence) {
 	set := c.getSet(hash)
 	set.mutex.Lock()
 	set.lastWrite = sequence
-	set.removeEntry(key)
 	if isCacheable {
-		c.insertEntry(set, key, value)
+		c.storeEntry(set, key, value)
+	} else {
+		set.removeEntry(set.findEntry(key))
 	}
 	set.mutex.Unlock()
 	if c.successor != nil {
@@ -110,7 +133,7 @@ func (c *cache) update(hash uint64, key, value []byte, isCacheable bool, sequenc
 }
 
 // prefetch starts loading the front of the set of hash into the CPU cache.
-func (c *cache) prefetch(hash uint64) {
+func (c *cacheSegment) prefetch(hash uint64) {
 	set := unsafe.Pointer(c.getSet(hash))
 	for offset := 0; offset < 2*cacheLineSize; offset += cacheLineSize {
 		prefetchLine(unsafe.Add(set, offset))
@@ -119,8 +142,12 @@ func (c *cache) prefetch(hash uint64) {
 
 // copyTo fills the successor, beside updates. It holds the lock of a set while
 // it copies it, so an update either precedes the copy or overwrites it.
-func (c *cache) copyTo(destination *cache, hasher keyHasher) {
+func (c *cacheSegment) copyTo(destination *cacheSegment, hasher keyHasher) {
+	var yielder wakeup.Yielder
 	for index := range c.sets {
+		if index%yieldCheckInterval == 0 {
+			yielder.YieldIfDue()
+		}
 		set := &c.sets[index]
 		set.mutex.Lock()
 		for start := 0; start < int(set.size); start = set.getEntryEnd(start) {
@@ -131,10 +158,16 @@ func (c *cache) copyTo(destination *cache, hasher keyHasher) {
 	}
 }
 
-// insertEntry puts an entry at the front of set and evicts from the back.
-func (c *cache) insertEntry(set *cacheSet, key, value []byte) {
+// storeEntry replaces the entry of key. A set that is nearly full keeps its
+// entries in the order of their writes, and evicts the oldest.
+func (c *cacheSegment) storeEntry(set *cacheSet, key, value []byte) {
 	entrySize := cacheEntryHeaderSize + len(key) + len(value)
-	if entrySize > len(set.entries) {
+	start, end := set.findEntry(key)
+	if end-start == entrySize && int(set.size)+entrySize <= len(set.entries) {
+		copy(set.entries[end-len(value):], value)
+		return
+	}
+	if set.removeEntry(start, end); entrySize > len(set.entries) {
 		return
 	}
 	keptSize := int(set.size)
@@ -142,7 +175,9 @@ func (c *cache) insertEntry(set *cacheSet, key, value []byte) {
 		for keptSize = 0; set.getEntryEnd(keptSize)+entrySize <= len(set.entries); {
 			keptSize = set.getEntryEnd(keptSize)
 		}
-		c.countEviction()
+		if c.evictionCount.Add(1) == c.getEvictionLimit() {
+			c.undersized.Notify()
+		}
 	}
 	copy(set.entries[entrySize:], set.entries[:keptSize])
 	set.entries[0], set.entries[1] = byte(len(key)), byte(len(value))
@@ -151,11 +186,9 @@ func (c *cache) insertEntry(set *cacheSet, key, value []byte) {
 	set.size = uint8(keptSize + entrySize)
 }
 
-func (c *cache) countEviction() {
-	if limit := int64(len(c.sets)/4 + 1); c.evictionCount.Load() < limit && c.evictionCount.Add(1) == limit {
-		c.undersized.Notify()
-	}
-}
+func (c *cacheSegment) getEvictionLimit() int64 { return int64(min(len(c.sets)/4+1, maxEvictionCount)) }
+
+func (c *cacheSegment) isUndersized() bool { return c.evictionCount.Load() >= c.getEvictionLimit() }
 
 func (s *cacheSet) getEntryEnd(start int) int {
 	return start + cacheEntryHeaderSize + int(s.entries[start]) + int(s.entries[start+1])
@@ -172,8 +205,7 @@ func (s *cacheSet) findEntry(key []byte) (start, end int) {
 	return start, end
 }
 
-func (s *cacheSet) removeEntry(key []byte) {
-	if start, end := s.findEntry(key); start < end {
-		s.size = uint8(start + copy(s.entries[start:], s.entries[end:s.size]))
-	}
+// removeEntry takes the result of findEntry.
+func (s *cacheSet) removeEntry(start, end int) {
+	s.size = uint8(start + copy(s.entries[start:], s.entries[end:s.size]))
 }

@@ -192,11 +192,10 @@ func addChanges(batch *pebble.Batch, previous, next *diskContents) error {
 	if next.checkpoint.Position() != previous.checkpoint.Position() {
 		err = errors.Join(err, setRecord(batch, checkpointKey, next.checkpoint))
 	}
-	getRunNumber := func(live *run) uint64 { return live.Number }
-	for _, removed := range listMissing(previous.runs, next.runs, getRunNumber) {
+	for _, removed := range listMissing(previous.runs, next.runs, (*run).getNumber) {
 		err = errors.Join(err, batch.Delete([]byte(removed.getCatalogKey()), nil))
 	}
-	for _, added := range listMissing(next.runs, previous.runs, getRunNumber) {
+	for _, added := range listMissing(next.runs, previous.runs, (*run).getNumber) {
 		err = errors.Join(err, setRecord(batch, added.getCatalogKey(), added.runInfo))
 	}
 	for _, removed := range listMissing(previous.recordFiles, next.recordFiles, func(live recordFile) uint64 { return live.Number }) {

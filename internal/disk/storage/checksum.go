@@ -119,10 +119,14 @@ type checksumScan struct {
 	sum hashSum
 	// pointedSize is the size of the records of recordFamily to which runs point.
 	pointedSize int64
+	visitCount  int
 	yielder     wakeup.Yielder
 }
 
 func (s *checksumScan) checkInterrupt() error {
+	if s.visitCount++; s.visitCount%yieldCheckInterval != 1 {
+		return nil
+	}
 	s.yielder.YieldIfDue()
 	if s.engine.isClosed.Load() {
 		return ErrClosed
@@ -203,10 +207,11 @@ func (s *checksumScan) addRecordFile(file *recordFile) error {
 	})
 }
 
-func (s *checksumScan) addElements() error {
+func (s *checksumScan) addElements() (interruption error) {
 	err := s.view.IterateElements(nil, nil, false, func(key, value []byte) bool {
 		s.sum.addElement(key, value)
-		return s.checkInterrupt() == nil
+		interruption = s.checkInterrupt()
+		return interruption == nil
 	})
-	return cmp.Or(err, s.checkInterrupt())
+	return cmp.Or(err, interruption)
 }

@@ -10,20 +10,8 @@ import (
 	"example.com/cascade/internal/model/writeset"
 )
 
-// runCompactions compacts nodes and maintains the summaries until the engine stops.
-func (e *Engine) runCompactions() error {
-	return e.repeatOnChange(func() (bool, error) {
-		hasLoaded, err := e.adjustSummaries()
-		if err != nil {
-			return false, err
-		}
-		if !hasLoaded {
-			e.isWarm.Store(true)
-		}
-		hasCompacted, err := e.compactNextNode()
-		return hasLoaded || hasCompacted, err
-	})
-}
+// runCompactions compacts nodes until the engine stops.
+func (e *Engine) runCompactions() error { return e.repeatOnChange(e.compactNextNode) }
 
 // compaction merges the oldest runs of one node.
 type compaction struct {
@@ -97,8 +85,8 @@ func (c *compaction) planOutputs() []runPlan {
 		whole.estimate.add(input.EntryCount, input.SummaryOffset)
 	}
 	depthLimit := maxDepth
-	if whole.Family == valueFamily && !c.disk.areValuesSeparate() {
-		depthLimit, whole.isOldest = separationDepth, false // Older runs will arrive at that depth.
+	if c.disk.awaitsOlderRuns(whole.Family) {
+		depthLimit, whole.isOldest = separationDepth, false
 	}
 	isSplit := whole.estimate.size >= c.engine.options.tuning.splitSize || c.node.hasManyDeletions && !c.node.isLeaf()
 	if !isSplit || whole.Depth == depthLimit {
@@ -138,7 +126,7 @@ func (c *compaction) addGarbage(location recordLocation, write *writeset.Write) 
 }
 
 func (c *compaction) editContents(next *diskContents, batch *pebble.Batch) (err error) {
-	next.runs = append(slices.DeleteFunc(next.runs, func(live *run) bool { return slices.Contains(c.inputs, live) }), c.outputs...)
+	next.runs = append(listMissing(next.runs, c.inputs, (*run).getNumber), c.outputs...)
 	for source, garbage := range c.garbage {
 		file := next.recordFiles.findFile(source.Address)
 		if file == nil {

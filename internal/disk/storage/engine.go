@@ -35,16 +35,16 @@ type Engine struct {
 	// versions counts the sets of tables that views still use.
 	versions sync.WaitGroup
 
-	current  atomic.Pointer[view]
-	isClosed atomic.Bool
-	isWarm   atomic.Bool
+	current                        atomic.Pointer[view]
+	isClosed                       atomic.Bool
+	hasSummaries, hasRefilledCache atomic.Bool
 	// flushWaiterCount is the number of goroutines that wait for a flush.
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
-	applyRate       atomic.Int64
-	stallTime       atomic.Int64
-	cacheUndersized wakeup.Signal
-	gaps            chan elementGaps
+	applyRate      atomic.Int64
+	stallTime      atomic.Int64
+	cacheResizeDue wakeup.Signal
+	gaps           chan elementGaps
 
 	// unchangedExports has the directories of Export that no repair has followed as its keys.
 	unchangedExports sync.Map
@@ -71,7 +71,7 @@ type Engine struct {
 }
 
 func newEngine(options Options) *Engine {
-	e := &Engine{options: options.withDefaults(), cacheUndersized: wakeup.New(), commitLock: make(chan struct{}, 1)}
+	e := &Engine{options: options.withDefaults(), cacheResizeDue: wakeup.New(), commitLock: make(chan struct{}, 1)}
 	e.gaps = make(chan elementGaps, gapQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.spaceWaiter.FS, e.spaceWaiter.logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
@@ -93,7 +93,7 @@ func Open(options Options) (*Engine, error) {
 		defer e.mutex.Unlock()
 		e.changed.Broadcast()
 	})
-	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runReclaims, e.runSeparation, e.runMaintenance} {
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runSummaries, e.runReclaims, e.runSeparation, e.runMaintenance} {
 		e.workers.Go(func() { e.fail(work()) })
 	}
 	return e, nil
@@ -143,7 +143,7 @@ func (e *Engine) publishFirstView(contents diskContents) {
 		sequence:   contents.checkpoint.Position().Sequence,
 		horizons:   contents.horizons,
 		hasher:     e.options.tuning.keyHasher,
-		cache:      newCache(getInitialCacheSize(e.options.tuning.cacheSize), e.cacheUndersized),
+		cache:      newCache(e.options.tuning.cacheSize, e.cacheResizeDue),
 		active:     e.startMemtable(0),
 		disk:       e.newDiskState(contents),
 		gaps:       e.gaps,
@@ -262,7 +262,7 @@ func (e *Engine) Durable() gtid.Sequence { return e.current.Load().disk.checkpoi
 
 // IsWarm reports whether the engine has loaded, since Open, what it keeps in
 // memory. Until then lookups are correct, but read the disk far more often.
-func (e *Engine) IsWarm() bool { return e.isWarm.Load() }
+func (e *Engine) IsWarm() bool { return e.hasSummaries.Load() && e.hasRefilledCache.Load() }
 
 // View calls read with a Reader of one committed prefix, which is valid until
 // read returns. A View costs two atomic operations and blocks nothing.

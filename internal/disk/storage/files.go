@@ -23,6 +23,8 @@ const (
 	fileHeader     = "cascade\x01"
 	fileHeaderSize = 8
 	checksumSize   = 4
+	// scanLeadSize is how far the kernel reads ahead of a sequential scan.
+	scanLeadSize = 2 << 20
 
 	runSuffix    = ".run"
 	recordSuffix = ".records"
@@ -154,12 +156,21 @@ func (f *dataFile) readAt(buffer []byte, offset int64) error {
 	}
 }
 
+// readAhead asks the kernel to start reading size bytes at offset.
+func (f *dataFile) readAhead(offset, size int64) {
+	// The kernel may ignore all but the first maxReadSize of a request.
+	for ; size > 0; offset, size = offset+maxReadSize, size-maxReadSize {
+		_ = f.handle.Prefetch(offset, min(size, maxReadSize)) // Only advice.
+	}
+}
+
 // ReadAt implements io.ReaderAt for sequential scans. It leaves nothing in the
 // page cache, where a whole file would displace the runs that payments read.
 func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	// The range starts earlier, because only whole pages are evicted.
 	start := max(offset-int64(len(buffer)), 0)
 	defer fsutil.DropPageRange(f.handle, start, offset+int64(len(buffer))-start)
+	f.readAhead(offset+int64(len(buffer)), scanLeadSize)
 	if err := f.readAt(buffer, offset); err != nil {
 		return 0, err
 	}

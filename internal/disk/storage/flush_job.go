@@ -92,7 +92,7 @@ func (f *flush) addEntry(next entry) error {
 	if owner == valueFamily {
 		return f.addToRuns(next, keys, f.valueFamilies...)
 	}
-	if !next.isRemoved(f.source.frozenHorizons.time) {
+	if owner != timedFamily || keys.LastTime >= f.source.frozenHorizons.time {
 		stored, err := f.storeRecord(next, &write, keys)
 		if err == nil {
 			err = f.addToRuns(stored, keys, owner)

@@ -27,6 +27,7 @@ func testFixture(t *testing.T, version shard.FormatVersion) {
 	options.Directory = t.TempDir()
 	load, expected := newWorkload(7, 300), newModel()
 	load.hasExpiry = version >= shard.FormatVersion2
+	load.isFixture = true
 	for index := range 150 {
 		if version == shard.FormatVersion3 && index == 10 {
 			load.startTimedWrites()
@@ -41,6 +42,7 @@ func testFixture(t *testing.T, version shard.FormatVersion) {
 		requireNoError(t, errors.Join(err, engine.Close()))
 		return
 	}
+	load.isFixture = false
 	requireNoError(t, os.CopyFS(options.Directory, os.DirFS(fixture)))
 	engine := openEngine(t, options)
 	requireNoError(t, load.compareEngine(t, engine, expected))

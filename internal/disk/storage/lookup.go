@@ -31,7 +31,7 @@ var lookupBufferPool = sync.Pool{New: func() any { return new(lookupBuffers) }}
 // Get implements Reader.
 func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
 	hash := v.hasher.hashKey(key)
-	if value, found := v.cache.get(hash, key, v.sequence, buffer); found {
+	if value, found := v.cache.getSegment(hash).get(hash, key, v.sequence, buffer); found {
 		return value, true, nil
 	}
 	target := v.startLookup(key, hash)
@@ -42,19 +42,20 @@ func (v *view) Get(key, buffer []byte) ([]byte, bool, error) {
 // Each loop starts the memory loads that the next one needs.
 func (v *view) getResident(keys [][]byte, firstIndex int, buffer []byte, visit func(index int, value []byte, found bool)) {
 	var (
+		hashes   [prefetchBatchSize]uint64
 		lookups  [prefetchBatchSize]lookup
 		isCached [prefetchBatchSize]bool
 	)
 	for index, key := range keys {
-		lookups[index].hash = v.hasher.hashKey(key)
-		v.cache.prefetch(lookups[index].hash)
+		hashes[index] = v.hasher.hashKey(key)
+		v.cache.getSegment(hashes[index]).prefetch(hashes[index])
 	}
 	for index, key := range keys {
 		var value []byte
-		if value, isCached[index] = v.cache.get(lookups[index].hash, key, v.sequence, buffer); isCached[index] {
+		if value, isCached[index] = v.cache.getSegment(hashes[index]).get(hashes[index], key, v.sequence, buffer); isCached[index] {
 			visit(firstIndex+index, value, true)
 		} else {
-			lookups[index] = v.startLookup(key, lookups[index].hash)
+			lookups[index] = v.startLookup(key, hashes[index])
 		}
 	}
 	for index := range keys {
@@ -114,7 +115,7 @@ func checkCollisions(collisionCount int) error {
 func (v *view) appendValue(target *lookup, write *writeset.Write, buffer []byte) (value []byte, found bool) {
 	switch {
 	case write.Kind == writeset.Put:
-		v.cache.fill(target.hash, write.Key, write.Value, v.sequence)
+		v.cache.getSegment(target.hash).fill(target.hash, write.Key, write.Value, v.sequence)
 	case write.Kind == writeset.Delete, getFamily(write.Kind) == timedFamily && target.bounds.LastTime < v.horizons.time:
 		return buffer, false
 	case isExpired(write, v.horizons.sequence):
@@ -162,7 +163,7 @@ func (v *view) getFromRuns(candidates []*run, target *lookup, buffer []byte, col
 func (v *view) readAhead(key []byte) {
 	var write writeset.Write
 	hash := v.hasher.hashKey(key)
-	if v.cache.contains(hash, key) || v.active.get(hash, key, &write) || v.frozen.get(hash, key, &write) {
+	if v.cache.getSegment(hash).contains(hash, key) || v.active.get(hash, key, &write) || v.frozen.get(hash, key, &write) {
 		return
 	}
 	if candidates := v.disk.appendCandidates(make([]*run, 0, 8), &lookup{key, hash, newKeyBounds(key)}); len(candidates) > 0 {

@@ -6,8 +6,12 @@ import (
 	"example.com/cascade/internal/disk/storage/offheap"
 )
 
-// runMaintenance flushes old writes and grows the cache until the engine stops.
+// runMaintenance flushes old writes, sizes the cache and covers gaps among elements until the engine stops.
 func (e *Engine) runMaintenance() error {
+	if err := e.refillCache(); err != nil {
+		return err
+	}
+	e.hasRefilledCache.Store(true)
 	for {
 		select {
 		case <-e.ctx.Done():
@@ -17,8 +21,10 @@ func (e *Engine) runMaintenance() error {
 				e.memtables.replaceSpare(nil) // The load is low.
 			}
 			e.expireMemtable()
-		case <-e.cacheUndersized:
-			e.growCache()
+		case <-e.cacheResizeDue:
+			for index := range cacheSegmentCount {
+				e.resizeSegment(index)
+			}
 		case gaps := <-e.gaps:
 			for _, gap := range gaps.ranges {
 				e.coverGap(gaps.table, gap)
@@ -35,24 +41,4 @@ func (e *Engine) expireMemtable() {
 	} else {
 		e.flushTimer.Reset(e.options.tuning.flushInterval / 2)
 	}
-}
-
-// growCache replaces the cache with a larger copy, without blocking Apply.
-func (e *Engine) growCache() {
-	previous := e.current.Load().cache // Only this goroutine replaces it.
-	size := cacheGrowthRatio * previous.getSize()
-	if size > e.options.tuning.cacheSize {
-		return
-	}
-	grown := newCache(size, e.cacheUndersized)
-	defer grown.release()
-	e.mutex.Lock()
-	previous.successor = grown
-	e.mutex.Unlock()
-
-	previous.copyTo(grown, e.options.tuning.keyHasher)
-
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.replaceVersion(func(next *view) { next.cache = grown })
 }

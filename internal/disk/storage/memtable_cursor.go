@@ -28,6 +28,7 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 			if offset := c.view.findVisible(int(uint32(slot))); offset > 0 {
 				var write writeset.Write
 				size := write.Decode(c.view.table.arena[offset:])
+				prefetchBytes(write.Value, 4*cacheLineSize)
 				if hash := c.hasher.hashKey(write.Key); batch.contains(hash) {
 					entries = insertSorted(entries, entry{hash, c.view.table.arena[offset : offset+size]})
 				}
@@ -51,7 +52,7 @@ func (c *memtableCursor) collectSlots(slots slotTable, batch hashRange) {
 		}
 		if slot != 0 && tags.contains(slot) {
 			c.slots = append(c.slots, slot)
-			prefetchBytes(c.view.table.arena[uint32(slot):], 4*cacheLineSize)
+			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
 		}
 		index = slots.getNextIndex(index)
 	}

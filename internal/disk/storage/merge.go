@@ -92,10 +92,10 @@ func (m *merger) findLowestSource() (source *mergeSource, isUnique bool) {
 
 // loadBatches refills the sources whose batches are used up, and drops those at their end.
 func (m *merger) loadBatches() (err error) {
-	m.yielder.YieldIfDue()
 	for index := len(m.sources) - 1; index >= 0; index-- {
 		source := &m.sources[index]
 		if len(source.remaining) == 0 {
+			m.yielder.YieldIfDue()
 			if source.batch, err = source.cursor.appendBatch(source.batch[:0]); err != nil {
 				return err
 			}

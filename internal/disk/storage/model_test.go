@@ -123,6 +123,8 @@ type workload struct {
 	keyCount int
 	// hasExpiry adds the writes of format version 2.
 	hasExpiry bool
+	// isFixture repeats the logs of the first fixtures, whose records may replace values.
+	isFixture bool
 	// timed, unless nil, generates the writes of format version 3 instead.
 	timed    *timedWorkload
 	log      []frame.Frame
@@ -167,6 +169,9 @@ func formatRecord(sequence gtid.Sequence, terms []byte) []byte {
 
 func (w *workload) addWrite(builder *writeset.Builder) {
 	write, sequence := w.generateWrite(), w.position.Sequence+gtid.Sequence(builder.Count())+1
+	if !w.isFixture && w.timed == nil && (write.Kind == writeset.PutRecord || write.Kind == writeset.Delete) {
+		builder.Delete(write.Key) // Only an absent key becomes a record.
+	}
 	switch {
 	case w.timed != nil && write.Kind < writeset.PutElement:
 		w.timed.addWrite(builder, sequence)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sort"
@@ -129,6 +130,9 @@ func (r recordFiles) resolveEntry(source entry, write *writeset.Write, reader *b
 	}
 	location := source.getLocation()
 	file := r.findFile(location.address)
+	if file == nil {
+		return fmt.Errorf("%w: no file has the record at address=%d", ErrCorrupt, location.address)
+	}
 	if file.isPacked() {
 		return file.readPacked(location.address, write, reader)
 	}

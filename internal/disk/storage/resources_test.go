@@ -110,35 +110,80 @@ func TestFiltersRejectAbsentKeys(t *testing.T) {
 	requireNoError(t, engine.Close())
 }
 
-func TestCacheGrowsAndStaysWarmWithoutReads(t *testing.T) {
-	load, value := newWorkload(0, 10_000), []byte("1000000")
-	engine := openEngine(t, Options{FS: vfs.NewMem(), Directory: "storage", MemoryBudget: 8 << 20})
-	initialSize := engine.current.Load().cache.getSize()
-	load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, []byte("stale"))
-	engine.mutex.Lock()
-	requireNoError(t, engine.waitUntil(func(current *view) bool { return current.cache.getSize() > initialSize }))
-	engine.mutex.Unlock()
-	load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, value)
-
+// requireCached checks that the cache holds value for nearly all keys of the workload.
+func (w *workload) requireCached(t *testing.T, engine *Engine, value []byte) {
+	t.Helper()
 	current, err := engine.acquireView()
 	requireNoError(t, err)
+	defer current.release()
 	hitCount := 0
-	for index := range load.keyCount {
+	for index := range w.keyCount {
 		key := formatKey(index)
-		if actual, _ := current.cache.get(current.hasher.hashKey(key), key, current.sequence, nil); bytes.Equal(actual, value) {
+		hash := current.hasher.hashKey(key)
+		if actual, _ := current.cache.getSegment(hash).get(hash, key, current.sequence, nil); bytes.Equal(actual, value) {
 			hitCount++
 		}
 	}
-	current.release()
-	if hitCount < load.keyCount*95/100 {
-		t.Errorf("the cache holds %d of %d written keys, expected 95%%", hitCount, load.keyCount)
+	if hitCount < w.keyCount*95/100 {
+		t.Errorf("the cache holds %d of %d written keys, expected 95%%", hitCount, w.keyCount)
 	}
-	requireNoError(t, engine.Close())
+}
+
+func TestCacheGrowsWithoutReadsAndIsRefilledAtOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, load := Options{FS: vfs.NewMem(), Directory: "storage", MemoryBudget: 8 << 20}, newWorkload(0, 10_000)
+		engine := openEngine(t, options)
+		load.applyTimedPayments(t, engine, 0, 0, 0)
+		for _, value := range []string{"stale", "older", "newer"} {
+			load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, []byte(value))
+			synctest.Wait()
+		}
+		load.requireCached(t, engine, []byte("newer"))
+		requireNoError(t, engine.Close())
+
+		unblocked := make(chan struct{})
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == fileHeaderSize && strings.HasSuffix(operation.Path, runSuffix) {
+				<-unblocked
+			}
+			return nil
+		}))
+		engine = openEngine(t, options)
+		synctest.Wait()
+		isWarmEarly := engine.IsWarm()
+		close(unblocked)
+		if synctest.Wait(); isWarmEarly || !engine.IsWarm() {
+			t.Errorf("IsWarm() = %t before the values were read and %t after, expected false and true", isWarmEarly, engine.IsWarm())
+		}
+		load.requireCached(t, engine, []byte("newer"))
+		requireNoError(t, engine.Close())
+	})
+}
+
+func TestCacheBorrowsOnlyMemoryThatFiltersDoNotNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reservedSize, sharedSize = 16 << 10, 48 << 10
+		options, load := newPaymentOptions(vfs.NewMem()), newWorkload(0, 2000)
+		options.tuning.cacheSize, options.tuning.elementCacheSize = reservedSize, options.MemoryBudget-2*getMemtableSize(options.MemoryBudget)-sharedSize
+		engine := openEngine(t, options)
+		for _, step := range []struct{ recordCount, expectedSize int }{{0, 2 * reservedSize}, {16_000, reservedSize}} {
+			load.applyToKeys(t, engine, writeset.PutRecord, load.keyCount, load.keyCount+step.recordCount, nil)
+			for range 2 {
+				load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, []byte("balance"))
+				waitUntilCompacted(t, engine)
+				synctest.Wait()
+			}
+			if actual := engine.current.Load().cache.getSize(); actual != step.expectedSize {
+				t.Errorf("cache_size=%d after step=%+v", actual, step)
+			}
+		}
+		requireNoError(t, engine.Close())
+	})
 }
 
 func TestCacheSuccessorReceivesUpdatesAfterTheCopy(t *testing.T) {
 	hasher := keyHasher(math.MaxUint64)
-	previous, grown := newCache(4*cacheSetSize, nil), newCache(16*cacheSetSize, nil)
+	previous, grown := newCacheSegment(4*cacheSetSize, nil), newCacheSegment(16*cacheSetSize, nil)
 	defer previous.release()
 	defer grown.release()
 	update := func(key, value string, sequence gtid.Sequence) {

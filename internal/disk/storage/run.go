@@ -28,6 +28,8 @@ type run struct {
 	summary *summary
 }
 
+func (r *run) getNumber() uint64 { return r.Number }
+
 func (r *run) getBuckets() bucketFile { return bucketFile{&r.bucketLayout, r.file, r.summary} }
 
 func (r *run) appendResources(resources []*resource) []*resource {

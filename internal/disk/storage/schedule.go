@@ -37,12 +37,11 @@ type schedule struct {
 	maxInputSize int64
 }
 
-// addNode adds the work in current and its descendants, except in blockedNodes,
-// and returns their number of entries.
-func (s *schedule) addNode(current *node, blockedNodes []nodeID) (entryCount int) {
+// addNode adds the work in current and its descendants, and returns their number of entries.
+func (s *schedule) addNode(current *node, contents *diskContents) (entryCount int) {
 	for _, child := range current.children {
 		if child != nil {
-			entryCount += s.addNode(child, blockedNodes)
+			entryCount += s.addNode(child, contents)
 		}
 	}
 	priority, deletionCount := noPriority, 0
@@ -51,10 +50,11 @@ func (s *schedule) addNode(current *node, blockedNodes []nodeID) (entryCount int
 			priority = parityPriority
 		}
 	}
-	if slices.Contains(blockedNodes, current.nodeID) {
+	if slices.Contains(contents.blockedNodes, current.nodeID) {
 		return entryCount
 	}
-	if current.hasManyDeletions = deletionCount*deletionShare > entryCount; current.hasManyDeletions {
+	current.hasManyDeletions = deletionCount*deletionShare > entryCount && !contents.awaitsOlderRuns(current.Family)
+	if current.hasManyDeletions {
 		priority = deletionPriority
 	}
 	var inputSize int64

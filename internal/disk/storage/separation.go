@@ -24,6 +24,12 @@ const (
 
 func (d directoryFormat) areValuesSeparate() bool { return d.separatedPartCount == separationPartCount }
 
+// awaitsOlderRuns reports whether the tree of owner must keep its deletions, and stay
+// within separationDepth, because older runs will be added there.
+func (d directoryFormat) awaitsOlderRuns(owner family) bool {
+	return owner == valueFamily && !d.areValuesSeparate()
+}
+
 // listValueFamilies returns the families to which a flush writes a value.
 func (d directoryFormat) listValueFamilies() []family {
 	switch {

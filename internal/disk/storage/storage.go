@@ -90,7 +90,7 @@ type tuning struct {
 	splitSize int64
 	// recordFileSize is the size at which a record file is sealed.
 	recordFileSize int64
-	// cacheSize is the size up to which the cache grows.
+	// cacheSize is the size that is reserved for the cache. Spare memory may double it.
 	cacheSize int
 	// elementCacheSize is the size of Pebble's block cache.
 	elementCacheSize int64

@@ -55,6 +55,17 @@ func (d *diskState) measureSummaries() (requiredSize, missingSize int64) {
 	return requiredSize, missingSize
 }
 
+// runSummaries loads and drops summaries until the engine stops.
+func (e *Engine) runSummaries() error {
+	return e.repeatOnChange(func() (bool, error) {
+		isChanged, err := e.adjustSummaries()
+		if !isChanged {
+			e.hasSummaries.Store(true)
+		}
+		return isChanged, err
+	})
+}
+
 // adjustSummaries keeps as many summaries in memory as the budget allows, in the
 // order of sortRuns. It reports whether it changed anything, in which case more may
 // remain to be loaded.

@@ -199,3 +199,60 @@ func TestTimedRecordIsRepairedFromAReplica(t *testing.T) {
 	}))
 	requireNoError(t, errors.Join(load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)), engine.Close(), replica.Close()))
 }
+
+func (w *workload) applyWrites(t *testing.T, engine *Engine, writes ...writeset.Write) {
+	t.Helper()
+	var builder writeset.Builder
+	for _, write := range writes {
+		builder.Add(write)
+	}
+	builder.EndTransaction()
+	requireNoError(t, engine.Apply([]frame.Frame{w.appendTransactions(&builder)}))
+}
+
+func TestExpiredTimedRecordDoesNotUncoverADeletedValue(t *testing.T) {
+	engine, load, key := openEngine(t, newPaymentOptions(vfs.NewMem())), newWorkload(0, 100), formatTimedKey(0)
+	load.startTimedWrites()
+	load.applyWrites(t, engine, writeset.Write{Kind: writeset.Put, Key: key, Value: []byte("deleted")})
+	requireNoError(t, engine.Flush())
+	load.applyWrites(t, engine, writeset.Write{Kind: writeset.Delete, Key: key})
+	load.applyTimedPayments(t, engine, 0, 1, 1)
+	for range 2 {
+		requireNoError(t, load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)))
+		waitUntilCompacted(t, engine)
+	}
+	requireNoError(t, engine.Close())
+}
+
+func TestOpenRecordFileMayExpire(t *testing.T) {
+	engine, load := openEngine(t, newPaymentOptions(vfs.NewMem())), newWorkload(0, 100)
+	// The second file is too small to be sealed.
+	for _, step := range [][3]writeset.KeyTime{{10, 1000, 0}, {0, 1, 0}, {0, 0, 5}, {1000, 1001, 5}} {
+		load.applyTimedPayments(t, engine, step[0], step[1], step[2])
+		requireNoError(t, engine.Flush())
+	}
+	requireNoError(t, errors.Join(load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)), engine.Close()))
+	requireNoOrphans(t, engine)
+}
+
+func TestValueDeletedDuringSeparationStaysDeleted(t *testing.T) {
+	engine, load := openEngine(t, newPaymentOptions(vfs.NewMem())), newWorkload(0, 200)
+	load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, []byte("deleted"))
+	requireNoError(t, engine.Flush())
+	damage := errors.New("damage that suspends runSeparation")
+	engine.files.catalogDamage.Store(&damage)
+	load.applyTimedPayments(t, engine, 0, 0, 0)
+	requireNoError(t, engine.Flush())
+	requireNoError(t, engine.useDisk(func(beforeDeletions *diskState) error {
+		load.applyToKeys(t, engine, writeset.Delete, 0, load.keyCount, nil)
+		requireNoError(t, engine.Flush())
+		engine.mutex.Lock()
+		err := engine.waitUntil(func(current *view) bool { return current.disk.schedule.nextNode == nil })
+		engine.mutex.Unlock()
+		return errors.Join(err, engine.separateNextPart(beforeDeletions))
+	}))
+	engine.files.catalogDamage.Store(nil)
+	requireNoError(t, engine.Repair(t.Context(), nil))
+	waitUntilCompacted(t, engine)
+	requireNoError(t, errors.Join(load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)), engine.Close()))
+}

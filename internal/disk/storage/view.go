@@ -29,7 +29,10 @@ type pinnedView struct {
 }
 
 func (v *view) listResources() []*resource {
-	resources := []*resource{&v.cache.resource, &v.active.table.resource, &v.disk.resource}
+	resources := []*resource{&v.active.table.resource, &v.disk.resource}
+	for _, segment := range v.cache {
+		resources = append(resources, &segment.resource)
+	}
 	if v.frozen.table != nil {
 		resources = append(resources, &v.frozen.table.resource)
 	}

@@ -15,6 +15,8 @@ const (
 	writeChunkSize = 256 << 10
 	// minWriteRate, in bytes per second, applies when little is being applied.
 	minWriteRate = 8 << 20
+	// yieldCheckInterval short steps of a background loop share one read of the clock.
+	yieldCheckInterval = 1024
 )
 
 // pacer spreads a background job's writes over time. A burst at the disk's

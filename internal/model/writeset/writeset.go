@@ -33,9 +33,9 @@ const (
 	// Put sets Key to Value.
 	Put
 	// PutRecord is a Put with a promise that lets storage keep Value out of
-	// compaction: Key was absent, and Value is rarely read and is never
-	// overwritten unless Key is deleted first. See DecodeRecordSequence for
-	// how Value starts.
+	// compaction: Key was absent, Value is rarely read, and the next write of Key
+	// is an ExpireRecord, which is final, or at format version 1 a Delete. See
+	// DecodeRecordSequence for how Value starts.
 	PutRecord
 	// Delete removes Key.
 	Delete
