@@ -121,7 +121,8 @@ func TestLibrariesReadFromReplicas(t *testing.T) {
 		t.Run(l.name, func(t *testing.T) {
 			primary, err := cluster.WaitForPrimary(t.Context(), 0)
 			requireNoError(t, err)
-			send := executeFunc(l.connect(t, settingsDefault, listSeeds(cluster)))
+			sendCommands := l.connect(t, settingsDefault, listSeeds(cluster))
+			send := func(command ...string) (string, error) { return sendCommands(batchingNone, strings.Join(command, " ")) }
 			_, token, _ := strings.Cut(mustExecute(t, send, "FCALL", "withgtid", "1", "key", "SET", "key", l.name), " ")
 			previousCount := countReplicaRequests(t, cluster, primary)
 			for range readCount {

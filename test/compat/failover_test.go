@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,10 +35,13 @@ const (
 type application struct {
 	name string
 	send sendFunc
+	mode batching
 	// isBounded is set if the application must not depend on a paused primary's return.
 	isBounded bool
 	// isBehindGateway adds a plain INCR to each round, and forbids errors.
 	isBehindGateway bool
+	// countAtFault is paymentCount just after the last fault.
+	countAtFault int
 
 	mutex        sync.Mutex
 	paymentCount int
@@ -45,15 +49,19 @@ type application struct {
 	longestDelay map[string]time.Duration // By command.
 }
 
+// needsLivePrimary is true of direct pipelines and transactions, which some libraries send to a dead primary for over a minute.
+func (a *application) needsLivePrimary() bool { return a.mode != batchingNone && !a.isBehindGateway }
+
 // formatKey returns a key in the slot of "b", which shard 0 of 2 owns.
 func (a *application) formatKey(name string) string { return "{b}" + a.name + ":" + name }
 
-// sendUntilAnswered repeats command after any error, as an application may for an idempotent one.
-func (a *application) sendUntilAnswered(t *testing.T, command ...string) string {
+// sendUntilAnswered repeats commands after any error, as an application may for idempotent ones.
+func (a *application) sendUntilAnswered(t *testing.T, mode batching, commands ...string) string {
+	name, _, _ := strings.Cut(commands[0], " ")
 	for start := time.Now(); t.Context().Err() == nil; time.Sleep(applicationRetryDelay) {
-		reply, err := a.send(command...)
+		reply, err := a.send(mode, commands...)
 		a.mutex.Lock()
-		a.longestDelay[command[0]] = max(a.longestDelay[command[0]], time.Since(start))
+		a.longestDelay[name] = max(a.longestDelay[name], time.Since(start))
 		if err != nil {
 			if a.errorCount++; a.errorCount == 1 {
 				t.Logf("%s: first error: %v", a.name, err)
@@ -67,17 +75,30 @@ func (a *application) sendUntilAnswered(t *testing.T, command ...string) string 
 	return ""
 }
 
+// sendPayment returns the reply to a payment, and that of the INCR that follows it behind the gateway.
+func (a *application) sendPayment(t *testing.T, number string) (status, token, counter string) {
+	commands := []string{"FCALL transfer 3 " + a.formatKey(number) + " " + a.formatKey("from") + " " + a.formatKey("to") + " 1"}
+	if counter = number; a.isBehindGateway {
+		commands, counter = append(commands, "INCR "+a.formatKey("counter")), ""
+	}
+	batchLength, replies := len(commands), ""
+	if a.mode == batchingNone {
+		batchLength = 1
+	}
+	for batch := range slices.Chunk(commands, batchLength) {
+		replies += " " + a.sendUntilAnswered(t, a.mode, batch...)
+	}
+	_, _ = fmt.Sscan(replies, &status, &token, &counter) // The caller checks each value.
+	return status, token, counter
+}
+
 func (a *application) runPayments(ctx context.Context, t *testing.T) {
 	from, to := a.formatKey("from"), a.formatKey("to")
-	a.sendUntilAnswered(t, "MSET", from, strconv.Itoa(openingBalance), to, "0")
+	a.sendUntilAnswered(t, batchingNone, fmt.Sprintf("MSET %s %d %s 0", from, openingBalance, to))
 	for count := 1; ctx.Err() == nil; count++ {
 		expected := strconv.Itoa(count)
-		status, token, _ := strings.Cut(a.sendUntilAnswered(t, "FCALL", "transfer", "3", a.formatKey(expected), from, to, "1"), " ")
-		balance := a.sendUntilAnswered(t, "FCALL_RO", "readafter", "1", to, token, "GET", to)
-		counter := expected
-		if a.isBehindGateway {
-			counter = a.sendUntilAnswered(t, "INCR", a.formatKey("counter"))
-		}
+		status, token, counter := a.sendPayment(t, expected)
+		balance := a.sendUntilAnswered(t, batchingNone, "FCALL_RO readafter 1 "+to+" "+token+" GET "+to)
 		if t.Context().Err() != nil {
 			return // The test has failed elsewhere.
 		}
@@ -101,7 +122,7 @@ func (a *application) getPaymentCount() int {
 // finishPhase waits for more payments, then checks and resets the figures since the previous call.
 func (a *application) finishPhase(t *testing.T, phase string) string {
 	const additionalPaymentCount = 20
-	targetCount := a.getPaymentCount() + additionalPaymentCount
+	targetCount := a.countAtFault + additionalPaymentCount
 	waitUntil(t, a.name+" pays after "+phase, func() bool { return a.getPaymentCount() >= targetCount })
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -121,17 +142,28 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 	var applications []*application
 	for _, l := range libraries {
 		applications = append(applications,
-			&application{name: l.name + "/default", send: l.connect(t, settingsDefault, seeds)},
-			&application{name: l.name + "/tuned", send: l.connect(t, settingsTuned, seeds), isBounded: true},
-			&application{name: l.name + "/gateway", send: l.connect(t, settingsDefault, gateway), isBounded: true, isBehindGateway: true})
+			&application{name: l.name + "/none/tuned", send: l.connect(t, settingsTuned, seeds), mode: batchingNone, isBounded: true})
+		for _, mode := range []batching{batchingNone, batchingPipeline, batchingTransaction} {
+			name := l.name + "/" + string(mode)
+			applications = append(applications,
+				&application{name: name + "/default", send: l.connect(t, settingsDefault, seeds), mode: mode},
+				&application{name: name + "/gateway", send: l.connect(t, settingsDefault, gateway), mode: mode, isBounded: true, isBehindGateway: true})
+		}
 	}
 	ctx, stopPayments := context.WithCancel(t.Context())
-	var running sync.WaitGroup
+	untilFailure, stopBeforeFailure := context.WithCancel(ctx)
+	defer stopBeforeFailure()
+	var running, runningUntilFailure sync.WaitGroup
+	t.Cleanup(runningUntilFailure.Wait)
 	t.Cleanup(running.Wait)
 	rows := make([]string, len(applications))
 	for index, a := range applications {
 		rows[index], a.longestDelay = a.name, map[string]time.Duration{}
-		running.Go(func() { a.runPayments(ctx, t) })
+		if a.needsLivePrimary() {
+			runningUntilFailure.Go(func() { a.runPayments(untilFailure, t) })
+		} else {
+			running.Go(func() { a.runPayments(ctx, t) })
+		}
 	}
 
 	header := "longest payment / read"
@@ -144,7 +176,11 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 			_, err := cluster.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}, nil)
 			requireNoError(t, err)
 		}},
-		{"crash", func(primaryID string) { requireNoError(t, cluster.Kill(primaryID)) }},
+		{"crash", func(primaryID string) {
+			stopBeforeFailure()
+			runningUntilFailure.Wait()
+			requireNoError(t, cluster.Kill(primaryID))
+		}},
 		{"pause", func(primaryID string) {
 			requireNoError(t, cluster.Pause(primaryID))
 			time.Sleep(*pauseDuration)
@@ -154,9 +190,14 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 		primary, err := cluster.WaitForPrimary(ctx, 0)
 		requireNoError(t, err)
 		phase.inject(primary.ID)
+		for _, a := range applications {
+			a.countAtFault = a.getPaymentCount()
+		}
 		header += "\t" + phase.name
 		for index, a := range applications {
-			rows[index] += "\t" + a.finishPhase(t, phase.name)
+			if untilFailure.Err() == nil || !a.needsLivePrimary() {
+				rows[index] += "\t" + a.finishPhase(t, phase.name)
+			}
 		}
 		requireNoError(t, cluster.StartProcesses(primary.ID))
 		requireNoError(t, cluster.WaitUntilHealthy(ctx))

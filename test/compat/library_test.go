@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,9 +25,18 @@ const (
 	settingsTuned   settings = "tuned"
 )
 
-// sendFunc sends one command and returns its reply, with an array's items joined
-// by spaces. The key is the first argument, or the third for FCALL and FCALL_RO.
-type sendFunc func(command ...string) (string, error)
+// batching selects the library's interface for sending commands.
+type batching string
+
+const (
+	batchingNone        batching = "none"
+	batchingPipeline    batching = "pipeline"
+	batchingTransaction batching = "transaction"
+)
+
+// sendFunc sends commands, whose arguments are separated by spaces, and returns all items of the
+// replies, joined by spaces. A key is the first argument, or the third for FCALL and FCALL_RO.
+type sendFunc func(mode batching, commands ...string) (string, error)
 
 // library is a cluster client that is configured to send FCALL_RO to replicas.
 type library struct {
@@ -43,7 +53,7 @@ var libraries = []library{
 }
 
 func formatReply(reply any, err error) (string, error) {
-	return strings.Trim(fmt.Sprint(reply), "[]"), err
+	return strings.NewReplacer("[", "", "]", "").Replace(fmt.Sprint(reply)), err
 }
 
 func connectGoRedis(t *testing.T, mode settings, addresses []string) sendFunc {
@@ -54,12 +64,27 @@ func connectGoRedis(t *testing.T, mode settings, addresses []string) sendFunc {
 	}
 	cluster := redis.NewClusterClient(options)
 	t.Cleanup(func() { cluster.Close() })
-	return func(command ...string) (string, error) {
-		arguments := make([]any, len(command))
-		for index, argument := range command {
-			arguments[index] = argument
+	return func(mode batching, commands ...string) (string, error) {
+		pipeline := cluster.Pipeline()
+		if mode == batchingTransaction {
+			pipeline = cluster.TxPipeline()
 		}
-		return formatReply(cluster.Do(t.Context(), arguments...).Result())
+		for _, command := range commands {
+			var arguments []any
+			for argument := range strings.FieldsSeq(command) {
+				arguments = append(arguments, argument)
+			}
+			if mode == batchingNone {
+				return formatReply(cluster.Do(t.Context(), arguments...).Result())
+			}
+			pipeline.Do(t.Context(), arguments...)
+		}
+		results, err := pipeline.Exec(t.Context())
+		var replies []any
+		for _, result := range results {
+			replies = append(replies, result.(*redis.Cmd).Val())
+		}
+		return formatReply(replies, err)
 	}
 }
 
@@ -77,22 +102,41 @@ func connectValkeyGo(t *testing.T, mode settings, addresses []string) sendFunc {
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
-	return func(command ...string) (string, error) {
-		keyIndex := 1
-		if strings.HasPrefix(command[0], "FCALL") {
-			keyIndex = 3
+	return func(mode batching, commands ...string) (string, error) {
+		var requests valkey.Commands
+		for _, command := range commands {
+			requests = append(requests, buildValkeyCommand(cluster, strings.Fields(command)))
 		}
-		request := cluster.B().Arbitrary(command[:keyIndex]...).Keys(command[keyIndex]).Args(command[keyIndex+1:]...)
-		if command[0] == "FCALL_RO" {
-			return formatReply(cluster.Do(t.Context(), request.ReadOnly()).ToAny())
+		if mode == batchingNone {
+			return formatReply(cluster.Do(t.Context(), requests[0]).ToAny())
 		}
-		return formatReply(cluster.Do(t.Context(), request.Build()).ToAny())
+		if mode == batchingTransaction {
+			requests = append(slices.Insert(requests, 0, cluster.B().Multi().Build()), cluster.B().Exec().Build())
+			return formatReply(cluster.DoMulti(t.Context(), requests...)[len(requests)-1].ToAny())
+		}
+		replies, errs := make([]any, len(requests)), make([]error, len(requests))
+		for index, result := range cluster.DoMulti(t.Context(), requests...) {
+			replies[index], errs[index] = result.ToAny()
+		}
+		return formatReply(replies, errors.Join(errs...))
 	}
 }
 
+func buildValkeyCommand(cluster valkey.Client, command []string) valkey.Completed {
+	keyIndex := 1
+	if strings.HasPrefix(command[0], "FCALL") {
+		keyIndex = 3
+	}
+	request := cluster.B().Arbitrary(command[:keyIndex]...).Keys(command[keyIndex]).Args(command[keyIndex+1:]...)
+	if command[0] == "FCALL_RO" {
+		return request.ReadOnly()
+	}
+	return request.Build()
+}
+
 // newDriverConnector runs a library in another language. The driver's arguments
-// are the settings and the addresses. It reads one command per line, and prints
-// "+" and the reply, or "-" and an error.
+// are the settings and the addresses. It reads lines that hold a batching and its commands,
+// separated by semicolons, and prints "+" and the replies, or "-" and an error.
 func newDriverConnector(interpreter, script string) func(*testing.T, settings, []string) sendFunc {
 	return func(t *testing.T, mode settings, addresses []string) sendFunc {
 		driver := exec.CommandContext(t.Context(), interpreter, append([]string{script, string(mode)}, addresses...)...)
@@ -109,8 +153,8 @@ func newDriverConnector(interpreter, script string) func(*testing.T, settings, [
 			}
 		})
 		lines := bufio.NewScanner(output)
-		return func(command ...string) (string, error) {
-			if _, err := fmt.Fprintln(input, strings.Join(command, " ")); err != nil || !lines.Scan() {
+		return func(mode batching, commands ...string) (string, error) {
+			if _, err := fmt.Fprintf(input, "%s;%s\n", mode, strings.Join(commands, ";")); err != nil || !lines.Scan() {
 				return "", fmt.Errorf("driver=%s has exited", script)
 			}
 			if reply, isSuccess := strings.CutPrefix(lines.Text(), "+"); isSuccess {

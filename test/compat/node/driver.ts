@@ -2,7 +2,14 @@
 
 import { createInterface } from "node:readline";
 
-export type Send = (command: string, operands: string[], key: string, isRead: boolean) => Promise<unknown>;
+export interface Command {
+  name: string;
+  operands: string[];
+  key: string;
+  isRead: boolean;
+}
+
+export type Library = Record<"none" | "pipeline" | "transaction", (...commands: Command[]) => Promise<unknown>>;
 
 const [settings, ...addresses] = process.argv.slice(2);
 
@@ -13,13 +20,17 @@ export const seeds = addresses.map((address) => {
   return { host: hostname, port: Number(port) };
 });
 
-export async function serveRequests(send: Send): Promise<never> {
+function parseCommand(text: string): Command {
+  const [name = "", ...operands] = text.split(" ");
+  return { name, operands, key: operands[name.startsWith("FCALL") ? 2 : 0] ?? "", isRead: name === "FCALL_RO" };
+}
+
+export async function serveRequests(library: Library): Promise<never> {
   for await (const line of createInterface({ input: process.stdin })) {
-    const [command = "", ...operands] = line.split(" ");
-    const key = operands[command.startsWith("FCALL") ? 2 : 0] ?? "";
+    const [batching, ...commands] = line.split(";");
     try {
-      const reply = await send(command, operands, key, command === "FCALL_RO");
-      console.log(`+${[reply].flat().join(" ")}`);
+      const reply = await library[batching as keyof Library](...commands.map(parseCommand));
+      console.log(`+${[reply].flat(2).join(" ")}`);
     } catch (error) {
       console.log(`-${String(error).replaceAll("\n", " ")}`);
     }

@@ -1,5 +1,5 @@
-import { Cluster, type ClusterOptions } from "ioredis";
-import { isTuned, seeds, serveRequests } from "./driver.ts";
+import { type ChainableCommander, Cluster, type ClusterOptions } from "ioredis";
+import { type Command, isTuned, seeds, serveRequests } from "./driver.ts";
 
 const tunedOptions: ClusterOptions = {
   slotsRefreshInterval: 1000,
@@ -9,4 +9,16 @@ const tunedOptions: ClusterOptions = {
 const cluster = new Cluster(seeds, { scaleReads: "slave", ...(isTuned ? tunedOptions : {}) });
 cluster.on("error", (error: Error) => console.error(error.message));
 
-await serveRequests((command, operands) => cluster.call(command.toLowerCase(), operands));
+async function sendBatch(batch: ChainableCommander, commands: Command[]): Promise<unknown> {
+  for (const { name, operands } of commands) batch.call(name.toLowerCase(), operands);
+  return (await batch.exec())?.map(([error, reply]) => {
+    if (error) throw error;
+    return reply;
+  });
+}
+
+await serveRequests({
+  none: ({ name, operands }) => cluster.call(name.toLowerCase(), operands),
+  pipeline: (...commands) => sendBatch(cluster.pipeline(), commands),
+  transaction: (...commands) => sendBatch(cluster.multi(), commands),
+});

@@ -1,5 +1,5 @@
 import { createCluster } from "redis";
-import { isTuned, seeds, serveRequests } from "./driver.ts";
+import { type Command, isTuned, seeds, serveRequests } from "./driver.ts";
 
 const tunedOptions = {
   topologyRefreshOnReconnectionAttemptStrategy: 100,
@@ -17,4 +17,14 @@ const cluster = createCluster({
 cluster.on("error", (error: Error) => console.error(error.message));
 await cluster.connect();
 
-await serveRequests((command, operands, key, isRead) => cluster.sendCommand(key, isRead, [command, ...operands]));
+function buildBatch(commands: Command[]) {
+  const batch = cluster.multi();
+  for (const { name, operands, key, isRead } of commands) batch.addCommand(key, isRead, [name, ...operands]);
+  return batch;
+}
+
+await serveRequests({
+  none: ({ name, operands, key, isRead }) => cluster.sendCommand(key, isRead, [name, ...operands]),
+  pipeline: (...commands) => buildBatch(commands).execAsPipeline(),
+  transaction: (...commands) => buildBatch(commands).exec(),
+});

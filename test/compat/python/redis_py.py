@@ -19,11 +19,23 @@ def connect_cluster(settings: str, addresses: list[str]) -> RedisCluster:
     )
 
 
+def send_commands(cluster: RedisCluster, batching: str, *commands: str) -> Any:
+    if batching == "none":
+        return cluster.execute_command(*commands[0].split())
+    with cluster.pipeline(transaction=batching == "transaction") as pipeline:
+        for command in commands:
+            pipeline.execute_command(*command.split())
+        return pipeline.execute()
+
+
+def format_reply(reply: Any) -> str:
+    return " ".join(map(format_reply, reply)) if isinstance(reply, list) else str(reply)
+
+
 def serve_requests(cluster: RedisCluster) -> None:
     for line in sys.stdin:
         try:
-            reply = cluster.execute_command(*line.split())
-            print("+" + " ".join(map(str, reply if isinstance(reply, list) else [reply])), flush=True)
+            print("+" + format_reply(send_commands(cluster, *line.split(";"))), flush=True)
         except (RedisError, RedisClusterException) as error:
             print(f"-{error!r}", flush=True)
 
