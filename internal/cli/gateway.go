@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/asynclog"
@@ -63,7 +62,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&c.client.Username, "user", config.DefaultUser, "client account `name`; a read-only one suffices")
 	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with that account's password")
 	flags.StringVar(&c.authorityFile, "ca-file", "", "`file` with the cluster's ca.crt; turns on TLS to the nodes")
-	flags.IntVar(&c.maxConnectionCount, "max-connections", 10_000, "`count` of client connections; further ones wait")
+	flags.IntVar(&c.maxConnectionCount, "max-connections", gateway.DefaultMaxConnections, "`count` of client connections; further ones wait")
 	flags.DurationVar(&c.requestTimeout, "request-timeout", gateway.DefaultRequestTimeout, "`time` after which a request fails in an outage; keep it below every client's own timeout")
 	_ = command.MarkFlagRequired("address")
 	command.MarkFlagsRequiredTogether("cert-file", "key-file")
@@ -102,20 +101,20 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 		return err
 	}
 	defer listener.Close()
-	listener = netutil.LimitListener(listener, c.maxConnectionCount)
+	var clientTLS *tls.Config
 	if c.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
 		if err != nil {
 			return fmt.Errorf("load --cert-file=%s with --key-file=%s: %w", c.certificateFile, c.keyFile, err)
 		}
-		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}})
+		clientTLS = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate}}
 	}
 	logger, stopLogging := asynclog.New(command.ErrOrStderr(), func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) })
 	defer stopLogging()
 	logger.Info("serving", "address", listener.Addr(), "shard_count", cluster.ShardCount())
 	return gateway.Serve(command.Context(), listener, gateway.Options{
 		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress,
-		RequestTimeout: c.requestTimeout, Logger: logger,
+		TLS: clientTLS, MaxConnections: c.maxConnectionCount, RequestTimeout: c.requestTimeout, Logger: logger,
 	})
 }
 

@@ -87,6 +87,7 @@ func (s *session) setIdentity(user, password string) {
 // Authenticate implements handshake.Server.
 func (s *session) Authenticate(user, password string) bool {
 	s.pipeline.dispatch()
+	s.socket.Detach()
 	err := s.gateway.authenticator.verifyCredentials(cmp.Or(user, "default"), password)
 	switch rejection, isRejected := errors.AsType[*routing.RejectionError](err); {
 	case isRejected:
@@ -117,7 +118,7 @@ func (s *session) DescribeClient() string {
 func (s *session) getAdvertisedAddress() (host string, port int64) {
 	host, portText, _ := net.SplitHostPort(cmp.Or(s.gateway.AdvertisedAddress, s.socket.LocalAddr().String()))
 	port, _ = strconv.ParseInt(portText, 10, 64)
-	if secured, isTLS := s.socket.(*tls.Conn); isTLS && s.gateway.AdvertisedAddress == "" {
+	if secured, isTLS := s.transport.(*tls.Conn); isTLS && s.gateway.AdvertisedAddress == "" {
 		host = cmp.Or(secured.ConnectionState().ServerName, host)
 	}
 	return host, port

@@ -2,14 +2,14 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
@@ -25,19 +25,17 @@ const (
 	stallTimeout = time.Second
 )
 
-var (
-	errAuthenticationTimeout = errors.New("the client has not authenticated in time")
-	errStalled               = errors.New("the client is stalled under memory pressure")
-	errNoMemory              = errors.New(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request"))
-)
+var errNoMemory = errors.New(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request"))
 
-// connection is the socket of one client, and the goroutines that read and write it.
+// connection is the socket of one client, and the task that reads it.
 type connection struct {
 	gateway *gateway
-	socket  net.Conn
-	// ctx ends when the connection is aborted, which discards its requests and replies.
-	ctx   context.Context
-	abort context.CancelCauseFunc
+	socket  *eventloop.Socket
+	// transport is socket, or TLS on top of it.
+	transport net.Conn
+	// ctx ends when the connection is aborted.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	quota    *quota
 	session  *session
@@ -47,45 +45,53 @@ type connection struct {
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	acceptedAt     time.Time
-	isInputClosed  atomic.Bool
+	isShuttingDown atomic.Bool
 }
 
-func newConnection(ctx context.Context, g *gateway, socket net.Conn) *connection {
-	c := &connection{gateway: g, socket: socket, quota: newQuota(g.memory), acceptedAt: time.Now()}
-	c.ctx, c.abort = context.WithCancelCause(ctx)
-	c.output = &output{account: c.quota.account, changed: wakeup.New()}
+func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
+	c := &connection{gateway: g, socket: socket, transport: socket, quota: newQuota(g.memory), acceptedAt: time.Now()}
+	if g.TLS != nil {
+		c.transport = tls.Server(socket, g.TLS)
+	}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.output = &output{
+		loop: g.loop, abort: c.abort, emptied: wakeup.New(),
+		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
+	}
+	socket.OnWritable = c.output
 	c.pipeline = newPipeline(g, c.quota, c.output)
-	c.session = newSession(g, socket, c.pipeline)
+	c.session = newSession(g, socket, c.transport, c.pipeline)
 	return c
 }
 
 func (c *connection) run() {
-	defer c.abort(nil)
-	defer c.socket.Close()
-	// Unlike Close, a deadline never waits to send a TLS alert.
-	defer context.AfterFunc(c.ctx, func() { _ = c.socket.SetDeadline(time.Now()) })()
-	var writer sync.WaitGroup
-	writer.Go(func() { c.output.writeTo(c.socket, c.abort) })
-
+	defer c.cancel()
+	defer c.transport.Close()
 	switch err := c.readRequests(); {
 	case errors.As(err, new(*resp.ProtocolError)), errors.Is(err, errNoMemory):
 		c.pipeline.addReply(routing.EncodeError(err.Error()))
 	case errors.Is(err, io.EOF):
-		c.isInputClosed.Store(true)
 		c.checkTimeouts(time.Now())
-	case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
-		c.abort(err)
+	case err != nil && !c.isShuttingDown.Load():
+		c.abort()
 	}
 	c.quota.releaseInput()
+	c.socket.Detach()
 	c.pipeline.close(c.ctx)
-	c.output.close()
-	writer.Wait()
+	c.output.waitUntilEmpty()
+}
+
+// abort discards the connection's requests and replies.
+func (c *connection) abort() {
+	c.cancel()
+	_ = c.socket.Close() // It cannot fail.
 }
 
 // beginShutdown stops reading, and leaves time to answer what was read.
 func (c *connection) beginShutdown() {
-	_ = c.socket.SetReadDeadline(time.Now()) // A failure means that the socket is closed.
-	_ = c.socket.SetWriteDeadline(time.Now().Add(c.gateway.RequestTimeout + stallTimeout))
+	c.isShuttingDown.Store(true)
+	c.socket.CloseRead()
+	time.AfterFunc(c.gateway.RequestTimeout+stallTimeout, c.abort)
 }
 
 func (c *connection) readRequests() error {
@@ -104,37 +110,43 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if !c.session.IsAuthenticated() && c.unfinishedSize > resp.MaxUnauthenticatedSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
-	if err := c.waitForCapacity(); err != nil {
-		return 0, err
+	if !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() || !c.tryReserveInput() {
+		if err := c.waitForCapacity(); err != nil {
+			return 0, err
+		}
 	}
-	count, err := c.socket.Read(buffer)
+	count, err := c.transport.Read(buffer)
 	c.unfinishedSize += count
 	c.session.receivedAt = time.Now()
+	if c.unfinishedSize > freeInputSize {
+		c.socket.Detach() // Copying a large request would delay the loop.
+	}
 	return count, err
+}
+
+func (c *connection) tryReserveInput() bool {
+	return c.quota.tryReserveInput(c.unfinishedSize + c.session.Size())
 }
 
 // waitForCapacity applies back-pressure. The client's own backlog may delay it for any time, but other clients may not.
 func (c *connection) waitForCapacity() error {
+	c.socket.Detach()
 	for !c.pipeline.dispatch() && c.ctx.Err() == nil {
 		select {
 		case <-c.pipeline.progressed:
 		case <-c.ctx.Done():
 		}
 	}
-	tryReserveInput := func() bool { return c.quota.tryReserveInput(c.unfinishedSize + c.session.Size()) }
-	if pollUntil(c.ctx, c.quota.isBacklogBelowLimit) && !tryReserveInput() {
-		ctx, cancel := context.WithTimeoutCause(c.ctx, c.gateway.RequestTimeout, errNoMemory)
-		defer cancel()
-		if !pollUntil(ctx, tryReserveInput) {
-			return context.Cause(ctx)
-		}
-	}
-	return c.ctx.Err()
+	pollUntil(c.ctx, c.quota.isBacklogBelowLimit)
+	ctx, cancel := context.WithTimeoutCause(c.ctx, c.gateway.RequestTimeout, errNoMemory)
+	defer cancel()
+	pollUntil(ctx, c.tryReserveInput)
+	return context.Cause(ctx)
 }
 
 // checkTimeouts may be called on any goroutine.
 func (c *connection) checkTimeouts(now time.Time) {
-	if c.isInputClosed.Load() {
+	if c.socket.InputContext().Err() != nil && !c.isShuttingDown.Load() {
 		c.pipeline.expire(now, closedInputTimeout)
 	} else {
 		c.pipeline.expire(now, c.gateway.RequestTimeout)
@@ -142,15 +154,10 @@ func (c *connection) checkTimeouts(now time.Time) {
 	switch {
 	case c.ctx.Err() != nil:
 	case !c.session.IsAuthenticated() && now.Sub(c.acceptedAt) >= authenticationTimeout:
-		c.abort(errAuthenticationTimeout)
-	case c.quota.causesPressure() && c.isStalled(now):
+		c.abort()
+	case c.quota.causesPressure() && max(c.output.getStallDuration(), c.quota.getInputDuration()) >= stallTimeout:
 		c.gateway.Logger.Warn("disconnected a stalled client under memory pressure",
 			"client_address", c.socket.RemoteAddr().String(), "buffer_bytes", c.quota.account.Used())
-		c.abort(errStalled)
+		c.abort()
 	}
-}
-
-func (c *connection) isStalled(now time.Time) bool {
-	writingSince, inputSince := c.output.getWritingSince(), c.quota.inputSince.Load()
-	return !writingSince.IsZero() && now.Sub(writingSince) >= stallTimeout || inputSince != nil && now.Sub(*inputSince) >= stallTimeout
 }

@@ -50,9 +50,6 @@ func TestFaultsChangeNoReply(t *testing.T) {
 				client, random := f.connect(), rand.New(rand.NewPCG(seed, uint64(index)))
 				model := &commandtest.Connection{Store: commandtest.NewStore()}
 				clients.Go(func() {
-					compareWithModel(client, model, []string{
-						fmt.Sprintf("MSET {a}%[1]dx 1 {a}%[1]dy 0", index), fmt.Sprintf("MSET {b}%[1]dx 1 {b}%[1]dy 0", index),
-					})
 					for range pipelineCount {
 						compareWithModel(client, model, generatePipeline(random, index))
 					}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/base/eventloop/eventlooptest"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/routing"
@@ -60,7 +61,8 @@ func runGateway(t *testing.T, options Options, test func(f *fixture)) {
 		f.Update(func(state *routingtest.State) { state.DialDelay = dialDelay })
 		options.Logger = slog.New(slog.DiscardHandler)
 		var serving sync.WaitGroup
-		serving.Go(func() { _ = Serve(ctx, pipeListener{ctx, f.sockets}, options) })
+		poller, _ := eventlooptest.NewPoller() // It cannot fail.
+		serving.Go(func() { _ = serve(ctx, pipeListener{ctx, f.sockets}, poller, options) })
 		t.Cleanup(func() { serving.Wait(); options.Cluster.Close() })
 		test(f)
 	})

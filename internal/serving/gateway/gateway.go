@@ -12,12 +12,17 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
@@ -30,6 +35,8 @@ const (
 	DefaultRequestTimeout = 1750 * time.Millisecond
 	// DefaultBufferSize is the default of Options.BufferSize.
 	DefaultBufferSize = 256 << 20
+	// DefaultMaxConnections is the default of Options.MaxConnections.
+	DefaultMaxConnections = 10_000
 	// timeoutCheckInterval is the resolution of every timeout of a connection.
 	timeoutCheckInterval = 50 * time.Millisecond
 )
@@ -37,6 +44,8 @@ const (
 // Options configures Serve.
 type Options struct {
 	Cluster *routing.Cluster
+	// TLS is nil for plaintext clients.
+	TLS *tls.Config
 	// RequiresAuthentication makes the gateway itself refuse a client's commands
 	// until a node has accepted its credentials.
 	RequiresAuthentication bool
@@ -46,13 +55,15 @@ type Options struct {
 	// RequestTimeout is how long a request waits for a shard that answers nothing.
 	RequestTimeout time.Duration
 	// BufferSize is the budget in bytes for the requests and replies of all clients.
-	BufferSize int
-	Logger     *slog.Logger
+	BufferSize     int
+	MaxConnections int
+	Logger         *slog.Logger
 }
 
 // gateway is what the connections share.
 type gateway struct {
 	Options
+	loop          *eventloop.Loop
 	memory        *memorybudget.Budget
 	upstreams     *upstreamPool
 	authenticator *authenticator
@@ -61,25 +72,62 @@ type gateway struct {
 	connections sync.Map
 }
 
-// Serve serves clients until ctx ends. It then closes listener, and answers the requests that it has read.
+// Serve serves the clients of a TCP listener until ctx ends. It then closes
+// listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	poller, err := eventloop.NewPoller()
+	if err != nil {
+		return fmt.Errorf("start the event loop for clients: %w", err)
+	}
+	return serve(ctx, listener, poller, options)
+}
+
+func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, options Options) error {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	g := &gateway{
 		Options:       options,
+		loop:          eventloop.Start(poller),
 		memory:        memorybudget.NewBudget(cmp.Or(options.BufferSize, DefaultBufferSize)),
 		upstreams:     newUpstreamPool(lifetime, options.Cluster),
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
+	defer g.loop.Close()
 	go g.checkTimeouts(lifetime)
-	return network.Serve(ctx, listener, options.Logger, func(ctx context.Context, socket net.Conn) {
-		c := newConnection(lifetime, g, socket)
-		g.connections.Store(c, nil)
-		defer g.connections.Delete(c)
-		defer context.AfterFunc(ctx, c.beginShutdown)()
-		c.run()
+	bounded := boundedListener{listener, ctx, semaphore.NewWeighted(int64(cmp.Or(options.MaxConnections, DefaultMaxConnections)))}
+	return network.Serve(ctx, bounded, options.Logger, func(ctx context.Context, accepted net.Conn) {
+		err := g.loop.Add(accepted, func(socket *eventloop.Socket) {
+			defer bounded.permits.Release(1)
+			c := newConnection(lifetime, g, socket)
+			g.connections.Store(c, nil)
+			defer g.connections.Delete(c)
+			defer context.AfterFunc(ctx, c.beginShutdown)()
+			c.run()
+		})
+		if err != nil {
+			bounded.permits.Release(1)
+			options.Logger.Warn("cannot serve a connection", "error", err)
+		}
 	})
+}
+
+// boundedListener takes a permit for each connection. Without one, clients wait in the kernel's backlog.
+type boundedListener struct {
+	net.Listener
+	ctx     context.Context
+	permits *semaphore.Weighted
+}
+
+func (l boundedListener) Accept() (net.Conn, error) {
+	if err := l.permits.Acquire(l.ctx, 1); err != nil {
+		return nil, err
+	}
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		l.permits.Release(1)
+	}
+	return accepted, err
 }
 
 // checkTimeouts spares each request a timer of its own.

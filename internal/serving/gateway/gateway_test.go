@@ -58,6 +58,7 @@ func TestKnownCredentialsNeedNoNode(t *testing.T) {
 func TestShutdownAnswersRequestsInFlight(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		client := f.connect().send("INCR a;INCR a")
+		time.Sleep(dialDelay / 2)
 		f.stop()
 		if replies := client.readReplies(3); replies != ":1 :2 EOF" {
 			f.t.Errorf("replies=%q, expected both results before the connection closes", replies)

@@ -21,6 +21,8 @@ const (
 	maxSharedReadCount = 32
 	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
 	maxSharedReplySize = 256 << 10
+	// backlogRefusalDuration suffices to read and refuse a pipeline of a million requests.
+	backlogRefusalDuration = 2 * time.Second
 )
 
 // shardState is one client's use of one shard.
@@ -260,7 +262,7 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) {
 		}
 		// The unread requests are as old. If they waited too, the library would time out.
 		if p.isFullLocked() {
-			p.backlogRefusedUntil = now.Add(timeout)
+			p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
 		}
 		p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout))
 	}
@@ -314,7 +316,7 @@ func (m replyMemory) hasCapacity() bool {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.output.getWritingSince().IsZero() {
+	if !p.output.isEmpty() {
 		p.throttledAt = time.Now()
 		return false
 	}

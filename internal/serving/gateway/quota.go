@@ -25,8 +25,8 @@ const (
 type quota struct {
 	budget  *memorybudget.Budget
 	account *memorybudget.Account
-	// input covers a large unfinished request or transaction, and belongs to the goroutine that
-	// reads. inputSince is the time of its admission, or nil if there is none.
+	// input covers a large unfinished request or transaction, and belongs to the socket's
+	// task. inputSince is the time of its admission, or nil if there is none.
 	input      memorybudget.Reservation
 	inputSince atomic.Pointer[time.Time]
 }
@@ -58,6 +58,13 @@ func (q *quota) releaseInput() {
 		q.input.Resize(0)
 		q.inputSince.Store(nil)
 	}
+}
+
+func (q *quota) getInputDuration() time.Duration {
+	if admittedAt := q.inputSince.Load(); admittedAt != nil {
+		return time.Since(*admittedAt)
+	}
+	return 0
 }
 
 func (q *quota) isAtLimit() bool { return q.account.Used() >= q.budget.AccountLimit() }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
@@ -18,11 +19,12 @@ import (
 const maxSharedRequestSize = 32 << 10
 
 // session is the state of a connection that commands change. It turns each request into a
-// reply or an operation, on the goroutine that reads.
+// reply or an operation, in the socket's task.
 type session struct {
-	gateway  *gateway
-	socket   net.Conn
-	pipeline *pipeline
+	gateway   *gateway
+	socket    *eventloop.Socket
+	transport net.Conn
+	pipeline  *pipeline
 
 	// call is the request being handled, which arrived at receivedAt.
 	call       command.Call
@@ -45,8 +47,8 @@ type session struct {
 	hasWatched   bool
 }
 
-func newSession(g *gateway, socket net.Conn, pipeline *pipeline) *session {
-	s := &session{gateway: g, socket: socket, pipeline: pipeline, homeShard: rand.N(g.Cluster.ShardCount())}
+func newSession(g *gateway, socket *eventloop.Socket, transport net.Conn, pipeline *pipeline) *session {
+	s := &session{gateway: g, socket: socket, transport: transport, pipeline: pipeline, homeShard: rand.N(g.Cluster.ShardCount())}
 	s.Client = handshake.Client{Server: s, Replies: &resp.Writer{Version: resp.Version2}, ID: g.acceptedCount.Add(1)}
 	s.setIdentity("", "")
 	s.isAuthenticated.Store(!g.RequiresAuthentication)
