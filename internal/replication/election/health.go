@@ -85,7 +85,7 @@ func (l Latency) GetMax() time.Duration { return max(l.Writing, l.Serving) }
 
 // GetLatency returns this voter's latency as a primary whose commits take roundTrip.
 func (h *Health) GetLatency(now, roundTrip time.Duration, isSyncOptional bool) Latency {
-	latency := Latency{Writing: h.syncLag.Get(now), Serving: max(roundTrip, h.applyLag.Get(now)-hiddenApplyLag, h.service.ReadLatency)}
+	latency := Latency{Writing: h.syncLag.getAge(now), Serving: max(roundTrip, h.applyLag.Get(now)-hiddenApplyLag, h.service.ReadLatency)}
 	if h.service.IsUnusable {
 		latency.Writing = Unavailable
 	} else if isSyncOptional {
@@ -96,7 +96,7 @@ func (h *Health) GetLatency(now, roundTrip time.Duration, isSyncOptional bool) L
 
 // Describe returns the parts of GetLatency, for an event.
 func (h *Health) Describe(now time.Duration) string {
-	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s unusable=%t", h.syncLag.Get(now), h.applyLag.Get(now), h.service.ReadLatency, h.service.IsUnusable)
+	return fmt.Sprintf("sync_lag=%s apply_lag=%s read_latency=%s unusable=%t", h.syncLag.getAge(now), h.applyLag.Get(now), h.service.ReadLatency, h.service.IsUnusable)
 }
 
 // GetCondition returns what the voter tells the others.

@@ -29,14 +29,19 @@ func (m *LagMeter) Observe(now time.Duration, issued, completed uint64) {
 }
 
 // Get returns the lag at time now. A complete sample counts for as long as it took.
-func (m *LagMeter) Get(now time.Duration) (lag time.Duration) {
+func (m *LagMeter) Get(now time.Duration) time.Duration {
 	if now-m.endedAt <= m.latest {
-		lag = m.latest
+		return max(m.latest, m.getAge(now))
 	}
-	if m.isRunning {
-		lag = max(lag, now-m.startedAt)
+	return m.getAge(now)
+}
+
+// getAge returns that of the running sample, or 0.
+func (m *LagMeter) getAge(now time.Duration) time.Duration {
+	if !m.isRunning {
+		return 0
 	}
-	return lag
+	return now - m.startedAt
 }
 
 func (m *LagMeter) getShortest() time.Duration { return cmp.Or(m.shortest, Unavailable) }

@@ -36,6 +36,9 @@ func TestSlowPrimaryRemovesNoVoter(t *testing.T) {
 		for _, rule := range []durability.Rule{durability.Majority, durability.All} {
 			t.Run(name+"/"+string(rule), func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
+					// In half of the timings the primary has to stay.
+					s.store.updatePlan(func(plan *shard.Plan) { plan.FailoverPaused = s.drawChance(0.5) })
+					s.runFor(10 * time.Millisecond)
 					slowDown(s.primary, forever)
 					s.expectThroughout(15*time.Second, "the healthy voters stay in the ack set", func() bool {
 						return !slices.ContainsFunc(s.others, func(voter *node) bool { return !voter.isMember() })

@@ -40,6 +40,9 @@ func TestMoveUnderDeeperParentCompletes(t *testing.T) {
 		// The new parent is two distant hops further from the primary, so it
 		// receives every frame after its new child does.
 		child := s.others[0]
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[child.index].Role = shard.RoleReader })
+		s.waitUntilAckSetHas(4)
+		s.runFor(2 * time.Second)
 		s.findNode("relay1").reparent(s.others[1].id)
 		child.reparent("reader1")
 		s.waitUntil("the child streams from reader1", func() bool { return child.getStatus().Parent == "reader1" })
