@@ -96,6 +96,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn, gray: number of faults (default: one per 30 s)")
 	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("`kinds` of faults (churn: %v; gray: %v)", bench.FaultKinds, bench.GrayKinds))
 	flags.BoolVar(&c.churn.StopsControllers, "without-controllers", false, "churn: kill all controllers for the run, so no re-parents or switchovers")
+	flags.BoolVar(&c.churn.IsPassive, "passive", false, "churn: leave re-parents and switchovers to another load generator of the same shards")
 	flags.TimeVar(&c.schedule.Start, "start", time.Time{}, []string{time.RFC3339}, "`time` at which measurement and faults start on separate machines")
 	flags.StringVar(&c.machine.Host, "host", "", "send no load, but run the processes of this `host` and inject their faults; needs root")
 	flags.TextVar(&c.machine.Subnet, "subnet", netip.Prefix{}, "IPv4 `prefix` of all machines, whose packets --host may delay or drop")

@@ -52,7 +52,7 @@ type Options struct {
 	// Admin enables token reads on every reader, resource figures, churn, and
 	// the comparison of replicas.
 	Admin *adminapi.Client
-	// Shards defaults to all. Concurrent benchmarks need disjoint shards.
+	// Shards defaults to all.
 	Shards []int
 	// Operation defaults to OperationPayment.
 	Operation Operation

@@ -32,6 +32,8 @@ type Churn struct {
 	// FaultCount faults are divided evenly over FaultKinds.
 	FaultCount int
 	FaultKinds []EventKind
+	// IsPassive leaves the re-parents and switchovers to another load generator of the same shards.
+	IsPassive bool
 	// RotatesPrimary spaces the events evenly, and switches over to the voter that has not led for longest.
 	RotatesPrimary bool
 	// StopsControllers keeps every controller down during the run.
@@ -113,8 +115,8 @@ func (c *churner) runEvent(ctx context.Context, event *Event, occurrence int) er
 }
 
 func (c *churner) switchOver(ctx context.Context, event *Event) error {
-	if c.bench.findStream(event.Shard) == nil {
-		return nil // The shard's load generator requests it.
+	if c.churn.IsPassive || c.bench.findStream(event.Shard) == nil {
+		return nil // Another load generator requests it.
 	}
 	request := adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &event.Shard}
 	if c.churn.RotatesPrimary {

@@ -132,7 +132,7 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 	}
 	if r.churner != nil {
 		r.senders.Go(func() { r.churnErr = r.churner.run(scheduleCtx, r.recorder.Start(), r.recorder.End()) })
-		if interval := schedule.Churn.ReparentInterval; interval > 0 {
+		if interval := schedule.Churn.ReparentInterval; interval > 0 && !schedule.Churn.IsPassive {
 			r.senders.Go(func() { r.reparenter.run(scheduleCtx, r.recorder, interval) })
 		}
 	}
