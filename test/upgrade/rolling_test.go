@@ -22,6 +22,7 @@ const versionConflict = "which supports format_version=2 but not format_version=
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c := startReleaseCluster(t, previousRelease)
 	load := c.startPayments()
+	c.moveVoter(c.release)
 	c.rollOut(c.current)
 	c.waitForActivation()
 	for range 2 {
@@ -70,6 +71,7 @@ func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
 		c.eraseData(id)
 		c.restartProcess(c.current, id)
 		c.failOver()
+		c.moveVoter(c.current)
 	}
 	requireNoError(t, c.Stop("s0-voter4"))
 	c.eraseData("s0-voter4")
@@ -122,6 +124,14 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 	c.waitForActivation()
 	load.stop()
 	load.verifyCluster(c.Cluster)
+}
+
+// moveVoter puts the last voter other than the primary under the first, and every other under the primary.
+func (c *mixedCluster) moveVoter(binary string) {
+	status := c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Primary != "" })
+	voters := slices.DeleteFunc([]string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}, func(id string) bool { return id == status.Primary })
+	c.runCommand(binary, append([]string{"reparent", "--to", "primary"}, voters...)...)
+	c.runCommand(binary, "reparent", voters[len(voters)-1], "--to", voters[0])
 }
 
 func (c *mixedCluster) eraseData(id string) {

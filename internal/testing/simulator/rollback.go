@@ -91,8 +91,8 @@ func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Seq
 		p.committedConfiguration != p.log.Checkpoint().Configuration || !slices.Contains(c.configuration.AckSet, voter) {
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(p.expectedMarks), func(mark shard.Mark) bool { return mark.Incarnation == voter.Incarnation })
-	p.expectedMarks = append(others, shard.Mark{Node: voter.ID, Incarnation: voter.Incarnation, Reached: committed, Committed: committed})
+	p.expectedMarks = slices.DeleteFunc(slices.Clone(p.expectedMarks), func(mark shard.Mark) bool { return mark.Incarnation == voter.Incarnation })
+	p.expectedMarks = append(p.expectedMarks, shard.Mark{Node: voter.ID, Incarnation: voter.Incarnation, Reached: committed, Committed: committed})
 }
 
 // checkMarksSpread checks, on a converged shard, that every witness learns what each voter has acknowledged (E11).
