@@ -56,7 +56,7 @@ func TestEstimateCommit(t *testing.T) {
 	configuration := newMembership("a", "b", "c").Current
 	expectEstimate := func(now, expected time.Duration) {
 		t.Helper()
-		if actual := roundTrips.EstimateCommit(configuration, now); actual != expected {
+		if actual := roundTrips.EstimateCommit(configuration, now, false); actual != expected {
 			t.Errorf("at time=%s EstimateCommit = %s, expected %s", now, actual, expected)
 		}
 	}

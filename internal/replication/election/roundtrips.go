@@ -16,7 +16,8 @@ type RoundTrips struct {
 }
 
 type link struct {
-	latest time.Duration
+	// peak is the longest of the recent round trips.
+	latest, peak time.Duration
 	// unansweredAt is when the first ping since the last answer was sent, if isWaiting.
 	unansweredAt time.Duration
 	isWaiting    bool
@@ -40,7 +41,7 @@ func (r *RoundTrips) RecordPing(id string, now time.Duration) {
 // RecordAnswer reports that id has answered the ping sent at sentAt, with the latency that it would have as the primary.
 func (r *RoundTrips) RecordAnswer(id string, sentAt, now, reportedLatency time.Duration) {
 	if l := r.links[id]; l != nil && sentAt <= now {
-		*l = link{latest: now - sentAt, reportedLatency: reportedLatency, answeredAt: now}
+		*l = link{latest: now - sentAt, peak: max(now-sentAt, l.peak-l.peak/8), reportedLatency: reportedLatency, answeredAt: now}
 	}
 }
 
@@ -74,18 +75,27 @@ func (r *RoundTrips) GetDuration(now time.Duration) time.Duration {
 
 // EstimateCommit returns the time in which the members that configuration needs
 // answer its primary, which is this voter. An unanswered ping counts with its age.
-func (r *RoundTrips) EstimateCommit(configuration durability.Configuration, now time.Duration) time.Duration {
+// With isPessimistic each link counts with its recent peak, so that one lucky ping promises nothing.
+func (r *RoundTrips) EstimateCommit(configuration durability.Configuration, now time.Duration, isPessimistic bool) time.Duration {
 	// The watermark of the time left until Unavailable is the lowest latency that satisfies the rule.
 	return Unavailable - time.Duration(durability.FindWatermark(configuration, func(member durability.Member) uint64 {
-		switch l := r.links[member.ID]; {
-		case member.ID == configuration.Primary:
+		if member.ID == configuration.Primary {
 			return uint64(Unavailable)
-		case l == nil:
-			return 0
-		case l.isWaiting:
-			return uint64(max(Unavailable-max(l.latest, now-l.unansweredAt), 0))
-		default:
-			return uint64(max(Unavailable-l.latest, 0))
 		}
+		return uint64(max(Unavailable-r.links[member.ID].getRoundTrip(now, isPessimistic), 0))
 	}))
+}
+
+func (l *link) getRoundTrip(now time.Duration, isPessimistic bool) time.Duration {
+	if l == nil {
+		return Unavailable
+	}
+	roundTrip := l.latest
+	if isPessimistic {
+		roundTrip = max(roundTrip, l.peak)
+	}
+	if l.isWaiting {
+		roundTrip = max(roundTrip, now-l.unansweredAt)
+	}
+	return roundTrip
 }

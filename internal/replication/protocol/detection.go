@@ -59,7 +59,7 @@ func (r *Replica) getHeartbeatInterval() time.Duration {
 
 // sendHeartbeats supplements the rounds while those are too rare for the timeout.
 func (r *Replica) sendHeartbeats() {
-	if r.primary.timeout < election.HeartbeatsPerTimeout*roundInterval {
+	if r.primary.timeout < election.HeartbeatsPerTimeout*roundInterval && !r.leadership.requestsFailover {
 		r.sendToVoters(Message{Heartbeat: &Heartbeat{Epoch: r.leadership.epoch}})
 	}
 }

@@ -19,18 +19,21 @@ func (r *Replica) measureLags() {
 	}
 }
 
-// getLatency returns this voter's latency as the primary. Links that have not answered count with up to maxRoundTrip.
-func (r *Replica) getLatency(maxRoundTrip time.Duration) election.Latency {
-	now, configuration := r.getExactTime(), r.membership.Current
+// getLatency returns this voter's latency as the primary. Doubt counts in favour of the present one.
+func (r *Replica) getLatency() election.Latency {
+	now, configuration, roundTrips := r.getExactTime(), r.membership.Current, &r.elector.roundTrips
 	configuration.Primary = r.options.ID
-	roundTrip := min(r.elector.roundTrips.EstimateCommit(configuration, now), maxRoundTrip)
+	roundTrip := roundTrips.EstimateCommit(configuration, now, !r.isPrimary())
+	if r.isPrimary() {
+		roundTrip = min(roundTrip, roundTrips.GetDuration(now))
+	}
 	return r.elector.health.GetLatency(now, roundTrip, configuration.IsPrimaryOptional)
 }
 
 // reviewLeadership is the only place where a primary decides to give up its role.
 func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
 	l, p := r.leadership, &r.primary
-	latency, limit := r.getLatency(r.elector.roundTrips.GetDuration(r.now)), r.getLatencyLimit()
+	latency, limit := r.getLatency(), r.getLatencyLimit()
 	p.stepDown.Tick(elapsed, limit, latency, processorTime)
 	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered(r.now-elapsed-p.quorum.GetSilence()))
 	p.timeout = r.chooseTimeout()
@@ -42,7 +45,9 @@ func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
 		r.pingMembers()
 	}
 
-	l.requestsFailover = p.quorum.GetSilence() >= p.timeout || r.getBlockedDuration() > blockedTimeout
+	// The links that make a primary slow may also lose its request to take over.
+	isTransferLate := p.transfer != nil && p.transfer.minTenure > 0 && r.now >= p.transfer.drainedBy+p.timeout/2
+	l.requestsFailover = isTransferLate || p.quorum.GetSilence() >= p.timeout || r.getBlockedDuration() > blockedTimeout
 	switch {
 	case l.requestsFailover:
 		r.penalize(election.RecoveryDuration) // Its longer log would get this node elected again.
@@ -90,7 +95,7 @@ func (r *Replica) pingMembers() {
 
 // handlePing makes a voter measure its own links for as long as its leader does.
 func (r *Replica) handlePing(from string, ping Ping) {
-	r.send(from, Message{Pong: &Pong{SentAt: ping.SentAt, Latency: r.getLatency(election.Unavailable).GetMax()}})
+	r.send(from, Message{Pong: &Pong{SentAt: ping.SentAt, Latency: r.getLatency().GetMax()}})
 	if from == r.leader.id && r.elector.ping.tryAcquire(r.now, timerResolution) {
 		r.pingMembers()
 	}

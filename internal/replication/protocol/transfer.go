@@ -10,7 +10,8 @@ import (
 // leadershipTransfer is a primary's request that target take its role. While it
 // exists, the primary holds new requests. If target does not run, the primary resumes.
 type leadershipTransfer struct {
-	target    string
+	target string
+	// minTenure is that of TakeOver. It is 0 unless the primary is slow.
 	minTenure time.Duration
 	// drainedBy is when the primary stops waiting for the writes in flight.
 	drainedBy time.Duration

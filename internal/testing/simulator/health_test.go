@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func TestSlowPrimaryHandsOver(t *testing.T) {
@@ -150,5 +151,13 @@ func TestLateVotesShrinkNoAckSet(t *testing.T) {
 		s.primary.pause(100 * time.Millisecond)
 		s.expectThroughout(time.Second, "three members remain", func() bool { return len(s.checker.configuration.AckSet) >= 3 })
 		s.expect(s.getPrimary() != s.primary, "another voter leads")
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+func TestSlowPrimaryIsReplacedIfItsRequestIsLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.TakeOver != nil }
+		s.interruptAtEvent(shard.EventSlowPrimary, func() { s.primary.service.ReadLatency = time.Second }, func(*node) {})
+		s.expectWriteWithin(40 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
