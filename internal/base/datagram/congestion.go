@@ -12,14 +12,17 @@ const (
 	// stream send a batch at once, and ride out a backoff.
 	windowSlack     = 4
 	liveWindowSlack = 1.5
-	// The window grows by additiveIncrement for each round since the last backoff, about as slowly
-	// as TCP's, so that shares converge. After minQueueFreeCount rounds without a queue the link
-	// has room: the window grows by minGrowth, and by incrementGain more in each further round.
-	minQueueFreeCount = 4
-	additiveIncrement = maxPacketSize / 8
-	maxAdditiveCount  = 128
-	minGrowth         = 0.02
-	incrementGain     = 1.5
+	// Each round adds additiveIncrement to the window's growth, and a backoff keeps additiveDecay of it. A new
+	// stream starts at the maximum, so it gains its share of a full link and then grows about as slowly as TCP.
+	additiveIncrement = maxPacketSize / 32.0
+	maxAdditiveGrowth = 32 * maxPacketSize
+	additiveDecay     = 0.6
+	// After some rounds without a queue the link may have room: the window grows by minGrowth, and by incrementGain
+	// more in each further round. A short queue overflows before it shows, so each probe that ends in congestion
+	// doubles the number of those rounds.
+	minProbeDelayCount, maxProbeDelayCount = 4, 64
+	minGrowth                              = 0.02
+	incrementGain                          = 1.5
 	// A congested round multiplies the window by a factor between these two.
 	minBackoff, maxBackoff = 0.5, 0.85
 	// pacingGain spreads a window over most of a round trip, so that a short queue absorbs it.
@@ -27,6 +30,9 @@ const (
 	// pacingQuantum is the duration of the longest burst. Timers are no more precise.
 	pacingQuantum = 2 * time.Millisecond
 
+	// A queue is standing if it delays each of a round's acks, at least minAckCount, by minQueueDelay.
+	minQueueDelay = 2 * time.Millisecond
+	minAckCount   = 4
 	// maxQueueDelay is the queue that counts as congestion even without loss.
 	maxQueueDelay = 100 * time.Millisecond
 	// routeMemory is the number of rounds in which a longer route becomes the norm.
@@ -49,11 +55,14 @@ type controller struct {
 	windowSize, increment   float64
 	roundTrip, minRoundTrip time.Duration
 	loss                    lossEstimate
+	parityBudget            parityBudget
 	round                   round
 	// backoffRoundTrip is the round trip at the last verdict, if that was congestion.
 	backoffRoundTrip time.Duration
-	// uncongestedCount counts the rounds since then, and queueFreeCount those since the last queue.
-	uncongestedCount, queueFreeCount int
+	additiveGrowth   float64
+	// A probe begins once queueFreeCount, the rounds since the last queue or backoff, reaches probeDelayCount.
+	queueFreeCount, probeDelayCount int
+	hasProbed                       bool
 	// isBacklogged is true if data waited throughout the last round.
 	isBacklogged bool
 }
@@ -85,7 +94,10 @@ func (r *round) addAck(roundTrip time.Duration, reorderDistance uint64) {
 }
 
 func newController(now time.Time) controller {
-	c := controller{windowSize: initialWindowSize, increment: math.Inf(1), minRoundTrip: silenceTimeout, loss: newLossEstimate()}
+	c := controller{
+		windowSize: initialWindowSize, increment: math.Inf(1), additiveGrowth: maxAdditiveGrowth, probeDelayCount: minProbeDelayCount,
+		minRoundTrip: silenceTimeout, loss: newLossEstimate(), parityBudget: newParityBudget(),
+	}
 	c.startRound(now, false)
 	return c
 }
@@ -157,8 +169,10 @@ func (c *controller) judgeRound() bool {
 	lostCount := sentCount - float64(c.lastAck.packetCount-r.startAck.packetCount)
 	meanRoundTrip := r.roundTripSum / time.Duration(r.ackCount)
 	idleRoundTrip := c.minRoundTrip + c.minRoundTrip/16 + ackInterval
+	hasStandingQueue := r.ackCount >= minAckCount && r.minRoundTrip > c.minRoundTrip+minQueueDelay
 	// Packets that were overtaken may yet arrive.
-	isLossy := c.loss.observeRound(sentCount, lostCount, meanRoundTrip > idleRoundTrip) > float64(r.reorderDistance)
+	isLossy := c.loss.observeRound(sentCount, lostCount, hasStandingQueue || meanRoundTrip > idleRoundTrip) > float64(r.reorderDistance)
+	c.parityBudget.observeRound(hasStandingQueue)
 	if isDelayed := c.observeDelay(r.minRoundTrip); !isLossy && !isDelayed {
 		c.accelerate(r.minRoundTrip > idleRoundTrip)
 		return false
@@ -170,7 +184,10 @@ func (c *controller) judgeRound() bool {
 		backoff = max(backoff, min(liveWindowSlack*float64(c.lastAck.size-r.startAck.size)/c.windowSize, 1))
 	}
 	c.windowSize = max(c.windowSize*max(backoff, minBackoff), minWindowSize)
-	c.increment, c.uncongestedCount, c.queueFreeCount, c.backoffRoundTrip = additiveIncrement, 0, 0, r.minRoundTrip
+	c.increment, c.additiveGrowth, c.queueFreeCount, c.backoffRoundTrip = 0, c.additiveGrowth*additiveDecay, 0, r.minRoundTrip
+	if c.hasProbed {
+		c.probeDelayCount, c.hasProbed = min(2*c.probeDelayCount, maxProbeDelayCount), false
+	}
 	return true
 }
 
@@ -185,12 +202,15 @@ func (c *controller) observeDelay(roundTrip time.Duration) bool {
 }
 
 func (c *controller) accelerate(hasQueue bool) {
-	c.uncongestedCount, c.backoffRoundTrip = min(c.uncongestedCount+1, maxAdditiveCount), 0
+	c.additiveGrowth, c.backoffRoundTrip = min(c.additiveGrowth+additiveIncrement, maxAdditiveGrowth), 0
 	if c.queueFreeCount++; hasQueue {
 		c.increment, c.queueFreeCount = 0, 0
 	}
-	c.increment = max(c.increment, additiveIncrement*float64(c.uncongestedCount))
-	if c.queueFreeCount >= minQueueFreeCount {
-		c.increment = max(c.increment*incrementGain, c.windowSize*minGrowth)
+	c.increment = max(c.increment, min(c.additiveGrowth, c.windowSize/16))
+	if c.queueFreeCount >= c.probeDelayCount {
+		c.increment, c.hasProbed = max(c.increment*incrementGain, c.windowSize*minGrowth), true
+	}
+	if c.queueFreeCount >= 2*maxProbeDelayCount {
+		c.probeDelayCount = minProbeDelayCount
 	}
 }

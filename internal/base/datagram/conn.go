@@ -9,6 +9,7 @@ package datagram
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -20,10 +21,10 @@ import (
 )
 
 const (
-	// ackInterval is the longest that an ack waits for further packets.
-	ackInterval = 4 * time.Millisecond
 	// silenceTimeout ends a connection whose peer sends nothing, or acknowledges nothing.
 	silenceTimeout = 20 * time.Second
+	// brokenPathTimeout is a silence that lost keepalives do not explain.
+	brokenPathTimeout = 3 * keepaliveInterval
 	// lingerTimeout bounds how long a closed connection keeps undelivered data.
 	lingerTimeout = 5 * time.Second
 )
@@ -44,8 +45,8 @@ type Conn struct {
 	receiver           receiver
 	isOpening          bool
 	heardAt            time.Time
-	// ackAt is when an ack is due, and closedAt when Close was called. Either may be zero.
-	ackAt, closedAt time.Time
+	// closedAt is when Close was called, or zero.
+	closedAt time.Time
 	// failure is why the connection has ended.
 	failure error
 }
@@ -88,20 +89,19 @@ func (c *Conn) run() {
 func (c *Conn) nextPacket(now time.Time) (p packet, retryAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if max(now.Sub(c.heardAt), c.sender.controller.getAckWait(now)) > silenceTimeout {
+	if c.getSilence(now) > silenceTimeout {
 		c.failLocked(syscall.ETIMEDOUT)
 	}
 	if !c.closedAt.IsZero() && (len(c.sender.segments) == 0 || now.Sub(c.closedAt) > lingerTimeout) {
 		c.failLocked(net.ErrClosed)
 	}
-	switch {
-	case c.failure != nil:
+	if c.failure != nil {
 		p.kind = kindReset
-	case !c.ackAt.IsZero() && !now.Before(c.ackAt):
-		p, c.ackAt = packet{kind: kindAck, ack: c.receiver.buildAck()}, time.Time{}
-	default:
-		if p, retryAt = c.sender.nextPacket(now); !c.ackAt.IsZero() {
-			retryAt = chooseEarlier(retryAt, c.ackAt)
+	} else if ackPacket, isDue := c.receiver.takeAck(now); isDue {
+		p = ackPacket
+	} else {
+		if p, retryAt = c.sender.nextPacket(now); !c.receiver.ackAt.IsZero() {
+			retryAt = chooseEarlier(retryAt, c.receiver.ackAt)
 		}
 		if c.sender.getQueueLength() <= maxQueueLength/2 {
 			c.writable.Broadcast()
@@ -129,8 +129,8 @@ func (c *Conn) handlePacket(p *packet) {
 		if c.receiver.handlePacket(p); c.receiver.readIndex < c.receiver.nextIndex {
 			c.readable.Broadcast()
 		}
-		if c.ackAt.IsZero() {
-			c.ackAt = now.Add(ackInterval)
+		oldAckAt := c.receiver.ackAt
+		if c.receiver.scheduleAck(now); !c.receiver.ackAt.Equal(oldAckAt) {
 			c.hasWork.Notify()
 		}
 	}
@@ -220,11 +220,20 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-// CountPackets returns how many packets the peer has sent so far, and how many of them arrived.
-func (c *Conn) CountPackets() (sentCount, receivedCount uint64) {
+// IsPathBroken reports whether the peer has gone silent, gets no packets, or has refused the stream.
+// A dead peer looks the same as a path that has stopped carrying UDP.
+func (c *Conn) IsPathBroken() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.receiver.lastNumber, c.receiver.packetCount
+	if errors.Is(c.failure, syscall.ECONNRESET) {
+		return c.receiver.packetCount == 0 && c.sender.controller.lastAck.packetCount == 0
+	}
+	return errors.Is(c.failure, syscall.ECONNREFUSED) || c.getSilence(time.Now()) > brokenPathTimeout
+}
+
+// getSilence returns for how long the peer has sent nothing, or its ack has been overdue.
+func (c *Conn) getSilence(now time.Time) time.Duration {
+	return max(now.Sub(c.heardAt), c.sender.controller.getAckWait(now)-c.sender.controller.roundTrip)
 }
 
 // LocalAddr implements net.Conn.

@@ -29,10 +29,13 @@ type linkModel struct {
 	t                       *testing.T
 	delay, jitter, maxQueue time.Duration
 	lossRate, bandwidth     float64
+	// headerSize is what UDP and IP add to each of a stream's packets.
+	headerSize int
 
 	random         *rand.Rand
 	now, busyUntil time.Time
 	streams        []*modelStream
+	tcp            *cubicFlow
 	arrivals       map[int64][]func()
 	// sentSize and overflowSize count the bytes offered to the bottleneck, and dropped by it.
 	sentSize, overflowSize float64
@@ -43,7 +46,7 @@ type modelStream struct {
 	receiver receiver
 	// rate is that at which data becomes available, or 0 if all of it is.
 	rate                  float64
-	startedAt, ackAt      time.Time
+	startedAt             time.Time
 	writtenSize, readSize int
 	// throughput and lags, which are beyond the link's delay, describe the last run.
 	throughput float64
@@ -73,7 +76,15 @@ func (m *linkModel) run(duration time.Duration) {
 			deliver()
 		}
 		delete(m.arrivals, m.now.UnixNano())
-		for _, index := range m.random.Perm(len(m.streams)) {
+		flowCount := len(m.streams)
+		if m.tcp != nil {
+			flowCount++
+		}
+		for _, index := range m.random.Perm(flowCount) {
+			if index == len(m.streams) {
+				m.tcp.sendPackets(m)
+				continue
+			}
 			s := m.streams[index]
 			count, _ := s.receiver.read(buffer)
 			if !bytes.Equal(buffer[:count], pattern[s.readSize%patternSize:][:count]) {
@@ -97,23 +108,29 @@ func (m *linkModel) writeStream(s *modelStream) {
 }
 
 func (m *linkModel) sendPackets(s *modelStream) {
-	if !s.ackAt.IsZero() && !m.now.Before(s.ackAt) {
-		s.ackAt = time.Time{}
-		m.transmit(packet{kind: kindAck, ack: s.receiver.buildAck()}, m.now, func(p *packet) { s.sender.handleAck(m.now, &p.ack) })
+	if p, isDue := s.receiver.takeAck(m.now); isDue {
+		m.transmit(p, m.now, func(p *packet) { s.sender.handleAck(m.now, &p.ack) })
 	}
 	for p, retryAt := s.sender.nextPacket(m.now); retryAt.IsZero(); p, retryAt = s.sender.nextPacket(m.now) {
-		size, wait := float64(p.getSize()), max(m.busyUntil.Sub(m.now), 0)
-		if m.sentSize += size; wait > m.maxQueue {
-			m.overflowSize += size
+		if !m.enqueue(float64(m.headerSize + p.getSize())) {
 			continue
 		}
-		m.busyUntil = m.now.Add(wait + time.Duration(size/m.bandwidth*float64(time.Second)))
 		m.transmit(p, m.busyUntil, func(p *packet) {
-			if s.receiver.handlePacket(p); s.ackAt.IsZero() {
-				s.ackAt = m.now.Add(ackInterval)
-			}
+			s.receiver.handlePacket(p)
+			s.receiver.scheduleAck(m.now)
 		})
 	}
+}
+
+// enqueue reports whether the bottleneck has room for a packet, which then leaves it at busyUntil.
+func (m *linkModel) enqueue(size float64) bool {
+	wait := max(m.busyUntil.Sub(m.now), 0)
+	if m.sentSize += size; wait > m.maxQueue {
+		m.overflowSize += size
+		return false
+	}
+	m.busyUntil = m.now.Add(wait + time.Duration(size/m.bandwidth*float64(time.Second)))
+	return true
 }
 
 func (m *linkModel) transmit(p packet, leavesAt time.Time, handle func(*packet)) {
@@ -192,7 +209,7 @@ func TestBulkStreamFillsLinkWithoutFloodingIt(t *testing.T) {
 	}
 }
 
-func TestNewStreamGetsShareOfFullLink(t *testing.T) {
+func TestStreamsShareLink(t *testing.T) {
 	m := newLinkModel(t, 0.001)
 	m.bandwidth = 20 * megabyte
 	live, first := m.addStream(2*megabyte), m.addStream(0)
@@ -201,7 +218,7 @@ func TestNewStreamGetsShareOfFullLink(t *testing.T) {
 	m.run(10 * time.Second)
 	m.run(20 * time.Second)
 	m.expectBetween("live_lag_p99_ms", live.getLagP99Ms(), 0, 500)
-	m.expectBetween("share", second.throughput/first.throughput, 0.2, 5)
+	m.expectBetween("share", second.throughput/first.throughput, 0.5, 2)
 	m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.03)
 }
 

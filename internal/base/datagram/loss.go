@@ -24,9 +24,9 @@ func newLossEstimate() lossEstimate {
 
 // observeRound returns how many of a round's losses are beyond what random loss explains.
 func (e *lossEstimate) observeRound(sentCount, lostCount float64, hasQueue bool) float64 {
-	// The mean, a margin, and three standard deviations.
+	// The mean, a margin, and 3.5 standard deviations.
 	mean := e.rate * sentCount
-	explainedCount, limit := 1.25*mean+3*math.Sqrt(mean), e.idleRate
+	explainedCount, limit := 1.25*mean+3.5*math.Sqrt(mean), e.idleRate
 	if !hasQueue {
 		explainedCount, limit = explainedCount+1, maxLossRate
 	}

@@ -27,9 +27,9 @@ func (s blockShape) isValid() bool {
 }
 
 // chooseShape returns the least parity that meets blockFailureRate, for independent losses at lossRate.
+// If none does, parity may itself be overflowing a link without a queue, and the block gets only its free share.
 func chooseShape(segmentCount int, lossRate float64) blockShape {
-	shape := blockShape{segmentCount, 1}
-	for ; shape.parityCount < shape.getMaxParityCount(); shape.parityCount++ {
+	for shape := (blockShape{segmentCount, 1}); shape.parityCount <= shape.getMaxParityCount(); shape.parityCount++ {
 		// The number of losses in a block has about a Poisson distribution.
 		mean := lossRate * float64(segmentCount+shape.parityCount)
 		failureRate, probability := 1.0, math.Exp(-mean)
@@ -38,10 +38,10 @@ func chooseShape(segmentCount int, lossRate float64) blockShape {
 			probability *= mean / float64(lossCount+1)
 		}
 		if failureRate <= blockFailureRate {
-			break
+			return shape
 		}
 	}
-	return shape
+	return blockShape{segmentCount, segmentCount / segmentsPerFreeParity}
 }
 
 // codes caches a reedsolomon.Encoder for each blockShape.
@@ -67,6 +67,9 @@ func (s blockShape) fillShards(shards [][]byte) {
 
 // computeParity returns the parity shards of a block's segments.
 func (s blockShape) computeParity(segments []segment) [][]byte {
+	if s.parityCount == 0 {
+		return nil
+	}
 	shardSize := 0
 	for _, segment := range segments {
 		shardSize = max(shardSize, len(segment))

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
+	// ackInterval is the least time between two acks.
+	ackInterval = 4 * time.Millisecond
 	// The receive window, in segments, grows as the stream is read, so a peer that
 	// has not been authenticated can fill little memory. The largest holds 22 MB.
 	minWindowLength = 128
@@ -28,6 +31,8 @@ type receiver struct {
 
 	ackTotals
 	reorderDistance uint64
+	// ackAt is when an ack is due, or zero. ackedAt is when the last one was built.
+	ackAt, ackedAt time.Time
 }
 
 // incompleteBlock holds the parity of a block that lacks a segment.
@@ -134,6 +139,23 @@ func (r *receiver) read(buffer []byte) (count int, isEnded bool) {
 		}
 	}
 	return count, false
+}
+
+// scheduleAck takes the arrival of a numbered packet. An ack leaves at an arrival
+// if it can, because any wait after one would look like a queue to the sender.
+func (r *receiver) scheduleAck(now time.Time) {
+	if r.ackAt = now; now.Sub(r.ackedAt) < ackInterval {
+		r.ackAt = r.ackedAt.Add(2 * ackInterval)
+	}
+}
+
+// takeAck returns an ack if one is due.
+func (r *receiver) takeAck(now time.Time) (p packet, isDue bool) {
+	if r.ackAt.IsZero() || now.Before(r.ackAt) {
+		return p, false
+	}
+	r.ackAt, r.ackedAt = time.Time{}, now
+	return packet{kind: kindAck, ack: r.buildAck()}, true
 }
 
 func (r *receiver) buildAck() ack {

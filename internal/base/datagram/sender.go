@@ -13,6 +13,8 @@ const (
 	// A missing segment is lost once a packet sent lossDelay after it has arrived.
 	// That leaves time for its parity and for reordering.
 	lossDelay = 3 * blockDuration
+	// coalescingDelay spaces short segments on a full link, so that small writes share a packet's headers.
+	coalescingDelay = 8 * time.Millisecond
 	// keepaliveInterval is the longest time without a numbered packet.
 	keepaliveInterval = 250 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type sender struct {
 
 	controller controller
 	lastSentAt time.Time
+	// shortSendAt is when a short segment may follow another.
+	shortSendAt time.Time
 	// pingCount is the number of pings since the last other packet.
 	pingCount int
 }
@@ -80,6 +84,9 @@ func (s *sender) nextPacket(now time.Time) (p packet, retryAt time.Time) {
 	}
 	hasData := len(s.lostIndexes) > 0 || s.getQueueLength() > 0 && s.nextIndex < s.limitIndex
 	sendAt, isWindowOpen := s.controller.getSendTime()
+	if s.getQueueLength() == 1 && len(s.lostIndexes) == 0 && s.shortSendAt.After(sendAt) {
+		sendAt = s.shortSendAt
+	}
 	switch retryAt = s.getPingTime(); {
 	case len(s.parity) > 0: // Late parity is useless, so it delays the next segments instead.
 		p, s.parity = s.parity[0], s.parity[1:]
@@ -123,6 +130,9 @@ func (s *sender) takeSegment(now time.Time) packet {
 	}
 	outgoing := &s.segments[index-s.baseIndex]
 	outgoing.sentAt, outgoing.isLost = now, false
+	if s.shortSendAt = now; len(outgoing.segment) < maxShardSize && s.controller.parityBudget.isExhausted() {
+		s.shortSendAt = now.Add(coalescingDelay)
+	}
 	return packet{kind: kindData, index: index, shard: outgoing.segment}
 }
 
@@ -131,6 +141,7 @@ func (s *sender) takeSegment(now time.Time) packet {
 func (s *sender) endBlock() {
 	if !s.controller.isBacklogged {
 		shape := chooseShape(len(s.block), s.controller.loss.rate)
+		shape.parityCount = s.controller.parityBudget.takeParity(shape)
 		for parityIndex, shard := range shape.computeParity(s.block) {
 			s.parity = append(s.parity, packet{kind: kindParity, index: s.nextIndex - uint64(len(s.block)), shape: shape, parityIndex: parityIndex, shard: shard})
 		}

@@ -19,11 +19,17 @@ const (
 	datagramRetryInterval = 5 * time.Second
 )
 
-// DialDistant is Dial for a transfer from another region. It uses the datagram
-// transport, or TCP while the listener's UDP port does not answer: a firewall may
-// block it, and builds of format version 1 have none.
+// DialDistant is Dial for a transfer from another region. It uses the datagram transport,
+// or TCP while the listener's UDP port does not answer or has just failed during a stream.
 func (n *Network) DialDistant(ctx context.Context, address string) (net.Conn, error) {
-	return n.dialSecurely(ctx, n.dialLongLink, address)
+	if !n.suspensions.isSuspended(address, time.Now()) {
+		return n.dialSecurely(ctx, n.dialLongLink, address)
+	}
+	connection, err := n.dialSecurely(ctx, n.dialFallback, address)
+	if err != nil {
+		n.suspensions.remove(address) // TCP fails too, so the fault was not UDP's.
+	}
+	return connection, err
 }
 
 // NewBulkHTTPClient returns an HTTPClient that uses DialDistant for the addresses that isDistant selects.
@@ -44,22 +50,42 @@ func (n *Network) dialLongLink(ctx context.Context, address string) (net.Conn, e
 	defer cancel()
 	fallback := make(chan socketResult, 1)
 	go func() {
-		connection, err := n.dial(ctx, address)
+		connection, err := n.dialFallback(ctx, address)
 		fallback <- socketResult{connection, err}
 		time.AfterFunc(datagramTimeout, cancel)
 	}()
 	if socket, err := n.dialUDP(ctx, address); err == nil {
 		if connection, err := datagram.Connect(ctx, socket); err == nil {
 			go func() { (<-fallback).discard() }()
-			return connection, nil
+			return &datagramConnection{connection, func() { n.suspensions.add(address, time.Now()) }}, nil
 		}
 	}
 	result := <-fallback
-	if result.err != nil {
-		return nil, result.err
+	return result.connection, result.err
+}
+
+// datagramConnection calls onBroken if its user gives it up because its path is broken.
+type datagramConnection struct {
+	*datagram.Conn
+	onBroken func()
+}
+
+func (c *datagramConnection) Close() error {
+	isBroken := c.IsPathBroken()
+	err := c.Conn.Close()
+	if err == nil && isBroken {
+		c.onBroken()
+	}
+	return err
+}
+
+func (n *Network) dialFallback(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.dial(ctx, address)
+	if err != nil {
+		return nil, err
 	}
 	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
-	connection := &fallbackConnection{result.connection, stop}
+	connection := &fallbackConnection{socket, stop}
 	go n.closeOnceDatagramsPass(lifetime, connection, address)
 	return connection, nil
 }
@@ -78,6 +104,9 @@ func (c *fallbackConnection) Close() error {
 // closeOnceDatagramsPass makes the user of connection dial again when a firewall has been opened.
 func (n *Network) closeOnceDatagramsPass(ctx context.Context, connection net.Conn, address string) {
 	for wakeup.Sleep(ctx, datagramRetryInterval) {
+		if n.suspensions.isSuspended(address, time.Now()) {
+			continue
+		}
 		attempt, cancel := context.WithTimeout(ctx, 2*datagramTimeout)
 		if socket, err := n.dialUDP(attempt, address); err == nil && datagram.Probe(attempt, socket) == nil {
 			_ = connection.Close()

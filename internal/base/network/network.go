@@ -41,6 +41,7 @@ type Network struct {
 	clusterID     string
 	credentials   *credentialStore // Nil without TLS.
 	httpClient    *http.Client
+	suspensions   datagramSuspensions
 	findServer    atomic.Pointer[func(address string) string]
 }
 
