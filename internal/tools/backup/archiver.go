@@ -118,9 +118,9 @@ func (a *Archiver) Follow(ctx context.Context) {
 }
 
 // repeatStep calls runStep every intervalCount archive intervals, and one interval after a failure.
-func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount time.Duration, runStep func(context.Context) error) {
+func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount int, runStep func(context.Context) error) {
 	for ctx.Err() == nil {
-		nextAt := time.Now().Add(intervalCount * a.options.ArchiveInterval)
+		nextAt := time.Now().Add(time.Duration(intervalCount) * a.options.ArchiveInterval)
 		if err := runStep(ctx); err != nil && ctx.Err() == nil {
 			a.options.Logger.Error("backup failed; retrying", "step", name, "error", err)
 			nextAt = time.Now().Add(a.options.ArchiveInterval)

@@ -69,8 +69,8 @@ func TestScrubFindsSilentDamageWithinItsPeriod(t *testing.T) {
 	f.requireRestore(Target{}, newGTID(1, 80))
 
 	readCount := 0
-	for index := range scrubPeriod / day {
-		previous := Audit{StoreTime: storedAt.Add((index + 1) * day)}
+	for age := day; age <= scrubPeriod; age += day {
+		previous := Audit{StoreTime: storedAt.Add(age)}
 		if previous.isDue(objectstore.Object{Name: damaged, ModifiedAt: storedAt}, previous.StoreTime.Add(day)) {
 			readCount++
 		}
