@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
@@ -40,6 +42,14 @@ const (
 	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
+	// A transfer begins only with room for a byte of log for every spoolRatio bytes of files, as at peak load.
+	spoolRatio = 16
+	// A donor that fails is waited for as long as its transfer has taken, up to maxDonorWait,
+	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
+	maxDonorWait    = 15 * time.Minute
+	maxSessionCount = 8
+	// donorFileName holds the URL of the donor whose files are in the staging directory.
+	donorFileName = "donor"
 )
 
 var errNoRoom = errors.New("make room for the snapshot")
@@ -55,7 +65,8 @@ type FetchOptions struct {
 	ClusterID string
 	Shard     int
 	// MakeRoom, unless nil, is called with the bytes that a transfer is about to
-	// add to the disk. Its error ends Fetch.
+	// add to the disk, at its start and whenever the spooled log has grown. An error
+	// at the start ends Fetch. A later one starts a new session, which empties the spool.
 	MakeRoom func(missingSize int64) error
 	Logger   *slog.Logger
 }
@@ -65,35 +76,60 @@ type FetchOptions struct {
 // tries the donors in turn until one succeeds or ctx ends. Bytes that an earlier
 // attempt or process received are kept if the current donor has the same.
 func Fetch(ctx context.Context, options FetchOptions) error {
-	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	staging := datadir.Layout{FS: options.FS, Path: options.Directory}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.MakeRoom == nil {
+		options.MakeRoom = func(int64) error { return nil }
+	}
 	lastErr := errors.New("no donor is available")
 	for delay := minPassDelay; ; delay = min(2*delay, maxPassDelay) {
-		for _, url := range options.DonorURLs() {
-			start := time.Now()
-			client := Client{HTTPClient: options.HTTPClient, URL: url, ClusterID: options.ClusterID, Shard: options.Shard}
-			r := &receiver{Layout: staging, makeRoom: options.MakeRoom}
-			err := client.WithSession(r.traceTransport(ctx), func(ctx context.Context, session *Session) error {
-				logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
-				r.session = session
-				return r.receive(ctx)
-			})
-			if err == nil {
-				logger.Info("snapshot received", "donor", url, "duration", time.Since(start))
-				return nil
-			}
-			if errors.Is(err, errNoRoom) {
+		for _, url := range options.rankDonors() {
+			err := options.fetchFromDonor(ctx, url)
+			if err == nil || errors.Is(err, errNoRoom) {
 				return err
 			}
 			if ctx.Err() != nil {
 				break
 			}
 			lastErr = err
-			logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
+			options.Logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
 		}
 		if !wakeup.Sleep(ctx, delay) {
 			// A donor's damage must not be taken for damage of this node's own data.
 			return fmt.Errorf("fetch snapshot: %w; last failure: %s", ctx.Err(), lastErr.Error())
+		}
+	}
+}
+
+// rankDonors puts the donor of the staged files first.
+func (o FetchOptions) rankDonors() []string {
+	urls := o.DonorURLs()
+	stagedURL, _ := fsutil.ReadFile(o.FS, o.FS.PathJoin(o.Directory, donorFileName)) // Without it, any order is correct.
+	index := max(slices.Index(urls, string(stagedURL)), 0)
+	return slices.Concat(urls[index:], urls[:index])
+}
+
+// fetchFromDonor runs sessions with one donor until one succeeds, or the donor is not worth waiting for.
+func (o FetchOptions) fetchFromDonor(ctx context.Context, url string) error {
+	client := Client{HTTPClient: o.HTTPClient, URL: url, ClusterID: o.ClusterID, Shard: o.Shard}
+	var deadline time.Time
+	for startedAt, sessionCount := time.Now(), 0; ; {
+		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom}
+		err := client.WithSession(r.traceTransport(ctx), func(ctx context.Context, session *Session) error {
+			o.Logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
+			r.session = session
+			return r.receive(ctx)
+		})
+		if err == nil {
+			o.Logger.Info("snapshot received", "donor", url, "duration", time.Since(startedAt))
+			return nil
+		}
+		if r.session != nil {
+			o.Logger.Warn("snapshot interrupted", "donor", url, "error", err)
+			sessionCount, deadline = sessionCount+1, time.Now().Add(min(time.Since(startedAt), maxDonorWait))
+		}
+		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
+		if isFinal || time.Now().After(deadline) || !wakeup.Sleep(ctx, minPassDelay) {
+			return err
 		}
 	}
 }
@@ -119,10 +155,12 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
 		return err
 	}
-	if r.makeRoom != nil {
-		if err := r.makeRoom(SumSizes(r.session.Files) - r.target.sumOldSizes()); err != nil {
-			return fmt.Errorf("%w: %w", errNoRoom, err)
-		}
+	missingSize := r.target.getMissingSize()
+	if err := r.makeRoom(missingSize + missingSize/spoolRatio); err != nil {
+		return fmt.Errorf("%w: %w", errNoRoom, err)
+	}
+	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL)); err != nil {
+		return err
 	}
 	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})
 	if err != nil {
@@ -138,7 +176,7 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 		return r.receiveFiles(ctx)
 	})
 	group.Go(func() error {
-		for {
+		for checkedSize := spool.Size(); ; {
 			select {
 			case <-filesDone:
 				// The snapshot is complete with any prefix of the log, and the
@@ -148,6 +186,12 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 			case <-time.After(spoolInterval):
 				if err := retry(ctx, func() (bool, error) { return r.spoolLog(ctx, spool) }); err != nil {
 					return err
+				}
+			}
+			if size := spool.Size(); size > checkedSize {
+				checkedSize = size
+				if err := r.makeRoom(r.target.getMissingSize()); err != nil {
+					return fmt.Errorf("make room beside the spooled log of size=%d: %w", size, err)
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,8 @@ type Target struct {
 	directory  string
 	// oldSizes holds each of the snapshot's files, with the size that it had at first.
 	oldSizes map[string]int64
+	// missingSize is the snapshot's size, less oldSizes and what has been written since.
+	missingSize atomic.Int64
 }
 
 // NewTarget durably gives directory exactly the names in files. It keeps the
@@ -33,11 +36,13 @@ func NewTarget(fileSystem vfs.FS, directory string, files []File) (*Target, erro
 	if err != nil {
 		return nil, err
 	}
-	t := &Target{fileSystem, directory, map[string]int64{}}
+	t := &Target{fileSystem: fileSystem, directory: directory, oldSizes: map[string]int64{}}
+	t.missingSize.Store(SumSizes(files))
 	expectedSizes, subdirectories := mapSizes(files), map[string]bool{}
 	for _, file := range existing {
 		if size, isListed := expectedSizes[file.Name]; isListed && file.Size <= size {
 			t.oldSizes[file.Name] = file.Size
+			t.missingSize.Add(-file.Size)
 		} else if err := fsutil.RemoveAll(fileSystem, t.getPath(file.Name)); err != nil {
 			return nil, err
 		}
@@ -87,7 +92,7 @@ func (t *Target) WritePart(part Part, fill func(io.Writer) error) error {
 	}
 	var fillErr error
 	diskErr := t.useFile(part.Name, func(file vfs.File) error {
-		writer := &partWriter{file: file, offset: part.Offset}
+		writer := &partWriter{target: t, file: file, offset: part.Offset}
 		if fillErr = fill(writer); writer.err != nil {
 			return writer.err
 		}
@@ -99,13 +104,8 @@ func (t *Target) WritePart(part Part, fill func(io.Writer) error) error {
 	return fillErr
 }
 
-// sumOldSizes returns the bytes that the directory had at first.
-func (t *Target) sumOldSizes() (size int64) {
-	for _, oldSize := range t.oldSizes {
-		size += oldSize
-	}
-	return size
-}
+// getMissingSize returns the bytes that the rest of the snapshot will add to the disk.
+func (t *Target) getMissingSize() int64 { return max(t.missingSize.Load(), 0) }
 
 func (t *Target) useFile(name string, use func(vfs.File) error) error {
 	file, err := t.fileSystem.OpenReadWrite(t.getPath(name), vfs.WriteCategoryUnspecified)
@@ -119,6 +119,7 @@ func (t *Target) getPath(name string) string { return t.fileSystem.PathJoin(t.di
 
 // partWriter overlaps a file's writeback with the transfer.
 type partWriter struct {
+	target *Target
 	file   vfs.File
 	offset int64
 	// err is the first disk error.
@@ -128,6 +129,7 @@ type partWriter struct {
 func (w *partWriter) Write(data []byte) (int, error) {
 	oldOffset := w.offset
 	writtenSize, err := w.file.WriteAt(data, w.offset)
+	w.target.missingSize.Add(-int64(writtenSize))
 	if w.offset += int64(writtenSize); err == nil && w.offset/writebackSize > oldOffset/writebackSize {
 		_, err = w.file.SyncTo(w.offset)
 	}

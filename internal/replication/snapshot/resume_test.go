@@ -1,0 +1,109 @@
+package snapshot_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"example.com/cascade/internal/replication/snapshot"
+	"example.com/cascade/internal/replication/snapshot/snapshottest"
+)
+
+// newSlowDonor returns a donor whose snapshot takes two seconds.
+func newSlowDonor(t *testing.T) *snapshottest.Replica {
+	t.Parallel()
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{Limiter: rate.NewLimiter(1_000_000, 10_000), MaxTransfers: 4})
+	donor.Commit(1, 2000)
+	return donor
+}
+
+// newUnusedDonor returns the URL of a donor that fails the test if it is asked.
+func newUnusedDonor(t *testing.T) string {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		t.Errorf("request=%s went to another donor, which discards the progress", request.URL.Path)
+		handler.ServeHTTP(writer, request)
+	})
+	return donor.URL
+}
+
+func TestFetchWaitsForRestartingDonor(t *testing.T) {
+	donor := newSlowDonor(t)
+	var hasFailed atomic.Bool
+	var sessionRequestCount atomic.Int32
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/sessions") {
+			sessionRequestCount.Add(1)
+		}
+		if hasFailed.Load() && sessionRequestCount.Load() < 3 {
+			panic(http.ErrAbortHandler)
+		}
+		body := recordResponse(handler, request)
+		if len(body) > 1_500_000 {
+			if body = body[:1_500_000]; hasFailed.Swap(true) {
+				t.Error("the largest file was sent again from its start")
+			}
+		}
+		_, _ = writer.Write(body)
+	})
+	disk := vfs.NewCrashableMem()
+	require(t, fetch(t.Context(), disk, donor.URL, newUnusedDonor(t)))
+	requireCopy(t, disk, donor)
+}
+
+func TestRestartedFetchReturnsToItsDonor(t *testing.T) {
+	donor, disk := newSlowDonor(t), vfs.NewCrashableMem()
+	ctx, interrupt := context.WithCancel(t.Context())
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if handler.ServeHTTP(writer, request); isFileRequest(request) {
+			interrupt()
+		}
+	})
+	if fetch(ctx, disk, donor.URL) == nil {
+		t.Fatal("the interrupted fetch succeeded")
+	}
+	require(t, fetch(t.Context(), disk, newUnusedDonor(t), donor.URL))
+	requireCopy(t, disk, donor)
+}
+
+func TestFetchMakesRoomForSpooledLog(t *testing.T) {
+	donor, disk := newSlowDonor(t), vfs.NewCrashableMem()
+	var snapshotSize int64
+	require(t, newClient(donor).WithSession(t.Context(), func(_ context.Context, session *snapshot.Session) error {
+		snapshotSize = snapshot.SumSizes(session.Files)
+		return nil
+	}))
+	commitOnce := sync.OnceFunc(func() {
+		for range 5 {
+			donor.Commit(1, 1000)
+		}
+	})
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if isFileRequest(request) {
+			commitOnce()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	errFull := errors.New("the spooled log has filled the disk")
+	var sizes []int64
+	err := snapshot.Fetch(t.Context(), snapshot.FetchOptions{
+		FS: disk, Directory: "/staging", HTTPClient: http.DefaultClient, ClusterID: snapshottest.ClusterID,
+		DonorURLs: func() []string { return []string{donor.URL} },
+		MakeRoom: func(size int64) error {
+			if sizes = append(sizes, size); len(sizes) > 1 {
+				return errFull
+			}
+			return nil
+		},
+	})
+	if !errors.Is(err, errFull) || sizes[0] < snapshotSize*21/20 {
+		t.Fatalf("Fetch of size=%d asked for sizes=%v and returned %v; expected room for the log, and errFull", snapshotSize, sizes, err)
+	}
+}
