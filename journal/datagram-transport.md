@@ -117,3 +117,47 @@ target had a loss that parity did not restore, so a lower `blockFailureRate` may
 
 A datagram without a valid connection ID creates no state, and gets a reply no larger than itself. Fuzzing the parser (4.3 million inputs) and
 sequences of packets (3.7 million) found no crash.
+
+## Many streams on one link
+
+**Problem.** 32 streams that need 6.4 MB/s delivered 5.0 on a link of 8 MB/s. A slow stream has one or two packets in a block, so its parity is as large as
+its data. That filled the queue, and the resulting loss was learned as random and added more parity. A queue of 5 ms was below the 13 ms that counted as one.
+The fairness check had also been loosened from 1:2 to 1:5, to pass with a share of 0.22.
+
+Steps in the simulated link, which gained a CUBIC flow:
+
+| step | result |
+|---|---|
+| A budget for parity beyond an eighth, halved by a standing queue of 2 ms. Acks leave at an arrival, since their 4 ms timer would look like that queue. | 32 streams deliver everything. 128 behind a queue of 5 ms still fell 9 s behind, probably because they never saw an empty queue. |
+| The budget starts at 1/64 | All deliver everything. |
+| Count UDP and IP headers, after real packets showed a lag of 7 s with 128 streams | The model had been wrong: writes of 200 bytes need 105% of the link without any parity. |
+| Space short segments by twice the queue's delay | 4% overflow behind 5 ms. |
+| Space them by 8 ms while the budget is exhausted | No overflow. Chosen. |
+| With a queue of 1.5 ms, which cannot be seen: no extra parity if none meets the target | Overflow falls from 25% to 4%, and lag from 6.6 to 0.5 s. |
+| Also halve the budget on unexplained loss | Rejected. It changed little there, and a lone slow stream at 1% loss had a p99 of 154 ms in one seed of four. |
+| A new stream starts with the greatest additive growth, and a backoff keeps 0.6 of it | Shares of 0.52 to 2.14 in 48 seeds, one of them outside 1:2. Before, two of six were. |
+| Back off at a queue of 30 ms, to synchronize the streams | Much worse: shares up to 15, and CUBIC took 92%. |
+| Back off by only 0.85, and tolerate five standard deviations of loss | All 64 seeds within 1:2, but CUBIC's share halved and a slow link overflowed by 10%. |
+| Double the wait before a probe each time one ends in congestion | With the new growth rule, CUBIC gets 6 to 20% beside a bulk stream and a queue of 5 ms, up from 1.4%. The two were not measured apart. |
+
+Real sockets and the kernel's CUBIC over `packetlink`, 140 ms, four cores, without TLS. The builds alternated, three runs each; the first two new runs
+preceded the last steps above, which changed only the row of 128 streams.
+
+    go test ./internal/testing/emulation/packetlink -run '^$' -bench DatagramStreams -benchtime 1x
+
+| figure | before | after |
+|---|---|---|
+| 32 streams, MB/s of 6.4; lag p99 | 5.0; 10.6 to 12.9 s | 6.4; 117 to 121 ms |
+| 128 streams | 4.6 to 4.8; over 9 s | 6.4; about 110 ms |
+| CUBIC beside 32 streams, queue of 5 ms, MB/s | 0.01 | 0.81 |
+| CUBIC beside one bulk stream, queue of 5 ms, MB/s | 0.09 to 0.11 | 0.24 to 0.39 |
+| One stream of 9.5 MB/s, lag p99 at 0.1% and 1% loss, ms | 7.6 to 7.9; 8.9 to 9.4 | 7.5 to 7.7; 9.0 to 9.1 |
+| One bulk stream on 50 MB/s; three on 25 MB/s | 47.1 to 47.7; 23.5 to 23.8 | 47.5; 23.8 |
+
+A bulk stream is still unfair to CUBIC behind a short queue.
+
+## Paths that break after the handshake
+
+Only the handshake chose the transport, so a path that passed it and then dropped packets was dialed again for ever. A longer probe cannot
+help, since a path may fail after any number of packets. A connection that is closed while silent now suspends UDP to its address. A dead or partitioned
+peer looks the same, so the first suspension is only 5 s, and it ends as soon as TCP fails too.

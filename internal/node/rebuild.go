@@ -16,7 +16,11 @@ import (
 	"example.com/cascade/internal/replication/snapshot"
 )
 
-const rebuildRetryDelay = 5 * time.Second
+const (
+	rebuildRetryDelay = 5 * time.Second
+	// At peak load, a byte of log is spooled for about every spoolRatio bytes of a snapshot.
+	spoolRatio = 16
+)
 
 var (
 	errNoRoom = errors.New("the disk has no room for a snapshot")
@@ -85,9 +89,9 @@ func (n *node) checkRoom(size int64) error {
 	return fmt.Errorf("%w: free or add missing_bytes=%d", errNoRoom, size-int64(usage.AvailBytes))
 }
 
-// checkRoomBeside returns errRemoveStorage if a snapshot fits only in place of the storage.
+// checkRoomBeside returns errRemoveStorage if a snapshot and its spooled log fit only in place of the storage.
 func (i *instance) checkRoomBeside(missingSize int64) error {
-	if err := i.checkRoom(missingSize + int64(getReserveSize(i.diskReport.get().TotalBytes))); !errors.Is(err, errNoRoom) {
+	if err := i.checkRoom(missingSize + missingSize/spoolRatio + int64(getReserveSize(i.diskReport.get().TotalBytes))); !errors.Is(err, errNoRoom) {
 		return err
 	}
 	if err := i.checkRoom(missingSize - int64(i.engine.Metrics().DiskBytes)); err != nil {

@@ -42,8 +42,6 @@ const (
 	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
-	// A transfer begins only with room for a byte of log for every spoolRatio bytes of files, as at peak load.
-	spoolRatio = 16
 	// A donor that fails is waited for as long as its transfer has taken, up to maxDonorWait,
 	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
 	maxDonorWait    = 15 * time.Minute
@@ -155,8 +153,7 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	if err := errors.Join(err, r.FS.RemoveAll(r.LogPath())); err != nil {
 		return err
 	}
-	missingSize := r.target.getMissingSize()
-	if err := r.makeRoom(missingSize + missingSize/spoolRatio); err != nil {
+	if err := r.makeRoom(r.target.getMissingSize()); err != nil {
 		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
 	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL)); err != nil {
@@ -191,7 +188,7 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 			if size := spool.Size(); size > checkedSize {
 				checkedSize = size
 				if err := r.makeRoom(r.target.getMissingSize()); err != nil {
-					return fmt.Errorf("make room beside the spooled log of size=%d: %w", size, err)
+					return fmt.Errorf("continue beside the spooled log of size=%d: %w", size, err)
 				}
 			}
 		}
