@@ -41,7 +41,7 @@ type Status struct {
 	Commit       gtid.Sequence `json:"commit"`
 	// Membership is the one in force in a voter's log (E1). It is zero before the shard has an Origin.
 	Membership durability.Membership `json:"membership,omitzero"`
-	// Inherited lists the earlier incarnations that a voter answers for (E12).
+	// Inherited lists the earlier incarnations that the node answers for (E12).
 	Inherited []string `json:"inherited,omitempty"`
 	// ElectionTimeout is the silence after which a voter now replaces the primary (E9).
 	ElectionTimeout time.Duration `json:"election_timeout_ns,omitempty"`

@@ -45,6 +45,7 @@ func (r *Replica) GetStatus() shard.Status {
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
+		Inherited:          r.inherited,
 		Children:           []string{},
 		Primary:            primary,
 		PrimaryEpoch:       primaryEpoch,
@@ -56,7 +57,7 @@ func (r *Replica) GetStatus() shard.Status {
 		CurrentAt:          r.convertToTime(r.freshness.currentAt),
 	}
 	if r.getOrigin() != nil && r.isVoter() {
-		status.Membership, status.Inherited, status.ElectionTimeout = r.membership, r.inherited, r.getTimeout()
+		status.Membership, status.ElectionTimeout = r.membership, r.getTimeout()
 	}
 	status.Parent, status.ParentError = r.upstream.getParent()
 	status.State, status.Detail = r.describeState()

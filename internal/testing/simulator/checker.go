@@ -33,6 +33,8 @@ type checker struct {
 	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
+	// origin is that of the last record written, which a restore of the store does not undo.
+	origin *shard.Origin
 	// configuration is the one by which the primary of commitEpoch committed last.
 	configuration durability.Configuration
 	commitEpoch   gtid.Epoch

@@ -31,7 +31,7 @@ func (n *node) captureImage() {
 // few runs end without a check of P4. Safety must hold in the others too.
 func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Duration) {
 	return func(n *node, duration time.Duration) {
-		if n.store.isRecovering() || !n.isRevocableWithout(n) && !n.drawChance(0.05) {
+		if n.store.isRecovering() || !n.canElectWithout(n) && !n.drawChance(0.05) {
 			return
 		}
 		if destroy(n, duration) {

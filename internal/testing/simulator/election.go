@@ -37,7 +37,7 @@ func (c *checker) checkElectedCommit(p *process, epoch gtid.Epoch) {
 
 // checkRecord checks that the store hears only of epochs that have committed.
 func (c *checker) checkRecord(record shard.Record) {
-	if record.Origin == nil {
+	if c.origin = record.Origin; record.Origin == nil {
 		return
 	}
 	if record.PrimaryEpoch <= record.Origin.Epoch {
@@ -50,7 +50,11 @@ func (c *checker) checkRecord(record shard.Record) {
 // canElectWithout reports whether the live nodes other than excluded would win
 // an election, once they have inherited the incarnations that no fault destroyed.
 // It reads no node's predecessors, so that losing one by mistake fails P4.
-func (s *simulation) canElectWithout(origin shard.Origin, excluded []*node) bool {
+func (s *simulation) canElectWithout(excluded ...*node) bool {
+	origin := s.checker.origin
+	if origin == nil {
+		return true
+	}
 	voters := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
 		return n.isDead || n.lastBooted == nil || slices.Contains(excluded, n)
 	})

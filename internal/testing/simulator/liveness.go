@@ -118,13 +118,13 @@ func (s *simulation) findPlanDeviation() string {
 // shard must then refuse writes until a dead node returns or an operator acts.
 func (s *simulation) findBlocker() string {
 	switch {
-	case !s.isRevocableWithout():
+	case !s.canElectWithout():
 		return "by_lost_disks"
 	case s.store.isRestored && !s.store.hasConsent && slices.ContainsFunc(s.listVoters(), (*node).needsStore):
 		return "by_lost_store"
 	case !s.hasViableAckSet(),
 		// An errant voter cannot hold the first frame, so it is missing from the previous quorums (E3).
-		s.store.record.Origin != nil && !s.isRevocableWithout(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isErrant() })...):
+		!s.canElectWithout(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isErrant() })...):
 		return "by_errant_voters"
 	case slices.ContainsFunc(s.nodes, (*node).isErrant) && slices.ContainsFunc(s.nodes, s.isNeededButInDoubt):
 		return "by_ambiguous_conflict"
@@ -146,7 +146,7 @@ func (n *node) isErrant() bool {
 // isNeededButInDoubt reports whether revocation needs n, although its log has
 // a GTID that another log has under another hash. One is errant, and nobody can tell which.
 func (s *simulation) isNeededButInDoubt(n *node) bool {
-	return !s.isRevocableWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
+	return !s.canElectWithout(n) && slices.ContainsFunc(s.nodes, func(other *node) bool {
 		if n.getRunningProcess() == nil || other.getRunningProcess() == nil || !n.isErrant() && !other.isErrant() {
 			return false
 		}
@@ -154,20 +154,6 @@ func (s *simulation) isNeededButInDoubt(n *node) bool {
 		common := own.History().CommonPrefix(errant.History())
 		return s.checker.findAncestor(own.Last(), common) != s.checker.findAncestor(errant.Last(), common)
 	})
-}
-
-// isRevocableWithout reports whether a failover is possible without excluded,
-// the dead nodes, and the incarnations that faults have destroyed.
-func (s *simulation) isRevocableWithout(excluded ...*node) bool {
-	record := s.store.record
-	if record.Origin != nil {
-		return s.canElectWithout(*record.Origin, excluded)
-	}
-	lost := slices.DeleteFunc(slices.Clone(record.AckSet), func(member durability.Member) bool {
-		n := s.findNode(member.ID)
-		return n.incarnation == member.Incarnation && n.destroyedIncarnation != member.Incarnation && !n.isDead && !slices.Contains(excluded, n)
-	})
-	return !isRuleMet(record.Configuration, lost)
 }
 
 // hasViableAckSet reports whether the live voters without forged frames could

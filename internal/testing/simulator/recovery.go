@@ -130,7 +130,7 @@ func (s *store) fenceNodes(beforeFence map[string]shard.Status) {
 
 // areDisksIntact reports whether no fault can have destroyed a needed copy of a write.
 func (s *simulation) areDisksIntact() bool {
-	return s.isRevocableWithout() && !slices.ContainsFunc(s.nodes, func(n *node) bool {
+	return s.canElectWithout() && !slices.ContainsFunc(s.nodes, func(n *node) bool {
 		return n.incarnation != "" && n.incarnation == n.destroyedIncarnation || n.hasForgedDisk || n.hasDamagedLog
 	})
 }
@@ -169,6 +169,9 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 			plan.Peers[s.findNode(peer.ID).index] = peer
 		}
 	})
+	if s.observeEvent == nil {
+		s.repairPlan() // The faults have stopped.
+	}
 	recovery.Record.StoreID = s.record.StoreID
 	s.writeRecord(recovery.Record)
 }
@@ -177,9 +180,6 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 func (s *store) awaitFailover(history gtid.Set) {
 	if s.record.RecoverySource == nil || s.isRestored {
 		return
-	}
-	if s.observeEvent == nil {
-		s.repairPlan() // The faults have stopped.
 	}
 	if record, isChanged := planner.RebindSource(s.pollShard(), history); isChanged {
 		s.writeRecord(record)

@@ -9,8 +9,9 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// markTimeout is how long a mark may take to reach the disk of every witness (E11).
-const markTimeout = 4 * time.Second
+// markTimeout is how long a mark may take to reach the disk of every witness (E11),
+// behind an acknowledgement that the last fault has delayed.
+const markTimeout = maxMessageDelay + 4*time.Second
 
 // rollback is a disk that went back to the time of incarnation.
 type rollback struct {

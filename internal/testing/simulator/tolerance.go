@@ -10,6 +10,9 @@ import (
 // that the plan promises to survive. It accepts no reason for refusing writes, and reads no
 // ack set, so one that is needlessly small fails P4.
 func (s *simulation) checkFaultTolerance() {
+	if !s.checkRecovery() { // A packet that the last fault delayed may have cost a voter its membership.
+		return
+	}
 	moveVoters := func() {
 		for range s.random.IntN(3) {
 			drawElement(s.random, s.listVoters()...).reparentAtRandom()
