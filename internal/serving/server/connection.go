@@ -53,7 +53,7 @@ func newConnection(ctx context.Context, server *Server, loop *eventloop.Loop, so
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.quota.initialize(server.memory, socket)
-	c.output = output{loop: loop, socket: socket, writer: c.transport, account: c.quota.account, clock: server.clock, abort: c.abort}
+	c.output = output{loop: loop, abort: c.abort, ready: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account}}
 	c.output.hasShrunk.L, socket.OnWritable = &c.output.mutex, &c.output
 	c.session = session{server: server, socket: socket, account: c.quota.account, replies: &c.replies}
 	c.session.reset()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -68,7 +69,7 @@ func (x *exchange) recycle() {
 	x.Memory.Resize(0)
 	x.Reset()
 	x.isComplete.Store(false)
-	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, recycleChunk(x.trailer)
+	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, eventloop.RecycleBuffer(x.trailer)
 	x.forwardQueue, x.identity = nil, routing.Identity{}
 	exchangePool.Put(x)
 }

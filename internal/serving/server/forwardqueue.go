@@ -10,7 +10,7 @@ import (
 )
 
 // forwardTimeout ends the wait for the new primary before a client library would re-send the request.
-const forwardTimeout = 2 * time.Second
+const forwardTimeout = 1750 * time.Millisecond
 
 // forwardQueue holds one connection's forwarded requests in order. It is safe for concurrent use.
 type forwardQueue struct {

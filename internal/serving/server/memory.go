@@ -108,6 +108,13 @@ func (q *quota) stopInputWait() {
 	}
 }
 
+func (q *quota) getStallDuration() time.Duration {
+	if since := q.stalledSince.Load(); since != 0 {
+		return q.pool.clock.getUptime() - time.Duration(since)
+	}
+	return 0
+}
+
 // poll frees what it can, sleeps for delay, and returns the next delay.
 func (q *quota) poll(delay time.Duration) time.Duration {
 	q.socket.Detach()
@@ -170,13 +177,11 @@ func (s *Server) evictStalledClients() {
 		size int
 	}
 	var candidates []candidate
-	threshold := int64(s.clock.getUptime() - stallTimeout)
-	isStalled := func(since int64) bool { return since != 0 && since <= threshold }
 	excessSize := s.memory.Used() - s.options.BufferSize/2
 	for _, c := range s.connections.list() {
 		if c.ctx.Err() != nil {
 			excessSize -= c.quota.account.Used()
-		} else if isStalled(c.output.stalledSince.Load()) || isStalled(c.quota.stalledSince.Load()) {
+		} else if max(c.output.getStallDuration(), c.quota.getStallDuration()) >= stallTimeout {
 			candidates = append(candidates, candidate{c, c.quota.account.Used()})
 		}
 	}
