@@ -156,6 +156,10 @@ type client struct {
 // connectWithoutReading returns a client that takes no reply before startReading.
 func (f *fixture) connectWithoutReading() *client {
 	local, _ := f.pipes.dial(context.Background()) // Only the context can make it fail.
+	return f.startClient(local)
+}
+
+func (f *fixture) startClient(local net.Conn) *client {
 	c := &client{t: f.t, socket: local, requests: make(chan string, 16)}
 	go func() {
 		for request := range c.requests {

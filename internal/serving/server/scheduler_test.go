@@ -74,3 +74,18 @@ func TestRefusedPipelineEndsAtOnce(t *testing.T) {
 		c.send("INCR {a}").expectReplies("1")
 	})
 }
+
+func TestColdPaymentsLeaveEventLoopFree(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.Engine.ReadDelay = time.Second
+		payers := make([]*client, maxWorkerCount)
+		for index, request := range formatEach(len(payers), "TRANSFER {a}%d {a}from {a}to 1") {
+			payers[index] = f.connect().send(request)
+		}
+		f.connect().send("PING").expectReplies("PONG")
+		time.Sleep(4 * time.Second) // Each reads three keys.
+		for _, payer := range payers {
+			payer.expectReplies("-NOACCOUNT")
+		}
+	})
+}
