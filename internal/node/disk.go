@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,13 +11,9 @@ import (
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 const (
-	// lazySyncInterval spaces the fsyncs of relays and readers, which
-	// acknowledge nothing and can fetch a lost tail again.
-	lazySyncInterval = 100 * time.Millisecond
 	maintainInterval = 250 * time.Millisecond
 	// The log's in-memory tail takes a share of the memory budget, up to a limit.
 	logCacheShare   = 16
@@ -80,27 +75,6 @@ func (n *node) getLogRetention(totalSize, availableSize uint64) int64 {
 }
 
 func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()) }
-
-// runSyncer is the group commit: each fsync covers whatever was appended
-// during the previous one. A failure ends the process (D5).
-func (i *instance) runSyncer(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-i.urgentSync:
-		case <-i.lazySync:
-			select {
-			case <-time.After(lazySyncInterval):
-			case <-i.urgentSync:
-			}
-		}
-		if err := i.log.Sync(); err != nil {
-			return fmt.Errorf("sync the log: %w", err)
-		}
-		i.step((*protocol.Replica).HandleSynced)
-	}
-}
 
 // runMaintenance starts the disk's monitors. It
 // purges the log to its retention (T6) and settles discards (F6).

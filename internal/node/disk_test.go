@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,12 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/disk/datadir"
-	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
-	"example.com/cascade/internal/serving/discovery"
 )
 
 const testDiskSize = 64 << 20
@@ -51,16 +47,7 @@ func requireNoError(t testing.TB, err error) {
 // startDiskTasks returns an instance that runs only tasks, on what the test publishes.
 func startDiskTasks(t *testing.T, fileSystem *vfs.MemFS, id string, tasks ...func(*instance, context.Context) error) *instance {
 	t.Helper()
-	settings := config.Settings{MemoryBudget: 64 << 20, LogRetention: 64 << 30}
-	n := &node{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: sizedFS{fileSystem}, Logger: slog.New(slog.DiscardHandler)}}
-	n.metrics, n.routes = newMetrics(n), discovery.NewTable("test", 0, nil)
-	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
-	var err error
-	n.directory, err = datadir.Open(datadir.Options{FS: n.FS, Path: "/" + id, ClusterID: "test", NodeID: id})
-	requireNoError(t, err)
-	d, err := n.openDisk()
-	requireNoError(t, err)
-	i := n.newInstance(t.Context(), d)
+	i := openInstance(t, sizedFS{fileSystem}, id, nil)
 	for _, task := range tasks {
 		i.spawn(func(ctx context.Context) error { return task(i, ctx) })
 	}

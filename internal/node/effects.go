@@ -11,6 +11,13 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
+// recordStore is the part of the store that a replica reads and writes.
+type recordStore interface {
+	ReadBoot(ctx context.Context, shardID int, nodeID string) (shard.BootView, error)
+	SwapShard(ctx context.Context, shardID int, record shard.Record) (shard.Record, error)
+	RaiseMarks(ctx context.Context, shardID int, marks shard.StoredMarks) error
+}
+
 // effects implements protocol.Effects. Its methods run under the instance's
 // mutex, so each hands its work to a goroutine.
 type effects struct {
@@ -69,19 +76,19 @@ func (e effects) ReadBoot() {
 		case <-ctx.Done():
 			return shard.BootView{}, fmt.Errorf("wait for the cluster's routes: %w", ctx.Err())
 		}
-		return e.i.store.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
+		return e.i.records.ReadBoot(ctx, e.i.spec.Shard, e.i.NodeID)
 	})
 }
 
 func (e effects) SwapShard(record shard.Record) {
 	callStore(e.i, (*protocol.Replica).HandleRecord, func(ctx context.Context) (shard.Record, error) {
-		return e.i.store.SwapShard(ctx, e.i.spec.Shard, record)
+		return e.i.records.SwapShard(ctx, e.i.spec.Shard, record)
 	})
 }
 
 func (e effects) RaiseMarks(marks shard.StoredMarks) {
 	callStore(e.i, func(*protocol.Replica, struct{}) {}, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, e.i.store.RaiseMarks(ctx, e.i.spec.Shard, marks)
+		return struct{}{}, e.i.records.RaiseMarks(ctx, e.i.spec.Shard, marks)
 	})
 }
 
@@ -104,36 +111,17 @@ func callStore[T any](i *instance, handle func(*protocol.Replica, T), request fu
 	})
 }
 
-// Publish wakes goroutines in order of rising urgency. The scheduler runs the last
-// one on this thread, whereas the others wait until another thread has woken up.
 func (e effects) Publish(progress shard.Progress, state protocol.FeedState) {
-	isPrimary := progress.LeaderEpoch != 0
-	if !isPrimary {
-		e.PublishFeedState(state)
+	e.PublishFeedState(state)
+	if progress == e.i.progress {
+		return
 	}
-	if progress != e.i.progress {
-		e.i.publishProgress(progress)
+	if progress.Commit != e.i.progress.Commit {
+		e.i.commit.Store(uint64(progress.Commit))
+		e.i.committed.Notify()
 	}
-	if isPrimary {
-		e.PublishFeedState(state)
-	}
-}
-
-func (i *instance) publishProgress(progress shard.Progress) {
-	old := i.progress
-	i.progress = progress
-	if progress.Commit != old.Commit {
-		i.commit.Store(uint64(progress.Commit))
-		i.committed.Notify()
-	}
-	i.executor.Observe(progress)
-	if progress.Synced < progress.Last {
-		if progress.IsVoter {
-			i.urgentSync.Notify()
-		} else {
-			i.lazySync.Notify()
-		}
-	}
+	e.i.progress = progress
+	e.i.executor.Observe(progress)
 }
 
 func (e effects) Report(event shard.Event) {

@@ -48,6 +48,8 @@ type instance struct {
 	mutex    sync.Mutex
 	replica  *protocol.Replica
 	progress shard.Progress
+	// isSyncClaimed is set from when a step finds that a voter must sync its log until that sync has ended.
+	isSyncClaimed bool
 	// memberIDs is the membership from which the transport's peers were last built.
 	memberIDs []string
 
@@ -83,7 +85,8 @@ func (n *node) runInstance(ctx context.Context) error {
 
 	i := n.newInstance(context.WithoutCancel(ctx), d)
 	n.instance.Store(i)
-	i.start(peerListener, clientListener)
+	i.startReplication(peerListener)
+	i.startServing(clientListener)
 	select {
 	case <-ctx.Done():
 		i.handOver()
@@ -106,7 +109,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	i.ctx, i.stop = context.WithCancelCause(ctx)
 	i.transport = peer.New(i.ctx, peer.Options{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial, DialDistant: n.Network.DialDistant,
-		Format: n, Step: i.step, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
+		Format: n, Step: i.step, StepAndSync: i.stepAndSync, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
 	})
 	i.replica = protocol.New(protocol.Options{
 		ID:              n.NodeID,
@@ -144,16 +147,19 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	return i
 }
 
-func (i *instance) start(peerListener, clientListener net.Listener) {
+func (i *instance) startReplication(peerListener net.Listener) {
 	i.viewChanged.Notify()
 	i.spawn(i.engine.Supervise)
 	i.spawn(i.runClock)
 	i.spawn(i.runSyncer)
 	i.spawn(i.runApplier)
 	i.spawn(i.runMaintenance)
+	i.spawn(func(context.Context) error { return i.transport.Serve(peerListener) })
+}
+
+func (i *instance) startServing(clientListener net.Listener) {
 	i.spawn(i.watchClientHealth)
 	i.spawn(i.executor.Run)
-	i.spawn(func(context.Context) error { return i.transport.Serve(peerListener) })
 	i.spawn(func(ctx context.Context) error { return i.server.Serve(ctx, clientListener) })
 }
 
@@ -176,16 +182,6 @@ func (i *instance) close() error {
 	i.donor.Close()
 	i.diskUsers.Lock()
 	return i.disk.close()
-}
-
-// step calls input with exclusive access to the replica, unless the instance
-// has stopped.
-func (i *instance) step(input func(*protocol.Replica)) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.ctx.Err() == nil {
-		input(i.replica)
-	}
 }
 
 // runClock feeds the replica time, and the store's view of its shard.

@@ -46,6 +46,7 @@ type node struct {
 	startedAt time.Time
 	directory *datadir.Directory
 	store     *metadata.Store
+	records   recordStore
 	limiter   *rate.Limiter
 
 	shardClock *shardclock.Clock
@@ -113,6 +114,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = n.store.Close() }()
+	n.records = n.store
 	listener, err := n.Network.ListenAdmin(n.spec.Admin.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for admin requests: %w", err)

@@ -166,7 +166,10 @@ func (l *dualListener) forward(source net.Listener) {
 func (l *dualListener) Accept() (net.Conn, error) {
 	select {
 	case result := <-l.accepted:
-		return result.connection, result.err
+		if result.err != nil {
+			return nil, result.err
+		}
+		return NewSocket(result.connection), nil
 	case <-l.lifetime.Done():
 		return nil, net.ErrClosed
 	}

@@ -95,8 +95,11 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 func (n *Network) dialSecurely(ctx context.Context, dial DialFunc, address string) (net.Conn, error) {
 	connection, err := dial(ctx, address)
-	if err != nil || n.credentials == nil {
-		return connection, err
+	if err != nil {
+		return nil, err
+	}
+	if connection = NewSocket(connection); n.credentials == nil {
+		return connection, nil
 	}
 	configuration := n.NewClientTLS()
 	if findServer := n.findServer.Load(); findServer != nil {

@@ -16,3 +16,11 @@ func (s Signal) Notify() {
 	default:
 	}
 }
+
+// Clear drops a pending notification.
+func (s Signal) Clear() {
+	select {
+	case <-s:
+	default:
+	}
+}

@@ -60,6 +60,17 @@ func (c *Cursor) IsLive() bool {
 	return c.log.isInMemory(c.next.position.Sequence)
 }
 
+// IsNear reports whether the frames up to limit are in memory and take at most maxSize bytes.
+func (c *Cursor) IsNear(limit gtid.Sequence, maxSize int) bool {
+	l, sequence := c.log, c.next.position.Sequence
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := l.searchTail(sequence); index < len(l.tail) && l.tail[index].Position().Sequence <= limit && maxSize >= 0; index++ {
+		maxSize -= len(l.tail[index])
+	}
+	return sequence >= limit || l.isInMemory(sequence) && maxSize >= 0
+}
+
 // Close releases the cursor's file.
 func (c *Cursor) Close() {
 	if c.file != nil {

@@ -24,7 +24,9 @@ type caller struct {
 	id string
 	// subscription is nil on a control connection.
 	subscription *protocol.Subscription
-	disconnect   context.CancelFunc
+	// controlSocket is nil on any other.
+	controlSocket *network.Socket
+	disconnect    context.CancelFunc
 }
 
 // admit returns an error unless the other end of socket is c.id, and that node's

@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -9,7 +11,7 @@ import (
 )
 
 const (
-	// maxQueuedMessages bounds a peer's queue. The protocol repeats what is lost.
+	// maxQueuedMessages bounds the messages that wait for a dial. The protocol repeats what is lost.
 	maxQueuedMessages = 64
 	// A control connection is replaced when its pings go unanswered. After a
 	// partition that is quicker than TCP's retransmission backoff.
@@ -23,63 +25,95 @@ const (
 	idleTimeout = 5 * time.Second
 )
 
-// controlSender sends control messages to one peer.
-type controlSender struct {
-	queue  chan protocol.Message
+// controlLink carries control messages to one peer.
+type controlLink struct {
 	cancel context.CancelFunc
 	// isWarm keeps the connection open while there is nothing to send, and a spare ready.
 	isWarm bool
 	spares chan spare
+	queued wakeup.Signal
+
+	mutex sync.Mutex
+	// While connection is nil, messages wait in queue.
+	connection *connection
+	queue      []protocol.Message
+	usedAt     time.Time
 }
 
 // Send implements protocol.Effects.
 func (t *Transport) Send(to string, message protocol.Message) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if _, found := t.peers[to]; !found {
-		return
-	}
-	select {
-	case t.getControlSender(to).queue <- message:
-	default:
+	link := t.getControlLink(to)
+	t.mutex.Unlock()
+	if link != nil {
+		link.send(message)
 	}
 }
 
-// getControlSender starts the controlSender of id if needed. The caller holds t.mutex.
-func (t *Transport) getControlSender(id string) *controlSender {
-	m := t.controlSenders[id]
-	if m == nil {
+// getControlLink starts the link to id if needed, and returns nil if id is no
+// member. The caller holds t.mutex.
+func (t *Transport) getControlLink(id string) *controlLink {
+	if peer, isMember := t.peers[id]; isMember && t.controlLinks[id] == nil {
 		ctx, cancel := context.WithCancel(t.ctx)
-		m = &controlSender{queue: make(chan protocol.Message, maxQueuedMessages), cancel: cancel, isWarm: t.peers[id].IsWarm, spares: make(chan spare)}
-		t.controlSenders[id] = m
-		t.goroutines.Go(func() { t.runControlSender(ctx, id, m) })
+		link := &controlLink{cancel: cancel, isWarm: peer.IsWarm, spares: make(chan spare), queued: wakeup.New()}
+		t.controlLinks[id] = link
+		t.goroutines.Go(func() { t.runControlLink(ctx, id, link) })
 	}
-	return m
+	return t.controlLinks[id]
 }
 
-func (t *Transport) runControlSender(ctx context.Context, id string, m *controlSender) {
-	var first protocol.Message
-	for ctx.Err() == nil {
-		t.sendMessages(ctx, id, first, m)
-		for len(m.queue) > 0 {
-			<-m.queue // An old pre-vote or heartbeat would only mislead.
+func (l *controlLink) send(message protocol.Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.usedAt = time.Now(); l.connection != nil {
+		l.connection.postPacket(message)
+	} else if len(l.queue) < maxQueuedMessages {
+		l.queue = append(l.queue, message)
+		l.queued.Notify()
+	}
+}
+
+// setConnection sends the queue on c. If c is nil it drops the queue, since an
+// old pre-vote or heartbeat would only mislead.
+func (l *controlLink) setConnection(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection = c; c != nil {
+		for _, message := range l.queue {
+			c.postPacket(message)
 		}
+	}
+	l.queue = nil
+	l.queued.Clear()
+}
+
+// sendPing reports whether the connection is still needed.
+func (l *controlLink) sendPing() (isNeeded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connection.postPacket(protocol.Message{})
+	return l.isWarm || time.Since(l.usedAt) < idleTimeout
+}
+
+func (t *Transport) runControlLink(ctx context.Context, id string, link *controlLink) {
+	for ctx.Err() == nil {
+		t.runControlConnection(ctx, id, link)
+		link.setConnection(nil)
 		wakeup.Sleep(ctx, redialInterval)
 		var redial <-chan time.Time
-		if m.isWarm {
+		if link.isWarm {
 			redial = time.After(idleRedialInterval)
 		}
 		select {
-		case first = <-m.queue:
+		case <-link.queued:
 		case <-redial:
-			first = protocol.Message{}
 		case <-ctx.Done():
 		}
 	}
 }
 
-// sendMessages sends message and then the queue, until the connection fails.
-func (t *Transport) sendMessages(ctx context.Context, id string, message protocol.Message, m *controlSender) {
+// runControlConnection gives link a connection, and returns when that has failed or is idle.
+func (t *Transport) runControlConnection(ctx context.Context, id string, link *controlLink) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(pingTimeout, cancel)
@@ -89,26 +123,17 @@ func (t *Transport) sendMessages(ctx context.Context, id string, message protoco
 		return
 	}
 	watchdog.Reset(pingTimeout)
+	link.setConnection(c)
 	t.goroutines.Go(func() {
 		defer cancel()
 		for c.readPacket(new(protocol.Message)) == nil {
 			watchdog.Reset(pingTimeout)
 		}
 	})
-	if m.isWarm {
-		t.goroutines.Go(func() { t.offerSpares(ctx, id, m.spares) })
+	if link.isWarm {
+		t.goroutines.Go(func() { t.offerSpares(ctx, id, link.spares) })
 	}
-	ping := time.NewTicker(pingInterval)
-	defer ping.Stop()
-	for usedAt := time.Now(); c.writePacket(message, nil) == nil && (m.isWarm || time.Since(usedAt) < idleTimeout); {
-		select {
-		case message = <-m.queue:
-			usedAt = time.Now()
-		case <-ping.C:
-			message = protocol.Message{}
-		case <-ctx.Done():
-			return
-		}
+	for link.sendPing() && wakeup.Sleep(ctx, pingInterval) {
 	}
 }
 
@@ -120,11 +145,24 @@ func (t *Transport) receiveMessages(c *connection, from string) {
 		}
 		switch {
 		case message == protocol.Message{}:
-			if c.writePacket(message, nil) != nil {
-				return
-			}
+			c.postPacket(message)
 		case message.IsOpenToReplicas() || t.maySend(from):
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleMessage(from, message) })
 		}
 	}
+}
+
+// HasUnreadMessage implements protocol.Effects. A stream whose goroutine is
+// syncing the log counts too, since nothing reads it meanwhile.
+func (t *Transport) HasUnreadMessage(from string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.streams {
+		if s.parent == from && s.isSyncing.Load() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.callers, func(c *caller) bool {
+		return c.id == from && c.controlSocket != nil && c.controlSocket.HasUnhandledInput()
+	})
 }

@@ -10,30 +10,27 @@ import (
 )
 
 const (
-	// maxShipmentSize bounds a shipment of several frames.
-	maxShipmentSize = 512 << 10
-	// batchInterval spaces the shipments of a committed feed that is current.
-	// No commit waits for them, and each costs both ends a wake-up.
-	batchInterval = 4 * time.Millisecond
 	// closeTimeout is how long a closed feed may take to send its refusal.
 	closeTimeout = time.Second
-	// maxQueuedOrders exceeds what the protocol issues to a child that reads.
-	maxQueuedOrders = 16
+	// maxQueuedCommands exceeds what the protocol issues to a child that reads.
+	maxQueuedCommands = 16
 )
 
 // feed is the parent's end of a stream: a cursor on the log, and nothing that
 // grows if the child is slow (T5).
 type feed struct {
-	mode   protocol.Mode
+	id     protocol.FeedID
 	cancel context.CancelFunc
-	// orders is closed, under the Transport's mutex, when the feed is.
-	orders chan feedOrder
-	// changed is notified of new state, a new order and the feed's closing.
+	// commands is closed, under the Transport's mutex, when the feed is.
+	commands chan feedCommand
+	// changed is notified of new state, a new command and the feed's closing.
 	changed wakeup.Signal
+	// sender is nil unless the feed is shipping. The Transport's mutex guards it.
+	sender *feedSender
 }
 
-// feedOrder sends refusal or, if that is nil, starts shipping.
-type feedOrder struct {
+// feedCommand sends refusal or, if that is nil, starts shipping.
+type feedCommand struct {
 	refusal  *protocol.Refusal
 	mode     protocol.Mode
 	after    gtid.Position
@@ -42,19 +39,19 @@ type feedOrder struct {
 
 // StartFeed implements protocol.Effects.
 func (t *Transport) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, isUrgent bool) {
-	t.orderFeed(id, feedOrder{mode: mode, after: after, isUrgent: isUrgent})
+	t.queueFeedCommand(id, feedCommand{mode: mode, after: after, isUrgent: isUrgent})
 }
 
 // SendRefusal implements protocol.Effects.
 func (t *Transport) SendRefusal(id protocol.FeedID, refusal protocol.Refusal) {
-	t.orderFeed(id, feedOrder{refusal: &refusal})
+	t.queueFeedCommand(id, feedCommand{refusal: &refusal})
 }
 
-func (t *Transport) orderFeed(id protocol.FeedID, order feedOrder) {
+func (t *Transport) queueFeedCommand(id protocol.FeedID, command feedCommand) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	select {
-	case t.feeds[id].orders <- order:
+	case t.feeds[id].commands <- command:
 		t.feeds[id].changed.Notify()
 	default:
 		t.feeds[id].cancel()
@@ -67,38 +64,17 @@ func (t *Transport) CloseFeed(id protocol.FeedID) {
 	defer t.mutex.Unlock()
 	f := t.feeds[id]
 	delete(t.feeds, id)
-	close(f.orders)
+	close(f.commands)
 	f.changed.Notify()
 	time.AfterFunc(closeTimeout, f.cancel)
 }
 
-// PublishFeedState wakes the feeds that state gives something to send.
-func (t *Transport) PublishFeedState(state protocol.FeedState) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	old := t.feedState
-	t.feedState = state
-	for _, f := range t.feeds {
-		if protocol.HasPendingUpdate(f.mode, old, state) {
-			f.changed.Notify()
-		}
-	}
-}
-
-// getFeedState returns false once the feed is closed: from then on the state
-// may describe a log that its cursor is no longer part of.
-func (t *Transport) getFeedState(id protocol.FeedID) (protocol.FeedState, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.feedState, t.feeds[id] != nil
-}
-
 func (t *Transport) serveFeed(ctx context.Context, cancel context.CancelFunc, c *connection, subscription protocol.Subscription) {
-	f := &feed{mode: subscription.Mode, cancel: cancel, orders: make(chan feedOrder, maxQueuedOrders), changed: wakeup.New()}
+	f := &feed{cancel: cancel, commands: make(chan feedCommand, maxQueuedCommands), changed: wakeup.New()}
 	t.mutex.Lock()
 	t.lastFeedID++
 	id := t.lastFeedID
-	t.feeds[id] = f
+	f.id, t.feeds[id] = id, f
 	t.mutex.Unlock()
 	t.options.Step(func(replica *protocol.Replica) { replica.HandleSubscription(id, subscription) })
 	defer t.options.Step(func(replica *protocol.Replica) { replica.HandleFeedClosed(id) })
@@ -115,27 +91,23 @@ func (t *Transport) serveFeed(ctx context.Context, cancel context.CancelFunc, c 
 		select {
 		case <-ctx.Done():
 			return
-		case order, isOpen := <-f.orders:
-			if !isOpen || t.executeOrder(ctx, id, f, c, order) != nil {
+		case command, isOpen := <-f.commands:
+			if !isOpen || t.executeFeedCommand(ctx, id, f, c, command) != nil {
 				return
 			}
 		}
 	}
 }
 
-// executeOrder returns an error if the connection can no longer be used.
-func (t *Transport) executeOrder(ctx context.Context, id protocol.FeedID, f *feed, c *connection, order feedOrder) error {
-	if order.refusal != nil {
-		return c.writePacket(delivery{Refusal: order.refusal}, nil)
+// executeFeedCommand returns an error if the connection can no longer be used.
+func (t *Transport) executeFeedCommand(ctx context.Context, id protocol.FeedID, f *feed, c *connection, command feedCommand) error {
+	if command.refusal != nil {
+		return c.sendPacket(delivery{Refusal: command.refusal})
 	}
-	cursor, err := OpenFeedCursor(t.options.Log, order.after)
+	cursor, err := OpenFeedCursor(t.options.Log, command.after)
 	if err == nil {
 		defer cursor.Close()
-		t.mutex.Lock()
-		f.mode = order.mode
-		t.mutex.Unlock()
-		sender := feedSender{transport: t, id: id, feed: f, connection: c, cursor: cursor, isUrgent: order.isUrgent}
-		err = sender.run(ctx)
+		err = t.runSender(ctx, f, c, cursor, command)
 	}
 	reason, isRefusal := FindRefusalReason(err)
 	if !isRefusal {

@@ -2,58 +2,62 @@ package peer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"example.com/cascade/internal/disk/wal"
-	"example.com/cascade/internal/model/frame"
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// feedSender writes a started feed's shipments, within the catch-up budget (T5).
+const (
+	// maxShipmentSize bounds a shipment of several frames.
+	maxShipmentSize = 512 << 10
+	// maxDirectSize bounds a shipment that is sent without waking the feed's
+	// goroutine. Larger ones are worth encrypting in parallel.
+	maxDirectSize = 48 << 10
+	// batchInterval spaces the shipments that no commit waits for, since each
+	// costs both ends a wake-up.
+	batchInterval = 4 * time.Millisecond
+)
+
+// feedSender writes the shipments of a started feed. While the child keeps up,
+// the goroutine whose step produced a shipment sends it. The feed's own goroutine
+// does whatever may block: it reads the disk, and waits for the socket and for timers.
 type feedSender struct {
 	transport  *Transport
-	id         protocol.FeedID
 	feed       *feed
 	connection *connection
-	cursor     *wal.Cursor
-	isUrgent   bool
-	// resumeAt is when the budget next allows frames from the disk.
-	resumeAt time.Time
+
+	mutex   sync.Mutex
+	shipper protocol.Shipper
+	cursor  pacedCursor
+	sentAt  time.Time
 }
 
-// run returns nil when the protocol closes the feed or has an order for it.
-func (s *feedSender) run(ctx context.Context) error {
-	shipper := protocol.Shipper{Feed: s.id, Mode: s.feed.mode, Cursor: s}
+// runSender ships from cursor until the protocol closes f or has another command for it.
+func (t *Transport) runSender(ctx context.Context, f *feed, c *connection, cursor *wal.Cursor, command feedCommand) error {
+	s := &feedSender{transport: t, feed: f, connection: c, cursor: pacedCursor{Cursor: cursor, transport: t, isUrgent: command.isUrgent}}
+	s.shipper = protocol.Shipper{Feed: f.id, Mode: command.mode, Cursor: &s.cursor}
+	t.setSender(f, s)
+	defer s.mutex.Lock() // No other goroutine may use cursor again.
+	defer t.setSender(f, nil)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var sentAt time.Time
-	for len(s.feed.orders) == 0 {
-		state, isOpen := s.transport.getFeedState(s.id)
-		if !isOpen {
-			return nil
-		}
-		shipment, isNeeded, err := shipper.Next(state, maxShipmentSize, time.Since(sentAt) >= protocol.FeedHeartbeatInterval)
+	for {
+		timeout, isBatching, err := s.ship()
 		if err != nil {
 			return err
 		}
-		if isNeeded {
-			if err := s.connection.writePacket(delivery{State: shipment.FeedState, FrameCount: len(shipment.Frames)}, shipment.Frames); err != nil {
-				return err
-			}
-			sentAt = time.Now()
-		}
-		timeout, changed := protocol.FeedHeartbeatInterval-time.Since(sentAt), s.feed.changed
-		switch {
-		case s.cursor.Position().Sequence < state.GetLimit(s.feed.mode):
-			timeout = min(timeout, time.Until(s.resumeAt))
-		case s.feed.mode == protocol.ModeCommitted && isNeeded:
-			timeout, changed = batchInterval, nil
+		if _, isCurrent := t.getFeedState(f); !isCurrent {
+			return nil
 		}
 		if timeout <= 0 {
 			continue
 		}
-		timer.Reset(timeout)
+		changed := f.changed
+		if timer.Reset(timeout); isBatching {
+			changed = nil
+		}
 		select {
 		case <-changed:
 		case <-timer.C:
@@ -61,31 +65,53 @@ func (s *feedSender) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
-// Next implements protocol.Cursor. Frames from memory are live and free. Those
-// from the disk are charged to the budget, and delay the next ones.
-func (s *feedSender) Next(limit gtid.Sequence, maxSize int) ([]frame.Frame, error) {
-	if s.isUrgent || s.cursor.IsLive() {
-		return s.cursor.Next(limit, maxSize)
+// ship sends the next shipment, if any, and returns the time until another is due.
+// Unless isBatching, a change of the feed's state ends that time.
+func (s *feedSender) ship() (timeout time.Duration, isBatching bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, isCurrent := s.transport.getFeedState(s.feed)
+	if !isCurrent {
+		return 0, false, nil
 	}
-	now, t := time.Now(), s.transport
-	if now.Before(s.resumeAt) {
-		return nil, nil
+	isWritten, err := s.writeShipment(state)
+	if err == nil {
+		err = s.connection.socket.Flush()
 	}
-	if !t.catchUpReads.TryAcquire(1) {
-		s.resumeAt = now.Add(diskPollInterval)
-		return nil, nil
+	timeout = protocol.FeedHeartbeatInterval - time.Since(s.sentAt)
+	switch {
+	case s.cursor.Position().Sequence < state.GetLimit(s.shipper.Mode):
+		return min(timeout, time.Until(s.cursor.resumeAt)), false, err
+	case s.shipper.Mode == protocol.ModeCommitted && isWritten:
+		return batchInterval, true, err
 	}
-	defer t.catchUpReads.Release(1)
-	frames, err := s.cursor.Next(limit, maxSize)
-	size, limiter := 0, t.options.CatchUpLimiter
-	for _, f := range frames {
-		size += len(f)
+	return timeout, false, err
+}
+
+// tryShip is ship without blocking. It returns false if it leaves the work to the feed's goroutine.
+func (s *feedSender) tryShip() bool {
+	if !s.mutex.TryLock() {
+		return false
 	}
-	for ; size > 0; size -= limiter.Burst() {
-		s.resumeAt = now.Add(limiter.ReserveN(now, min(size, limiter.Burst())).DelayFrom(now))
+	defer s.mutex.Unlock()
+	state, isCurrent := s.transport.getFeedState(s.feed)
+	if !isCurrent || s.connection.socket.UnsentSize() > 0 || !s.cursor.IsNear(state.GetLimit(s.shipper.Mode), maxDirectSize) {
+		return false
 	}
-	return frames, err
+	isWritten, err := s.writeShipment(state)
+	if isWritten {
+		s.connection.socket.StartFlush()
+	}
+	return err == nil
+}
+
+func (s *feedSender) writeShipment(state protocol.FeedState) (isWritten bool, err error) {
+	shipment, isNeeded, err := s.shipper.Next(state, maxShipmentSize, time.Since(s.sentAt) >= protocol.FeedHeartbeatInterval)
+	if err != nil || !isNeeded {
+		return false, err
+	}
+	s.sentAt = time.Now()
+	return true, s.connection.writePacket(delivery{State: shipment.FeedState, FrameCount: len(shipment.Frames)}, shipment.Frames)
 }

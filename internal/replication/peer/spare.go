@@ -42,14 +42,14 @@ func (t *Transport) offerSpare(ctx context.Context, id string, spares chan<- spa
 func (t *Transport) subscribe(ctx context.Context, parent string, subscription protocol.Subscription) (*connection, error) {
 	var spares chan spare
 	t.mutex.Lock()
-	if m := t.controlSenders[parent]; m != nil && subscription.Mode != protocol.ModeCommitted {
-		spares = m.spares
+	if link := t.controlLinks[parent]; link != nil && subscription.Mode != protocol.ModeCommitted {
+		spares = link.spares
 	}
 	t.mutex.Unlock()
 	select {
 	case s := <-spares:
 		context.AfterFunc(ctx, s.close)
-		return s.connection, s.writePacket(subscription, nil)
+		return s.connection, s.sendPacket(subscription)
 	default:
 		return t.connect(ctx, parent, &subscription)
 	}
@@ -60,7 +60,7 @@ func (t *Transport) awaitSubscription(ctx context.Context, cancel context.Cancel
 	if greeting.Subscription == nil || greeting.Subscription.Child.ID != "" {
 		return nil
 	}
-	if err := t.admit(ctx, c.socket, &caller{id: greeting.From, disconnect: cancel}); err != nil {
+	if err := t.admit(ctx, c.secured, &caller{id: greeting.From, disconnect: cancel}); err != nil {
 		return err
 	}
 	c.format = t.options.Format

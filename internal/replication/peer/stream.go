@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -18,6 +19,8 @@ const (
 	// activityInterval spaces the reports that a shipment is still arriving. They
 	// replace the heartbeats behind a large frame, so it is well below the election timeout.
 	activityInterval = 2 * time.Millisecond
+	// A shipment that took longer than minIdleTime to arrive was not queued behind the last one.
+	minIdleTime = 50 * time.Microsecond
 )
 
 // stream is the child's end of a stream.
@@ -25,14 +28,15 @@ type stream struct {
 	parent string
 	meter  linkMeter
 	cancel context.CancelFunc
-	// latestAck holds at most one unsent ack, since each supersedes the last.
-	latestAck chan protocol.Ack
+	// connection is set before the first shipment, and so before the first acknowledgement.
+	connection *connection
+	isSyncing  atomic.Bool
 }
 
 // OpenStream implements protocol.Effects.
 func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &stream{parent: parent, cancel: cancel, latestAck: make(chan protocol.Ack, 1)}
+	s := &stream{parent: parent, cancel: cancel}
 	s.meter.startedAt, s.meter.isDistant = time.Now(), t.isDistant(parent)
 	t.mutex.Lock()
 	t.streams[id] = s
@@ -41,7 +45,7 @@ func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription
 		defer cancel()
 		if c, err := t.subscribe(ctx, parent, subscription); err == nil {
 			t.options.Counters.StreamOpens.Add(1)
-			t.goroutines.Go(func() { s.sendAcks(ctx, c) })
+			s.connection = c
 			if err := t.receiveDeliveries(ctx, id, s, c); errors.Is(err, frame.ErrCorrupt) {
 				t.options.Logger.Error("received a corrupt frame", "parent", parent, "error", err)
 			}
@@ -53,13 +57,9 @@ func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription
 // SendAck implements protocol.Effects.
 func (t *Transport) SendAck(id protocol.StreamID, ack protocol.Ack) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	latestAck := t.streams[id].latestAck
-	select {
-	case <-latestAck:
-	default:
-	}
-	latestAck <- ack
+	s := t.streams[id]
+	t.mutex.Unlock()
+	s.connection.postPacket(ack)
 }
 
 // CloseStream implements protocol.Effects.
@@ -68,19 +68,6 @@ func (t *Transport) CloseStream(id protocol.StreamID) {
 	defer t.mutex.Unlock()
 	t.streams[id].cancel()
 	delete(t.streams, id)
-}
-
-func (s *stream) sendAcks(ctx context.Context, c *connection) {
-	for {
-		select {
-		case ack := <-s.latestAck:
-			if c.writePacket(ack, nil) != nil {
-				s.cancel()
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID, s *stream, c *connection) error {
@@ -98,6 +85,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 	}
 	for {
 		var packet delivery
+		readStartedAt := time.Now()
 		if err := c.readPacket(&packet); err != nil {
 			return err
 		}
@@ -106,18 +94,26 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			continue
 		}
 		reportedAt, s.meter.isInShipment = time.Now(), true
+		isIdle := reportedAt.Sub(readStartedAt) >= minIdleTime
 		frames, err := c.readFrames(packet.FrameCount)
 		if s.meter.isInShipment = false; err != nil {
 			return err
 		}
-		t.options.Step(func(replica *protocol.Replica) {
+		// With a backlog this goroutine goes on reading, so that one sync covers many shipments.
+		step := t.options.Step
+		if isIdle {
+			step = t.options.StepAndSync
+		}
+		step(func(replica *protocol.Replica) {
 			s.meter.isQueued = replica.GetTransitTime(packet.State) > maxTransitTime
 			replica.HandleShipment(id, protocol.Shipment{FeedState: packet.State, Frames: frames})
+			s.isSyncing.Store(true)
 		})
 		// The parent is not at fault for this wait, so it must not seem silent.
 		for t.options.Log.UnsyncedSize() > maxUnsyncedSize && ctx.Err() == nil {
 			wakeup.Sleep(ctx, diskPollInterval)
 			reportActivity()
 		}
+		s.isSyncing.Store(false)
 	}
 }

@@ -5,6 +5,9 @@
 // Each stream has a connection of its own, opened by the child, so a slow
 // child delays nobody else. Control messages share one connection for each
 // ordered pair of voters, and never queue behind frames.
+//
+// Waking a thread costs more than a packet does. So the goroutine that produces
+// a packet also sends it, and the one that receives a frame also syncs it.
 package peer
 
 import (
@@ -20,17 +23,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
-const (
-	// connectTimeout bounds a dial, and the wait for a new connection's hello.
-	connectTimeout = 2 * time.Second
-	// maxCatchUpReads bounds the feeds that read the disk at once (T5).
-	maxCatchUpReads = 4
-)
+// connectTimeout bounds a dial, and the wait for a new connection's hello.
+const connectTimeout = 2 * time.Second
 
 // Counters are totals that outlive a Transport.
 type Counters struct {
@@ -48,7 +48,8 @@ type Options struct {
 	// DialDistant replaces Dial for a stream from another region.
 	Dial, DialDistant network.DialFunc
 	// Step calls its argument with exclusive access to the replica.
-	Step func(func(*protocol.Replica))
+	// StepAndSync may also sync what that has appended, on the caller's goroutine.
+	Step, StepAndSync func(func(*protocol.Replica))
 	// CatchUpLimiter is the node's budget, in bytes, for feeds that are behind.
 	CatchUpLimiter *rate.Limiter
 	Counters       *Counters
@@ -73,45 +74,56 @@ type Transport struct {
 	catchUpReads *semaphore.Weighted
 	// versionErrors spaces the log lines about an incompatible peer, which keeps dialing.
 	versionErrors rate.Sometimes
+	// heartbeat is nil unless the replica has set one.
+	heartbeat        atomic.Pointer[heartbeat]
+	heartbeatChanged wakeup.Signal
 
-	mutex          sync.Mutex
-	peers          map[string]Peer
-	callers        []*caller
-	controlSenders map[string]*controlSender
-	streams        map[protocol.StreamID]*stream
-	feeds          map[protocol.FeedID]*feed
-	lastFeedID     protocol.FeedID
-	feedState      protocol.FeedState
+	mutex        sync.Mutex
+	peers        map[string]Peer
+	callers      []*caller
+	controlLinks map[string]*controlLink
+	streams      map[protocol.StreamID]*stream
+	feeds        map[protocol.FeedID]*feed
+	lastFeedID   protocol.FeedID
+	feedState    protocol.FeedState
+	dueSenders   []*feedSender
+	// isBusy is set while frames follow each other within batchInterval, which idleTimer measures.
+	isBusy    bool
+	idleTimer *time.Timer
 }
 
 // New returns a Transport that works until ctx ends.
 func New(ctx context.Context, options Options) *Transport {
-	return &Transport{
-		options:        options,
-		ctx:            ctx,
-		catchUpReads:   semaphore.NewWeighted(maxCatchUpReads),
-		versionErrors:  rate.Sometimes{Interval: 10 * time.Second},
-		controlSenders: map[string]*controlSender{},
-		streams:        map[protocol.StreamID]*stream{},
-		feeds:          map[protocol.FeedID]*feed{},
+	t := &Transport{
+		options:          options,
+		ctx:              ctx,
+		catchUpReads:     semaphore.NewWeighted(maxCatchUpReads),
+		versionErrors:    rate.Sometimes{Interval: 10 * time.Second},
+		controlLinks:     map[string]*controlLink{},
+		streams:          map[protocol.StreamID]*stream{},
+		feeds:            map[protocol.FeedID]*feed{},
+		heartbeatChanged: wakeup.New(),
 	}
+	t.idleTimer = time.AfterFunc(batchInterval, t.shipAfterIdle)
+	t.goroutines.Go(t.runHeartbeats)
+	return t
 }
 
 // SetPeers replaces the shard's nodes, by ID.
 func (t *Transport) SetPeers(peers map[string]Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for id, m := range t.controlSenders {
+	for id, link := range t.controlLinks {
 		if peers[id] != t.peers[id] {
-			m.cancel()
-			delete(t.controlSenders, id)
+			link.cancel()
+			delete(t.controlLinks, id)
 		}
 	}
 	t.peers = peers
 	t.disconnectUnauthorized()
 	for id, peer := range peers {
 		if peer.IsWarm && id != t.options.NodeID {
-			t.getControlSender(id)
+			t.getControlLink(id)
 		}
 	}
 }
@@ -135,6 +147,7 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 	if err := c.readPacket(&greeting); err != nil || !timer.Stop() {
 		return
 	}
+	c.socket.BufferWrites() // Reading the hello has completed the TLS handshake.
 	if expected := t.newHello(greeting.From, t.options.NodeID); greeting.identity != expected.identity {
 		t.options.Logger.Warn("refused peer connection", "received", fmt.Sprintf("%+v", greeting.identity), "expected", fmt.Sprintf("%+v", expected.identity))
 		return
@@ -142,7 +155,11 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 	if t.awaitSubscription(ctx, cancel, c, greeting) != nil {
 		return
 	}
-	if err := t.admit(ctx, socket, &caller{greeting.From, greeting.Subscription, cancel}); err != nil {
+	admitted := &caller{id: greeting.From, subscription: greeting.Subscription, disconnect: cancel}
+	if greeting.Subscription == nil {
+		admitted.controlSocket = c.socket
+	}
+	if err := t.admit(ctx, socket, admitted); err != nil {
 		t.options.Logger.Warn("refused peer connection", "error", err)
 		return
 	}
@@ -183,9 +200,10 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 		return nil, err
 	}
 	c := newConnection(ctx, socket, &t.options.Counters.BytesSent)
+	c.socket.BufferWrites()
 	greeting := t.newHello(t.options.NodeID, id)
 	greeting.Subscription = subscription
-	err = c.writePacket(greeting, nil)
+	err = c.sendPacket(greeting)
 	c.format = t.options.Format
 	return c, err
 }

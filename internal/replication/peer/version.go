@@ -30,7 +30,7 @@ func (t *Transport) checkVersions(c *connection, greeting hello) error {
 	)
 	if err != nil && greeting.Subscription != nil {
 		refusal := protocol.Refusal{Reason: protocol.RefusalReason(err.Error())}
-		_ = c.writePacket(delivery{Refusal: &refusal}, nil) // The connection ends either way.
+		_ = c.sendPacket(delivery{Refusal: &refusal}) // The connection ends either way.
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -20,15 +21,15 @@ type memoryFormat struct {
 func (f *memoryFormat) FormatVersion() shard.FormatVersion { return f.version }
 
 func (f *memoryFormat) RaiseFormatVersion(version shard.FormatVersion) error {
-	if f.err == nil {
-		f.version = max(f.version, version)
+	if f.err == nil && version > f.version {
+		f.version = version
 	}
 	return f.err
 }
 
 func newConnectionPair(t *testing.T) (sender, receiver *connection) {
 	near, far := net.Pipe()
-	return newConnection(t.Context(), near, new(atomic.Uint64)), newConnection(t.Context(), far, new(atomic.Uint64))
+	return newConnection(t.Context(), network.NewSocket(near), new(atomic.Uint64)), newConnection(t.Context(), network.NewSocket(far), new(atomic.Uint64))
 }
 
 func TestPacketIsReadOnlyAfterItsVersionIsAdopted(t *testing.T) {
@@ -39,7 +40,7 @@ func TestPacketIsReadOnlyAfterItsVersionIsAdopted(t *testing.T) {
 	}{{1, 1, nil}, {2, 2, nil}, {2, 1, errDisk}} {
 		sender, receiver := newConnectionPair(t)
 		sender.format, receiver.format = &memoryFormat{version: testCase.sent}, &memoryFormat{1, testCase.err}
-		go func() { _ = sender.writePacket(delivery{FrameCount: 7}, nil) }() // The receiver fails too.
+		go func() { _ = sender.sendPacket(delivery{FrameCount: 7}) }() // The receiver fails too.
 		var packet delivery
 		err := receiver.readPacket(&packet)
 		if actual := receiver.format.FormatVersion(); !errors.Is(err, testCase.err) || actual != testCase.expected || (packet.FrameCount == 7) != (err == nil) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
@@ -31,10 +32,11 @@ const (
 	// maxPacketSize leaves room for a GTID set of about 100,000 epochs.
 	maxPacketSize = 4 << 20
 	sizeFieldSize = 4
-	// maxCoalescedSize is the largest write that is copied into one buffer,
-	// which with TLS or a wrapped socket saves a system call for each frame.
-	maxCoalescedSize = 64 << 10
-	readBufferSize   = 32 << 10
+	// flushSize is how many bytes of frames are sent with one system call.
+	flushSize = 128 << 10
+	// maxBacklogSize bounds the acknowledgements or messages that wait for a peer to read.
+	maxBacklogSize = 2 * maxPacketSize
+	readBufferSize = 32 << 10
 )
 
 // identity must be as the receiver expects it, or it drops the connection (T3).
@@ -67,9 +69,11 @@ var (
 	decoding, _ = cbor.DecOptions{TextUnmarshaler: cbor.TextUnmarshalerTextString}.DecMode()
 )
 
-// connection may be used by one reading and one writing goroutine.
+// connection may be used by one reading and one writing goroutine at a time.
 type connection struct {
-	socket    net.Conn
+	// secured is socket with TLS, if the cluster uses that.
+	secured   net.Conn
+	socket    *network.Socket
 	bytesSent *atomic.Uint64
 	reader    *bufio.Reader
 	input     []byte
@@ -81,10 +85,10 @@ type connection struct {
 	onRead func(startedAt time.Time, size int)
 }
 
-// newConnection closes socket when ctx ends, which interrupts reads and writes.
-func newConnection(ctx context.Context, socket net.Conn, bytesSent *atomic.Uint64) *connection {
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	c := &connection{socket: socket, bytesSent: bytesSent}
+// newConnection closes secured when ctx ends, which interrupts reads and writes.
+func newConnection(ctx context.Context, secured net.Conn, bytesSent *atomic.Uint64) *connection {
+	c := &connection{secured: secured, socket: network.GetSocket(secured), bytesSent: bytesSent}
+	context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 	c.reader = bufio.NewReaderSize(c, readBufferSize)
 	return c
 }
@@ -92,7 +96,7 @@ func newConnection(ctx context.Context, socket net.Conn, bytesSent *atomic.Uint6
 // Read reads the socket for c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
 	startedAt := time.Now()
-	count, err := c.socket.Read(buffer)
+	count, err := c.secured.Read(buffer)
 	if count > 0 && c.onRead != nil {
 		c.onRead(startedAt, count)
 	}
@@ -134,6 +138,25 @@ func (c *connection) readFrames(count int) ([]frame.Frame, error) {
 	return frames, nil
 }
 
+// sendPacket returns once the socket has taken packet.
+func (c *connection) sendPacket(packet any) error {
+	if err := c.writePacket(packet, nil); err != nil {
+		return err
+	}
+	return c.socket.Flush()
+}
+
+// postPacket sends packet without blocking. It closes the connection if that
+// fails, or if the other end has stopped reading.
+func (c *connection) postPacket(packet any) {
+	if c.socket.UnsentSize() > maxBacklogSize || c.writePacket(packet, nil) != nil {
+		go c.socket.Close()
+		return
+	}
+	c.socket.StartFlush()
+}
+
+// writePacket writes to the socket's buffer. It blocks only if frames take more than flushSize bytes.
 func (c *connection) writePacket(packet any, frames []frame.Frame) error {
 	c.output.Reset()
 	c.output.Write(make([]byte, sizeFieldSize))
@@ -141,31 +164,22 @@ func (c *connection) writePacket(packet any, frames []frame.Frame) error {
 		return err
 	}
 	binary.LittleEndian.PutUint32(c.output.Bytes(), c.encodeSize(c.output.Len()-sizeFieldSize))
+	err, bufferedSize := c.write(c.output.Bytes()), 0
 	for _, f := range frames {
-		if c.output.Len()+len(f) > maxCoalescedSize {
-			if err := c.flush(); err != nil {
-				return err
+		for chunk := range slices.Chunk(f, flushSize) {
+			if bufferedSize += len(chunk); err == nil && bufferedSize > flushSize {
+				bufferedSize, err = len(chunk), c.socket.Flush()
+			}
+			if err == nil {
+				err = c.write(chunk)
 			}
 		}
-		if len(f) <= maxCoalescedSize {
-			c.output.Write(f)
-		} else if err := c.write(f); err != nil {
-			return err
-		}
 	}
-	return c.flush()
-}
-
-func (c *connection) flush() error {
-	if c.output.Len() == 0 {
-		return nil
-	}
-	defer c.output.Reset()
-	return c.write(c.output.Bytes())
+	return err
 }
 
 func (c *connection) write(data []byte) error {
-	count, err := c.socket.Write(data)
+	count, err := c.secured.Write(data)
 	c.bytesSent.Add(uint64(count))
 	return err
 }

@@ -3,9 +3,7 @@ package peer
 import (
 	"bytes"
 	"errors"
-	"net"
 	"reflect"
-	"sync/atomic"
 	"testing"
 
 	"example.com/cascade/internal/model/frame"
@@ -43,9 +41,9 @@ func fillValue(value reflect.Value) {
 
 // startSending returns the receiving end of a connection on which send writes.
 func startSending(t *testing.T, send func(*connection) error) *connection {
-	near, far := net.Pipe()
-	go func() { _ = send(newConnection(t.Context(), far, new(atomic.Uint64))) }() // The receiver fails too.
-	return newConnection(t.Context(), near, new(atomic.Uint64))
+	sender, receiver := newConnectionPair(t)
+	go func() { _ = send(sender) }() // The receiver fails too.
+	return receiver
 }
 
 // The simulator passes messages as values, so it cannot notice a field that the encoding loses.
@@ -53,7 +51,7 @@ func TestEveryPacketFieldSurvivesTheWire(t *testing.T) {
 	for _, expected := range []any{new(hello), new(delivery), new(protocol.Message), new(protocol.Ack)} {
 		fillValue(reflect.ValueOf(expected).Elem())
 		actual := reflect.New(reflect.TypeOf(expected).Elem()).Interface()
-		receiver := startSending(t, func(c *connection) error { return c.writePacket(expected, nil) })
+		receiver := startSending(t, func(c *connection) error { return c.sendPacket(expected) })
 		if err := receiver.readPacket(actual); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("readPacket() = %+v, %v; expected %+v", actual, err, expected)
 		}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -57,10 +58,20 @@ func (r *Replica) getHeartbeatInterval() time.Duration {
 	return min(r.getTimeout()/election.HeartbeatsPerTimeout, voterTickInterval)
 }
 
-// sendHeartbeats supplements the rounds while those are too rare for the timeout.
-func (r *Replica) sendHeartbeats() {
-	if r.primary.timeout < election.HeartbeatsPerTimeout*roundInterval && !r.leadership.requestsFailover {
-		r.sendToVoters(Message{Heartbeat: &Heartbeat{Epoch: r.leadership.epoch}})
+// renewHeartbeat supplements the rounds while those are too rare for the timeout.
+func (r *Replica) renewHeartbeat() {
+	var receivers []string
+	if r.leadership != nil && !r.leadership.requestsFailover && r.primary.timeout < election.HeartbeatsPerTimeout*roundInterval {
+		receivers = slices.DeleteFunc(r.listVoters(), func(id string) bool { return id == r.options.ID })
+	}
+	message := Message{StoreID: r.state.StoreID, Origin: r.getOrigin(), Heartbeat: &Heartbeat{Epoch: r.state.PromisedEpoch}}
+	r.effects.SetHeartbeat(receivers, message, r.getHeartbeatInterval())
+}
+
+// tickDetector lets no suspicion start while something from the leader waits to be read.
+func (r *Replica) tickDetector(elapsed time.Duration) {
+	if detector := &r.elector.detector; detector.GetTimeToSuspicion() > elapsed || !r.effects.HasUnreadMessage(r.leader.id) {
+		detector.Tick(elapsed)
 	}
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -28,6 +30,11 @@ type Log interface {
 type Effects interface {
 	// Send delivers a message to HandleMessage of another node.
 	Send(to string, message Message)
+	// SetHeartbeat sends message to receivers at every interval, also while Tick is
+	// somewhat late. Each Tick replaces it.
+	SetHeartbeat(receivers []string, message Message, interval time.Duration)
+	// HasUnreadMessage reports whether input from a node may have arrived without being handled yet.
+	HasUnreadMessage(from string) bool
 
 	// SaveState makes state durable, then calls HandleStateSaved.
 	SaveState(state shard.DurableState)

@@ -64,7 +64,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	e, service := &r.elector, r.options.GetService()
 	// A late tick counts for little, so that this node's own stall is not another's silence.
 	running := min(elapsed, r.getHeartbeatInterval()*3/2)
-	e.detector.Tick(running)
+	r.tickDetector(running)
 	e.preVotes.Expire(r.now)
 	e.roundTrips.Expire(r.now, preVoteLifetime)
 
@@ -79,8 +79,8 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	if r.leadership != nil {
 		r.tickPrimary()
 		r.reviewLeadership(running, service.ProcessorTime)
-		r.sendHeartbeats()
 	}
+	r.renewHeartbeat()
 }
 
 func (r *Replica) advanceElection() {

@@ -100,6 +100,16 @@ func (p *process) Send(to string, message protocol.Message) {
 	})
 }
 
+// SetHeartbeat sends one for each tick, which is the least that a node's transport sends.
+func (p *process) SetHeartbeat(receivers []string, message protocol.Message, _ time.Duration) {
+	for _, id := range receivers {
+		p.Send(id, message)
+	}
+}
+
+// HasUnreadMessage is false, since a running process handles each message as it arrives.
+func (*process) HasUnreadMessage(string) bool { return false }
+
 // deliverMessage passes message to the process that runs now, which need not
 // be the one that ran when it was sent. expectedMarks are the sender's.
 func (n *node) deliverMessage(from string, message protocol.Message, expectedMarks ...shard.Mark) {

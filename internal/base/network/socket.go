@@ -1,0 +1,146 @@
+package network
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Socket is the layer below TLS of a connection between two processes. Once it is
+// buffered, a goroutine that must not block can write to that connection, and
+// several TLS records share one system call.
+type Socket struct {
+	net.Conn
+	// raw is nil unless Conn is a socket of the operating system.
+	raw       syscall.RawConn
+	isReading atomic.Bool
+
+	mutex      sync.Mutex
+	isBuffered bool
+	// unsent holds the written bytes that Conn has not accepted yet.
+	unsent []byte
+	// isDraining is set while a goroutine is in drain, and drained is signalled when it returns.
+	isDraining bool
+	drained    sync.Cond
+	writeError error
+}
+
+// NewSocket returns an unbuffered Socket on connection.
+func NewSocket(connection net.Conn) *Socket {
+	s := &Socket{Conn: connection}
+	s.drained.L = &s.mutex
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		s.raw, _ = tcp.SyscallConn() // It fails only for a zero TCPConn.
+	}
+	return s
+}
+
+// GetSocket returns the Socket of a connection from Dial, DialDistant or ListenPeers.
+func GetSocket(connection net.Conn) *Socket {
+	if secured, hasTLS := connection.(*tls.Conn); hasTLS {
+		connection = secured.NetConn()
+	}
+	return connection.(*Socket)
+}
+
+func (s *Socket) Read(buffer []byte) (int, error) {
+	s.isReading.Store(true)
+	defer s.isReading.Store(false)
+	return s.Conn.Read(buffer)
+}
+
+// HasUnhandledInput reports whether bytes have arrived that the socket's reader
+// has not read, or after which it has not asked for more.
+func (s *Socket) HasUnhandledInput() bool {
+	readyCount := 0
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { // A closed socket has no input.
+			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		})
+	}
+	return readyCount > 0 || !s.isReading.Load()
+}
+
+// BufferWrites makes every later Write wait in memory for Flush or StartFlush.
+// Call it after the TLS handshake.
+func (s *Socket) BufferWrites() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBuffered = true
+}
+
+func (s *Socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	if !s.isBuffered {
+		s.mutex.Unlock()
+		return s.Conn.Write(data)
+	}
+	defer s.mutex.Unlock()
+	if s.writeError != nil {
+		return 0, s.writeError
+	}
+	s.unsent = append(s.unsent, data...)
+	return len(data), nil
+}
+
+// UnsentSize returns the number of buffered bytes, which the caller must bound.
+func (s *Socket) UnsentSize() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.unsent)
+}
+
+// StartFlush sends what the kernel takes at once, and leaves the rest to a new
+// goroutine. An error is returned by the next Write or Flush.
+func (s *Socket) StartFlush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining {
+		return
+	}
+	if s.raw != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { // drain meets the same errors.
+			size, _ := unix.Write(int(descriptor), s.unsent)
+			s.discardSent(max(size, 0))
+		})
+	}
+	if s.isDraining = len(s.unsent) > 0; s.isDraining {
+		go func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.drain()
+		}()
+	}
+}
+
+// Flush returns once every buffered byte is sent.
+func (s *Socket) Flush() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.isDraining {
+		s.drained.Wait()
+	}
+	s.isDraining = true
+	s.drain()
+	return s.writeError
+}
+
+// drain releases the mutex while it waits for Conn.
+func (s *Socket) drain() {
+	for len(s.unsent) > 0 && s.writeError == nil {
+		data := s.unsent
+		s.mutex.Unlock()
+		size, err := s.Conn.Write(data)
+		s.mutex.Lock()
+		s.discardSent(size)
+		s.writeError = err
+	}
+	s.isDraining = false
+	s.drained.Broadcast()
+}
+
+func (s *Socket) discardSent(size int) { s.unsent = append(s.unsent[:0], s.unsent[size:]...) }

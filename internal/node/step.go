@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// lazySyncInterval spaces the fsyncs of relays and readers, which acknowledge
+// nothing and can fetch a lost tail again.
+const lazySyncInterval = 100 * time.Millisecond
+
+// step calls input with exclusive access to the replica, unless the instance has
+// stopped. It then ships what that has appended, and has runSyncer sync it.
+func (i *instance) step(input func(*protocol.Replica)) {
+	if i.runExclusively(input) {
+		i.urgentSync.Notify()
+	}
+	i.transport.ShipDueFeeds()
+}
+
+// stepAndSync is step for a caller that can wait for the disk, which saves waking runSyncer.
+func (i *instance) stepAndSync(input func(*protocol.Replica)) {
+	mustSync := i.runExclusively(input)
+	if i.transport.ShipDueFeeds(); mustSync {
+		i.syncLog(true)
+	}
+}
+
+// runExclusively reports whether the caller has claimed the log's next sync.
+func (i *instance) runExclusively(input func(*protocol.Replica)) (mustSync bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.ctx.Err() != nil {
+		return false
+	}
+	input(i.replica)
+	if i.progress.Synced >= i.progress.Last || i.isSyncClaimed {
+		return false
+	}
+	if i.isSyncClaimed = i.progress.IsVoter; !i.isSyncClaimed {
+		i.lazySync.Notify()
+	}
+	return i.isSyncClaimed
+}
+
+// syncLog is the group commit: each fsync covers whatever was appended during
+// the previous one. A failure ends the process (D5).
+func (i *instance) syncLog(isClaimed bool) {
+	if err := i.log.Sync(); err != nil {
+		i.stop(fmt.Errorf("sync the log: %w", err))
+	}
+	i.step(func(replica *protocol.Replica) {
+		i.isSyncClaimed = i.isSyncClaimed && !isClaimed
+		replica.HandleSynced()
+	})
+}
+
+func (i *instance) runSyncer(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-i.urgentSync:
+			i.syncLog(true)
+		case <-i.lazySync:
+			select {
+			case <-time.After(lazySyncInterval):
+				i.syncLog(false)
+			case <-i.urgentSync:
+				i.syncLog(true)
+			}
+		}
+	}
+}
