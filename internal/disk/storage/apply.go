@@ -84,7 +84,7 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 			hasElements = true
 			a.ensureElements().applyWrite(&write)
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
-			err = next.horizons.advance(&write)
+			err = next.horizons.Advance(&write)
 		default:
 			if write.Kind == writeset.PutRecord {
 				mark.RecordCount++

@@ -88,7 +88,8 @@ func (l *paymentLog) createAccounts(b *testing.B, engine *Engine) {
 	requireNoError(b, engine.Apply([]frame.Frame{configuration}))
 	for index := range l.accountCount {
 		l.builder.Put(formatAccountKey(nil, index), []byte("1000000000"))
-		if l.builder.EndTransaction(); l.builder.Count() == 1000 || index == l.accountCount-1 {
+		if index%1000 == 0 || index == l.accountCount-1 {
+			l.builder.EndTransaction()
 			requireNoError(b, engine.Apply(l.cutFrame()))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // The keys in Pebble. Those of the catalog hold JSON, except the lists of garbage.
@@ -59,7 +60,7 @@ type diskContents struct {
 	checkpoint  gtid.Checkpoint
 	runs        []*run
 	recordFiles recordFiles
-	horizons    horizons
+	horizons    writeset.Horizons
 	// blockedNodes cannot be compacted until damage is repaired. It is not stored.
 	blockedNodes []nodeID
 }
@@ -89,8 +90,8 @@ func (c *catalog) load(ctx context.Context) (contents diskContents, err error) {
 	var lastNumber uint64
 	err = errors.Join(
 		loadRecord(c.db, checkpointKey, &contents.checkpoint),
-		loadRecord(c.db, horizonKey, &contents.horizons.sequence),
-		loadRecord(c.db, timeHorizonKey, &contents.horizons.time),
+		loadRecord(c.db, horizonKey, &contents.horizons.Sequence),
+		loadRecord(c.db, timeHorizonKey, &contents.horizons.Time),
 		loadRecord(c.db, separationKey, &contents.separatedPartCount),
 		decodeRecords(c.db, runPrefix, func(info runInfo) error {
 			if info.Keys.isEmpty() {
@@ -187,8 +188,8 @@ func addChanges(batch *pebble.Batch, previous, next *diskContents) error {
 	err := errors.Join(
 		updateRecord(batch, versionKey, previous.version, next.version),
 		updateRecord(batch, separationKey, previous.separatedPartCount, next.separatedPartCount),
-		updateRecord(batch, horizonKey, previous.horizons.sequence, next.horizons.sequence),
-		updateRecord(batch, timeHorizonKey, previous.horizons.time, next.horizons.time))
+		updateRecord(batch, horizonKey, previous.horizons.Sequence, next.horizons.Sequence),
+		updateRecord(batch, timeHorizonKey, previous.horizons.Time, next.horizons.Time))
 	if next.checkpoint.Position() != previous.checkpoint.Position() {
 		err = errors.Join(err, setRecord(batch, checkpointKey, next.checkpoint))
 	}

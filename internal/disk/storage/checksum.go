@@ -104,7 +104,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (Checksum, error) {
 	if s.view.view == nil {
 		return Checksum{}, ErrClosed
 	}
-	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizons.sequence), Low: uint64(s.view.horizons.time)}}
+	scan := checksumScan{ctx: ctx, Snapshot: s, sum: hashSum{High: uint64(s.view.horizons.Sequence), Low: uint64(s.view.horizons.Time)}}
 	for _, step := range []func() error{scan.addEntries, scan.addRecords, scan.addElements} {
 		if err := step(); err != nil {
 			return Checksum{}, fmt.Errorf("checksum storage at position=%s: %w", s.view.checkpoint.Position(), err)
@@ -137,8 +137,8 @@ func (s *checksumScan) checkInterrupt() error {
 // hashRecord returns what the record at address adds to the sum, unless it is dead.
 func (s *checksumScan) hashRecord(address int64, write *writeset.Write) (sum hashSum) {
 	// The fingerprint of a timed record has no time, but the entry of its deletion counts for it.
-	if address < firstTimedAddress || write.Kind != digestKind && getKeyTime(write.Key) >= s.view.horizons.time {
-		sum.addWrite(write, s.view.horizons.sequence)
+	if address < firstTimedAddress || write.Kind != digestKind && getKeyTime(write.Key) >= s.view.horizons.Time {
+		sum.addWrite(write, s.view.horizons.Sequence)
 	}
 	return sum
 }
@@ -150,7 +150,7 @@ func (s *checksumScan) countPointer(location recordLocation) {
 }
 
 func (s *checksumScan) addEntries() error {
-	horizon := s.view.horizons.sequence
+	horizon := s.view.horizons.Sequence
 	return s.view.visitEntries(allHashes, func(location recordLocation, write *writeset.Write) {
 		s.countPointer(location)
 		s.sum.subtract(s.hashRecord(location.address, write))
@@ -193,7 +193,7 @@ func (s *checksumScan) addRecordFile(file *recordFile) error {
 	var dead addressSet
 	s.sum.subtract(file.Garbage.Sum)
 	return file.scanRecords(func(address int64, write *writeset.Write) (err error) {
-		if dead == nil && file.Garbage.Size > 0 && (file.getFamily() == timedFamily || isExpired(write, s.view.horizons.sequence)) {
+		if dead == nil && file.Garbage.Size > 0 && (file.getFamily() == timedFamily || isExpired(write, s.view.horizons.Sequence)) {
 			if dead, err = s.view.disk.findDeadRecords(s.ctx, file, nil, s.view.hasher); err != nil {
 				return err
 			}

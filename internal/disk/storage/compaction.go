@@ -101,7 +101,7 @@ func (c *compaction) planOutputs() []runPlan {
 }
 
 func (c *compaction) writeOutput(plan runPlan) (*run, error) {
-	entries := merger{records: c.disk.recordFiles, timeHorizon: c.disk.horizons.time, visitShadowed: c.addGarbage}
+	entries := merger{records: c.disk.recordFiles, timeHorizon: c.disk.horizons.Time, visitShadowed: c.addGarbage}
 	entries.addRuns(c.inputs, plan.getRange(), c.engine.options.tuning.keyHasher)
 	writer := runWriter{runPlan: plan, store: c.engine.files, pacer: c.pacer}
 	return writer.finish(entries.visitEntries(func(next entry) error {

@@ -35,26 +35,6 @@ func haveSameKey(a, b *writeset.Write) bool {
 	return string(a.Key) == string(b.Key)
 }
 
-// horizons say which records have expired.
-type horizons struct {
-	// sequence is the last at which records have become digests.
-	sequence gtid.Sequence
-	// time is the first key time of the timed records that remain.
-	time writeset.KeyTime
-}
-
-// advance applies an AdvanceHorizon or an AdvanceTimeHorizon.
-func (h *horizons) advance(write *writeset.Write) (err error) {
-	var next horizons
-	if write.Kind == writeset.AdvanceHorizon {
-		next.sequence, err = write.Horizon()
-	} else {
-		next.time, err = write.TimeHorizon()
-	}
-	*h = horizons{max(h.sequence, next.sequence), max(h.time, next.time)}
-	return err
-}
-
 // isExpired reports whether write reads as writeset.ExpiredValue. It does not depend on
 // whether a record has been packed yet, so every replica gives the same answer at the same frame.
 func isExpired(write *writeset.Write, horizon gtid.Sequence) bool {
@@ -89,7 +69,7 @@ func addMark(batch *pebble.Batch, mark flushMark) error {
 
 // findExpiredMark returns the last mark whose records have all expired, or the zero mark.
 func (d *diskState) findExpiredMark() (expired flushMark, err error) {
-	err = visitRecords(d.elements, elementRange{markPrefix, formatMarkKey(d.horizons.sequence + 1)}, true, func(mark flushMark) bool {
+	err = visitRecords(d.elements, elementRange{markPrefix, formatMarkKey(d.horizons.Sequence + 1)}, true, func(mark flushMark) bool {
 		expired = mark
 		return false
 	})
@@ -107,15 +87,15 @@ func (d *diskState) removeOldMarks(batch *pebble.Batch) error {
 
 // removeExpiredFiles drops the files of timedFamily whose keys are all before the time horizon.
 func (d *diskContents) removeExpiredFiles() {
-	d.runs = slices.DeleteFunc(d.runs, func(live *run) bool { return live.Family == timedFamily && live.Keys.LastTime < d.horizons.time })
-	d.recordFiles = slices.DeleteFunc(d.recordFiles, func(live recordFile) bool { return live.isRemoved(d.horizons.time) })
+	d.runs = slices.DeleteFunc(d.runs, func(live *run) bool { return live.Family == timedFamily && live.Keys.LastTime < d.horizons.Time })
+	d.recordFiles = slices.DeleteFunc(d.recordFiles, func(live recordFile) bool { return live.isRemoved(d.horizons.Time) })
 }
 
 // Horizon returns the sequence up to which records have expired.
-func (e *Engine) Horizon() gtid.Sequence { return e.current.Load().horizons.sequence }
+func (e *Engine) Horizon() gtid.Sequence { return e.current.Load().horizons.Sequence }
 
 // TimeHorizon returns the key time before which timed records have been removed.
-func (e *Engine) TimeHorizon() writeset.KeyTime { return e.current.Load().horizons.time }
+func (e *Engine) TimeHorizon() writeset.KeyTime { return e.current.Load().horizons.Time }
 
 // NewestKeyTime returns a time that no stored timed record is after. It is 0 once none has a file.
 func (e *Engine) NewestKeyTime() writeset.KeyTime {
@@ -136,7 +116,7 @@ func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error
 	now, markCount, isDone := time.Now(), 0, false
 	visit := func(mark flushMark) bool {
 		// A time in the future is a wrong clock's. A later mark bounds its age.
-		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizons.sequence && !markTime.After(now) {
+		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizons.Sequence && !markTime.After(now) {
 			if isDone = markTime.After(cutoff) || markCount == maxMarkCount; !isDone {
 				horizon = mark.Sequence
 				markCount++
@@ -144,7 +124,7 @@ func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error
 		}
 		return !isDone
 	}
-	marks := elementRange{formatMarkKey(current.horizons.sequence + 1), getPrefixRange(markPrefix).end}
+	marks := elementRange{formatMarkKey(current.horizons.Sequence + 1), getPrefixRange(markPrefix).end}
 	if err := visitRecords(current.disk.elements, marks, false, visit); err != nil {
 		return 0, fmt.Errorf("find the records before cutoff=%s: %w", cutoff, err)
 	}

@@ -69,7 +69,7 @@ func (e *Engine) flushMemtable(source *view) error {
 	job := e.newFlush(source, disk)
 	defer job.release()
 	// The commit may remove the open file, which then must take no more records.
-	if timed := &e.records[timedFamily]; timed.info.isRemoved(source.frozenHorizons.time) {
+	if timed := &e.records[timedFamily]; timed.info.isRemoved(source.frozenHorizons.Time) {
 		if err := timed.seal(); err != nil {
 			return err
 		}

@@ -92,7 +92,7 @@ func (f *flush) addEntry(next entry) error {
 	if owner == valueFamily {
 		return f.addToRuns(next, keys, f.valueFamilies...)
 	}
-	if owner != timedFamily || keys.LastTime >= f.source.frozenHorizons.time {
+	if owner != timedFamily || keys.LastTime >= f.source.frozenHorizons.Time {
 		stored, err := f.storeRecord(next, &write, keys)
 		if err == nil {
 			err = f.addToRuns(stored, keys, owner)
@@ -152,7 +152,7 @@ func (f *flush) commit() error {
 		return err
 	}
 	return f.engine.changeDisk(func(next *diskContents, batch *pebble.Batch) (err error) {
-		if f.source.frozenHorizons.sequence > next.horizons.sequence {
+		if f.source.frozenHorizons.Sequence > next.horizons.Sequence {
 			err = f.disk.removeOldMarks(batch)
 		}
 		next.checkpoint, next.horizons = f.source.frozenCheckpoint, f.source.frozenHorizons

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,8 +16,8 @@ import (
 )
 
 var (
-	growthScale   = flag.Int64("scale", 128, "divisor of the budget, the accounts and all file sizes in BenchmarkGrowth")
-	stepCount     = flag.Int("steps", 10, "reports in BenchmarkGrowth")
+	directory     = flag.String("directory", "", "storage that BenchmarkGrowth fills and BenchmarkCapacity continues; temporary by default")
+	growthScale   = flag.Int("scale", 256, "payments that each payment of BenchmarkGrowth stands for")
 	expiresAtStep = flag.Bool("expire", false, "make each step of BenchmarkGrowth one retention period")
 )
 
@@ -47,52 +48,85 @@ func (f coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
-// BenchmarkGrowth is a scale model of a node with the default budget of 4 GiB. Its trees
-// have the shape, the files and the share of filters in memory that -scale times
-// b.N payments give. Each payment is looked up and applied, and 1 in 200 is followed by a
-// lookup of an earlier one. A shard of 2 TB is -benchtime 72000000x.
+// newNodeOptions returns the options of a node with the default memory_budget.
+func newNodeOptions(b *testing.B) Options {
+	options := newBenchmarkOptions(b, 4<<30).withDefaults()
+	options.Directory = cmp.Or(*directory, options.Directory)
+	return options
+}
+
+// BenchmarkGrowth applies b.N payments to a scale model, and prints its size in ten
+// steps. Its budget, accounts and files are -scale times smaller than a node's, so
+// its trees have the shape and the number of files of -scale times as many payments.
 func BenchmarkGrowth(b *testing.B) {
 	if b.N == 1 {
 		return // The testing package's trial run.
 	}
-	const duplicateInterval = 200
-	fs, full, scale := &coldFS{FS: vfs.Default}, Options{MemoryBudget: 4 << 30}.withDefaults(), *growthScale
-	options := newBenchmarkOptions(b, full.MemoryBudget/scale)
-	options.FS, options.tuning = fs, tuning{
-		memtableSize: full.tuning.memtableSize / int(scale), splitSize: full.tuning.splitSize / scale, recordFileSize: full.tuning.recordFileSize / scale,
+	const stepCount, samplesPerStep = 10, 100
+	options, scale, stepSize := newNodeOptions(b), *growthScale, b.N/stepCount
+	options.MemoryBudget, options.tuning = options.MemoryBudget/int64(scale), tuning{
+		memtableSize: options.tuning.memtableSize / scale, splitSize: options.tuning.splitSize / int64(scale), recordFileSize: options.tuning.recordFileSize / int64(scale),
 	}
-	engine, log := openEngine(b, options), &paymentLog{accountCount: *accountCount / int(scale)}
-	log.createAccounts(b, engine)
-	stepSize := b.N / *stepCount
-	if *expiresAtStep {
+	engine, log := openEngine(b, options), &paymentLog{accountCount: *accountCount / scale}
+	if log.createAccounts(b, engine); *expiresAtStep {
 		log.retainedCount = stepSize
 	}
-	var key, buffer []byte
-	for step := 1; step <= *stepCount; step++ {
-		var peak struct{ diskSize, memorySize, fileCount uint64 }
-		before, readCount, start := engine.Metrics(), fs.readCount.Load(), time.Now()
-		cpu, _ := measureCPU(b, stepSize, func() {
-			log.generatePayments(stepSize, func(frames []frame.Frame, keys [][]byte) {
+	for step := 1; step <= stepCount; step++ {
+		var diskSize, summarySize, fileCount int
+		before := engine.Metrics()
+		for range samplesPerStep {
+			log.generatePayments(stepSize/samplesPerStep, func(frames []frame.Frame, _ [][]byte) { requireNoError(b, engine.Apply(frames)) })
+			disk := engine.current.Load().disk
+			diskSize, fileCount = diskSize+int(engine.Metrics().DiskBytes), fileCount+len(disk.runs)+len(disk.recordFiles)
+			for _, live := range disk.runs {
+				summarySize += live.getSummarySize()
+			}
+		}
+		fmt.Printf("step=%d written_B=%d mean_disk_MB=%d mean_filter_KB=%d mean_files=%d\n", step, int(engine.Metrics().WrittenBytes-before.WrittenBytes)/stepSize,
+			diskSize/samplesPerStep/1e6, summarySize/samplesPerStep/1e3, fileCount/samplesPerStep)
+	}
+	requireNoError(b, engine.Close())
+}
+
+// BenchmarkCapacity looks up and applies b.N payments at full scale, on top of what
+// BenchmarkGrowth has left in -directory. The same share of that data's filters is in
+// memory as on a node. One payment in 200 is followed by a lookup of an earlier one.
+func BenchmarkCapacity(b *testing.B) {
+	if b.N == 1 {
+		return
+	}
+	const duplicateInterval, accountSummarySize = 200, 10
+	options, fs := newNodeOptions(b), &coldFS{FS: vfs.Default}
+	summarySize := int(getSummaryCapacity(options.MemoryBudget))/(*growthScale) + 2*b.N + accountSummarySize*(*accountCount)
+	// The cache reaches this size. Pebble's cache takes the spare memory, and leaves it unused.
+	options.FS, options.tuning.cacheSize = fs, 96*(*accountCount)
+	options.tuning.elementCacheSize += int64(options.getSharedSize() - options.tuning.cacheSize - summarySize)
+	engine := openEngine(b, options)
+	log := &paymentLog{accountCount: *accountCount, position: engine.Applied().Position(), paymentCount: int(engine.AppliedSequence())}
+	for range 3 { // The cache grows meanwhile.
+		log.createAccounts(b, engine)
+	}
+	readCount, foundCount, start := fs.readCount.Load(), 0, time.Now()
+	cpu, _ := measureCPU(b, b.N, func() {
+		for range b.N / duplicateInterval {
+			log.generatePayments(duplicateInterval, func(frames []frame.Frame, keys [][]byte) {
 				readKeys(b, engine, keys)
 				requireNoError(b, engine.Apply(frames))
-				if log.paymentCount%duplicateInterval == 0 {
-					key = formatPaymentKey(key, log.paymentCount-1-rand.N(log.paymentCount-log.expiredCount))
-					value, found, err := engine.Get(key, buffer[:0])
-					if buffer = value; !found {
-						b.Fatalf("Get(%q) found no earlier payment: %v", key, err)
-					}
-				}
-				if log.paymentCount%(stepSize/20) == 0 {
-					metrics, disk := engine.Metrics(), engine.current.Load().disk
-					peak.diskSize, peak.memorySize = max(peak.diskSize, metrics.DiskBytes), max(peak.memorySize, metrics.MemoryBytes)
-					peak.fileCount = max(peak.fileCount, uint64(len(disk.runs)+len(disk.recordFiles)))
-				}
 			})
-		})
-		after := engine.Metrics()
-		fmt.Printf("step=%d payments/s=%.0f cpu_ns=%.0f reads=%.3f written_B=%d missing_filter_percent=%d peak_disk_MB=%d peak_memory_KB=%d peak_files=%d\n",
-			step, float64(stepSize)/time.Since(start).Seconds(), cpu, float64(fs.readCount.Load()-readCount)/float64(stepSize),
-			(after.WrittenBytes-before.WrittenBytes)/uint64(stepSize), 100*after.UnloadedFilterBytes/max(after.FilterBytes, 1), peak.diskSize/1e6, peak.memorySize/1e3, peak.fileCount)
+			_, found, err := engine.Get(formatPaymentKey(nil, rand.N(log.paymentCount)), nil)
+			if requireNoError(b, err); found {
+				foundCount++
+			}
+		}
+	})
+	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "payments/s")
+	b.ReportMetric(cpu, "cpu-ns")
+	b.ReportMetric(float64(fs.readCount.Load()-readCount)/float64(b.N), "reads")
+	metrics := engine.Metrics()
+	b.ReportMetric(100*float64(metrics.UnloadedFilterBytes)/float64(metrics.FilterBytes), "missing-filter-%")
+	// A few indexes are the sequences of transactions that created accounts.
+	if expected := b.N / duplicateInterval * 99 / 100; foundCount < expected {
+		b.Errorf("found_count=%d earlier payments, expected at least %d", foundCount, expected)
 	}
 	requireNoError(b, engine.Close())
 }

@@ -116,9 +116,9 @@ func (v *view) appendValue(target *lookup, write *writeset.Write, buffer []byte)
 	switch {
 	case write.Kind == writeset.Put:
 		v.cache.getSegment(target.hash).fill(target.hash, write.Key, write.Value, v.sequence)
-	case write.Kind == writeset.Delete, getFamily(write.Kind) == timedFamily && target.bounds.LastTime < v.horizons.time:
+	case write.Kind == writeset.Delete, getFamily(write.Kind) == timedFamily && target.bounds.LastTime < v.horizons.Time:
 		return buffer, false
-	case isExpired(write, v.horizons.sequence):
+	case isExpired(write, v.horizons.Sequence):
 		return append(buffer, writeset.ExpiredValue...), true
 	}
 	return append(buffer, write.Value...), true
@@ -133,7 +133,7 @@ func (v *view) getFromRuns(candidates []*run, target *lookup, buffer []byte, col
 		isAbsentIn [familyCount]bool
 	)
 	isMatch := func(candidate entry) (bool, error) {
-		if candidate.isRemoved(v.horizons.time) {
+		if candidate.isRemoved(v.horizons.Time) {
 			return false, nil
 		}
 		collisionCount++

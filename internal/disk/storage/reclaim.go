@@ -133,7 +133,7 @@ func (e *Engine) writePacked(disk *diskState, source *recordFile, dead, deleted 
 			dropped.addStored(write)
 			return nil
 		}
-		return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizons.sequence) || deleted.contains(address))
+		return writer.addPacked(address-source.Address, write, isExpired(write, disk.horizons.Sequence) || deleted.contains(address))
 	})
 	if err == nil && dropped != source.Garbage.Sum {
 		err = source.file.reportContradiction("the records listed as dead have sum=%+v, expected %+v", dropped, source.Garbage.Sum)

@@ -135,7 +135,7 @@ var errFound = errors.New("the search has ended")
 // records in hash order, so the search ends soon after previousHash.
 func (r *recordRepair) findPointer(ctx context.Context, address int64, previousHash uint64) (pointer entry, owner *run, err error) {
 	visit := func(next entry) error {
-		if pointer = next; next.isPointer() && !next.isRemoved(r.disk.horizons.time) && next.getLocation().address == address {
+		if pointer = next; next.isPointer() && !next.isRemoved(r.disk.horizons.Time) && next.getLocation().address == address {
 			return errFound
 		}
 		return ctx.Err()

@@ -19,7 +19,7 @@ func (v *view) ScanKeys(cursor uint64, count int, visit func(key, value []byte))
 	var reader bucketReader
 	return next, v.visitEntries(hashRange{cursor, next - 1}, nil, func(current entry) error {
 		err := v.disk.recordFiles.resolveEntry(current, &write, &reader)
-		if err == nil && write.Kind != writeset.Delete && !isExpired(&write, v.horizons.sequence) {
+		if err == nil && write.Kind != writeset.Delete && !isExpired(&write, v.horizons.Sequence) {
 			visit(write.Key, write.Value)
 		}
 		return err
@@ -57,7 +57,7 @@ func (v *view) findScanEnd(cursor uint64, count int) (end uint64, err error) {
 func (v *view) visitEntries(hashes hashRange, visitShadowed func(recordLocation, *writeset.Write), visit func(entry) error) error {
 	for _, next := range v.disk.listFamilies() {
 		err := v.mergeFamily(next, hashes, visitShadowed, func(current entry) error {
-			if v.disk.getOwner(current) != next || current.isRemoved(v.horizons.time) {
+			if v.disk.getOwner(current) != next || current.isRemoved(v.horizons.Time) {
 				return nil
 			}
 			return visit(current)
@@ -72,7 +72,7 @@ func (v *view) visitEntries(hashes hashRange, visitShadowed func(recordLocation,
 // mergeFamily merges the memtables with the runs of source in hash order, one path of its tree at a time.
 func (v *view) mergeFamily(source family, hashes hashRange, visitShadowed func(recordLocation, *writeset.Write), visit func(entry) error) error {
 	for runs, hashes := range v.disk.trees[source].iteratePaths(hashes) {
-		sources := merger{records: v.disk.recordFiles, timeHorizon: v.horizons.time, visitShadowed: visitShadowed}
+		sources := merger{records: v.disk.recordFiles, timeHorizon: v.horizons.Time, visitShadowed: visitShadowed}
 		sources.addCursor(&memtableCursor{view: &v.active, hasher: v.hasher, remaining: hashes})
 		sources.addCursor(&memtableCursor{view: &v.frozen, hasher: v.hasher, remaining: hashes})
 		sources.addRuns(runs, hashes, v.hasher)

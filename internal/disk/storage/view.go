@@ -1,6 +1,9 @@
 package storage
 
-import "example.com/cascade/internal/model/gtid"
+import (
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/writeset"
+)
 
 // view is the immutable state at one frame boundary, and a Reader of it. Apply
 // publishes a new view after each frame.
@@ -10,14 +13,14 @@ type view struct {
 	version    *stripedResource
 	checkpoint gtid.Checkpoint
 	sequence   gtid.Sequence
-	horizons   horizons
+	horizons   writeset.Horizons
 	hasher     keyHasher
 	cache      *cache
 	active     memtableView
 	// frozen is being flushed, or is empty. It ends at frozenCheckpoint.
 	frozen           memtableView
 	frozenCheckpoint gtid.Checkpoint
-	frozenHorizons   horizons
+	frozenHorizons   writeset.Horizons
 	disk             *diskState
 	gaps             chan<- elementGaps
 }
