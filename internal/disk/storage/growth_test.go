@@ -73,7 +73,7 @@ func BenchmarkGrowth(b *testing.B) {
 	}
 	for step := 1; step <= stepCount; step++ {
 		var diskSize, summarySize, fileCount int
-		before := engine.Metrics()
+		before := engine.files.writtenSize.Load() // The catalog's writes do not scale.
 		for range samplesPerStep {
 			log.generatePayments(stepSize/samplesPerStep, func(frames []frame.Frame, _ [][]byte) { requireNoError(b, engine.Apply(frames)) })
 			disk := engine.current.Load().disk
@@ -82,7 +82,7 @@ func BenchmarkGrowth(b *testing.B) {
 				summarySize += live.getSummarySize()
 			}
 		}
-		fmt.Printf("step=%d written_B=%d mean_disk_MB=%d mean_filter_KB=%d mean_files=%d\n", step, int(engine.Metrics().WrittenBytes-before.WrittenBytes)/stepSize,
+		fmt.Printf("step=%d written_B=%d mean_disk_MB=%d mean_filter_KB=%d mean_files=%d\n", step, int(engine.files.writtenSize.Load()-before)/stepSize,
 			diskSize/samplesPerStep/1e6, summarySize/samplesPerStep/1e3, fileCount/samplesPerStep)
 	}
 	requireNoError(b, engine.Close())
