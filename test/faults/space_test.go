@@ -116,10 +116,9 @@ func TestRebuildOnADiskWithoutRoomForTwoCopies(t *testing.T) {
 	}
 	r.Recover()
 
-	t.Log("the voter's storage is damaged")
+	t.Log("the voter's storage is damaged beyond repair in place")
 	checkIncarnation := expectSameIncarnations(t, r, voter)
-	flipStoredBit(r, waitForStorageFile(r, voter, ".records"), 0)
-	flipStoredBit(r, waitForStorageFile(r, voter, ".records"), 50)
+	r.Require(os.Truncate(waitForStorageFile(r, voter, ".records"), 100))
 	_, _ = r.Execute(adminapi.Request{Kind: adminapi.KindVerify, Shard: new(0)}) // Finds the damage.
 	r.WaitUntil("the storage is replaced", func() bool { return r.GetStatus(voter).Counters.Snapshots == 2 })
 	r.Finish()
