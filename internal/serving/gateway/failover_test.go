@@ -135,8 +135,8 @@ func TestWatchNeverOutlivesItsConnection(t *testing.T) {
 	})
 }
 
-// The clock advances only when every goroutine is blocked, so an elapsed time of 0
-// shows that neither a timer nor a dial was on the path.
+// The clock advances only when every goroutine is blocked, so the elapsed time
+// shows that neither a retry delay nor a dial was on the path.
 func TestClientsShareOpenConnectionsThroughFailover(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		const clientCount = 100
@@ -153,7 +153,7 @@ func TestClientsShareOpenConnectionsThroughFailover(t *testing.T) {
 		}
 		clients.Wait()
 		f.Update(func(state *routingtest.State) {
-			if elapsed := time.Since(start); elapsed != 0 || state.DialCount != 0 {
+			if elapsed := time.Since(start); elapsed > 2*writeInterval || state.DialCount != 0 {
 				f.t.Errorf("the failover took elapsed=%v and dial_count=%d, expected neither", elapsed, state.DialCount)
 			}
 		})

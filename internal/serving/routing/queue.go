@@ -310,6 +310,12 @@ func (q *queue) getWaitingSince(source *link) time.Time {
 	return time.Now()
 }
 
+func (q *queue) countInFlight() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.attempt.sentCount - q.attempt.answeredCount
+}
+
 func (q *queue) getLastError() error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

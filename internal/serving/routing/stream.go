@@ -17,6 +17,8 @@ const (
 	maxRetryDelay = 128 * time.Millisecond
 	// replacementGrace lets a replaced primary deliver the replies of requests that are not safe to re-send.
 	replacementGrace = 100 * time.Millisecond
+	// minPacedCount is the number of requests in flight from which StreamOptions.WriteInterval applies.
+	minPacedCount = 8
 )
 
 var (
@@ -29,6 +31,9 @@ type StreamOptions struct {
 	Identity Identity
 	// HasStandby keeps a connection to every voter, so that a failover waits for no handshake.
 	HasStandby bool
+	// WriteInterval is the least time between partial batches while many requests are in flight.
+	// It saves both ends system calls and packets, and adds half of itself to the mean latency.
+	WriteInterval time.Duration
 	// Memory may be nil.
 	Memory Memory
 }
@@ -41,15 +46,17 @@ type StreamOptions struct {
 // ones. A failover keeps a prefix of the log. The executed requests are therefore always a prefix
 // of the stream, and sending them again has no effect because they are idempotent or numbered.
 type Stream struct {
-	ctx   context.Context
-	shard *Shard
-	queue queue
-	links linkSet
+	ctx           context.Context
+	shard         *Shard
+	writeInterval time.Duration
+	queue         queue
+	links         linkSet
 }
 
 // OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
 func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
-	stream := &Stream{ctx: ctx, shard: s, queue: queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session)}}
+	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval}
+	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session)}
 	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
 	go stream.run()
 	if options.HasStandby {
@@ -153,6 +160,8 @@ func (s *Stream) writeRequests(primary *link) error {
 			}
 		} else if _, err := primary.socket.Write(batch); err != nil {
 			primary.close(err)
+		} else if len(batch) < maxBatchSize && s.queue.countInFlight() >= minPacedCount {
+			time.Sleep(s.writeInterval)
 		}
 		if cap(batch) > 2*maxBatchSize {
 			batch = nil
