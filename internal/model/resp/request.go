@@ -117,6 +117,12 @@ func NewReader(input io.Reader) *Reader {
 // Buffered returns the number of bytes received but not yet parsed.
 func (r *Reader) Buffered() int { return r.input.Buffered() }
 
+// WaitForInput returns once Buffered is positive, or with the stream's error.
+func (r *Reader) WaitForInput() error {
+	_, err := r.input.Peek(1)
+	return err
+}
+
 // ReadRequest replaces the contents of request with the next non-empty request:
 // an array of bulk strings, or an inline line of unquoted words. Memory grows
 // with the bytes received, never with a length that the peer merely announces.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"unique"
 
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
@@ -77,18 +78,19 @@ func (s *session) runQuit([][]byte) {
 
 func (s *session) runHello(operands [][]byte) {
 	s.RunHello(operands)
-	s.setIdentity(s.identity.User, s.identity.Password)
+	s.setIdentity(s.identity.Value().User, s.identity.Value().Password)
 }
 
 func (s *session) setIdentity(user, password string) {
-	s.identity = &routing.Identity{User: user, Password: password, Version: s.Replies.Version}
+	s.identity = unique.Make(routing.Identity{User: user, Password: password, Version: s.Replies.Version})
 }
 
 // Authenticate implements handshake.Server.
 func (s *session) Authenticate(user, password string) bool {
-	s.pipeline.dispatch()
-	s.socket.Detach()
-	err := s.gateway.authenticator.verifyCredentials(cmp.Or(user, "default"), password)
+	err := s.gateway.authenticator.verifyCredentials(cmp.Or(user, "default"), password, func() {
+		s.pipeline.dispatch()
+		s.socket.Detach()
+	})
 	switch rejection, isRejected := errors.AsType[*routing.RejectionError](err); {
 	case isRejected:
 		s.Replies.WriteError(rejection.Error())

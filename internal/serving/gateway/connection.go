@@ -37,10 +37,11 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	quota    *quota
-	session  *session
-	pipeline *pipeline
-	output   *output
+	// The parts share one allocation, because cache misses dominate the cost of an unpipelined request.
+	quota    quota
+	session  session
+	pipeline pipeline
+	output   output
 
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
@@ -49,18 +50,22 @@ type connection struct {
 }
 
 func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
-	c := &connection{gateway: g, socket: socket, transport: socket, quota: newQuota(g.memory), acceptedAt: time.Now()}
+	c := &connection{gateway: g, socket: socket, transport: socket, acceptedAt: time.Now()}
 	if g.TLS != nil {
 		c.transport = tls.Server(socket, g.TLS)
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.output = &output{
-		loop: g.loop, abort: c.abort, emptied: wakeup.New(),
+	c.quota.initialize(g.memory)
+	c.output = output{
+		loop: g.loop, abort: c.abort,
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
 	}
-	socket.OnWritable = c.output
-	c.pipeline = newPipeline(g, c.quota, c.output)
-	c.session = newSession(g, socket, c.transport, c.pipeline)
+	socket.OnWritable = &c.output
+	c.pipeline = pipeline{
+		upstreams: g.upstreams, quota: &c.quota, output: &c.output, progressed: wakeup.New(), shards: make([]shardState, g.Cluster.ShardCount()),
+	}
+	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
+	c.session.initialize()
 	return c
 }
 
@@ -96,10 +101,12 @@ func (c *connection) beginShutdown() {
 
 func (c *connection) readRequests() error {
 	for reader := resp.NewReader(c); !c.session.isQuitting; c.unfinishedSize = 0 {
-		if err := reader.ReadRequest(&c.session.call.Request); err != nil {
+		if err := reader.WaitForInput(); err != nil {
 			return err
 		}
-		c.session.handleRequest()
+		if err := c.session.serveRequest(reader); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 func TestPipelineAcrossShardsKeepsOrder(t *testing.T) {
@@ -46,12 +48,26 @@ func TestCommandsNeedAuthentication(t *testing.T) {
 func TestKnownCredentialsNeedNoNode(t *testing.T) {
 	runGateway(t, Options{RequiresAuthentication: true}, func(f *fixture) {
 		f.connect().expectReplies("AUTH secret", "+OK")
+		time.Sleep(2 * revalidationInterval)
 		f.startOutage()
 		start := time.Now()
 		f.connect().expectReplies("AUTH secret;CLIENT SETINFO lib-name x;HELLO 3 AUTH default secret", "+OK +OK %7")
 		if elapsed := time.Since(start); elapsed != 0 {
 			f.t.Errorf("the handshake took elapsed=%v, expected no wait", elapsed)
 		}
+	})
+}
+
+func TestRevokedPasswordStopsWorking(t *testing.T) {
+	runGateway(t, Options{RequiresAuthentication: true}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("AUTH secret", "+OK")
+		f.Update(func(state *routingtest.State) { state.Password = "changed" })
+		client.expectReplies("INCR a", "-WRONGPASS")
+		time.Sleep(revalidationInterval)
+		client.send("AUTH secret").readReplies(1)
+		time.Sleep(2 * dialDelay)
+		client.expectReplies("AUTH secret;AUTH changed;INCR a", "-WRONGPASS +OK :1")
 	})
 }
 

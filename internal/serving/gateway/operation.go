@@ -15,7 +15,7 @@ const operationOverhead = 512
 // operation is one request of a client, from its arrival until its reply reaches the output.
 type operation struct {
 	*routing.Request
-	identity *routing.Identity
+	identity identity
 	shard    int
 	class    trafficClass
 

@@ -5,19 +5,18 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
-	"example.com/cascade/internal/base/wakeup"
 )
 
 // output holds the replies that a client has yet to read. It is safe for concurrent use.
 type output struct {
 	loop *eventloop.Loop
 	// abort is called if a write fails.
-	abort   func()
-	emptied wakeup.Signal
+	abort func()
 
 	mutex       sync.Mutex
 	queue       eventloop.SendQueue
 	isScheduled bool
+	emptied     sync.Cond
 }
 
 // add takes over reply, and never blocks. Replies that arrive together share a write.
@@ -46,7 +45,7 @@ func (o *output) Run() {
 		o.scheduleLocked()
 	}
 	if o.queue.IsEmpty() {
-		o.emptied.Notify()
+		o.emptied.Signal()
 	}
 }
 
@@ -58,8 +57,10 @@ func (o *output) isEmpty() bool {
 
 // waitUntilEmpty blocks until every reply is written or discarded.
 func (o *output) waitUntilEmpty() {
-	for !o.isEmpty() {
-		<-o.emptied
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for o.emptied.L = &o.mutex; !o.queue.IsEmpty(); {
+		o.emptied.Wait()
 	}
 }
 

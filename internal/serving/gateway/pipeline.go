@@ -42,10 +42,11 @@ type pipeline struct {
 	upstreams *upstreamPool
 	quota     *quota
 	output    *output
-	// progressed is notified when an operation finishes.
+	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
 
-	mutex sync.Mutex
+	mutex     sync.Mutex
+	isAwaited bool
 	// operations starts with the oldest unfinished one. Each of the first
 	// dispatchedCount is submitted or finished.
 	operations      []*operation
@@ -61,13 +62,6 @@ type pipeline struct {
 	throttledAt time.Time
 	// Requests that are read before backlogRefusedUntil fail at once.
 	backlogRefusedUntil time.Time
-}
-
-func newPipeline(g *gateway, quota *quota, output *output) *pipeline {
-	return &pipeline{
-		upstreams: g.upstreams, quota: quota, output: output, progressed: wakeup.New(),
-		reads: readIndex{}, shards: make([]shardState, g.Cluster.ShardCount()),
-	}
 }
 
 // addReply adds a request that the gateway has answered itself. It takes over reply.
@@ -94,6 +88,9 @@ func (p *pipeline) add(added *operation, keys [][]byte) {
 	if added.IsWrite {
 		p.reads.addWrite(added, keys)
 	} else {
+		if p.reads == nil {
+			p.reads = readIndex{}
+		}
 		p.reads.addRead(added, keys)
 	}
 	p.operations = append(p.operations, added)
@@ -121,7 +118,8 @@ func (p *pipeline) dispatch() (hasCapacity bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.advanceLocked()
-	return !p.isFullLocked()
+	p.isAwaited = p.isFullLocked()
+	return !p.isAwaited
 }
 
 func (p *pipeline) isFullLocked() bool {
@@ -165,7 +163,7 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 
 // selectUpstreamLocked considers all unfinished operations, because a change of upstream costs a round trip.
 func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
-	key, readCount := upstreamKey{*next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
+	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
 	switch dedicated := p.shards[next.shard].dedicated; {
 	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
 		readCount > 0 && p.hasLargeReplies, dedicated != nil && dedicated.hasStandby:
@@ -177,7 +175,7 @@ func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 }
 
 func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
-	state, key := &p.shards[next.shard], upstreamKey{*next.identity, next.shard, classDedicated}
+	state, key := &p.shards[next.shard], upstreamKey{next.identity, next.shard, classDedicated}
 	if state.dedicated != nil && state.dedicated.upstreamKey != key {
 		state.dedicated.release()
 		state.dedicated = nil
@@ -230,7 +228,9 @@ func (p *pipeline) finishLocked(finished *operation) {
 			state.current = nil
 		}
 	}
-	p.progressed.Notify()
+	if p.isAwaited {
+		p.progressed.Notify()
+	}
 }
 
 // cancelLocked finishes an operation with an error, unless its reply has just arrived.
@@ -283,6 +283,7 @@ func (p *pipeline) close(ctx context.Context) {
 func (p *pipeline) tryClose(isAborted bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.isAwaited = true
 	for index := 0; isAborted && index < len(p.operations); index++ {
 		if abandoned := p.operations[index]; !abandoned.isFinished {
 			p.cancelLocked(abandoned, "the client has disconnected")

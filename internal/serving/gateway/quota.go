@@ -31,9 +31,9 @@ type quota struct {
 	inputSince atomic.Pointer[time.Time]
 }
 
-func newQuota(budget *memorybudget.Budget) *quota {
-	account := budget.NewAccount()
-	return &quota{budget: budget, account: account, input: memorybudget.Reservation{Account: account}}
+func (q *quota) initialize(budget *memorybudget.Budget) {
+	q.budget, q.account = budget, budget.NewAccount()
+	q.input.Account = q.account
 }
 
 // tryReserveInput reports whether the other clients leave memory to continue after size bytes

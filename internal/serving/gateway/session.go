@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,12 @@ type session struct {
 	pipeline  *pipeline
 
 	// call is the request being handled, which arrived at receivedAt.
-	call       command.Call
+	call       *command.Call
 	receivedAt time.Time
 
 	handshake.Client
-	// identity is replaced and never changed, because operations refer to it.
-	identity        *routing.Identity
+	replies         resp.Writer
+	identity        identity
 	isAuthenticated atomic.Bool
 	isQuitting      bool
 	// homeShard answers the commands that have no key.
@@ -47,12 +48,27 @@ type session struct {
 	hasWatched   bool
 }
 
-func newSession(g *gateway, socket *eventloop.Socket, transport net.Conn, pipeline *pipeline) *session {
-	s := &session{gateway: g, socket: socket, transport: transport, pipeline: pipeline, homeShard: rand.N(g.Cluster.ShardCount())}
-	s.Client = handshake.Client{Server: s, Replies: &resp.Writer{Version: resp.Version2}, ID: g.acceptedCount.Add(1)}
+// callPool lets a client borrow memory that is already in the processor's cache.
+var callPool = sync.Pool{New: func() any { return new(command.Call) }}
+
+func (s *session) initialize() {
+	s.Client = handshake.Client{Server: s, Replies: &s.replies, ID: s.gateway.acceptedCount.Add(1)}
+	s.replies.Version, s.homeShard = resp.Version2, rand.N(s.gateway.Cluster.ShardCount())
 	s.setIdentity("", "")
-	s.isAuthenticated.Store(!g.RequiresAuthentication)
-	return s
+	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
+}
+
+// serveRequest reads and handles one request.
+func (s *session) serveRequest(reader *resp.Reader) error {
+	s.call = callPool.Get().(*command.Call)
+	if err := reader.ReadRequest(&s.call.Request); err != nil {
+		return err
+	}
+	s.handleRequest()
+	s.call.Reset()
+	s.call.Request.Reset()
+	callPool.Put(s.call)
+	return nil
 }
 
 func (s *session) handleRequest() {
@@ -64,7 +80,7 @@ func (s *session) handleRequest() {
 	default:
 		s.handleDataCommand()
 	}
-	if s.call.Reset(); len(s.Replies.Buffer) > 0 {
+	if len(s.Replies.Buffer) > 0 {
 		s.pipeline.addReply(s.Replies.Buffer)
 		s.Replies.Buffer = nil
 	}
@@ -73,7 +89,7 @@ func (s *session) handleRequest() {
 // handleDataCommand validates the request as a node would.
 func (s *session) handleDataCommand() {
 	arguments, wasQueueing := s.call.Arguments, s.IsQueueing()
-	needsExecution := s.Prepare(&s.call, s.Replies)
+	needsExecution := s.Prepare(s.call, s.Replies)
 	switch {
 	case s.IsQueueing() && !wasQueueing:
 		s.transaction = s.newWatchingOperation()
@@ -132,7 +148,7 @@ func (s *session) findShard() int {
 
 // addCall completes an operation with the prepared call, which reads or writes keys.
 func (s *session) addCall(added *operation, keys [][]byte) {
-	call := &s.call
+	call := s.call
 	added.AppendCommand(call.Arguments)
 	added.IsWrite, added.IsIdempotent, added.shard = call.IsWrite(), call.IsIdempotent(), s.findShard()
 	switch {
@@ -141,6 +157,8 @@ func (s *session) addCall(added *operation, keys [][]byte) {
 		added.class = classDedicated
 	case !call.IsWrite() || call.MayReturnValues():
 		added.class = classSharedRead
+	default:
+		added.class = classSharedWrite
 	}
 	s.addOperation(added, keys)
 }

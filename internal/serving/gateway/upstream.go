@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"golang.org/x/sync/semaphore"
 
@@ -32,9 +33,12 @@ const (
 	classCount
 )
 
+// identity is interned, so that comparing and hashing it reads no string.
+type identity = unique.Handle[routing.Identity]
+
 // upstreamKey names the operations that can share an upstream.
 type upstreamKey struct {
-	identity routing.Identity
+	identity identity
 	shard    int
 	class    trafficClass
 }
@@ -81,7 +85,7 @@ func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPoo
 func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	stream := p.cluster.GetShard(key.shard).OpenStream(ctx, routing.StreamOptions{
-		Identity: key.identity, HasStandby: hasStandby, WriteInterval: writeInterval, Memory: memory,
+		Identity: key.identity.Value(), HasStandby: hasStandby, WriteInterval: writeInterval, Memory: memory,
 	})
 	return (&upstream{Stream: stream, upstreamKey: key, hasStandby: hasStandby, close: cancel}).acquire(), ctx
 }

@@ -160,8 +160,8 @@ func (s *Stream) writeRequests(primary *link) error {
 			}
 		} else if _, err := primary.socket.Write(batch); err != nil {
 			primary.close(err)
-		} else if len(batch) < maxBatchSize && s.queue.countInFlight() >= minPacedCount {
-			time.Sleep(s.writeInterval)
+		} else if s.writeInterval > 0 && len(batch) < maxBatchSize && s.queue.countInFlight() >= minPacedCount {
+			wakeup.Sleep(primary.ctx, s.writeInterval)
 		}
 		if cap(batch) > 2*maxBatchSize {
 			batch = nil

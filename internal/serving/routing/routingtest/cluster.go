@@ -21,9 +21,6 @@ const (
 	CloseConnection = "close connection"
 )
 
-// Password is the only one that the nodes accept.
-const Password = "secret"
-
 // Handler returns the encoded reply of the node at address to a command.
 type Handler func(address string, command []string) string
 
@@ -43,6 +40,8 @@ type State struct {
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
 	ForeignAddress string
+	// Password is the only one that the nodes accept. It starts as "secret".
+	Password string
 	// DialCount counts the connections so far.
 	DialCount int
 }
@@ -63,7 +62,7 @@ type Cluster struct {
 // NewCluster returns a cluster that lasts until ctx ends, and calls newHandler for each connection.
 func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) *Cluster {
 	return &Cluster{
-		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}},
+		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}, Password: "secret"},
 		epoch: 1, primary: Members[0].Address, published: make(chan struct{}),
 	}
 }
@@ -146,7 +145,7 @@ func moveToShard(address string, shard int) string {
 
 func (c *Cluster) answer(address string, command []string, handle Handler) string {
 	c.mutex.Lock()
-	clusterID, epoch, primary, published := "own", c.epoch, c.primary, c.published
+	clusterID, epoch, primary, published, password := "own", c.epoch, c.primary, c.published, c.state.Password
 	if address == c.state.ForeignAddress {
 		clusterID, epoch, primary = "foreign", 1000, address
 	}
@@ -155,7 +154,7 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 	case "INFO":
 		return "+cluster_id:" + clusterID + "\r\n"
 	case "HELLO":
-		if len(command) > 4 && command[4] != Password {
+		if len(command) > 4 && command[4] != password {
 			return "-WRONGPASS\r\n"
 		}
 		return handle(address, command[:2])
