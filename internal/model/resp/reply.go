@@ -1,5 +1,7 @@
 package resp
 
+import "slices"
+
 // maxReplySize bounds the memory that one reply from a faulty server can take.
 const maxReplySize = 256 << 20
 
@@ -19,6 +21,7 @@ func (r *Reader) ReadReply(buffer []byte) ([]byte, error) {
 		}
 		pendingCount += childCount
 		if bulkLength >= 0 {
+			buffer = slices.Grow(buffer, int(bulkLength)+len("\r\n"))
 			if err := r.readBulk(int(bulkLength), func(chunk []byte) { buffer = append(buffer, chunk...) }); err != nil {
 				return buffer, err
 			}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,25 +15,9 @@ const (
 	// A connection stops reading at either limit on its unfinished operations.
 	maxUnfinishedCount = 8192
 	maxUnfinishedSize  = 8 << 20
-	// Beyond either count a client would delay the others, and takes a dedicated upstream.
-	maxSharedCount     = 1024
-	maxSharedReadCount = 32
-	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
-	maxSharedReplySize = 256 << 10
 	// backlogRefusalDuration suffices to read and refuse a pipeline of a million requests.
 	backlogRefusalDuration = 2 * time.Second
 )
-
-// shardState is one client's use of one shard.
-type shardState struct {
-	// current has all of the client's submittedCount unanswered operations, which keeps
-	// them in order. It is nil if there are none.
-	current        *upstream
-	submittedCount int
-	// dedicated is nil until it is needed.
-	dedicated *upstream
-	repliedAt time.Time
-}
 
 // pipeline submits one client's operations to upstreams, and passes their replies to the
 // output in the order of the requests. It never blocks, and is safe for concurrent use.
@@ -140,52 +123,6 @@ func (p *pipeline) advanceLocked() {
 	}
 }
 
-func (p *pipeline) trySubmitLocked(next *operation) bool {
-	if next.isFinished {
-		return true
-	}
-	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
-	switch current := state.current; {
-	case slices.ContainsFunc(next.earlierReads, (*operation).isUnfinished):
-		return false
-	case current == nil && key.class == classDedicated:
-		state.current = p.getDedicatedLocked(next).acquire()
-	case current == nil:
-		state.current = p.upstreams.acquireShared(key)
-	case current.class < key.class || current.identity != key.identity || current.isRetired.Load():
-		return false
-	}
-	state.submittedCount++
-	next.upstream = state.current
-	next.upstream.Submit(next.Request)
-	return true
-}
-
-// selectUpstreamLocked considers all unfinished operations, because a change of upstream costs a round trip.
-func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
-	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
-	switch dedicated := p.shards[next.shard].dedicated; {
-	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
-		readCount > 0 && p.hasLargeReplies, dedicated != nil && dedicated.hasStandby:
-		key.class = classDedicated
-	case readCount > 0:
-		key.class = classSharedRead
-	}
-	return key
-}
-
-func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
-	state, key := &p.shards[next.shard], upstreamKey{next.identity, next.shard, classDedicated}
-	if state.dedicated != nil && state.dedicated.upstreamKey != key {
-		state.dedicated.release()
-		state.dedicated = nil
-	}
-	if state.dedicated == nil {
-		state.dedicated = p.upstreams.openDedicated(key, replyMemory{p, next.shard})
-	}
-	return state.dedicated
-}
-
 func (p *pipeline) handleReply(answered *operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -194,27 +131,6 @@ func (p *pipeline) handleReply(answered *operation) {
 		p.finishLocked(answered)
 		p.advanceLocked()
 	}
-}
-
-// acceptSharedReplyLocked handles a reply that needs more memory, for which a shared upstream
-// cannot wait. It returns false if it has sent the request again on the dedicated one, which can.
-func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
-	if len(answered.Reply) > maxSharedReplySize {
-		p.hasLargeReplies = true
-		p.upstreams.retire(answered.upstream)
-	}
-	switch {
-	case p.quota.canHold(len(answered.Reply)):
-	case answered.IsWrite || answered.RecordsReply:
-		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
-			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
-	default:
-		p.hasLargeReplies, answered.Request = true, answered.CloneRead()
-		answered.upstream = p.getDedicatedLocked(answered)
-		answered.upstream.Submit(answered.Request)
-		return false
-	}
-	return true
 }
 
 func (p *pipeline) finishLocked(finished *operation) {
@@ -298,29 +214,4 @@ func (p *pipeline) tryClose(isAborted bool) bool {
 		}
 	}
 	return true
-}
-
-// replyMemory is the routing.Memory of a client's dedicated upstream to one shard.
-type replyMemory struct {
-	pipeline *pipeline
-	shard    int
-}
-
-func (m replyMemory) Add(size int) { m.pipeline.quota.account.Add(size) }
-
-func (m replyMemory) WaitForCapacity(ctx context.Context) { pollUntil(ctx, m.hasCapacity) }
-
-func (m replyMemory) hasCapacity() bool {
-	p := m.pipeline
-	if !p.quota.isAtLimit() {
-		return !p.quota.budget.IsExhausted()
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.output.isEmpty() {
-		p.throttledAt = time.Now()
-		return false
-	}
-	// Replies of other shards hold the memory, and wait for the first one.
-	return len(p.operations) == 0 || p.operations[0].shard == m.shard
 }

@@ -258,6 +258,9 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		a.reply = reply
 	}
 	request := q.requests[a.answeredCount]
+	if request.isFinished && len(reply) >= largeReplySize {
+		return errors.New("large replies to canceled requests delay the others")
+	}
 	if request.pendingReplyCount--; request.pendingReplyCount > 0 {
 		return nil
 	}

@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// This file chooses each operation's upstream, so that no client delays another.
+
+const (
+	// Beyond either count a client would delay the others, and takes a dedicated upstream.
+	maxSharedCount     = 1024
+	maxSharedReadCount = 32
+	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
+	maxSharedReplySize = 256 << 10
+)
+
+// shardState is one client's use of one shard.
+type shardState struct {
+	// current has all of the client's submittedCount unanswered operations, which keeps
+	// them in order. It is nil if there are none.
+	current        *upstream
+	submittedCount int
+	// dedicated is nil until it is needed.
+	dedicated *upstream
+	repliedAt time.Time
+}
+
+func (p *pipeline) trySubmitLocked(next *operation) bool {
+	if next.isFinished {
+		return true
+	}
+	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
+	switch current := state.current; {
+	case slices.ContainsFunc(next.earlierReads, (*operation).isUnfinished):
+		return false
+	case current == nil && key.class == classDedicated:
+		state.current = p.getDedicatedLocked(next).acquire()
+	case current == nil:
+		state.current = p.upstreams.acquireShared(key)
+	case current.class < key.class || current.identity != key.identity || current.isRetired.Load():
+		return false
+	}
+	state.submittedCount++
+	next.upstream = state.current
+	next.upstream.Submit(next.Request)
+	return true
+}
+
+// selectUpstreamLocked considers all unfinished operations, because a change of upstream costs a round trip.
+func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
+	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
+	switch dedicated := p.shards[next.shard].dedicated; {
+	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
+		readCount > 0 && p.hasLargeReplies, dedicated != nil && dedicated.hasStandby:
+		key.class = classDedicated
+	case readCount > 0:
+		key.class = classSharedRead
+	}
+	return key
+}
+
+func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
+	state, key := &p.shards[next.shard], upstreamKey{next.identity, next.shard, classDedicated}
+	if state.dedicated != nil && state.dedicated.upstreamKey != key {
+		state.dedicated.release()
+		state.dedicated = nil
+	}
+	if state.dedicated == nil {
+		state.dedicated = p.upstreams.openDedicated(key, replyMemory{p, next.shard})
+	}
+	return state.dedicated
+}
+
+// acceptSharedReplyLocked handles a reply that needs more memory, for which a shared upstream
+// cannot wait. It returns false if it has sent the request again on the dedicated one, which can.
+func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
+	if len(answered.Reply) > maxSharedReplySize {
+		p.hasLargeReplies = true
+		p.upstreams.retire(answered.upstream)
+	}
+	switch {
+	case p.quota.canHold(len(answered.Reply)):
+	case answered.IsWrite || answered.RecordsReply:
+		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
+			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
+	default:
+		p.hasLargeReplies, answered.Request = true, answered.CloneRead()
+		answered.upstream = p.getDedicatedLocked(answered)
+		answered.upstream.Submit(answered.Request)
+		return false
+	}
+	return true
+}
+
+// replyMemory is the routing.Memory of a client's dedicated upstream to one shard.
+type replyMemory struct {
+	pipeline *pipeline
+	shard    int
+}
+
+func (m replyMemory) Add(size int) { m.pipeline.quota.account.Add(size) }
+
+func (m replyMemory) WaitForCapacity(ctx context.Context) { pollUntil(ctx, m.hasCapacity) }
+
+func (m replyMemory) hasCapacity() bool {
+	p := m.pipeline
+	if !p.quota.isAtLimit() {
+		return !p.quota.budget.IsExhausted()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.output.isEmpty() {
+		p.throttledAt = time.Now()
+		return false
+	}
+	// Replies of other shards hold the memory, and wait for the first one.
+	return len(p.operations) == 0 || p.operations[0].shard == m.shard
+}
