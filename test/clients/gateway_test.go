@@ -25,7 +25,7 @@ import (
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 // startGateway returns the address of a gateway that presents a node's certificate.
-func startGateway(t *testing.T, cluster *devcluster.Cluster) string {
+func startGateway(t testing.TB, cluster *devcluster.Cluster) string {
 	files := network.NewFiles(cluster.Config.Security.TLSDirectory, cluster.Config.Nodes[0].ID)
 	return devtest.StartGateway(t, cluster.ListClientAddresses(), "--ca-file", files.Authority,
 		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser),

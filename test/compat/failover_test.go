@@ -49,9 +49,6 @@ type application struct {
 	longestDelay map[string]time.Duration // By command.
 }
 
-// needsLivePrimary is true of direct pipelines and transactions, which some libraries send to a dead primary for over a minute.
-func (a *application) needsLivePrimary() bool { return a.mode != batchingNone && !a.isBehindGateway }
-
 // formatKey returns a key in the slot of "b", which shard 0 of 2 owns.
 func (a *application) formatKey(name string) string { return "{b}" + a.name + ":" + name }
 
@@ -139,29 +136,30 @@ func (a *application) finishPhase(t *testing.T, phase string) string {
 func TestLibrariesThroughFailovers(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
 	seeds, gateway := listSeeds(cluster), []string{devtest.StartGateway(t, listSeeds(cluster))}
-	var applications []*application
+	// Some libraries send a pipeline or transaction to a dead primary for over a minute, so directBatches start after the failures.
+	var initial, directBatches []*application
 	for _, l := range libraries {
-		applications = append(applications,
-			&application{name: l.name + "/none/tuned", send: l.connect(t, settingsTuned, seeds), mode: batchingNone, isBounded: true})
-		for _, mode := range []batching{batchingNone, batchingPipeline, batchingTransaction} {
-			name := l.name + "/" + string(mode)
-			applications = append(applications,
-				&application{name: name + "/default", send: l.connect(t, settingsDefault, seeds), mode: mode},
-				&application{name: name + "/gateway", send: l.connect(t, settingsDefault, gateway), mode: mode, isBounded: true, isBehindGateway: true})
+		newApplication := func(mode batching, route string, options settings, addresses []string) *application {
+			return &application{
+				name: l.name + "/" + string(mode) + "/" + route, send: l.connect(t, options, addresses), mode: mode,
+				isBounded: route != "default", isBehindGateway: route == "gateway",
+			}
+		}
+		initial = append(initial, newApplication(batchingNone, "default", settingsDefault, seeds),
+			newApplication(batchingNone, "tuned", settingsTuned, seeds), newApplication(batchingNone, "gateway", settingsDefault, gateway))
+		for _, mode := range []batching{batchingPipeline, batchingTransaction} {
+			initial = append(initial, newApplication(mode, "gateway", settingsDefault, gateway))
+			directBatches = append(directBatches, newApplication(mode, "default", settingsDefault, seeds))
 		}
 	}
 	ctx, stopPayments := context.WithCancel(t.Context())
-	untilFailure, stopBeforeFailure := context.WithCancel(ctx)
-	defer stopBeforeFailure()
-	var running, runningUntilFailure sync.WaitGroup
-	t.Cleanup(runningUntilFailure.Wait)
+	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	rows := make([]string, len(applications))
-	for index, a := range applications {
-		rows[index], a.longestDelay = a.name, map[string]time.Duration{}
-		if a.needsLivePrimary() {
-			runningUntilFailure.Go(func() { a.runPayments(untilFailure, t) })
-		} else {
+	var applications []*application
+	var rows []string
+	startApplications := func(started []*application) {
+		for _, a := range started {
+			applications, rows, a.longestDelay = append(applications, a), append(rows, a.name), map[string]time.Duration{}
 			running.Go(func() { a.runPayments(ctx, t) })
 		}
 	}
@@ -171,20 +169,17 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 		name   string
 		inject func(primaryID string)
 	}{
-		{"start", func(string) {}},
-		{"switchover", func(string) {
-			_, err := cluster.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}, nil)
-			requireNoError(t, err)
-		}},
-		{"crash", func(primaryID string) {
-			stopBeforeFailure()
-			runningUntilFailure.Wait()
-			requireNoError(t, cluster.Kill(primaryID))
-		}},
+		{"start", func(string) { startApplications(initial) }},
+		{"crash", func(primaryID string) { requireNoError(t, cluster.Kill(primaryID)) }},
 		{"pause", func(primaryID string) {
 			requireNoError(t, cluster.Pause(primaryID))
 			time.Sleep(*pauseDuration)
 			requireNoError(t, cluster.Resume(primaryID))
+		}},
+		{"direct batches", func(string) { startApplications(directBatches) }},
+		{"switchover", func(string) {
+			_, err := cluster.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}, nil)
+			requireNoError(t, err)
 		}},
 	} {
 		primary, err := cluster.WaitForPrimary(ctx, 0)
@@ -195,9 +190,7 @@ func TestLibrariesThroughFailovers(t *testing.T) {
 		}
 		header += "\t" + phase.name
 		for index, a := range applications {
-			if untilFailure.Err() == nil || !a.needsLivePrimary() {
-				rows[index] += "\t" + a.finishPhase(t, phase.name)
-			}
+			rows[index] += "\t" + a.finishPhase(t, phase.name)
 		}
 		requireNoError(t, cluster.StartProcesses(primary.ID))
 		requireNoError(t, cluster.WaitUntilHealthy(ctx))

@@ -11,7 +11,7 @@ import (
 
 // StartGateway runs `cascade gateway` for the nodes at addresses until the test
 // ends, and returns the loopback address that it serves.
-func StartGateway(t *testing.T, addresses []string, flags ...string) string {
+func StartGateway(t testing.TB, addresses []string, flags ...string) string {
 	t.Helper()
 	arguments := []string{"gateway", "--listen", "127.0.0.1:0", "--address", strings.Join(addresses, ",")}
 	gateway := exec.CommandContext(t.Context(), BuildBinary(t), append(arguments, flags...)...)
