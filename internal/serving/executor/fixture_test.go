@@ -130,7 +130,9 @@ func (c *client) prefetch(requests ...string) *testGroup {
 			}
 		}
 	}
-	c.executor.FinishPrefetch(&group.Group)
+	if !c.executor.PrefetchResident(&group.Group) {
+		c.executor.FinishPrefetch(&group.Group)
+	}
 	return group
 }
 

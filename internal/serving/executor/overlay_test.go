@@ -112,8 +112,8 @@ func TestSlowReadsOverlap(t *testing.T) {
 		if elapsed := time.Since(start); elapsed > 25*time.Millisecond {
 			f.t.Errorf("prefetch took elapsed=%v, expected at most 25ms", elapsed)
 		}
-		if count := f.Engine.ReadAheadCount.Load(); count != 99*keysPerPayment {
-			f.t.Errorf("read_ahead_count=%d, expected the keys of the 99 payments after the first", count)
+		if count := f.Engine.ReadAheadCount.Load(); count != 299 {
+			f.t.Errorf("read_ahead_count=%d, expected every key but the first", count)
 		}
 		if index := slices.IndexFunc(group.prefetched, func(value prefetchedValue) bool { return !value.isLoaded }); index >= 0 {
 			f.t.Errorf("value at index=%d was not loaded", index)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/serving/command"
@@ -18,10 +17,7 @@ const (
 	// maxDeferredValueSize covers a balance and a usual payment record. Values up
 	// to this size count as part of keyOverhead.
 	maxDeferredValueSize = 256
-	// A payment's three keys take about 1 us from memory. Above slowReadDuration
-	// they came from the disk, and the reads of the rest of the group must overlap.
-	keysPerPayment     = 3
-	slowReadDuration   = 60 * time.Microsecond
+	// These bound the goroutines that read the records of repeated payments.
 	maxWorkersPerGroup = 16
 	maxWorkers         = 128
 )
@@ -31,7 +27,7 @@ type prefetchedValue struct {
 	entry
 	hash uint32
 	// isLoaded is false until entry has been read.
-	isLoaded, isElement bool
+	isLoaded, isElement, isPaymentKey bool
 	// balance is the memory of a short value whose read was deferred.
 	balance [24]byte
 }
@@ -68,9 +64,9 @@ func (e *Executor) prefetch(group *Group, target *request, requestSize int) erro
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
 	var err error
 	if target.call.Name() == "transfer" {
-		for _, key := range keys {
+		for index, key := range keys {
 			group.deferred = append(group.deferred, len(group.prefetched))
-			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key)})
+			group.prefetched = append(group.prefetched, prefetchedValue{key: key, hash: hashKey(key), isPaymentKey: index == 0})
 		}
 	} else if err = e.prefetchValues(group, keys, false, requestSize); err == nil {
 		elementKeys := target.call.ListElementKeys(func(keyIndex int) []byte { return group.prefetched[firstIndex+keyIndex].value })
@@ -149,11 +145,8 @@ func (e *Executor) PrefetchResident(group *Group) (isComplete bool) {
 		group.onResident = group.keepResident
 	}
 	e.engine.GetResident(group.batchKeys, group.onResident)
-	if slices.ContainsFunc(group.deferred, func(index int) bool { return !group.prefetched[index].isLoaded }) {
-		return false
-	}
-	group.deferred = group.deferred[:0]
-	return true
+	group.deferred = slices.DeleteFunc(group.deferred, func(index int) bool { return group.prefetched[index].isLoaded })
+	return len(group.deferred) == 0
 }
 
 func (g *Group) keepResident(position int, value []byte, exists bool) {
@@ -163,62 +156,23 @@ func (g *Group) keepResident(position int, value []byte, exists bool) {
 }
 
 // FinishPrefetch does the reads that PrefetchResident has left, so that their waits for the disk overlap.
+// It queues them all in the kernel first, because a goroutine that waits for a short read holds a processor.
 func (e *Executor) FinishPrefetch(group *Group) {
-	if len(group.deferred) == 0 {
-		return
-	}
-	start := time.Now()
-	var previousElapsed time.Duration
-	for position, index := range group.deferred {
-		e.loadDeferred(&group.prefetched[index])
-		if position%keysPerPayment == keysPerPayment-1 {
-			elapsed := time.Since(start)
-			if elapsed-previousElapsed > slowReadDuration {
-				e.loadFromDisk(group, group.deferred[position+1:])
-				break
-			}
-			previousElapsed = elapsed
+	recordCount := 0
+	for _, index := range group.deferred[1:] {
+		if e.engine.ReadAhead(group.prefetched[index].key); group.prefetched[index].isPaymentKey {
+			recordCount++
 		}
 	}
-	group.deferred = group.deferred[:0]
-}
-
-func (e *Executor) loadDeferred(target *prefetchedValue) {
-	if target.isLoaded {
-		return
-	}
-	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
-		target.entry, target.isLoaded = entry{value, exists}, true
-	}
-}
-
-// loadFromDisk loads group.prefetched at indexes, which cover whole payments. It queues
-// all reads in the kernel first, because a goroutine that waits for a short read holds a processor.
-func (e *Executor) loadFromDisk(group *Group, indexes []int) {
-	for _, index := range indexes {
-		e.engine.ReadAhead(group.prefetched[index].key)
-	}
-	for position, index := range indexes {
-		start := time.Now()
-		e.loadDeferred(&group.prefetched[index])
-		// The record of an old payment takes a second read, which only other goroutines can overlap.
-		if isPaymentKey := position%keysPerPayment == 0; isPaymentKey && time.Since(start) > slowReadDuration {
-			e.loadConcurrently(group, indexes[position+1:])
-			return
-		}
-	}
-}
-
-// loadConcurrently loads group.prefetched at indexes with as many workers as are free.
-func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 	var takenCount atomic.Int64
 	loadRemaining := func() {
-		for count := takenCount.Add(1); count <= int64(len(indexes)); count = takenCount.Add(1) {
-			e.loadDeferred(&group.prefetched[indexes[count-1]])
+		for count := takenCount.Add(1); count <= int64(len(group.deferred)); count = takenCount.Add(1) {
+			e.loadDeferred(&group.prefetched[group.deferred[count-1]])
 		}
 	}
+	// The record of an old payment takes a second read, which only other goroutines can overlap.
 	var workers sync.WaitGroup
-	for range min(len(indexes)/keysPerPayment-1, maxWorkersPerGroup) {
+	for range min(recordCount, maxWorkersPerGroup) {
 		if e.prefetchWorkers.TryAcquire(1) {
 			workers.Go(func() {
 				defer e.prefetchWorkers.Release(1)
@@ -228,6 +182,13 @@ func (e *Executor) loadConcurrently(group *Group, indexes []int) {
 	}
 	loadRemaining()
 	workers.Wait()
+	group.deferred = group.deferred[:0]
+}
+
+func (e *Executor) loadDeferred(target *prefetchedValue) {
+	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
+		target.entry, target.isLoaded = entry{value, exists}, true
+	}
 }
 
 // refreshPrefetched prefetches again for a group of one request, whose values may predate the overlay's floor.
