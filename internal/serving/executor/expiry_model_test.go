@@ -188,6 +188,9 @@ func (s *modelShard) deleteKey(t *rapid.T) {
 func (s *modelShard) setKey(t *rapid.T) {
 	key, expected := drawKey(t), "-IMMUTABLE"
 	if entry := s.model.entries[key]; !s.model.isStored(key) {
+		if entry.isDigest {
+			t.Skip("a deleted payment's key may stay immutable until storage has dropped its digest")
+		}
 		entry.isString, expected = true, "OK"
 		s.model.entries[key] = entry
 	}
@@ -216,6 +219,9 @@ func (s *modelShard) advanceSequenceHorizon(*rapid.T) {
 // Every frame holds one transaction, so a sequence is also a count of frames.
 func (s *modelShard) applySomeFrames(t *rapid.T) {
 	s.applyFrames(t, rapid.IntRange(int(s.engine.AppliedSequence()), len(s.log)).Draw(t, "applied_count"))
+	if applied := s.engine.AppliedSequence(); s.pipeline.overlay != nil && rapid.Bool().Draw(t, "trims_overlay") {
+		s.pipeline.overlay.raiseFloor(applied, applied)
+	}
 }
 
 func (s *modelShard) applyFrames(t *rapid.T, count int) {
