@@ -67,9 +67,28 @@ func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 		if err != nil {
 			reply = err
 		}
-		if actual := fmt.Sprintf("%s", reply); !strings.Contains(actual, expected) {
+		if actual := formatReply(reply); !strings.Contains(actual, expected) {
 			t.Errorf("%s: reply=%q, expected %q", request, actual, expected)
 		}
+	}
+}
+
+// formatReply returns reply on one line, with TOKEN in place of each token.
+func formatReply(reply any) string {
+	switch reply := reply.(type) {
+	case []any:
+		items := make([]string, len(reply))
+		for index, item := range reply {
+			items[index] = formatReply(item)
+		}
+		return fmt.Sprint(items)
+	case []byte:
+		if _, err := client.ParseToken(string(reply)); err == nil {
+			return "TOKEN"
+		}
+		return string(reply)
+	default:
+		return fmt.Sprint(reply)
 	}
 }
 
@@ -116,6 +135,9 @@ func TestPaymentRules(t *testing.T) {
 		_, err := connected.TransferAtomic(t.Context(), fee, payment)
 		if leg, ok := errors.AsType[*client.LegError](err); !ok || leg.Index != 1 || !errors.Is(err, client.ErrInsufficientFunds) {
 			t.Fatalf("TransferAtomic: error=%v, expected a decline at index 1", err)
+		}
+		if _, err := connected.Transfer(t.Context(), client.Payment{Key: "{c}unknown", From: "{c}from", To: "{c}absent", Amount: 1}); !errors.Is(err, client.ErrDeclined) {
+			t.Errorf("Transfer to an unknown account: error=%v, expected %v", err, client.ErrDeclined)
 		}
 		payment.Key, payment.MinBalance = "{c}overdraft", -1
 		for _, isDuplicate := range []bool{false, true} {

@@ -1,0 +1,32 @@
+package ledger_test
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+func TestExamplesOfLedgerDesign(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/ledger-design.md")
+	requireNoError(t, err)
+	var lines []string
+	for _, example := range regexp.MustCompile(`(?m)^> (.*)\n([^>].*)?`).FindAllStringSubmatch(string(page), -1) {
+		lines = append(lines, example[1]+" -> "+cmp.Or(example[2], "QUEUED"))
+	}
+	script := strings.Join(lines, "\n")
+	for index := range 10 {
+		script = strings.ReplaceAll(script, fmt.Sprint("ID", index), client.NewPaymentID())
+	}
+	runScript(t, devtest.Start(t, devcluster.Options{IsSecure: true, HasNoDelay: true, Configure: func(cluster *config.Cluster) {
+		cluster.Settings.PaymentIDs = config.PaymentIDsUUIDv7
+	}}), script)
+}
