@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
@@ -57,6 +58,10 @@ func BenchmarkGatewayPipeline(b *testing.B) {
 			return []string{"TRANSFER", "{a}" + rand.Text(), formatAccount(index), formatAccount(index + 1), "1", "MEMO", memo}
 		},
 		"HSET": func(index int) []string { return []string{"HSET", "hash" + formatAccount(index), "field", "value"} },
+		"IDEMPOTENT": func(index int) []string {
+			key := "hash" + formatAccount(index)
+			return []string{"IDEMPOTENT", key, fmt.Sprint(time.Now().UnixMilli()), rand.Text(), "HSET", key, "field", "value"}
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			streamRequests(b, socket, b.N, buildRequest)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -75,15 +76,25 @@ func (c *connection) run() {
 	switch err := c.readRequests(); {
 	case errors.As(err, new(*resp.ProtocolError)), errors.Is(err, errNoMemory):
 		c.pipeline.addReply(routing.EncodeError(err.Error()))
+		defer c.discardInput()
 	case errors.Is(err, io.EOF):
 		c.checkTimeouts(time.Now())
-	case err != nil && !c.isShuttingDown.Load():
+	case err != nil && c.ctx.Err() == nil && !c.isShuttingDown.Load():
+		c.logWarning("cannot read from a client", "error", err)
 		c.abort()
 	}
 	c.quota.releaseInput()
 	c.socket.Detach()
 	c.pipeline.close(c.ctx)
 	c.output.waitUntilEmpty()
+}
+
+// discardInput lets the client finish its write and read the error. Closing a socket that has unread input would reset it.
+func (c *connection) discardInput() {
+	defer time.AfterFunc(stallTimeout, c.abort).Stop()
+	if c.socket.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, c.socket) // Any end of the input will do.
+	}
 }
 
 // abort discards the connection's requests and replies.
@@ -155,16 +166,21 @@ func (c *connection) waitForCapacity() error {
 func (c *connection) checkTimeouts(now time.Time) {
 	if c.socket.InputContext().Err() != nil && !c.isShuttingDown.Load() {
 		c.pipeline.expire(now, closedInputTimeout)
-	} else {
-		c.pipeline.expire(now, c.gateway.RequestTimeout)
+	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {
+		c.logWarning("a request timed out", "reply", string(bytes.TrimSpace(reply)))
 	}
 	switch {
 	case c.ctx.Err() != nil:
 	case !c.session.IsAuthenticated() && now.Sub(c.acceptedAt) >= authenticationTimeout:
 		c.abort()
 	case c.quota.causesPressure() && max(c.output.getStallDuration(), c.quota.getInputDuration()) >= stallTimeout:
-		c.gateway.Logger.Warn("disconnected a stalled client under memory pressure",
-			"client_address", c.socket.RemoteAddr().String(), "buffer_bytes", c.quota.account.Used())
+		c.logWarning("disconnected a stalled client under memory pressure", "buffer_bytes", c.quota.account.Used())
 		c.abort()
 	}
+}
+
+func (c *connection) logWarning(message string, attributes ...any) {
+	c.gateway.logLimiter.Do(func() {
+		c.gateway.Logger.Warn(message, append(attributes, "client_address", c.socket.RemoteAddr().String())...)
+	})
 }

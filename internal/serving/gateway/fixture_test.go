@@ -112,6 +112,10 @@ type fakeConnection struct {
 func (f *fixture) newHandler() routingtest.Handler {
 	connection := &fakeConnection{Connection: commandtest.Connection{Store: f.store}}
 	return func(_ string, command []string) string {
+		if command[0] == "READAFTER" {
+			time.Sleep(time.Second)
+			return "-STALE\r\n"
+		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if reply := f.executeLocked(connection, command); !connection.isSilent {

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/memorybudget"
@@ -68,6 +69,7 @@ type gateway struct {
 	upstreams     *upstreamPool
 	authenticator *authenticator
 	acceptedCount atomic.Int64
+	logLimiter    rate.Sometimes
 	// connections has a key for each *connection.
 	connections sync.Map
 }
@@ -88,6 +90,7 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 	defer cancel()
 	g := &gateway{
 		Options:       options,
+		logLimiter:    rate.Sometimes{Interval: time.Second},
 		loop:          eventloop.Start(poller),
 		memory:        memorybudget.NewBudget(cmp.Or(options.BufferSize, DefaultBufferSize)),
 		upstreams:     newUpstreamPool(lifetime, options.Cluster),

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -79,5 +80,11 @@ func TestShutdownAnswersRequestsInFlight(t *testing.T) {
 		if replies := client.readReplies(3); replies != ":1 :2 EOF" {
 			f.t.Errorf("replies=%q, expected both results before the connection closes", replies)
 		}
+	})
+}
+
+func TestOversizedRequestGetsItsError(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.connect().expectReplies("SET a "+strings.Repeat("v", resp.MaxRequestSize), "-ERR Protocol error: bulk_length=8388608 exceeds")
 	})
 }

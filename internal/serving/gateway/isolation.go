@@ -56,7 +56,7 @@ func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
 	switch dedicated := p.shards[next.shard].dedicated; {
 	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
-		readCount > 0 && p.hasLargeReplies, dedicated != nil && dedicated.hasStandby:
+		readCount > 0 && p.hasSlowReads, dedicated != nil && dedicated.hasStandby:
 		key.class = classDedicated
 	case readCount > 0:
 		key.class = classSharedRead
@@ -76,20 +76,21 @@ func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
 	return state.dedicated
 }
 
-// acceptSharedReplyLocked handles a reply that needs more memory, for which a shared upstream
-// cannot wait. It returns false if it has sent the request again on the dedicated one, which can.
+// acceptSharedReplyLocked protects the other clients of a shared upstream, which cannot wait
+// for memory. It returns false if it has sent the request again on the dedicated one, which can.
 func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
-	if len(answered.Reply) > maxSharedReplySize {
-		p.hasLargeReplies = true
+	// STALE ends a wait of a second for a token.
+	if len(answered.Reply) > maxSharedReplySize || routing.ParseErrorCode(answered.Reply) == errorcode.Stale {
+		p.hasSlowReads = true
 		p.upstreams.retire(answered.upstream)
 	}
 	switch {
-	case p.quota.canHold(len(answered.Reply)):
+	case len(answered.Reply) <= answered.size, p.quota.canHold(len(answered.Reply)):
 	case answered.IsWrite || answered.RecordsReply:
 		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
 			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
 	default:
-		p.hasLargeReplies, answered.Request = true, answered.CloneRead()
+		p.hasSlowReads, answered.Request = true, answered.CloneRead()
 		answered.upstream = p.getDedicatedLocked(answered)
 		answered.upstream.Submit(answered.Request)
 		return false

@@ -50,7 +50,8 @@ func TestAbandonedWriteNeverExecutes(t *testing.T) {
 		waiting := f.connect()
 		waiting.expectReplies("SET a 0", "+OK")
 		f.startOutage()
-		waiting.expectReplies("SET a timed-out", "-CLUSTERDOWN")
+		waiting.expectReplies("SET a timed-out",
+			`-CLUSTERDOWN the request was not executed: no primary of shard=1 answered within timeout=1.75s; last error: address="voter1:2": TRYAGAIN`)
 		departing := f.connect().send("SET a disconnected")
 		time.Sleep(closedInputTimeout)
 		departing.socket.Close()

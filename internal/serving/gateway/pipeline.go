@@ -39,8 +39,9 @@ type pipeline struct {
 	classCounts                     [classCount]int
 	reads                           readIndex
 
-	shards          []shardState
-	hasLargeReplies bool
+	shards []shardState
+	// hasSlowReads is set once a read has delayed a shared upstream.
+	hasSlowReads bool
 	// throttledAt is when a reply last waited for the client to read earlier ones.
 	throttledAt time.Time
 	// Requests that are read before backlogRefusedUntil fail at once.
@@ -127,7 +128,7 @@ func (p *pipeline) handleReply(answered *operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.shards[answered.shard].repliedAt = time.Now()
-	if answered.upstream.class == classDedicated || len(answered.Reply) <= answered.size || p.acceptSharedReplyLocked(answered) {
+	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
 		p.finishLocked(answered)
 		p.advanceLocked()
 	}
@@ -149,8 +150,8 @@ func (p *pipeline) finishLocked(finished *operation) {
 	}
 }
 
-// cancelLocked finishes an operation with an error, unless its reply has just arrived.
-func (p *pipeline) cancelLocked(canceled *operation, reason string) {
+// cancelLocked finishes an operation with an error. It returns false if its reply has just arrived.
+func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	// Libraries retry CLUSTERDOWN, and go-redis then repeats the executed requests of the same pipeline too.
 	code := errorcode.ClusterDown
 	if canceled.isPipelined || canceled.receivedAt.Before(p.backlogRefusedUntil) {
@@ -159,13 +160,14 @@ func (p *pipeline) cancelLocked(canceled *operation, reason string) {
 	if canceled.upstream == nil {
 		canceled.Abandon(code, reason)
 	} else if !canceled.upstream.Cancel(canceled.Request, code, reason) {
-		return
+		return false
 	}
 	p.finishLocked(canceled)
+	return true
 }
 
-// expire cancels the operations whose shard has answered nothing for timeout.
-func (p *pipeline) expire(now time.Time, timeout time.Duration) {
+// expire cancels the operations whose shard has answered nothing for timeout, and returns the last one's reply.
+func (p *pipeline) expire(now time.Time, timeout time.Duration) (lastReply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	threshold := now.Add(-timeout)
@@ -180,9 +182,12 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) {
 		if p.isFullLocked() {
 			p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
 		}
-		p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout))
+		if p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout)) {
+			lastReply = oldest.Reply
+		}
 	}
 	p.advanceLocked()
+	return lastReply
 }
 
 // close waits until every operation is finished, and cancels them once ctx ends.

@@ -83,3 +83,16 @@ func TestLargeRequestsBeyondTheBudgetAllFinish(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestClientWithUnreachableTokensLeavesSharedUpstream(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		slow, other := f.connect(), f.connect()
+		slow.expectReplies("READAFTER a 0:1:1000 GET a", "-STALE")
+		other.expectReplies("GET a", "$-1")
+		slow.send("READAFTER a 0:1:1000 GET a")
+		_ = other.socket.SetDeadline(time.Now().Add(dialDelay))
+		time.Sleep(dialDelay / 2)
+		other.expectReplies("GET a", "$-1")
+		slow.readReplies(1)
+	})
+}
