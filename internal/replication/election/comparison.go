@@ -58,6 +58,7 @@ func (c *Comparison) Finish(owner string, conflicts []string, votes Tally) (excl
 func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes Tally) []string {
 	var ownerLog gtid.Set
 	var conflictEnd gtid.Sequence
+	var conflictEpoch gtid.Epoch
 	hasVerifiedConflict := false
 	for _, vote := range votes {
 		switch {
@@ -65,7 +66,8 @@ func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes
 			ownerLog = vote.Log.History
 		case slices.Contains(conflicts, vote.Member.ID):
 			hasVerifiedConflict = hasVerifiedConflict || !vote.IsRestarted
-			conflictEnd = max(conflictEnd, vote.Log.History.Last().Sequence)
+			last := vote.Log.History.Last()
+			conflictEnd, conflictEpoch = max(conflictEnd, last.Sequence), max(conflictEpoch, last.Epoch)
 		}
 	}
 	// Logs that agree with the owner's beyond the conflict decide it, unless they
@@ -74,8 +76,9 @@ func (c *Comparison) listDivergentVoters(owner string, conflicts []string, votes
 		id := vote.Member.ID
 		return id != owner && !slices.Contains(conflicts, id) && ownerLog.CommonPrefix(vote.Log.History) >= conflictEnd
 	})
+	isVerified := func(vote Ballot) bool { return !vote.IsRestarted || vote.Log.History.Last().Epoch > conflictEpoch } // By a primary, or by a later election.
 	switch {
-	case hasVerifiedConflict && !slices.ContainsFunc(matchingVotes, func(vote Ballot) bool { return !vote.IsRestarted }):
+	case hasVerifiedConflict && !slices.ContainsFunc(matchingVotes, isVerified):
 		return []string{owner}
 	case len(matchingVotes) > 0 && len(matchingVotes)+1 >= len(conflicts):
 		return conflicts

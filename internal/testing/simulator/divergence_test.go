@@ -53,6 +53,25 @@ func TestCandidateWithDoubtfulLogAdoptsAnother(t *testing.T) {
 	}, useOnlyVoters)
 }
 
+// An epoch commits forged frames, which makes the running log of the deposed primary the errant one.
+func TestRestartedLogsOfLaterEpochOutvoteVerifiedLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		forger := s.others[0]
+		s.waitUntilIdle(s.primary)
+		s.separate(s.primary, s.others...)
+		s.extendLog(s.primary, 1)
+		s.primary.pause(forever)
+		forger.kill()
+		s.expect(forger.appendForgedFrames(10, false), "frames can be forged")
+		forger.start()
+		s.waitUntil("the forged frames are committed", func() bool { return s.checker.adoptedFrameCount > 0 })
+		for _, n := range s.others {
+			n.kill()
+		}
+		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
+}
+
 // forkAndPowerOff makes voter the primary, and cuts its power while only its own log has the last frames.
 func (s *scenario) forkAndPowerOff(voter *node) {
 	s.switchOverTo(voter)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -10,7 +11,8 @@ import (
 // that the plan promises to survive. It accepts no reason for refusing writes, and reads no
 // ack set, so one that is needlessly small fails P4.
 func (s *simulation) checkFaultTolerance() {
-	if !s.checkRecovery() { // A packet that the last fault delayed may have cost a voter its membership.
+	// A packet that the last fault delayed may have cost a voter its membership, and a former voter may still lead.
+	if !s.checkRecovery() || !slices.Contains(s.listVoters(), s.findPrimary()) {
 		return
 	}
 	moveVoters := func() {
