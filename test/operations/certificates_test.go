@@ -142,7 +142,7 @@ func TestAcknowledgementBeyondTheLogClosesTheStream(t *testing.T) {
 	voterID := slices.DeleteFunc(h.getShard(0).AckSet, func(id string) bool { return id == primary.ID })[0]
 	h.check(h.Kill(voterID))
 	for _, synced := range []gtid.Sequence{1, 1 << 40} {
-		if isOpen := h.subscribeAs(voterID, voterID, primary, protocol.ModeTail, []any{synced, 0, 0})(100_000); isOpen != (synced == 1) {
+		if isOpen := h.subscribeAs(voterID, voterID, primary, protocol.ModeTail, protocol.Ack{Synced: synced})(100_000); isOpen != (synced == 1) {
 			t.Errorf("after an acknowledgement of sequence=%d the stream has is_open=%t", synced, isOpen)
 		}
 	}

@@ -7,8 +7,12 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// maxChainLag is the most that a moved voter's parent may add to the delay of a frame.
-const maxChainLag = 2 * time.Millisecond
+const (
+	// maxChainLag is the most that a moved voter's parent may add to the delay of a frame.
+	maxChainLag = 2 * time.Millisecond
+	// minTimelyFrameCount is how many frames in a row it must deliver in time to replace the leader.
+	minTimelyFrameCount = 16
+)
 
 // advanceSecondary keeps the second stream of a moved voter or a relay. The node
 // takes each frame from whichever stream delivers it first.
@@ -45,19 +49,19 @@ func (u *upstream) selectSecondary(tree treeView) (from source) {
 func (u *upstream) isFollowingLeader() bool { return u.current != nil && u.current.mode == ModeTail }
 
 // measureChain reports whether a moved voter can do without the leader's frames,
-// because its parent has delivered each within maxChainLag for returnInterval (T1).
-// clock is finer than now. The current stream must be the leader's.
-func (u *upstream) measureChain(now, clock time.Duration) (isKeepingUp bool) {
+// because its parent delivers them in time (T1). A stream is not read during an fsync, so
+// this node's syncLag does not count against the parent. The current stream must be the leader's.
+func (u *upstream) measureChain(now, syncLag time.Duration) (isKeepingUp bool) {
 	chain := u.secondary
 	if chain == nil || chain.mode != ModeChained {
 		return false
 	}
 	leaderLast := max(u.current.heartbeat.Last, u.current.received.Sequence)
-	chain.lag.Observe(clock, uint64(leaderLast), uint64(chain.received.Sequence))
-	if !chain.isAccepted || chain.lag.Get(clock) > maxChainLag {
-		chain.laggedAt = now
+	chain.lag.Observe(now, uint64(leaderLast), uint64(chain.received.Sequence))
+	if chain.lag.Get(now) > maxChainLag+syncLag {
+		chain.timelyFrameCount = 0
 	}
-	return now-chain.laggedAt >= returnInterval
+	return chain.timelyFrameCount >= minTimelyFrameCount
 }
 
 // getParent returns the node that status shows as the parent, and why that is not the planned one.

@@ -78,5 +78,5 @@ func hasVoterUpdate(mode Mode, before, after FeedState) bool {
 		return false
 	}
 	return after.Round != before.Round || after.RequestsFailover != before.RequestsFailover || after.Timeout != before.Timeout ||
-		after.Commit != before.Commit && after.Commit == after.Last
+		after.Commit != before.Commit && after.Commit == after.Last || mode == ModeHeartbeat && after.Last != before.Last
 }

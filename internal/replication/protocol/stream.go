@@ -39,9 +39,10 @@ type stream struct {
 	lastAck     Ack
 	clockSample pacer
 
-	// lag is how far a ModeChained stream trails the leader, and laggedAt when that last exceeded maxChainLag.
-	lag      election.LagMeter
-	laggedAt time.Duration
+	// lag is how far a ModeChained stream trails the leader. It has delivered
+	// timelyFrameCount frames since that last exceeded maxChainLag.
+	lag              election.LagMeter
+	timelyFrameCount int
 
 	openedAt, heardAt, progressAt time.Duration
 	// isSuperseded is true once a second stream from the same source has been requested.
@@ -137,6 +138,7 @@ func (r *Replica) acceptFrame(s *stream, f frame.Frame) error {
 		return fmt.Errorf("frame=%s conflicts with the log at %s", end, last)
 	}
 	s.received, s.progressAt = end, r.now
+	s.timelyFrameCount++
 	return nil
 }
 
@@ -212,7 +214,7 @@ func (r *Replica) acknowledge(s *stream) {
 		ack.Synced = min(r.log.Synced(), s.received.Sequence)
 		ack.Round, ack.InheritedCount = s.heartbeat.Round, len(r.inherited)
 		ack.Penalty, ack.Condition = r.getPenalty(), r.elector.health.GetCondition()
-		if r.upstream.measureChain(r.now, r.options.ReadClock()) {
+		if now := r.getExactTime(); r.upstream.measureChain(now, r.elector.health.GetSyncLag(now)) {
 			ack.Chained = s.received
 		}
 	}

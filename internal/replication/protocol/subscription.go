@@ -30,7 +30,7 @@ const (
 	ModeCopy
 	// ModeChained carries a leader's log from a voter that follows it to a moved voter (T1).
 	ModeChained
-	// ModeHeartbeat is what a ModeTail feed sends while Ack.Chained is set: no frames.
+	// ModeHeartbeat is what a ModeTail feed sends while Ack.Chained is set: each new FeedState.Last, in place of frames.
 	ModeHeartbeat
 )
 

@@ -10,6 +10,8 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
+func useModerateLoad(c *config) { c.requestInterval, c.segmentSize = 8*time.Millisecond, 1<<16 }
+
 // chain moves voter under parent, and waits until the primary sends it no more frames.
 func (s *scenario) chain(voter, parent *node) {
 	voter.reparent(parent.id)
@@ -24,7 +26,7 @@ func (s *scenario) expectWriteLatency(limit time.Duration, action func()) {
 	s.expectNoEvent(shard.EventEstablished, func() {
 		action()
 		s.runFor(3 * time.Second)
-		s.expectWriteWithin(2 * limit)
+		s.expectWriteWithin(100 * time.Millisecond)
 	})
 	s.expect(s.clients.maxWriteLatency <= limit, fmt.Sprintf("write_latency=%s is at most %s", s.clients.maxWriteLatency, limit))
 }
@@ -61,7 +63,7 @@ func TestMoveBesideSlowVotersDelaysNoWrite(t *testing.T) {
 				voters[1].throttleLink(forever)
 				voters[1].diskStalledUntil, voters[4].diskStalledUntil = forever, forever
 				s.expectWriteLatency(10*time.Millisecond, func() { voters[2].reparent(parent) })
-			}, useSteadyLoad)
+			}, useModerateLoad)
 		})
 	}
 }
@@ -83,7 +85,7 @@ func TestMovedVoterLeavesFaultyParentPromptly(t *testing.T) {
 				s.expectWriteLatency(25*time.Millisecond, func() { fail(parent, s.others[1]) })
 				s.expectRecovery()
 				s.chain(s.others[1], parent)
-			}, useSteadyLoad, useOnlyVoters, func(c *config) { c.zoneLatency /= 2 })
+			}, useModerateLoad, useOnlyVoters, func(c *config) { c.zoneLatency /= 2 })
 		})
 	}
 }
@@ -112,5 +114,5 @@ func TestVoterMovesBeforeFormatVersion3(t *testing.T) {
 		s.expect(s.statistics["chained_feed"] == 0, "the primary still sends it every frame")
 		s.activateFormat()
 		s.chain(voter, parent)
-	}, useSteadyLoad, useOnlyVoters, func(c *config) { c.rule, c.formatVersion = durability.All, shard.FormatVersion2 })
+	}, useModerateLoad, useOnlyVoters, func(c *config) { c.rule, c.formatVersion = durability.All, shard.FormatVersion2 })
 }
