@@ -20,7 +20,7 @@ import (
 )
 
 // loopBatchLength reads or writes take about a quarter of a millisecond.
-const loopBatchLength = 32
+const loopBatchLength = 16
 
 // Poller reports changes in the readiness of sockets. Tests replace the operating system's.
 type Poller interface {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 )
@@ -16,7 +17,7 @@ import (
 // startLoop returns a function that connects over loopback to a new task.
 func startLoop(t *testing.T) (connect func(task func(*Socket)) *net.TCPConn) {
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
-	poller, pollerErr := NewPoller()
+	poller, pollerErr := NewPoller(100 * time.Microsecond)
 	if err := errors.Join(listenErr, pollerErr); err != nil {
 		t.Fatal(err)
 	}

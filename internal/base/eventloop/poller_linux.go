@@ -1,12 +1,15 @@
 package eventloop
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,14 +17,21 @@ import (
 
 const maxEventCount = 256
 
-// epoll is an epoll instance inside Go's own, so that waiting for it occupies no thread.
+// epoll waits through Go's own poller, and so occupies no thread. That watches trigger, an
+// epoll instance that holds timer and, for one event at a time, the instance of the sockets.
+// Nested directly, the latter would wake a thread for every packet, even while nobody waits.
 //
 // Its system calls cannot block, and therefore bypass Go's scheduler, which would wake
 // its monitor thread and hand over the processor during a write of 20 microseconds.
 type epoll struct {
-	*os.File
-	raw      syscall.RawConn
-	received [maxEventCount]unix.EpollEvent
+	trigger         *os.File
+	rawTrigger      syscall.RawConn
+	instance, timer int
+
+	// These belong to the caller of Wait, which does not poll before nextPollAt.
+	minInterval time.Duration
+	nextPollAt  time.Time
+	received    [maxEventCount]unix.EpollEvent
 
 	mutex sync.Mutex
 	// sockets is not indexed by file descriptor, since an event can outlive that.
@@ -30,17 +40,33 @@ type epoll struct {
 }
 
 // NewPoller returns the operating system's Poller. It accepts a *net.TCPConn.
-func NewPoller() (Poller, error) {
-	number, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+//
+// After a poll that finds several sockets ready, the next follows no sooner than minInterval.
+// One wake-up then serves many requests, each of which waits half of that on average.
+func NewPoller(minInterval time.Duration) (Poller, error) {
+	trigger, triggerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	instance, instanceErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	err := cmp.Or(triggerErr, instanceErr, timerErr, unix.SetNonblock(trigger, true),
+		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, instance, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
+		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}))
+	e := &epoll{
+		trigger: os.NewFile(uintptr(trigger), "epoll"), instance: instance, timer: timer,
+		minInterval: minInterval, sockets: make(map[int32]*Socket),
+	}
+	if err == nil {
+		e.rawTrigger, err = e.trigger.SyscallConn()
+	}
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		_ = e.Close() // It fails for whatever was not opened.
+		return nil, fmt.Errorf("create an epoll instance: %w", err)
 	}
-	if err := unix.SetNonblock(number, true); err != nil {
-		return nil, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(number))
-	}
-	e := &epoll{File: os.NewFile(uintptr(number), "epoll"), sockets: make(map[int32]*Socket)}
-	e.raw, err = e.SyscallConn()
-	return e, err
+	return e, nil
+}
+
+// Close relies on os.File.Close to wait for a concurrent Wait.
+func (e *epoll) Close() error {
+	return errors.Join(e.trigger.Close(), unix.Close(e.instance), unix.Close(e.timer))
 }
 
 // Add keeps only a duplicate of the file descriptor, so that input does not wake Go's poller too.
@@ -51,25 +77,16 @@ func (e *epoll) Add(connection net.Conn, socket *Socket) (Descriptor, error) {
 		return nil, err
 	}
 	d := &descriptor{poller: e}
-	if err := control(raw, func(original int) (err error) {
-		d.number, err = unix.FcntlInt(uintptr(original), unix.F_DUPFD_CLOEXEC, 0)
-		return os.NewSyscallError("fcntl", err)
-	}); err != nil {
+	controlErr := raw.Control(func(original uintptr) { d.number, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := cmp.Or(controlErr, os.NewSyscallError("fcntl", err)); err != nil {
 		return nil, err
 	}
 	d.key = e.register(socket)
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: d.key}
-	if err := control(e.raw, func(instance int) error {
-		return os.NewSyscallError("epoll_ctl", unix.EpollCtl(instance, unix.EPOLL_CTL_ADD, d.number, &event))
-	}); err != nil {
-		return nil, errors.Join(err, d.Close())
+	if err := unix.EpollCtl(e.instance, unix.EPOLL_CTL_ADD, d.number, &event); err != nil {
+		return nil, errors.Join(os.NewSyscallError("epoll_ctl", err), d.Close())
 	}
 	return d, nil
-}
-
-func control(raw syscall.RawConn, use func(number int) error) (err error) {
-	controlErr := raw.Control(func(number uintptr) { err = use(int(number)) })
-	return errors.Join(controlErr, err)
 }
 
 func (e *epoll) register(socket *Socket) (key int32) {
@@ -83,13 +100,12 @@ func (e *epoll) register(socket *Socket) (key int32) {
 }
 
 func (e *epoll) Wait(events []Event) ([]Event, error) {
-	var count int
-	if err := e.raw.Read(func(instance uintptr) bool {
-		// Without a timeout, only an invalid argument could make it fail.
-		count, _ = convertResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, instance, uintptr(unsafe.Pointer(&e.received)), maxEventCount, 0, 0, 0))
-		return count > 0
-	}); err != nil {
+	count, err := e.receiveEvents()
+	if err != nil {
 		return events, err
+	}
+	if count > 1 {
+		e.nextPollAt = time.Now().Add(e.minInterval)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -103,6 +119,29 @@ func (e *epoll) Wait(events []Event) ([]Event, error) {
 		}
 	}
 	return events, nil
+}
+
+// receiveEvents fills received. Only an invalid argument could make one of its system calls fail.
+func (e *epoll) receiveEvents() (count int, err error) {
+	isArmed := false
+	err = e.rawTrigger.Read(func(trigger uintptr) (isDone bool) {
+		if isArmed {
+			e.pollInstance(int(trigger)) // Taking the event disarms it.
+		}
+		isArmed = true
+		if delay := time.Until(e.nextPollAt); delay > 0 {
+			_ = unix.TimerfdSettime(e.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
+		} else if count = e.pollInstance(e.instance); count == 0 {
+			_ = unix.EpollCtl(int(trigger), unix.EPOLL_CTL_MOD, e.instance, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		}
+		return count > 0
+	})
+	return count, err
+}
+
+func (e *epoll) pollInstance(instance int) (count int) {
+	count, _ = convertResult(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&e.received)), maxEventCount, 0, 0, 0))
+	return count
 }
 
 // descriptor is a non-blocking TCP socket.

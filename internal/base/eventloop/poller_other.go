@@ -2,7 +2,12 @@
 
 package eventloop
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // NewPoller fails.
-func NewPoller() (Poller, error) { return nil, errors.New("serving clients requires Linux") }
+func NewPoller(time.Duration) (Poller, error) {
+	return nil, errors.New("serving clients requires Linux")
+}

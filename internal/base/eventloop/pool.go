@@ -5,13 +5,13 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
-
-	"example.com/cascade/internal/base/wakeup"
 )
 
 const (
 	// adjustmentInterval is how often a Pool whose jobs wait for a worker revises its limit.
 	adjustmentInterval = time.Millisecond
+	// timeSlice is how long a worker keeps its processor from other goroutines, such as those of replication.
+	timeSlice = 250 * time.Microsecond
 	// maxUnusedWorkerCount is how far a raised limit stays above the number of workers.
 	maxUnusedWorkerCount = 2
 )
@@ -97,12 +97,16 @@ func (p *Pool) startWorkerAndUnlock() {
 
 func (p *Pool) runWorker() {
 	var buffer [loopBatchLength]Job
-	var yielder wakeup.Yielder
+	yieldedAt := time.Now()
 	for batch := p.takeBatch(buffer[:], true); len(batch) > 0; batch = p.takeBatch(buffer[:], false) {
 		for _, job := range batch {
 			job.Run()
 		}
-		yielder.YieldIfDue()
+		// Go has no priorities, and queues a woken goroutine behind its waker.
+		if time.Since(yieldedAt) >= timeSlice {
+			runtime.Gosched()
+			yieldedAt = time.Now()
+		}
 	}
 }
 

@@ -31,8 +31,8 @@ type trafficClass struct {
 	pendingSize    atomic.Int64
 }
 
-func (c *trafficClass) startPool(minWorkerCount int) *trafficClass {
-	c.pool = eventloop.NewPool(eventloop.PoolOptions{MinWorkerCount: minWorkerCount, MaxWorkerCount: maxWorkerCount, IsPaused: c.isPaused})
+func (c *trafficClass) startPool(minCount, maxCount int) *trafficClass {
+	c.pool = eventloop.NewPool(eventloop.PoolOptions{MinWorkerCount: minCount, MaxWorkerCount: maxCount, IsPaused: c.isPaused})
 	return c
 }
 
@@ -64,12 +64,13 @@ type scheduler struct {
 }
 
 func newScheduler() *scheduler {
+	halfCount := max(1, runtime.GOMAXPROCS(0)/2)
 	return &scheduler{
-		handshake:        new(trafficClass).startPool(1),
-		local:            (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1),
-		data:             (&trafficClass{maxPendingSize: maxPendingDataSize}).startPool(1),
-		pipelinedPayment: (&trafficClass{maxLoopInputSize: 8 << 10, maxPendingSize: maxPendingPaymentSize}).startPool(max(1, runtime.GOMAXPROCS(0)/2)),
-		singlePayment:    new(trafficClass).startPool(maxWorkerCount),
+		handshake:        new(trafficClass).startPool(1, halfCount),
+		local:            (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1, maxWorkerCount),
+		data:             (&trafficClass{maxPendingSize: maxPendingDataSize}).startPool(1, maxWorkerCount),
+		pipelinedPayment: (&trafficClass{maxLoopInputSize: 8 << 10, maxPendingSize: maxPendingPaymentSize}).startPool(halfCount, maxWorkerCount),
+		singlePayment:    new(trafficClass).startPool(maxWorkerCount, maxWorkerCount),
 	}
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/tls"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -51,12 +52,13 @@ func TestHandshakesQueueApartFromPayments(t *testing.T) {
 	}
 	runServer(t, Options{GetTLSConfig: getConfigSlowly}, func(f *fixture) {
 		payer := f.connectWithTLS().send("MSET {a}from 1 {a}to 0").startReading()
-		for range maxWorkerCount + 10 {
+		maxCount := max(1, runtime.GOMAXPROCS(0)/2)
+		for range 2 * maxCount {
 			f.connectWithTLS().send("PING")
 		}
 		time.Sleep(time.Second / 2)
-		if count := startedCount.Load() - 1; count > maxWorkerCount {
-			f.t.Errorf("handshake_count=%d are being computed, expected at most %d", count, maxWorkerCount)
+		if count := int(startedCount.Load()) - 1; count > maxCount {
+			f.t.Errorf("handshake_count=%d are being computed, expected at most %d", count, maxCount)
 		}
 		payer.send("TRANSFER {a}p {a}from {a}to 1").expectReplies("OK", "[ok 1:1:3]")
 		time.Sleep(time.Hour)
