@@ -11,7 +11,11 @@ import (
 	"example.com/cascade/internal/model/frame"
 )
 
-const maxApplySize = 1 << 20
+const (
+	maxApplySize = 1 << 20
+	// applyInterval spaces the applies that the executor does not request, since each wakes a thread.
+	applyInterval = 8 * time.Millisecond
+)
 
 // applier is the state of runApplier that others read.
 type applier struct {
@@ -40,10 +44,7 @@ func (i *instance) runApplier(ctx context.Context) error {
 			return fmt.Errorf("read the log for storage: %w", err)
 		}
 		if len(frames) == 0 {
-			select {
-			case <-i.committed:
-			case <-ctx.Done():
-			}
+			i.waitForFramesToApply(ctx)
 			yielder.Restart()
 		}
 		yielder.YieldIfDue()
@@ -63,6 +64,17 @@ func (i *instance) runApplier(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (i *instance) waitForFramesToApply(ctx context.Context) {
+	select {
+	case <-time.After(applyInterval):
+	case <-i.executor.ApplyRequested():
+	}
+	select {
+	case <-i.committed:
+	case <-ctx.Done():
+	}
 }
 
 func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {

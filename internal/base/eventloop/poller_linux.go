@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -13,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/cascade/internal/base/network"
 )
 
 const maxEventCount = 256
@@ -152,18 +153,10 @@ type descriptor struct {
 }
 
 func (d *descriptor) Read(buffer []byte) (int, error) {
-	count, err := convertResult(unix.RawSyscall6(unix.SYS_RECVFROM,
-		uintptr(d.number), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0))
-	if count == 0 && err == nil && len(buffer) > 0 {
-		return 0, io.EOF
-	}
-	return count, err
+	return network.Descriptor(d.number).Read(buffer)
 }
 
-func (d *descriptor) Write(data []byte) (int, error) {
-	return convertResult(unix.RawSyscall6(unix.SYS_SENDTO,
-		uintptr(d.number), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0))
-}
+func (d *descriptor) Write(data []byte) (int, error) { return network.Descriptor(d.number).Write(data) }
 
 func (d *descriptor) CloseWrite() error { return unix.Shutdown(d.number, unix.SHUT_WR) }
 

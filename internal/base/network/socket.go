@@ -1,13 +1,13 @@
 package network
 
 import (
+	"cmp"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // Socket is the layer below TLS of a connection between two processes. Once it is
@@ -16,8 +16,9 @@ import (
 type Socket struct {
 	net.Conn
 	// raw is nil unless Conn is a socket of the operating system.
-	raw       syscall.RawConn
-	isReading atomic.Bool
+	raw syscall.RawConn
+	// isWaiting is set while the reader waits for input.
+	isWaiting atomic.Bool
 
 	mutex      sync.Mutex
 	isBuffered bool
@@ -47,22 +48,29 @@ func GetSocket(connection net.Conn) *Socket {
 	return connection.(*Socket)
 }
 
-func (s *Socket) Read(buffer []byte) (int, error) {
-	s.isReading.Store(true)
-	defer s.isReading.Store(false)
-	return s.Conn.Read(buffer)
+func (s *Socket) Read(buffer []byte) (size int, err error) {
+	defer s.isWaiting.Store(false)
+	if s.raw == nil {
+		s.isWaiting.Store(true)
+		return s.Conn.Read(buffer)
+	}
+	pollErr := s.raw.Read(func(descriptor uintptr) (isDone bool) {
+		s.isWaiting.Store(false)
+		size, err = Descriptor(descriptor).Read(buffer)
+		isDone = !errors.Is(err, syscall.EAGAIN)
+		s.isWaiting.Store(!isDone)
+		return isDone
+	})
+	return size, cmp.Or(pollErr, err)
 }
 
 // HasUnhandledInput reports whether bytes have arrived that the socket's reader
 // has not read, or after which it has not asked for more.
-func (s *Socket) HasUnhandledInput() bool {
-	readyCount := 0
+func (s *Socket) HasUnhandledInput() (hasInput bool) {
 	if s.raw != nil {
-		_ = s.raw.Control(func(descriptor uintptr) { // A closed socket has no input.
-			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-		})
+		_ = s.raw.Control(func(descriptor uintptr) { hasInput = Descriptor(descriptor).isReadable() }) // A closed socket has none.
 	}
-	return readyCount > 0 || !s.isReading.Load()
+	return hasInput || !s.isWaiting.Load()
 }
 
 // BufferWrites makes every later Write wait in memory for Flush or StartFlush.
@@ -104,8 +112,8 @@ func (s *Socket) StartFlush() {
 	}
 	if s.raw != nil {
 		_ = s.raw.Control(func(descriptor uintptr) { // drain meets the same errors.
-			size, _ := unix.Write(int(descriptor), s.unsent)
-			s.discardSent(max(size, 0))
+			size, _ := Descriptor(descriptor).Write(s.unsent)
+			s.discardSent(size)
 		})
 	}
 	if s.isDraining = len(s.unsent) > 0; s.isDraining {

@@ -23,7 +23,7 @@ const (
 	// journal commit per sync. That pays only for frequent, small syncs; see
 	// journal/log-format.md.
 	minFillSyncCount = 20
-	maxFillSyncSize  = 16 << 10
+	maxFillSyncSize  = 64 << 10
 	// reserveIntervalCount is for how many calls of Maintain the prepared space must last.
 	reserveIntervalCount = 6
 	// cachedSegmentCount is how many of the newest segments stay in the page cache.

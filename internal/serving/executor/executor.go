@@ -177,7 +177,7 @@ func New(options Options) *Executor {
 		metrics:          newMetrics(options.Registerer),
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
-		monitor:          monitor{wake: wakeup.New(), primaryChanged: make(chan struct{})},
+		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{})},
 		prefetchWorkers:  semaphore.NewWeighted(maxWorkers),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}

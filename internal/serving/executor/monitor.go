@@ -17,7 +17,8 @@ type monitor struct {
 	// wake holds a signal for the executor's goroutine.
 	wake wakeup.Signal
 	// needsApplied is set while the executor waits for storage to advance.
-	needsApplied atomic.Bool
+	needsApplied   atomic.Bool
+	applyRequested wakeup.Signal
 
 	mutex    sync.Mutex
 	progress shard.Progress
@@ -58,6 +59,9 @@ func (e *Executor) Observe(progress shard.Progress) {
 	if selectActionableFields(previous) != selectActionableFields(progress) {
 		m.wake.Notify()
 	}
+	if progress.LeaderEpoch == 0 && progress.Commit > previous.Commit && progress.Commit == progress.Last {
+		m.applyRequested.Notify()
+	}
 }
 
 // selectActionableFields clears the fields whose changes need not wake the executor.
@@ -82,12 +86,19 @@ func (e *Executor) ObserveApplied() {
 		close(waiter.reached)
 		return true
 	})
+	if len(m.appliedWaiters) > 0 {
+		m.applyRequested.Notify()
+	}
 	m.mutex.Unlock()
 
 	if m.needsApplied.Load() {
 		m.wake.Notify()
 	}
 }
+
+// ApplyRequested is signalled when a request waits for the engine to advance, and
+// when a replica has no uncommitted frame whose apply could be shared.
+func (e *Executor) ApplyRequested() <-chan struct{} { return e.monitor.applyRequested }
 
 func (m *monitor) advanceCurrentAt(applied gtid.Sequence) {
 	if applied >= m.progress.Commit {
@@ -120,6 +131,7 @@ func (e *Executor) WaitUntilApplied(ctx context.Context, sequence gtid.Sequence)
 	}
 	waiter := appliedWaiter{sequence, make(chan struct{})}
 	m.appliedWaiters = append(m.appliedWaiters, waiter)
+	m.applyRequested.Notify()
 	m.mutex.Unlock()
 
 	select {

@@ -108,6 +108,9 @@ func (p *pipeline) step() (hasMore bool) {
 	}
 	p.monitor.needsApplied.Store(len(p.unresolved) > 0 ||
 		p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
+	if p.monitor.needsApplied.Load() {
+		p.monitor.applyRequested.Notify()
+	}
 	return hasMore && !p.wasRefused
 }
 
