@@ -8,40 +8,60 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// maxCatchUpReads bounds the feeds that read the disk at once (T5).
-const maxCatchUpReads = 4
+const (
+	// maxCatchUpReads bounds the feeds that read the disk at once.
+	maxCatchUpReads = 4
+	// Until busyDuration after the shard's last write, a feed that is behind gets
+	// 1/busyBudgetShare of the budget, or minReplaySpeed times the rate at which its frames
+	// were written. A machine's nodes return together, and would delay every shard's commits.
+	busyDuration    = 100 * time.Millisecond
+	busyBudgetShare = 6
+	minReplaySpeed  = 2
+)
 
-// pacedCursor keeps a feed within the catch-up budget (T5).
+// pacedCursor keeps a feed that is behind within the catch-up budget (T5).
 type pacedCursor struct {
 	*wal.Cursor
 	transport *Transport
 	isUrgent  bool
-	// resumeAt is when the budget next allows frames from the disk.
+	// limit is the last one passed to Next, and limitRaisedAt when it last changed.
+	limit         gtid.Sequence
+	limitRaisedAt time.Time
+	// resumeAt is when Next returns frames again.
 	resumeAt time.Time
 }
 
-// Next implements protocol.Cursor. Frames from memory are live and free. Those
-// from the disk are charged to the budget, and delay the next ones.
+// Next implements protocol.Cursor. The frames that it returns may delay the next ones.
 func (c *pacedCursor) Next(limit gtid.Sequence, maxSize int) ([]frame.Frame, error) {
-	if c.isUrgent || c.IsLive() {
+	if c.isUrgent {
 		return c.Cursor.Next(limit, maxSize)
 	}
-	now, t := time.Now(), c.transport
+	now, isLive, limiter := time.Now(), c.IsLive(), c.transport.options.CatchUpLimiter
+	if limit > c.limit {
+		c.limit, c.limitRaisedAt = limit, now
+	}
 	if now.Before(c.resumeAt) {
 		return nil, nil
 	}
-	if !t.catchUpReads.TryAcquire(1) {
-		c.resumeAt = now.Add(diskPollInterval)
-		return nil, nil
+	if !isLive {
+		if !c.transport.catchUpReads.TryAcquire(1) {
+			c.resumeAt = now.Add(diskPollInterval)
+			return nil, nil
+		}
+		defer c.transport.catchUpReads.Release(1)
 	}
-	defer t.catchUpReads.Release(1)
 	frames, err := c.Cursor.Next(limit, maxSize)
-	size, limiter := 0, t.options.CatchUpLimiter
+	size, delay := 0, time.Duration(0)
 	for _, f := range frames {
 		size += len(f)
 	}
-	for ; size > 0; size -= limiter.Burst() {
-		c.resumeAt = now.Add(limiter.ReserveN(now, min(size, limiter.Burst())).DelayFrom(now))
+	if size > 0 && c.Position().Sequence < limit && now.Sub(c.limitRaisedAt) < busyDuration {
+		budgetDelay := time.Duration(float64(size*busyBudgetShare) / float64(limiter.Limit()) * float64(time.Second))
+		delay = min(budgetDelay, frames[len(frames)-1].Time().Sub(frames[0].Time())/minReplaySpeed)
 	}
+	for ; !isLive && size > 0; size -= limiter.Burst() {
+		delay = max(delay, limiter.ReserveN(now, min(size, limiter.Burst())).DelayFrom(now))
+	}
+	c.resumeAt = now.Add(delay)
 	return frames, err
 }
