@@ -178,6 +178,12 @@ func readKeys(b *testing.B, engine *Engine, keys [][]byte) (missCount int) {
 	return missCount
 }
 
+func waitUntilWarm(engine *Engine) {
+	for !engine.IsWarm() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // startSyncProbe overwrites and syncs part of a file every millisecond, as the
 // log does. The function that it returns stops it and reports the latency.
 func startSyncProbe(b *testing.B) (stop func()) {
@@ -279,9 +285,7 @@ func BenchmarkPayments(b *testing.B) {
 	start = time.Now()
 	engine = openEngine(b, options)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
-	for !engine.IsWarm() {
-		time.Sleep(time.Millisecond)
-	}
+	waitUntilWarm(engine)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "warm-ms")
 	b.ReportMetric(float64(readKeys(b, engine, log.generateKeys(groupCount)))/groupCount, "restart-misses")
 	b.ReportMetric(0, "ns/op")

@@ -61,9 +61,7 @@ func newCache(reservedSize int, undersized wakeup.Signal) *cache {
 	return segments
 }
 
-func getSegmentIndex(hash uint64) int { return int(hash >> (64 - cacheSegmentBits)) }
-
-func (c *cache) getSegment(hash uint64) *cacheSegment { return c[getSegmentIndex(hash)] }
+func (c *cache) getSegment(hash uint64) *cacheSegment { return c[hash>>(64-cacheSegmentBits)] }
 
 func (c *cache) getSize() (size int) {
 	for _, segment := range c {

@@ -15,19 +15,20 @@ const (
 	maxRefillRatio = 8
 )
 
-// resizeSegment doubles a segment of the cache that evicts often. Beyond its reserved
-// size it takes only memory that no required summary needs, and gives that back when one does.
-func (e *Engine) resizeSegment(index int) (hasGrown bool) {
-	current := e.current.Load() // Only this goroutine replaces segments.
-	summarySize, _ := current.disk.measureSummaries()
-	spareSize := e.options.getSharedSize() - int(summarySize) - current.cache.getSize()
-	size, reservedSize := current.cache[index].getSize(), e.options.tuning.cacheSize/cacheSegmentCount
-	if size > reservedSize && spareSize < 0 {
-		e.replaceSegment(index, size/2)
-		return false
-	}
-	if hasGrown = current.cache[index].isUndersized() && (2*size <= reservedSize || size <= reservedSize && 2*size <= spareSize); hasGrown {
-		e.replaceSegment(index, 2*size)
+// resizeCache doubles each segment that evicts often. Beyond its reserved size the
+// cache takes only memory that no required summary needs, and gives that back when one does.
+func (e *Engine) resizeCache() (hasGrown bool) {
+	summarySize, _ := e.current.Load().disk.measureSummaries()
+	reservedSize := e.options.tuning.cacheSize / cacheSegmentCount
+	for index, segment := range e.current.Load().cache { // Only this goroutine replaces segments.
+		size, spareSize := segment.getSize(), e.options.getSharedSize()-int(summarySize)-e.current.Load().cache.getSize()
+		switch mayDouble := 2*size <= reservedSize || size <= reservedSize && 2*size <= spareSize; {
+		case size > reservedSize && spareSize < 0:
+			e.replaceSegment(index, size/2)
+		case segment.isUndersized() && mayDouble:
+			e.replaceSegment(index, 2*size)
+			hasGrown = true
+		}
 	}
 	return hasGrown
 }
@@ -69,7 +70,7 @@ func (e *Engine) refillCache() error {
 			return err
 		}
 		// After growth, the same batch replaces what it has evicted.
-		if !e.resizeSegment(getSegmentIndex(hashes.first)) {
+		if !e.resizeCache() {
 			batch++
 		}
 	}

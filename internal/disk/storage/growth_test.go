@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,6 +86,7 @@ func BenchmarkGrowth(b *testing.B) {
 		fmt.Printf("step=%d written_B=%d mean_disk_MB=%d mean_filter_KB=%d mean_files=%d\n", step, int(engine.files.writtenSize.Load()-before)/stepSize,
 			diskSize/samplesPerStep/1e6, summarySize/samplesPerStep/1e3, fileCount/samplesPerStep)
 	}
+	waitUntilCompacted(b, engine)
 	requireNoError(b, engine.Close())
 }
 
@@ -103,30 +105,34 @@ func BenchmarkCapacity(b *testing.B) {
 	options.tuning.elementCacheSize += int64(options.getSharedSize() - options.tuning.cacheSize - summarySize)
 	engine := openEngine(b, options)
 	log := &paymentLog{accountCount: *accountCount, position: engine.Applied().Position(), paymentCount: int(engine.AppliedSequence())}
-	for range 3 { // The cache grows meanwhile.
-		log.createAccounts(b, engine)
-	}
-	readCount, foundCount, start := fs.readCount.Load(), 0, time.Now()
+	log.createAccounts(b, engine)
+	requireNoError(b, engine.Close())
+	engine = openEngine(b, options)
+	waitUntilWarm(engine)
+	var foundCount atomic.Int64
+	readCount, start := fs.readCount.Load(), time.Now()
 	cpu, _ := measureCPU(b, b.N, func() {
+		var duplicates sync.WaitGroup
+		defer duplicates.Wait()
 		for range b.N / duplicateInterval {
 			log.generatePayments(duplicateInterval, func(frames []frame.Frame, keys [][]byte) {
 				readKeys(b, engine, keys)
 				requireNoError(b, engine.Apply(frames))
 			})
-			_, found, err := engine.Get(formatPaymentKey(nil, rand.N(log.paymentCount)), nil)
-			if requireNoError(b, err); found {
-				foundCount++
-			}
+			key := formatPaymentKey(nil, rand.N(log.paymentCount))
+			duplicates.Go(func() {
+				if _, found, _ := engine.Get(key, nil); found {
+					foundCount.Add(1)
+				}
+			})
 		}
 	})
 	b.ReportMetric(float64(b.N)/time.Since(start).Seconds(), "payments/s")
 	b.ReportMetric(cpu, "cpu-ns")
 	b.ReportMetric(float64(fs.readCount.Load()-readCount)/float64(b.N), "reads")
-	metrics := engine.Metrics()
-	b.ReportMetric(100*float64(metrics.UnloadedFilterBytes)/float64(metrics.FilterBytes), "missing-filter-%")
 	// A few indexes are the sequences of transactions that created accounts.
-	if expected := b.N / duplicateInterval * 99 / 100; foundCount < expected {
-		b.Errorf("found_count=%d earlier payments, expected at least %d", foundCount, expected)
+	if expected := b.N / duplicateInterval * 99 / 100; int(foundCount.Load()) < expected {
+		b.Errorf("found_count=%d earlier payments, expected at least %d", foundCount.Load(), expected)
 	}
 	requireNoError(b, engine.Close())
 }

@@ -22,9 +22,7 @@ func (e *Engine) runMaintenance() error {
 			}
 			e.expireMemtable()
 		case <-e.cacheResizeDue:
-			for index := range cacheSegmentCount {
-				e.resizeSegment(index)
-			}
+			e.resizeCache()
 		case gaps := <-e.gaps:
 			for _, gap := range gaps.ranges {
 				e.coverGap(gaps.table, gap)

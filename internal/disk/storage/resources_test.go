@@ -35,7 +35,7 @@ func (w *workload) applyToKeys(t *testing.T, engine *Engine, kind writeset.Kind,
 }
 
 // waitUntilCompacted flushes, and waits until no background work is due.
-func waitUntilCompacted(t *testing.T, engine *Engine) {
+func waitUntilCompacted(t testing.TB, engine *Engine) {
 	t.Helper()
 	requireNoError(t, engine.Flush())
 	engine.mutex.Lock()
