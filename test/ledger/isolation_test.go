@@ -2,8 +2,10 @@ package ledger_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,7 +46,8 @@ func BenchmarkIsolation(b *testing.B) {
 		{"mset", 1, "MSET" + repeatFormat(32_767, " {a}%d 1")},
 		{"megabyte", 1, "SET {a}key " + strings.Repeat("x", 1<<20)},
 		{"value", 1, "SET {a}key " + strings.Repeat("x", 8<<20-100)},
-		{"legs", 1, "MSET {a}from 99999 {a}to 0;MULTI;" + repeatFormat(13_000, "TRANSFER {a}%d {a}from {a}to 1;") + "EXEC"},
+		{"legs", 1, "MSET {a}from 99999 {a}to 0;MULTI;" + repeatFormat(13_000, "TRANSFER {a}UNIQUE:%d {a}from {a}to 1;") + "EXEC"},
+		{"memos", 1, "MSET {a}from 99999 {a}to 0;MULTI;" + repeatFormat(125, "TRANSFER {a}UNIQUE:%d {a}from {a}to 1 MEMO "+strings.Repeat("x", 64<<10)+";") + "EXEC"},
 		{"burst", 200, repeatFormat(20, "HSET {a}%d"+repeatFormat(60, " f%d 1")+";") + "PING"},
 	} {
 		b.Run(scenario.name, func(b *testing.B) { measureIsolation(b, scenario.connectionCount, scenario.pipeline) })
@@ -95,9 +98,14 @@ func measureIsolation(b *testing.B, connectionCount int, pipeline string) {
 		result.Result, completedCount.Load(), refusedCount.Load(), before.Epoch != after.Epoch)
 }
 
-// sendPipeline returns the first error reply.
+// sendPipeline gives payment keys with the word UNIQUE a new one, and returns the first error reply.
 func sendPipeline(connection redis.Conn, requests []redis.Args) error {
+	unique := rand.Text()
 	for _, request := range requests {
+		if request[0] == "TRANSFER" {
+			request = slices.Clone(request)
+			request[1] = strings.Replace(request[1].(string), "UNIQUE", unique, 1)
+		}
 		if err := connection.Send(request[0].(string), request[1:]...); err != nil {
 			return err
 		}

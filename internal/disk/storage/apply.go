@@ -54,6 +54,10 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 	if source.Kind() == frame.KindTransactions {
 		payload = source.Payload()
 	}
+	payload, err := e.expandStaged(payload)
+	if err != nil {
+		return err
+	}
 	if err := e.makeRoom(len(payload)); err != nil {
 		return err
 	}
@@ -83,6 +87,9 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 		case writeset.PutElement, writeset.DeleteElement, writeset.DeleteElementRange:
 			hasElements = true
 			a.ensureElements().applyWrite(&write)
+		case writeset.Stage, writeset.ApplyStaged:
+			hasElements = true
+			a.ensureElements().applyStaging(&write)
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:
 			err = next.horizons.Advance(&write)
 		default:

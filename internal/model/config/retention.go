@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-const day = 24 * time.Hour
+const hoursPerDay = 24
 
 // Retention is how long data is kept. Its text form is a number of days, as in
 // "90d", or that of a time.Duration.
@@ -30,8 +30,8 @@ func (r *Retention) UnmarshalText(text []byte) error {
 	case numberErr == nil && strings.EqualFold(unit, "m"):
 		return errors.New("the unit m could mean minutes or months; use days, hours or seconds, such as 90d, 36h or 180s")
 	case numberErr == nil && unit == "d":
-		if hours, hoursErr := time.ParseDuration(number + "h"); hoursErr == nil && hours.Abs() <= math.MaxInt64/(day/time.Hour) {
-			duration, err = hours*(day/time.Hour), nil
+		if hours, hoursErr := time.ParseDuration(number + "h"); hoursErr == nil && hours.Abs() <= math.MaxInt64/hoursPerDay {
+			duration, err = hours*hoursPerDay, nil
 		}
 	}
 	if err != nil || duration < 0 {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRetentionText(t *testing.T) {
+	const day = 24 * time.Hour
 	for text, expected := range map[string]time.Duration{
 		"0": 0, "90d": 90 * day, "1.5d": 36 * time.Hour, "2160h": 90 * day, "180s": 3 * time.Minute, "1h30m": 90 * time.Minute, "3m0s": 3 * time.Minute,
 	} {

@@ -61,6 +61,10 @@ const (
 	// AdvanceTimeHorizon removes the timed records before a time, and leaves no
 	// digest: see Write.TimeHorizon. It needs format version 3.
 	AdvanceTimeHorizon
+	// Stage stores Value as the part at offset Key of some encoded writes. It needs format version 3.
+	Stage
+	// ApplyStaged stands for the staged writes. It needs format version 3.
+	ApplyStaged
 )
 
 var kinds = [...]struct {
@@ -79,6 +83,8 @@ var kinds = [...]struct {
 	PutTimedRecord:     {"put_timed_record", 2},
 	ExpireTimedRecord:  {"expire_timed_record", 1},
 	AdvanceTimeHorizon: {"advance_time_horizon", 1},
+	Stage:              {"stage", 2},
+	ApplyStaged:        {"apply_staged", 2},
 }
 
 func (k Kind) String() string {

@@ -51,13 +51,16 @@ type Batch struct {
 // committed sequence commit.
 func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
 	history := log.History().Prefix(commit)
-	r := reader{request: request, batch: Batch{Committed: history.Last()}}
-	if request.After != nil {
+	r := reader{log: log, request: request, batch: Batch{Committed: history.Last()}}
+	var err error
+	if request.After == nil {
+		err = r.skipPartlyPurged()
+	} else {
 		r.batch.Last = *request.After
+		err = r.checkStart(history)
 	}
-	err := r.checkStart(history)
 	if err == nil {
-		err = r.readLog(log)
+		err = r.readLog()
 	}
 	token := gtid.Token{Shard: request.Shard, GTID: r.batch.Last}
 	switch {
@@ -70,6 +73,7 @@ func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
 }
 
 type reader struct {
+	log     *wal.Log
 	request Request
 	batch   Batch
 	encoder encoder
@@ -86,12 +90,20 @@ func (r *reader) checkStart(history gtid.Set) error {
 	return nil
 }
 
-func (r *reader) readLog(log *wal.Log) error {
+// skipPartlyPurged makes the feed start at the oldest transaction that the log has whole.
+func (r *reader) skipPartlyPurged() (err error) {
+	if r.request.After, err = findPartlyPurged(r.log, r.batch.Committed.Sequence); r.request.After != nil {
+		r.batch.Last = *r.request.After
+	}
+	return err
+}
+
+func (r *reader) readLog() error {
 	start := r.batch.Last.Sequence
 	if r.request.After == nil {
-		start = log.Base()
+		start = r.log.Base()
 	}
-	cursor, err := log.NewCursorNear(start)
+	cursor, err := r.log.NewCursorNear(start)
 	if err != nil {
 		return fmt.Errorf("cannot be located: %w", err)
 	}
@@ -124,7 +136,8 @@ func (r *reader) isFull() bool {
 
 // addFrame adds the frame's transactions after Last until the batch is full.
 func (r *reader) addFrame(f frame.Frame) (err error) {
-	if f.Kind() != frame.KindTransactions {
+	payload := f.Payload()
+	if f.Kind() != frame.KindTransactions || writeset.DecodeFirst(payload).Kind == writeset.Stage {
 		r.batch.Last = f.Position().GTID
 		return nil
 	}
@@ -132,8 +145,13 @@ func (r *reader) addFrame(f frame.Frame) (err error) {
 	if token.Sequence <= r.batch.Last.Sequence && token.Epoch != r.batch.Last.Epoch {
 		return ErrForeignToken
 	}
+	if token.Sequence > r.batch.Last.Sequence {
+		if payload, err = expandStaged(r.log, f); err != nil {
+			return fmt.Errorf("has no readable successor: %w", err)
+		}
+	}
 	r.encoder.setTime(f.Time())
-	writes := writeset.NewIterator(f.Payload())
+	writes := writeset.NewIterator(payload)
 	for err == nil && !r.isFull() && writes.Next() {
 		if writes.Kind != writeset.EndTransaction {
 			r.writes = append(r.writes, writes.Write)

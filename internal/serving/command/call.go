@@ -81,10 +81,10 @@ func (c *Call) Operands() [][]byte { return c.operands }
 // IsWrapped reports whether the command is inside WITHGTID, IDEMPOTENT or READAFTER.
 func (c *Call) IsWrapped() bool { return c.wrapper != nil }
 
-// MayBeLarge reports whether the call has many arguments, or may iterate over elements or keys.
+// MayBeLarge reports whether the call has many or long arguments, or may iterate over elements or keys.
 func (c *Call) MayBeLarge() bool {
-	const maxSmallArgumentCount = 128
-	return c.flags&(flagElementRange|flagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount
+	const maxSmallArgumentCount, maxSmallSize = 128, 256 << 10
+	return c.flags&(flagElementRange|flagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount || c.size > maxSmallSize
 }
 
 // MayReturnValues reports whether the reply can contain stored values, and so can be of any size.

@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// The first byte of an element key names the layout of the rest.
+// The first byte of an element key names the layout of the rest. Storage reserves 0xfe.
 const (
 	prefixCollection byte = iota + 1
 	prefixIdempotencyRecord

@@ -44,6 +44,14 @@ func TestPaymentRecordOfFormatVersion1(t *testing.T) {
 	expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", "-EXPIRED ...")
 }
 
+func TestPaymentRecordsOfFormatVersion3(t *testing.T) {
+	for status, expected := range []string{"*2 duplicate", "-INSUFFICIENT", "-NOACCOUNT from", "-NOACCOUNT to", "-OVERFLOW", "-WRONGTYPE", "-ERR value", "-ABORTED"} {
+		connection := newConnection()
+		connection.Store.PutRecord([]byte("{s}p1"), fmt.Appendf(nil, "\x06%c\x01\x03\x09\x01\x03\x01a\x03\x01b", status))
+		expectReply(t, connection, "TRANSFER {s}p1 {s}a {s}b 1", expected+"...")
+	}
+}
+
 func TestFormatVersion2StoresNoNewStatus(t *testing.T) {
 	connection := newConnection()
 	connection.Store.Version = shard.FormatVersion2

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -122,13 +123,13 @@ func (p *Precomputation) Run(transaction RecordingTransaction, version resp.Vers
 	return err
 }
 
-// Writes returns the encoded writes that the last execution has used, and has not
-// given to its Transaction. They touch no key of the Transaction's own writes.
-func (p *Precomputation) Writes() []byte {
-	if p == nil || p.usedCount == 0 {
-		return nil
-	}
-	return p.writes
+// Writes returns the encoded writes of the precomputed commands. They touch no key that the other commands write.
+func (p *Precomputation) Writes() []byte { return p.writes }
+
+// HasUsedWrites reports whether Writes, if there are any, belong to the transaction
+// of the last execution, which has not been given them. p may be nil.
+func (p *Precomputation) HasUsedWrites() bool {
+	return p != nil && p.usedCount > 0 && len(p.writes) > 0
 }
 
 func (p *Precomputation) isRecording() bool { return p != nil && p.recording != nil }
@@ -147,7 +148,7 @@ func (p *Precomputation) recordResult(e *execution, command *Call) error {
 	replyOffset, writeOffset, reservedSize := len(e.reply.Buffer), len(p.recording.Pending()), e.reservedSize
 	e.modifiedKeys = nil
 	err := e.computeCommand(command)
-	p.writes = append(p.writes, p.recording.Pending()[writeOffset:]...)
+	p.writes = bulk.Append(p.writes, p.recording.Pending()[writeOffset:])
 	result := precomputedResult{command: command, err: err, reservedSize: e.reservedSize - reservedSize, modifiedKeys: e.modifiedKeys}
 	if err == nil {
 		result.reply = slices.Clone(e.reply.Buffer[replyOffset:])

@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
@@ -26,6 +27,11 @@ type backgroundRequest struct {
 
 	// start is the last sequence before the keys were locked.
 	start gtid.Sequence
+
+	// stagedSize bytes of the writes have been proposed, from sequence firstPart on.
+	stagedSize int
+	firstPart  gtid.Sequence
+	nextPartAt time.Time
 
 	cancel context.CancelFunc
 	// result receives the error of the precomputation, and err keeps it.
@@ -102,7 +108,7 @@ func (p *pipeline) startBackground(group *Group) {
 
 // finishBackground follows the execution of the background request.
 func (p *pipeline) finishBackground() {
-	if len(p.background.precomputation.Writes()) == 0 {
+	if !p.background.precomputation.HasUsedWrites() {
 		p.background.stop()
 	} else {
 		p.background.group, p.background.lastWrite = nil, p.last

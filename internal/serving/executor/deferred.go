@@ -74,10 +74,14 @@ func (q *deferredQueue) findReady(isReady func(*Group) bool) int {
 	})
 }
 
+func (q *deferredQueue) protectsPayments(now time.Time) bool {
+	return now.Sub(q.lastPaymentAt) <= paymentProtectionTime
+}
+
 // recordExecution paces the queue after a group that began at start, and wrote size bytes up to sequence last.
 func (q *deferredQueue) recordExecution(start time.Time, needsPacing bool, size int, last gtid.Sequence) {
 	q.lastExecutedAt = time.Now()
-	if start.Sub(q.lastPaymentAt) > paymentProtectionTime {
+	if !q.protectsPayments(start) {
 		return
 	}
 	if q.windowSize += size; q.windowSize >= deferredWindowSize {
@@ -97,18 +101,18 @@ func (p *pipeline) shouldDefer(group *Group) bool {
 func (p *pipeline) isDeferredReady(group *Group) bool {
 	switch {
 	case p.background.group == group:
-		return p.background.isFinished()
+		return p.background.isFinished() && !p.isPacedUntil(group, p.background.nextPartAt)
 	case p.isOverdue(group) || group.followsRefusal():
 		return true
-	case group.isLarge() && (p.isPaced(group) || p.background.isActive()):
+	case group.isLarge() && (group.needsPacing() && p.isPacedUntil(group, p.deferred.nextLargeAt) || p.background.isActive()):
 		return false
 	default:
 		return !p.background.conflictsWith(group)
 	}
 }
 
-func (p *pipeline) isPaced(group *Group) bool {
-	return group.needsPacing() && p.now.Before(p.deferred.nextLargeAt) && p.now.Sub(group.submittedAt) < maxPacingDelay
+func (p *pipeline) isPacedUntil(group *Group, deadline time.Time) bool {
+	return p.now.Before(deadline) && p.now.Sub(group.submittedAt) < maxPacingDelay
 }
 
 func (p *pipeline) isOverdue(group *Group) bool {
@@ -139,7 +143,10 @@ func (p *pipeline) executeDeferred() bool {
 		p.refuseDeferred(index, refusalOverload)
 	case !canExecute:
 		return false
-	case group.needsPrecomputation && !isPrecomputed:
+	case isPrecomputed && p.hasPartToStage():
+		p.stagePart()
+	case !isPrecomputed && (group.needsPrecomputation || group.precomputation != nil && p.shouldStage(group.argumentSize)):
+		group.needsPrecomputation = true
 		p.startBackground(group)
 	default:
 		p.executeDeferredGroup(index)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
@@ -93,6 +94,7 @@ func TestDeposedPrimaryRedirectsDeferredRequests(t *testing.T) {
 func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
 		largeValue := "SET {a} " + strings.Repeat("x", 2<<20)
 		for _, request := range []string{largeValue, largeValue, "MSET {a}from 10 {a}to 0"} {
 			f.newClient().submit(request).expectReplies("OK")
@@ -110,6 +112,7 @@ func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
 func TestPacingBoundsTheWaitOfEachRequest(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
 		largeValue := "SET {a} " + strings.Repeat("x", 3<<20)
 		f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
 		f.newClient().submit(largeValue).expectReplies("OK")

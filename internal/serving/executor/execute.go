@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
 )
@@ -126,7 +127,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	if err := p.interpreter.Execute(request.call, precomputation, p.transaction, &group.Replies); err != nil {
 		return err
 	}
-	hasWrites := len(p.transaction.Pending()) > 0 || len(precomputation.Writes()) > 0
+	hasWrites := len(p.transaction.Pending()) > 0 || precomputation.HasUsedWrites()
 	err := p.transaction.reserveReplies()
 	if spaceErr := p.checkSpace(); spaceErr != nil && hasWrites && request.call.MayAddData() {
 		err = diskFullError{spaceErr}
@@ -134,8 +135,25 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	if err != nil {
 		p.interpreter.Discard()
 	} else if hasWrites {
-		p.transaction.commit(precomputation.Writes())
-		p.last++
+		p.commitTransaction(precomputation)
 	}
 	return err
+}
+
+// commitTransaction adds the transaction's own writes to the frame and the overlay, and precomputed ones only to the frame.
+func (p *pipeline) commitTransaction(precomputation *command.Precomputation) {
+	p.last++
+	p.overlay.add(p.last, p.transaction.Pending())
+	switch {
+	case !precomputation.HasUsedWrites():
+	case p.background.stagedSize == 0:
+		p.transaction.AddEncoded(precomputation.Writes())
+	default: // A large group starts its frame.
+		ownWrites := bulk.Append(nil, p.transaction.Pending())
+		p.transaction.AbortTransaction()
+		p.transaction.ApplyStaged(p.background.firstPart, p.background.stagedSize)
+		p.transaction.AddEncoded(ownWrites)
+	}
+	p.transaction.EndTransaction()
+	p.transaction.clearOwnWrites()
 }

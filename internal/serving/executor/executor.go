@@ -9,7 +9,8 @@
 //	queue -> open batch -> sealed batches -> OnComplete
 //
 // Expensive groups take a detour through the deferredQueue, so that payments go
-// first, and large requests do most of their work as a backgroundRequest.
+// first, and large requests do most of their work as a backgroundRequest, whose
+// writes are replicated in parts (staging.go).
 //
 // A batch with writes completes when its frame commits. One without completes
 // when all that it saw is committed and the epoch has been confirmed since (C5).
@@ -42,7 +43,7 @@ import (
 )
 
 // Replicator is the node's replication, as the executor needs it. Each method
-// returns protocol.ErrNotPrimary if it certainly had no effect.
+// returns shard.ErrNotPrimary if it certainly had no effect.
 type Replicator interface {
 	// Propose appends a frame of count transactions that starts at sequence
 	// first. It copies payload.
@@ -243,7 +244,7 @@ func (e *Executor) Submit(group *Group) {
 func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
 
 // ProposeChecksum appends a checksum frame, and returns its GTID once it has
-// committed. The error wraps protocol.ErrNotPrimary if this node cannot commit it.
+// committed. The error wraps shard.ErrNotPrimary if this node cannot commit it.
 func (e *Executor) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {
 	results := make(chan checksumResult, 1)
 	for requests := e.checksumRequests; ; {

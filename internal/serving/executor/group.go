@@ -140,13 +140,13 @@ func (g *Group) isExpensive() bool { return g.mayBeLarge || g.getCost() >= minEx
 
 func (g *Group) isLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
 
-// IsLargeWrite reports whether the group has large requests that write, and so may wait for its turn for seconds.
+// IsLargeWrite reports whether the group has large requests that write, and so may be queued for seconds.
 func (g *Group) IsLargeWrite() bool {
 	return (g.needsPrecomputation || g.argumentCount+g.argumentSize>>10 >= minLargeCost) && g.requests[g.Len()-1].call.IsWrite()
 }
 
 func (g *Group) needsPacing() bool {
-	return g.isLarge() && (g.mayBeLarge || max(g.argumentSize, g.valueSize) > maxUnpacedSize)
+	return g.isLarge() && (g.needsPrecomputation || g.argumentCount >= minLargeCost || max(g.argumentSize, g.valueSize) > maxUnpacedSize)
 }
 
 // followsRefusal reports whether the client sent the group before it could see an earlier refusal.

@@ -19,7 +19,7 @@ const (
 	maxStepRequests = 128
 	// Batches are spaced so that about pipelineDepth are in flight, by at most
 	// maxBatchIntervalFactor times the configured interval (journal/batch-pacing.md).
-	pipelineDepth = 2
+	pipelineDepth          = 2
 	maxBatchIntervalFactor = 4
 	// maxReloadedCount bounds the applied transactions that a new overlay starts with.
 	maxReloadedCount = 2000
@@ -59,7 +59,7 @@ type pipeline struct {
 	uncommittedSize int
 	// commitDuration is how long the last completed batch was in flight.
 	commitDuration time.Duration
-	unusedBatches   []*batch
+	unusedBatches  []*batch
 	// wasRefused is set for the rest of a step in which the Replicator refused.
 	wasRefused bool
 	// failure is an error of the Replicator that ends Run.
@@ -203,7 +203,7 @@ func (p *pipeline) updateOverlay() {
 
 // loadOverlay returns an overlay of the frames that storage has not applied,
 // committed or not: no reply is released before what it saw has committed. If they
-// are too large or unreadable it returns nil, and the executor waits for storage.
+// are too large, staged or unreadable it returns nil, and the executor waits for storage.
 func (p *pipeline) loadOverlay() *overlay {
 	applied := min(p.engine.AppliedSequence(), p.last)
 	// A slightly lower floor keeps the prefetched values of the held groups valid.
@@ -215,11 +215,11 @@ func (p *pipeline) loadOverlay() *overlay {
 	}
 	horizons := writeset.Horizons{Sequence: p.engine.Horizon(), Time: p.engine.TimeHorizon()}
 	payloads, err := p.replicator.ReadPayloads(floor, p.last, p.limits.uncommittedSize)
-	if err != nil && applied == p.last {
+	if err != nil || slices.ContainsFunc(payloads, appliesStagedWrites) {
+		if applied < p.last {
+			return nil
+		}
 		return newOverlay(applied, horizons)
-	}
-	if err != nil {
-		return nil
 	}
 	loaded := newOverlay(floor, horizons)
 	for _, payload := range payloads {
@@ -286,7 +286,7 @@ func (p *pipeline) seal() {
 }
 
 // finishSeal handles the Replicator's result for the open batch. After an error
-// other than protocol.ErrNotPrimary the frame may be in the log.
+// other than shard.ErrNotPrimary the frame may be in the log.
 func (p *pipeline) finishSeal(err error) {
 	if errors.Is(err, shard.ErrNotPrimary) {
 		p.dropOverlay()

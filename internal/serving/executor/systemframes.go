@@ -66,6 +66,11 @@ func (p *pipeline) proposeHorizons() {
 		return
 	}
 	p.overlay.add(p.last+1, p.transaction.Pending())
+	p.sealSystemTransaction()
+}
+
+// sealSystemTransaction proposes the open transaction, which no request has made, as a frame of its own.
+func (p *pipeline) sealSystemTransaction() {
 	p.transaction.EndTransaction()
 	p.last++
 	p.open.first = p.last

@@ -117,14 +117,6 @@ func (t *transaction) reserveReplies() error {
 	return t.group.Memory.Grow(t.group.getSize(), false)
 }
 
-// commit adds the writes to the frame and the overlay, and precomputed only to the frame.
-func (t *transaction) commit(precomputed []byte) {
-	t.overlay.add(t.id.Sequence, t.Pending())
-	t.AddEncoded(precomputed)
-	t.EndTransaction()
-	t.clearOwnWrites()
-}
-
 // Rollback implements command.Transaction.
 func (t *transaction) Rollback() {
 	t.AbortTransaction()

@@ -39,10 +39,11 @@ func TestReadsPassPacedWrite(t *testing.T) {
 	runServer(t, Options{}, func(f *fixture) {
 		largeWrite := "SET {a}value " + strings.Repeat("x", maxPendingDataSize)
 		f.connect().send("TRANSFER {a}p {a}from {a}to 1").expectReplies("-NOACCOUNT")
-		f.connect().send(largeWrite).expectReplies("OK")
 		paced := f.connect().send(largeWrite)
 		f.connect().send("GET {a}absent").expectReplies("nil")
 		paced.expectNoReply()
+		time.Sleep(2 * time.Second)
+		paced.expectReplies("OK")
 	})
 }
 

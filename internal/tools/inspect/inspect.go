@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // Summary describes a data directory.
@@ -62,7 +63,8 @@ func Open(layout datadir.Layout) (*Directory, error) {
 // Visit calls visit with each transaction of source that matches filter, in
 // order. The transaction is valid only until visit returns.
 func (d *Directory) Visit(source Source, filter Filter, visit func(Transaction) error) error {
-	visitFrame := func(f frame.Frame) error { return visitTransactions(f, source, filter, visit) }
+	var assembler writeset.Assembler
+	visitFrame := func(f frame.Frame) error { return visitTransactions(&assembler, f, source, filter, visit) }
 	switch source {
 	case SourceLog:
 		return audit.VisitLog(d.log, max(filter.First, 1)-1, filter.getLast(), visitFrame)

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/writeset"
 )
 
 // VisitExcluded calls visit once with each transaction that matches filter, that
@@ -32,10 +33,11 @@ func VisitExcluded(ctx context.Context, nodes *nodeapi.Client, status adminapi.S
 			gaps = append(gaps, fmt.Errorf("node=%s: %w", node.ID, err))
 		}
 	}
+	var assembler writeset.Assembler
 	comparePositions := func(a, b gtid.Position) int { return cmp.Or(a.Compare(b.GTID), cmp.Compare(a.Hash, b.Hash)) }
 	for _, position := range slices.SortedFunc(maps.Keys(frames), comparePositions) {
 		if f := frames[position]; f.Kind() == frame.KindTransactions {
-			if err := visitTransactions(f, SourceExcluded, filter, visit); err != nil {
+			if err := visitTransactions(&assembler, f, SourceExcluded, filter, visit); err != nil {
 				return err
 			}
 		}

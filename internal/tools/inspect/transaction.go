@@ -67,7 +67,8 @@ func (f Filter) matches(transaction Transaction) bool {
 		(len(f.Key) == 0 || slices.ContainsFunc(transaction.Writes, hasKey))
 }
 
-func visitTransactions(f frame.Frame, source Source, filter Filter, visit func(Transaction) error) error {
+// visitTransactions takes consecutive frames with the same assembler.
+func visitTransactions(assembler *writeset.Assembler, f frame.Frame, source Source, filter Filter, visit func(Transaction) error) error {
 	transaction := Transaction{
 		Source: source, GTID: gtid.GTID{Epoch: f.Epoch(), Sequence: f.FirstSequence()}, Time: f.Time().UTC(), Kind: kindNames[f.Kind()],
 	}
@@ -80,7 +81,8 @@ func visitTransactions(f frame.Frame, source Source, filter Filter, visit func(T
 		}
 		return visit(transaction)
 	}
-	writes := writeset.NewIterator(f.Payload())
+	payload, _ := assembler.Expand(f.Payload()) // Without its parts, an ApplyStaged still shows where they start.
+	writes := writeset.NewIterator(payload)
 	for writes.Next() {
 		if writes.Kind != writeset.EndTransaction {
 			transaction.Writes = append(transaction.Writes, writes.Write)

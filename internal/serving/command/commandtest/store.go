@@ -111,6 +111,9 @@ func (s *Store) executePrecomputed(call *command.Call, reply *resp.Writer) error
 		s.Rollback()
 	}
 	err := s.interpreter.Execute(call, precomputation, s, reply)
+	if !precomputation.HasUsedWrites() {
+		return err
+	}
 	for writes := writeset.NewIterator(precomputation.Writes()); writes.Next(); {
 		s.applyWrite(writes.Write)
 	}

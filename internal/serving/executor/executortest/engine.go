@@ -21,6 +21,7 @@ type Engine struct {
 	// ReadDelay is the duration of each Get.
 	ReadDelay      time.Duration
 	ReadAheadCount atomic.Int64
+	assembler      writeset.Assembler
 	current        atomic.Pointer[state]
 }
 
@@ -39,6 +40,10 @@ func (e *Engine) getState() *state {
 
 // Apply applies the payload of a frame that ends at last.
 func (e *Engine) Apply(last gtid.GTID, payload []byte) {
+	payload, err := e.assembler.Expand(payload)
+	if err != nil {
+		panic(err)
+	}
 	previous := e.getState()
 	next := &state{maps.Clone(previous.keys), maps.Clone(previous.elements), gtid.Checkpoint{History: previous.checkpoint.History.Extend(last)}}
 	for writes := writeset.NewIterator(payload); writes.Next(); {
