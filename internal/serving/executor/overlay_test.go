@@ -102,6 +102,17 @@ func listPayments(count int) []string {
 	return requests
 }
 
+func TestHeldReadOfLargeValueFillsItsGroup(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("SET {a} " + strings.Repeat("x", maxGroupSize))
+		f.Depose()
+		synctest.Wait()
+		if !f.newClient().prefetch("GET {a}").IsFull() {
+			f.t.Error("the group would take more reads, whose replies together exceed the connection's memory")
+		}
+	})
+}
+
 func TestSlowReadsOverlap(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.execute("MSET {a}from 1000 {a}to 0")

@@ -45,12 +45,10 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	added := request{call: call}
 	requestSize := group.requestSize + getRequestSize(call)
 	group.Memory.Cover(requestSize + 2*group.valueSize)
-	// A write that a voter holds during an election is then ready when that voter wins.
-	if e.IsServing() || call.IsWrite() {
-		// A write goes ahead without its values: it may hold the memory that it would wait for.
-		if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
-			return call, err
-		}
+	// A request that a voter holds during an election is then ready when that voter wins.
+	// A write goes ahead without its values: it may hold the memory that it would wait for.
+	if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
+		return call, err
 	}
 	group.addCost(call)
 	return group.appendRequest(added), nil
