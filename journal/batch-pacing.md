@@ -85,3 +85,21 @@ Reaching the target would take fewer system calls and wake-ups for each frame, a
 
 With healthy disks it makes no difference whether `majority` waits for the primary's fsync, which ends before the round trip does. It does not wait, because
 a primary with a slow disk then delays no payment and needs no hurried handover. The other form is `Configuration.IsPrimaryOptional` set to false, which format version 1 uses.
+
+## An interval that follows the commit's duration
+
+A fixed interval cannot serve both targets: 1 ms is needed for latency on fast links, and wastes processor time where a commit takes 5 ms anyway. The interval is now half of the
+last commit's duration, between one and four times `frame_interval`. A starved machine commits more slowly, and so also gets fewer frames.
+
+Five voters and the load on 8 cores of a busy host, with TLS and emulated round trips of 2.5 ms, at 40,000 payments/s for 6 s. The variants alternated. The cores include the emulation.
+
+| Variant | Primary cores | Voter cores | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 1 ms | 1.50, 1.43, 1.52 | 0.68, 0.67, 0.71 | 11.8, 10.8, 9.3 | 26.6, 30.7, 26.6 |
+| **Half a commit** | 1.27, 1.30, 1.31 | 0.58, 0.59, 0.61 | 12.2, 10.6, 9.0 | 26.4, 24.2, 19.6 |
+
+That is 13% less, and far from 1.5 cores for the shard. Latencies on that host say nothing about the target of 3.5 ms.
+
+A wrong guess was that waking the executor for each group is expensive. Letting requests collect until the open batch is due changed nothing measurable: 1.46 and 1.44 cores against
+1.38 and 1.54 with batches, and a lower rate with 500 unpipelined connections that saturated the cores. It was dropped. In a profile of the primary without emulation, execution is 8% of
+its time, proposing and sending frames 10%, syncing 12%, reading requests 21% and the scheduler 15%.

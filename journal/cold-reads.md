@@ -41,3 +41,8 @@ On the machines of the third run above, the next build, with this change, took t
 - A disk near 20% free space changes between `ok` and `low` several times a minute, with a warning each time. The level has no hysteresis. Not fixed.
 - The quiet hour had 8 needless elections. In two, the primary itself heard nobody, which points at the network's tunnel. Three coincided with the start of a fleet
   and with its zone loss, on what may be the same hosts. The others are unexplained; [fleet-under-load.md](fleet-under-load.md) has traces of similar ones.
+
+## Without timing
+
+The executor used to time a payment's reads, and overlapped the rest only after one took 60 µs. Storage now says which keys need a file, so every group with cold keys reads ahead
+from its first payment, and a single payment's two accounts overlap too. Other goroutines start only for cold payment keys. The gain was not measured separately.

@@ -59,3 +59,26 @@ into its overlay, and voters prefetch for the writes that they hold. `BenchmarkT
 
 A deposed primary answered `UNCERTAIN` at once, which stock clients show to the application. With frequent elections that is too often, so it
 waits up to 100 ms for the committed history, which says exactly which frames were kept.
+
+# Staged writes
+
+An 8 MiB frame stops payments for 60 to 100 ms. To keep that below 1% of the time, pacing would have to allow one in 10 s, which is beyond clients' timeouts.
+Precomputed writes do not depend on the GTID, so they now go ahead in parts of 128 KiB. Storage keeps the parts as elements, which puts them in snapshots for nothing, and applies them at the
+transaction. The change feed reads them back from the log. Keeping them only in memory was rejected, because no flush could then happen during a large write.
+
+`BenchmarkIsolation` with 8 nodes and the load on 8 cores of a busy host, on tmpfs, without emulation. Each cell is the payments' p99 in ms. Beside nothing it was 5.0 to 13.0.
+
+| beside | one frame | a part every 6 ms | **a part every 12 ms** |
+|---|---|---|---|
+| `SET` of 8 MiB, alternating | 64.5, 61.2, 63.2; 69.6, 68.1, 68.6 | 26.4, 28.7, 15.0 | 25.3, 24.2, 20.5 |
+| such requests completed in 15 s | 11 or 12 | 29 to 33 | 17 |
+| `SET` of 1 MiB | 37.6, 28.8 (with emulation) | 23.8, 14.4 (with emulation) | 13.6 |
+| such requests completed in 15 s | 806, 923 | 188, 208 | 121 |
+| three `ZADD`s of 32,767 and their removal | | | 22.1 |
+| 13,000 `TRANSFER`s; 125 with memos of 64 KiB. Neither can be staged. | 41.5; 76.3 | | |
+
+The target of 10 ms is missed. In a profile, what remains is every replica applying, flushing and compacting the same value at the same moment, on shared cores. Needless elections still happen, in two of
+three runs with staging and one of three without; in those whose logs were read, the primary was silent past the timeout. The price is that large writes beside payments get about 10 MB/s.
+
+The first version gained little (44 and 65 ms, with emulation), and copied the value several times into fresh memory on each replica while it joined the parts. A series on the shared disk decided nothing, since
+its p99 beside nothing was 25 ms. The benchmark's transaction of 13,000 `TRANSFER`s had reused its keys, so the earlier figures above mostly measured duplicates.
