@@ -19,9 +19,10 @@ func newRollingRestartCommand() *cobra.Command {
 		Use:   "rolling-restart --dir DIRECTORY --exec COMMAND",
 		Short: "Restart every controller and then every host's nodes, stopping at the first failure",
 		Long: `Restart one controller at a time, and then the nodes of one host at a time. Each
-step waits for a healthy cluster, drains the host, runs COMMAND, waits until the
-processes have restarted and caught up, and undrains the host. If any of that
-fails, no further process is restarted.
+step drains the host, runs COMMAND, waits until the processes have restarted, caught
+up and warmed their storage, and undrains the host. If any of that fails, no further
+process is restarted. The cluster may be degraded, as long as it can spare each
+host. Processes that do not answer at the start are skipped, and listed at the end.
 
 COMMAND runs in sh on this machine, with CASCADE_KIND (controller or node),
 CASCADE_HOST, and CASCADE_IDS (separated by spaces) in its environment.`,
@@ -68,7 +69,14 @@ CASCADE_HOST, and CASCADE_IDS (separated by spaces) in its environment.`,
 			return writeJSON(command.OutOrStdout(), steps)
 		}
 		for _, step := range steps {
-			fmt.Fprintln(command.OutOrStdout(), outcome, step)
+			if len(step.IDs) > 0 {
+				fmt.Fprintln(command.OutOrStdout(), outcome, step)
+			}
+		}
+		for _, step := range steps {
+			for _, id := range step.SkippedIDs {
+				fmt.Fprintf(command.OutOrStdout(), "warning: skipped %s on %s, which does not answer; if it still runs, restart it, or it keeps its old build and accounts\n", id, step.Host)
+			}
 		}
 		return nil
 	}

@@ -49,3 +49,12 @@ func TestRollingRestartStopsAtFirstFailedStep(t *testing.T) {
 	expectCalls(host + "\n" + h.getNode(0, "s0-voter5").Host + "\n")
 	finishPayments()
 }
+
+func TestRollingRestartSkipsADeadReader(t *testing.T) {
+	h := startHarness(t, devcluster.Options{HasNoDelay: true})
+	scriptPath := filepath.Join(t.TempDir(), "restart")
+	script := fmt.Appendf(nil, "for action in stop start; do %q dev fault --dir %q $action $CASCADE_IDS; done", devtest.BuildBinary(t), h.Directory)
+	h.check(os.WriteFile(scriptPath, script, 0o600))
+	h.check(h.Kill("s0-reader1"))
+	h.run("rolling-restart --only node --exec sh<"+scriptPath, "restarted node s0-voter1", "warning: skipped s0-reader1")
+}

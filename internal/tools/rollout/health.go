@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,67 +13,113 @@ import (
 
 const probeTimeout = 5 * time.Second
 
-var errDrained = errors.New("undrain or remove it first")
-
-// observation describes a cluster whose controllers are ready and whose shards are healthy.
+// observation describes the cluster's processes at one time.
 type observation struct {
-	nodes  []adminapi.NodeStatus
-	starts map[string]processStart
+	controllers []adminapi.ControllerStatus
+	shards      []adminapi.ShardStatus
+	processes   map[string]process
 }
 
-// processStart tells two runs of a process apart. The first release reports no
-// start times, and nothing at all for a controller.
-type processStart struct {
-	pid  int
-	time time.Time
+// process is what a rollout needs to know of a controller or a node.
+type process struct {
+	startedAt time.Time
+	// failure says why the process does not answer, and delay why it does not serve at full speed.
+	failure, delay error
 }
 
-func (s processStart) isSameRun(other processStart) bool {
-	if !s.time.IsZero() && !other.time.IsZero() {
-		return s.time.Equal(other.time)
-	}
-	return s.pid != 0 && s.pid == other.pid
-}
-
-// observeCluster returns the reason why the cluster cannot spare a process, if there is one.
 func (r Rollout) observeCluster(ctx context.Context) (observation, error) {
-	current := observation{starts: map[string]processStart{}}
+	current := observation{processes: map[string]process{}}
 	for _, controller := range r.Controllers {
 		probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
 		status := adminapi.ProbeController(probeContext, r.HTTPClient, controller.ID, controller.URL+"/readyz")
-		if cancel(); status.Error != "" {
-			return current, fmt.Errorf("controller=%s is not ready: %s", controller.ID, status.Error)
+		cancel()
+		observed := process{startedAt: status.StartedAt}
+		if status.Error != "" {
+			observed.failure = fmt.Errorf("controller=%s is not ready: %s", controller.ID, status.Error)
 		}
-		current.starts[controller.ID] = processStart{time: status.StartedAt}
+		current.controllers, current.processes[controller.ID] = append(current.controllers, status), observed
 	}
 	status, err := r.Admin.GetStatus(ctx)
-	for _, shardStatus := range status.Shards {
-		for _, node := range shardStatus.Nodes {
-			current.nodes, current.starts[node.ID] = append(current.nodes, node), processStart{node.PID, node.StartedAt}
-		}
-		// A drain may itself cause a warning. checkProcesses judges such a shard.
-		isDrained := slices.ContainsFunc(shardStatus.Nodes, func(node adminapi.NodeStatus) bool { return node.Drained })
-		if !shardStatus.HasConverged() && (!isDrained || !shardStatus.Writable) {
-			return current, fmt.Errorf("shard=%d is not healthy: %s", shardStatus.ID, strings.Join(shardStatus.Warnings, "; "))
-		}
+	current.shards = status.Shards
+	for _, node := range current.listNodes() {
+		current.processes[node.ID] = describeNode(node)
 	}
 	return current, err
 }
 
-// checkProcesses expects the processes of restarted to be new since before and
-// to have caught up, and no other node to be drained.
-func (o observation) checkProcesses(restarted Step, before observation) error {
-	for _, node := range o.nodes {
-		switch isRestarted := slices.Contains(restarted.IDs, node.ID); {
-		case isRestarted && node.State != shard.StateStreaming:
-			return fmt.Errorf("node=%s has state=%s and detail=%q", node.ID, node.State, node.Detail)
-		case !isRestarted && node.Drained:
-			return fmt.Errorf("node=%s is drained: %w", node.ID, errDrained)
+func describeNode(node adminapi.NodeStatus) process {
+	observed := process{startedAt: node.StartedAt}
+	switch stateErr := fmt.Errorf("node=%s has state=%s and detail=%q", node.ID, node.State, node.Detail); {
+	case node.State == adminapi.StateUnreachable:
+		observed.failure = stateErr
+	case node.State != shard.StateStreaming && node.State != shard.StateLeading:
+		observed.delay = stateErr
+	case node.Disk.IsWarming:
+		observed.delay = fmt.Errorf("node=%s is still loading its filters and cache", node.ID)
+	}
+	return observed
+}
+
+func (o observation) listNodes() (nodes []adminapi.NodeStatus) {
+	for _, shardStatus := range o.shards {
+		nodes = append(nodes, shardStatus.Nodes...)
+	}
+	return nodes
+}
+
+// checkRunning expects every process of steps to answer. One that has failed since
+// the plan may have done so because of the new build or settings.
+func (o observation) checkRunning(steps ...Step) error {
+	for _, step := range steps {
+		for _, id := range step.IDs {
+			if err := o.processes[id].failure; err != nil {
+				return err
+			}
 		}
 	}
-	for _, id := range restarted.IDs {
-		if o.starts[id].isSameRun(before.starts[id]) {
-			return fmt.Errorf("the command succeeded, but %s=%s has not restarted", restarted.Kind, id)
+	return nil
+}
+
+// checkSafety says why the cluster cannot spare the processes of step. Whether a
+// shard can commit without them is for the drain to decide.
+func (o observation) checkSafety(step Step) error {
+	if step.Kind == KindController {
+		ready := slices.DeleteFunc(slices.Clone(o.controllers), func(controller adminapi.ControllerStatus) bool { return controller.Error != "" })
+		if len(step.IDs) > 0 && len(ready) < len(o.controllers) && 2*(len(ready)-1) <= len(o.controllers) {
+			return fmt.Errorf("only %d of %d controllers are ready, so a majority needs controller=%s; start the others, or pass --only node",
+				len(ready), len(o.controllers), step.IDs[0])
+		}
+		return nil
+	}
+	for _, shardStatus := range o.shards {
+		isConcerned := slices.ContainsFunc(shardStatus.Nodes, func(node adminapi.NodeStatus) bool { return slices.Contains(step.IDs, node.ID) })
+		if isConcerned && !shardStatus.Writable {
+			return fmt.Errorf("shard=%d has no working primary: %s", shardStatus.ID, strings.Join(shardStatus.Warnings, "; "))
+		}
+	}
+	return nil
+}
+
+// checkUndrained refuses a step that would end an operator's drain, or that of a failed step.
+func (o observation) checkUndrained(step Step) error {
+	for _, node := range o.listNodes() {
+		if node.Drained && slices.Contains(step.IDs, node.ID) {
+			return fmt.Errorf("node=%s is drained: undrain, stop or remove it first", node.ID)
+		}
+	}
+	return nil
+}
+
+// checkRestarted expects the processes of step to be new since before, current and warm.
+func (o observation) checkRestarted(step Step, before observation) error {
+	for _, id := range step.IDs {
+		switch observed := o.processes[id]; {
+		case observed.failure != nil:
+			return observed.failure
+		case observed.startedAt.Equal(before.processes[id].startedAt):
+			return fmt.Errorf("the command succeeded, but %s=%s has not restarted", step.Kind, id)
+		case observed.delay != nil:
+			return observed.delay
 		}
 	}
 	return nil

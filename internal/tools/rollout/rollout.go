@@ -3,6 +3,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
-	// planTimeout outlasts a passing warning, and yet refuses an unhealthy cluster promptly.
+	// planTimeout outlasts a failover, and yet refuses an unsafe step promptly.
 	planTimeout = 15 * time.Second
 )
 
@@ -35,14 +36,24 @@ type Step struct {
 	Kind Kind     `json:"kind"`
 	Host string   `json:"host"`
 	IDs  []string `json:"ids"`
+	// SkippedIDs did not answer when the step was planned. The step does not wait for them.
+	SkippedIDs []string `json:"skipped_ids,omitempty"`
 }
 
 // GetName returns what selects the step in Rollout.From.
 func (s Step) GetName() string {
 	if s.Kind == KindController {
-		return s.IDs[0]
+		return slices.Concat(s.IDs, s.SkippedIDs)[0]
 	}
 	return s.Host
+}
+
+// listDrainTargets leaves out the skipped nodes, for which an undrain would wait.
+func (s Step) listDrainTargets() []string {
+	if len(s.SkippedIDs) > 0 {
+		return s.IDs
+	}
+	return []string{s.Host}
 }
 
 func (s Step) String() string {
@@ -69,41 +80,75 @@ type Rollout struct {
 	Report func(line string)
 }
 
-// Plan returns the steps, once the cluster is healthy and can spare each host.
-func (r Rollout) Plan(ctx context.Context) ([]Step, error) {
+// Plan returns the steps, if the cluster can spare the processes of each.
+func (r Rollout) Plan(ctx context.Context) (steps []Step, err error) {
 	r.Timeout = min(r.Timeout, planTimeout)
-	current, err := r.waitUntilHealthy(ctx, Step{}, observation{})
+	current, err := r.waitUntil(ctx, func(current observation) (err error) {
+		steps = r.listSteps(current)
+		for _, step := range steps {
+			err = cmp.Or(err, current.checkSafety(step))
+		}
+		return err
+	})
+	if err == nil {
+		err = r.checkPlan(ctx, current, steps)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("nothing was restarted, because the cluster is not healthy: %w", err)
+		return nil, fmt.Errorf("nothing was restarted: %w", err)
 	}
-	steps := slices.DeleteFunc(r.listSteps(current.nodes), func(step Step) bool { return r.Only != "" && step.Kind != r.Only })
-	first := slices.IndexFunc(steps, func(step Step) bool { return r.From == "" || step.GetName() == r.From })
-	if first < 0 {
-		return nil, fmt.Errorf("no step has the controller or host name=%q", r.From)
+	return steps, nil
+}
+
+func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Step) error {
+	if len(steps) == 0 {
+		return fmt.Errorf("no step has the controller or host name=%q", r.From)
 	}
-	for _, step := range steps[first:] {
-		if step.Kind == KindNode {
-			if _, err := r.Admin.Submit(ctx, adminapi.Request{Kind: adminapi.KindDrain, Target: step.Host, DryRun: true}); err != nil {
-				return nil, fmt.Errorf("nothing was restarted: %w", err)
+	if skippedIDs := steps[0].SkippedIDs; r.From != "" && len(skippedIDs) > 0 {
+		// Whatever stopped it in the last run could stop the next process too.
+		return fmt.Errorf("%w; start it, or continue from the next step", current.processes[skippedIDs[0]].failure)
+	}
+	for _, step := range steps {
+		if step.Kind != KindNode {
+			continue
+		}
+		if err := current.checkUndrained(step); err != nil {
+			return err
+		}
+		for _, target := range step.listDrainTargets() {
+			if _, err := r.Admin.Submit(ctx, adminapi.Request{Kind: adminapi.KindDrain, Target: target, DryRun: true}); err != nil {
+				return err
 			}
 		}
 	}
-	return steps[first:], nil
+	return nil
 }
 
-func (r Rollout) listSteps(nodes []adminapi.NodeStatus) (steps []Step) {
-	for _, controller := range r.Controllers {
-		steps = append(steps, Step{KindController, controller.Host, []string{controller.ID}})
+// listSteps returns the steps that Only and From select.
+func (r Rollout) listSteps(current observation) (steps []Step) {
+	addToLastStep := func(id string) {
+		if last := &steps[len(steps)-1]; current.processes[id].failure == nil {
+			last.IDs = append(last.IDs, id)
+		} else {
+			last.SkippedIDs = append(last.SkippedIDs, id)
+		}
 	}
+	for _, controller := range r.Controllers {
+		steps = append(steps, Step{Kind: KindController, Host: controller.Host, IDs: []string{}})
+		addToLastStep(controller.ID)
+	}
+	nodes := current.listNodes()
 	slices.SortStableFunc(nodes, func(a, b adminapi.NodeStatus) int { return strings.Compare(a.Host, b.Host) })
 	for index, node := range nodes {
 		if index == 0 || node.Host != nodes[index-1].Host {
-			steps = append(steps, Step{Kind: KindNode, Host: node.Host})
+			steps = append(steps, Step{Kind: KindNode, Host: node.Host, IDs: []string{}})
 		}
-		last := &steps[len(steps)-1]
-		last.IDs = append(last.IDs, node.ID)
+		addToLastStep(node.ID)
 	}
-	return steps
+	steps = slices.DeleteFunc(steps, func(step Step) bool { return r.Only != "" && step.Kind != r.Only })
+	if first := slices.IndexFunc(steps, func(step Step) bool { return r.From == "" || step.GetName() == r.From }); first >= 0 {
+		return steps[first:]
+	}
+	return nil
 }
 
 // Run executes steps in order, and starts none after a failed one.
@@ -113,7 +158,7 @@ func (r Rollout) Run(ctx context.Context, steps []Step) error {
 		if step.Kind == KindNode {
 			remedy = fmt.Sprintf("run `cascade undrain %s`, and %s", step.Host, remedy)
 		}
-		for _, phase := range r.listPhases(step) {
+		for _, phase := range r.listPhases(step, steps) {
 			r.Report(fmt.Sprintf("[%d/%d] %s: %s", index+1, len(steps), step.GetName(), phase.name))
 			if err := phase.run(ctx); err != nil {
 				return fmt.Errorf("stopped at %s: %s: %w; correct that, %s", step, phase.name, err, remedy)
@@ -128,44 +173,57 @@ type phase struct {
 	run  func(context.Context) error
 }
 
-func (r Rollout) listPhases(step Step) []phase {
+func (r Rollout) listPhases(step Step, plan []Step) []phase {
 	var before observation
-	check := phase{"check the cluster's health", func(ctx context.Context) (err error) {
-		before, err = r.waitUntilHealthy(ctx, Step{}, observation{})
-		return err
+	check := phase{"check that the step is safe", func(ctx context.Context) (err error) {
+		before, err = r.waitUntil(ctx, func(current observation) error {
+			return cmp.Or(current.checkRunning(plan...), current.checkSafety(step))
+		})
+		return cmp.Or(err, before.checkUndrained(step))
 	}}
 	restart := phase{"run the command", func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
-		return errors.Join(r.Restart(ctx, step), ctx.Err())
+		if err := r.Restart(ctx, step); err != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		return nil
 	}}
 	wait := phase{"wait for the restarted processes", func(ctx context.Context) error {
-		_, err := r.waitUntilHealthy(ctx, step, before)
+		_, err := r.waitUntil(ctx, func(current observation) error { return current.checkRestarted(step, before) })
 		return err
 	}}
-	if step.Kind == KindController {
+	switch {
+	case len(step.IDs) == 0:
+		return nil
+	case step.Kind == KindController:
 		return []phase{check, restart, wait}
 	}
-	return []phase{check, r.buildOperation(adminapi.KindDrain, step.Host), restart, wait, r.buildOperation(adminapi.KindUndrain, step.Host)}
+	return []phase{check, r.buildOperation(adminapi.KindDrain, step), restart, wait, r.buildOperation(adminapi.KindUndrain, step)}
 }
 
-func (r Rollout) buildOperation(kind adminapi.Kind, host string) phase {
+func (r Rollout) buildOperation(kind adminapi.Kind, step Step) phase {
 	return phase{string(kind), func(ctx context.Context) error {
-		_, err := r.Admin.Execute(ctx, adminapi.Request{Kind: kind, Target: host, Reason: "rolling restart", TimeoutMs: r.Timeout.Milliseconds()}, nil)
-		return err
+		for _, target := range step.listDrainTargets() {
+			request := adminapi.Request{Kind: kind, Target: target, Reason: "rolling restart", TimeoutMs: r.Timeout.Milliseconds()}
+			if _, err := r.Admin.Execute(ctx, request, nil); err != nil {
+				return err
+			}
+		}
+		return nil
 	}}
 }
 
-// waitUntilHealthy also waits until the processes of restarted differ from those in before.
-func (r Rollout) waitUntilHealthy(ctx context.Context, restarted Step, before observation) (observation, error) {
+// waitUntil returns the first observation that check accepts.
+func (r Rollout) waitUntil(ctx context.Context, check func(observation) error) (observation, error) {
 	for deadline := time.Now().Add(r.Timeout); ; {
 		startedAt := time.Now()
 		current, err := r.observeCluster(ctx)
 		if err == nil {
-			err = current.checkProcesses(restarted, before)
+			err = check(current)
 		}
-		if err == nil || errors.Is(err, errDrained) {
-			return current, err
+		if err == nil {
+			return current, nil
 		}
 		if time.Now().After(deadline) {
 			return current, fmt.Errorf("timeout=%v expired: %w", r.Timeout, err)
