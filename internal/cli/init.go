@@ -31,7 +31,7 @@ var (
 var layoutFlagNames = []string{"shards", "voter", "relay", "reader", "controller", "base-port", "data-dir", "by-host"}
 
 type initFlags struct {
-	directory                            string
+	directory, originalDirectory         string
 	layout                               provision.Layout
 	voters, relays, readers, controllers []string
 	renewAll                             bool
@@ -49,6 +49,9 @@ node of each shard; without machines, five voters and three controllers on loopb
 If the file has no security section, it appends one with five accounts, whose
 passwords go to DIRECTORY/passwords. It then issues every certificate that is
 missing, lacks an address or expires within 90 days.
+
+For a cluster that will be restored from a backup, pass --restore-of. It then gets the
+original cluster's accounts, with their roles and passwords, in place of new ones.
 
 A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 		Example: `  cascade init --dir payments --shards 4 --by-host --data-dir /var/lib/cascade \
@@ -68,6 +71,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 	flags.IntVar(&f.layout.BasePort, "base-port", config.DefaultBasePort, "first client `port`; peer, admin and controller ports start 1000, 2000 and 3000 higher")
 	flags.StringVar(&f.layout.DataDirectory, "data-dir", "", "`directory` for data on each machine (default: data, beside the cluster file)")
 	flags.BoolVar(&f.layout.IsByHost, "by-host", false, "write one entry for each machine, not one for each node")
+	flags.StringVar(&f.originalDirectory, "restore-of", "", "`directory` of the cluster whose backup this one will be restored from")
 	flags.BoolVar(&f.renewAll, "renew", false, "replace all certificates except the authority's")
 	_ = command.MarkFlagRequired("dir")
 	return command
@@ -83,7 +87,7 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	} else if index := slices.IndexFunc(layoutFlagNames, command.Flags().Changed); index >= 0 {
 		return fmt.Errorf("--%s applies only to a new cluster, and %s exists; edit that file instead", layoutFlagNames[index], path)
 	}
-	cluster, err := loadSecuredCluster(output, path)
+	cluster, err := f.loadSecuredCluster(output, path)
 	if err != nil {
 		return err
 	}
@@ -103,11 +107,20 @@ func runInit(command *cobra.Command, f *initFlags) error {
 	if isRepeated {
 		return nil
 	}
+	if f.originalDirectory != "" {
+		fmt.Fprintf(output, `
+Start nothing yet. Restore the voters on their machines, start every process, and recover the store:
+  cascade restore --from LOCATION --dir %s --node %s
+  cascade recover-store --accept-data-loss --dir %[1]s
+`, f.directory, cluster.Nodes[0].ID)
+		return nil
+	}
 	fmt.Fprintf(output, `
 Start each of the %d controllers and %d nodes on its machine, then create the shards:
   cascade controller --config %s --id %s
   cascade node --config %[3]s --id %[5]s
   cascade bootstrap --dir %s
+To restore a backup instead, start nothing, and see: cascade restore --help
 `, len(cluster.Controllers), len(cluster.Nodes), path, cluster.Controllers[0].ID, cluster.Nodes[0].ID, f.directory)
 	return nil
 }
@@ -151,7 +164,7 @@ func (f *initFlags) createClusterFile(path string) error {
 }
 
 // loadSecuredCluster loads the cluster file, after adding a security section if it has none.
-func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) {
+func (f *initFlags) loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) {
 	cluster, err := config.Load(path)
 	if err != nil {
 		return nil, err
@@ -166,7 +179,7 @@ func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) 
 	if !cluster.Security.IsZero() {
 		return cluster, nil
 	}
-	security, err := provision.GenerateSecurity(filepath.Dir(path))
+	security, err := f.createSecurity(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +187,18 @@ func loadSecuredCluster(output io.Writer, path string) (*config.Cluster, error) 
 		return nil, err
 	}
 	for _, account := range slices.Concat(security.Users, security.Operators) {
+		if f.originalDirectory != "" {
+			fmt.Fprintf(output, "copied account %s (%s)\n", account.Name, account.Role)
+			continue
+		}
 		fmt.Fprintf(output, "created account %s (%s), password in %s\n", account.Name, account.Role, config.GetPasswordPath(filepath.Dir(path), account.Name))
 	}
 	return config.Load(path)
+}
+
+func (f *initFlags) createSecurity(directory string) (config.Security, error) {
+	if f.originalDirectory != "" {
+		return provision.CopySecurity(f.originalDirectory, directory)
+	}
+	return provision.GenerateSecurity(directory)
 }

@@ -77,3 +77,24 @@ func TestInitIssuesWhileTwoAuthoritiesAreTrusted(t *testing.T) {
 		expectSuccess(t, "issued 10 certificates", "init", "--dir", directory, "--renew")
 	}
 }
+
+func TestInitForARestoreKeepsTheAccounts(t *testing.T) {
+	originalDirectory, directory := t.TempDir(), t.TempDir()
+	expectSuccess(t, "cascade bootstrap", "init", "--dir", originalDirectory)
+	originalPath := filepath.Join(originalDirectory, config.FileName)
+	contents, err := os.ReadFile(originalPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(originalPath, []byte(strings.Replace(string(contents), "role: payments", "role: read_write", 1)), 0o600))
+
+	expectSuccess(t, "cascade recover-store", "init", "--dir", directory, "--restore-of", originalDirectory)
+	cluster, err := config.Load(filepath.Join(directory, config.FileName))
+	requireNoError(t, err)
+	if account := cluster.Security.Users[0]; account.Name != config.DefaultUser || account.Role != config.RoleReadWrite {
+		t.Errorf("account=%s has role=%s; expected the original's read_write", account.Name, account.Role)
+	}
+	expected, err := config.ReadPassword(config.GetPasswordPath(originalDirectory, config.DefaultOperator))
+	requireNoError(t, err)
+	if actual, err := config.ReadPassword(config.GetPasswordPath(directory, config.DefaultOperator)); actual != expected {
+		t.Errorf("the operator's password differs from the original's, with error %v", err)
+	}
+}

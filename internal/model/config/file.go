@@ -33,7 +33,9 @@ func parse(path string, contents []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster.expandHosts()
+	if err := cluster.expandHosts(path, lines); err != nil {
+		return nil, err
+	}
 	for _, listener := range cluster.listListeners() {
 		if listener.endpoint.Listen == "" {
 			listener.endpoint.Listen = listener.endpoint.Address

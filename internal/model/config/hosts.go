@@ -71,22 +71,26 @@ func (h Host) BuildNode(shardID int) Node {
 }
 
 // expandHosts replaces c.Hosts by their nodes.
-func (c *Cluster) expandHosts() {
+func (c *Cluster) expandHosts(path string, lines map[string]int) error {
 	allShards := make([]int, min(max(c.ShardCount, 0), MaxShardCount)) // The count is not validated yet.
 	for shardID := range allShards {
 		allShards[shardID] = shardID
 	}
 	for index, host := range c.Hosts {
+		key := fmt.Sprintf("hosts[%d]", index)
 		if host.Shards == nil {
 			host.Shards = allShards
+		} else if len(host.Shards) == 0 {
+			return &keyError{path, lines[key+".shards"], key + ".shards", "[]", "expected at least one shard; omit the key for all shards"}
 		}
 		for _, shardID := range host.Shards {
 			node := host.BuildNode(shardID)
-			node.hostKey = fmt.Sprintf("hosts[%d]", index)
+			node.hostKey = key
 			c.Nodes = append(c.Nodes, node)
 		}
 	}
 	c.Hosts = nil
+	return nil
 }
 
 // getNodeKey returns the key in the cluster file that describes c.Nodes[index].

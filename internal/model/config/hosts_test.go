@@ -36,6 +36,9 @@ func TestMistakeInHostIsReportedOnceAtItsLine(t *testing.T) {
 		{"role: reader", "role: raeder", `:11: hosts[3].role="raeder"`},
 		{"[0, 5]", "[0, 64]", `:11: hosts[3].shard="64"`},
 		{"address: 192.0.2.2", "address: db1", `:9: hosts[1].client="db1:7000": hosts[0].client has the same value`},
+		{"[0, 5]", "[]", `:11: hosts[3].shards="[]"`},
+		{"address: 192.0.2.2", `address: "db2:7000"`, `:9: hosts[1].client="[db2:7000]:7000": host="db2:7000" is neither`},
+		{"address: 192.0.2.2", "address: 10.0.0.256", `:9: hosts[1].client="10.0.0.256:7000"`},
 		{"base_port: 20000", "base_port: 64000", `:10: hosts[2].admin="[2001:db8::3]:66000"`},
 	} {
 		_, err := parse("hosts.yaml", bytes.Replace(contents, []byte(testCase.original), []byte(testCase.replacement), 1))

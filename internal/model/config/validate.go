@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,8 +25,10 @@ const (
 
 var (
 	// Names become file names, store keys and certificate subjects.
-	namePattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
-	sha256Pattern = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+	// The last label of a host name is not a number, which tells it from a mistyped IP address.
+	hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z_-][\w-]*\.?$`)
+	sha256Pattern   = regexp.MustCompile(`^[0-9a-fA-F]{64}$`)
 )
 
 // validator collects the problems of one cluster file.
@@ -153,7 +156,10 @@ func (v *validator) checkAddress(key, address string) (host string, isValid bool
 	port, parseErr := strconv.ParseUint(portText, 10, 16)
 	isValid = splitErr == nil && parseErr == nil && port != 0 && !strings.ContainsAny(host, " /")
 	v.check(isValid, key, address, "expected HOST:PORT with a port from 1 to 65535")
-	return host, isValid
+	_, ipErr := netip.ParseAddr(host)
+	isValidHost := host == "" || ipErr == nil || hostNamePattern.MatchString(host)
+	v.check(isValidHost, key, address, "host=%q is neither an IP address nor a host name without a port", host)
+	return host, isValid && isValidHost
 }
 
 // checkShards refuses a shard that could never commit.

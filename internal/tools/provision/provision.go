@@ -2,9 +2,13 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,6 +39,34 @@ func GenerateSecurity(clusterDirectory string) (config.Security, error) {
 		}
 	}
 	return config.Security{TLSDirectory: DefaultTLSDirectory, Users: accounts[:3:3], Operators: accounts[3:]}, nil
+}
+
+// CopySecurity returns a security section with the accounts of the cluster in originalDirectory,
+// and copies the passwords that it has to clusterDirectory. It copies no certificate.
+func CopySecurity(originalDirectory, clusterDirectory string) (config.Security, error) {
+	original, err := config.Load(filepath.Join(originalDirectory, config.FileName))
+	if err != nil {
+		return config.Security{}, err
+	}
+	security := original.Security
+	if len(security.Users) == 0 || len(security.Operators) == 0 {
+		return config.Security{}, fmt.Errorf("the cluster in directory=%s lacks users or operators; omit --restore-of to create them", originalDirectory)
+	}
+	for _, account := range slices.Concat(security.Users, security.Operators) {
+		password, err := os.ReadFile(config.GetPasswordPath(originalDirectory, account.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Its owner keeps it elsewhere.
+		}
+		path := config.GetPasswordPath(clusterDirectory, account.Name)
+		if err == nil {
+			err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, password, 0o600))
+		}
+		if err != nil {
+			return config.Security{}, fmt.Errorf("copy the password of account=%s: %w", account.Name, err)
+		}
+	}
+	security.TLSDirectory = DefaultTLSDirectory
+	return security, nil
 }
 
 // IssueCertificates creates the cluster's authority if necessary. It then issues
