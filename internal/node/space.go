@@ -21,6 +21,8 @@ const (
 	maxReserveSize = 4 << 30
 	// Its space is low when no more than 1/lowSpaceShare is.
 	lowSpaceShare = 5
+	// A level ends only once the available space exceeds its threshold by 1/hysteresisShare.
+	hysteresisShare = 16
 	// toleratedFullVoterCount other voters may fill up while the primary accepts writes.
 	toleratedFullVoterCount = 1
 )
@@ -47,11 +49,17 @@ func getReserveSize(diskSize uint64) uint64 { return min(diskSize/reserveShare, 
 
 // classifySpace counts pendingSize, which storage has yet to write, as used.
 // Like df, it ignores the blocks that the file system keeps for others.
-func classifySpace(usage vfs.DiskUsage, pendingSize uint64) nodeapi.SpaceState {
+func classifySpace(usage vfs.DiskUsage, pendingSize uint64, previous nodeapi.SpaceState) nodeapi.SpaceState {
+	isAtLevel := func(level nodeapi.SpaceState, threshold uint64) bool {
+		if level == previous {
+			threshold += threshold / hysteresisShare
+		}
+		return usage.AvailBytes <= pendingSize+threshold
+	}
 	switch size := usage.UsedBytes + usage.AvailBytes; {
-	case usage.AvailBytes <= pendingSize+getReserveSize(size):
+	case isAtLevel(nodeapi.SpaceFull, getReserveSize(size)):
 		return nodeapi.SpaceFull
-	case usage.AvailBytes <= pendingSize+size/lowSpaceShare:
+	case isAtLevel(nodeapi.SpaceLow, size/lowSpaceShare):
 		return nodeapi.SpaceLow
 	}
 	return nodeapi.SpaceOK
@@ -64,7 +72,7 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("measure the space of data_directory=%s: %w", i.directory.Path, err)
 		}
-		space := classifySpace(usage, i.engine.PendingSize())
+		space := classifySpace(usage, i.engine.PendingSize(), previous)
 		i.isDiskFull.Store(space == nodeapi.SpaceFull)
 		i.diskReport.update(func(status *nodeapi.DiskStatus) {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
