@@ -23,9 +23,9 @@ import (
 
 const (
 	heartbeatsPerElectionTimeout = 10
-	// historyRetention is how far back a watch can resume. Each shard rewrites
-	// its watermarks every second, so the history needs regular compaction.
-	historyRetention = "5m"
+	// historyRetention is how far back a watch can resume. Each shard rewrites up to 16 KB of
+	// marks every second, and etcd keeps up to twice this much history: 1 MB of its 2 GiB quota.
+	historyRetention = "30s"
 )
 
 // Options configures Start.
