@@ -1,6 +1,6 @@
 // Package faults holds the long fault suite, which needs the build tag faults.
 // Each test runs real processes under load, and ends by checking the clients'
-// record against every promise. docs/guarantees.md lists the tests.
+// record against every promise. docs/fault-tests.md lists the tests.
 //
 //	go test -tags faults ./test/faults
 //	go test -tags faults ./test/faults -run TestRandomFaults -seed 7 -round-count 200
