@@ -48,9 +48,6 @@ func runAsFormatHold(command *cobra.Command, hold adminapi.FormatHold, result st
 
 // printVersions counts the processes of each build and the shards of each format version.
 func printVersions(output io.Writer, status adminapi.Status) {
-	if len(status.Controllers) == 0 {
-		return // A controller of the first release answered.
-	}
 	controllers, nodes, formats, detail := map[string]int{}, map[string]int{}, map[string]int{}, ""
 	for _, controller := range status.Controllers {
 		controllers[controller.Version]++

@@ -83,21 +83,18 @@ func printStatus(output io.Writer, status adminapi.Status, showsTrees bool) erro
 
 func printStore(output io.Writer, status adminapi.Status) {
 	switch store := status.Store; {
-	case store == nil:
 	case !store.Reachable:
-		fmt.Fprintln(output, "store: UNAVAILABLE")
+		fmt.Fprintln(output, "store: UNAVAILABLE from", status.Controller)
 	case store.Tolerance == nil:
 		fmt.Fprintln(output, "store: available, external")
 	default:
-		fmt.Fprintln(output, "store: available, survives", describeTolerance(store.Tolerance, "controller"))
+		fmt.Fprintln(output, "store: available, survives", describeTolerance(*store.Tolerance, "controller"))
 	}
 }
 
 // describeTolerance returns the object of "survives", such as "2 voters or a zone".
-func describeTolerance(tolerance *adminapi.Tolerance, memberNoun string) string {
+func describeTolerance(tolerance adminapi.Tolerance, memberNoun string) string {
 	switch {
-	case tolerance == nil:
-		return "unknown failures"
 	case tolerance.NodeCount == 0:
 		return "NO FURTHER FAILURE"
 	case tolerance.NodeCount > 1:
@@ -107,6 +104,28 @@ func describeTolerance(tolerance *adminapi.Tolerance, memberNoun string) string 
 		return fmt.Sprintf("%d %s or a zone", tolerance.NodeCount, memberNoun)
 	}
 	return fmt.Sprintf("%d %s but not zone %s", tolerance.NodeCount, memberNoun, strings.Join(tolerance.CriticalZones, " or "))
+}
+
+func describeShardTolerance(shard adminapi.ShardStatus) string {
+	if shard.Unknown {
+		return "unknown"
+	}
+	return describeTolerance(shard.Tolerance, "voter")
+}
+
+// describeMaxLag counts an unreachable node by its silence, unless the controller itself may be cut off.
+func describeMaxLag(shard adminapi.ShardStatus, nodes ...adminapi.NodeStatus) string {
+	maxLag, isComplete := 0.0, true
+	for _, node := range nodes {
+		maxLag, isComplete = max(maxLag, node.LagMs), isComplete && node.State != adminapi.StateUnreachable
+	}
+	switch {
+	case isComplete:
+		return formatMilliseconds(maxLag)
+	case shard.Unknown:
+		return "unknown"
+	}
+	return "at least " + formatMilliseconds(maxLag)
 }
 
 func describeBackup(shard adminapi.ShardStatus) string {
@@ -128,6 +147,8 @@ func describeHealth(shard adminapi.ShardStatus) string {
 		health = "healthy"
 	} else if shard.Writable {
 		health = "degraded"
+	} else if shard.Unknown {
+		health = "UNKNOWN"
 	}
 	if shard.Paused {
 		health += ", automation paused"
@@ -138,16 +159,16 @@ func describeHealth(shard adminapi.ShardStatus) string {
 func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
 	fmt.Fprintln(table, "\nSHARD\tEPOCH\tPRIMARY\tZONE\tRULE\tACK SET\tREACHABLE\tMAX LAG\tBACKUP\tSURVIVES\tHEALTH")
 	for _, shard := range shards {
-		reachableCount, maxLag := 0, 0.0
+		reachableCount := 0
 		for _, node := range shard.Nodes {
 			if node.State != adminapi.StateUnreachable {
-				reachableCount, maxLag = reachableCount+1, max(maxLag, node.LagMs)
+				reachableCount++
 			}
 		}
 		primary, _ := shard.FindNode(shard.Primary)
-		health, lag := describeHealth(shard), "-"
-		if reachableCount > 0 {
-			lag = formatMilliseconds(maxLag)
+		health, lag := describeHealth(shard), describeMaxLag(shard, shard.Nodes...)
+		if !shard.Writable && shard.Primary != "" {
+			shard.Primary = "last known: " + shard.Primary
 		}
 		if len(shard.Warnings) > 0 {
 			health += ": " + replaceControlCharacters(shard.Warnings[0])
@@ -156,7 +177,7 @@ func printSummary(table io.Writer, shards []adminapi.ShardStatus) {
 			health += fmt.Sprintf(" (and %d more)", len(shard.Warnings)-1)
 		}
 		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d/%d\t%s\t%s\t%s\t%s\n", shard.ID, shard.Epoch, cmp.Or(shard.Primary, "-"), cmp.Or(primary.Zone, "-"),
-			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), lag, describeBackup(shard), describeTolerance(shard.Tolerance, "voter"), health)
+			cmp.Or(shard.Rule, "-"), len(shard.AckSet), reachableCount, len(shard.Nodes), lag, describeBackup(shard), describeShardTolerance(shard), health)
 	}
 }
 
@@ -169,9 +190,13 @@ type treePrinter struct {
 }
 
 func printTree(table io.Writer, shard adminapi.ShardStatus) {
-	fmt.Fprintf(table, "\nshard %d: %s, epoch %d, rule %s, ack set [%s]\n",
-		shard.ID, describeHealth(shard), shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
-	fmt.Fprintf(table, "survives %s; backup: %s\n", describeTolerance(shard.Tolerance, "voter"), describeBackup(shard))
+	qualifier := ""
+	if !shard.Writable {
+		qualifier = "last known "
+	}
+	fmt.Fprintf(table, "\nshard %d: %s, %sepoch %d, rule %s, ack set [%s]\n",
+		shard.ID, describeHealth(shard), qualifier, shard.Epoch, cmp.Or(shard.Rule, "none"), strings.Join(shard.AckSet, " "))
+	fmt.Fprintf(table, "survives %s; backup: %s\n", describeShardTolerance(shard), describeBackup(shard))
 	printWarnings(table, shard.Warnings)
 	fmt.Fprintln(table, "NODE\tROLE\tZONE\tSTATE\tAPPLIED\tLAG\tADDRESS\tNOTES")
 	printer := treePrinter{table, shard, make(map[string]bool)}
@@ -190,9 +215,9 @@ func printTree(table io.Writer, shard adminapi.ShardStatus) {
 // printSubtree prints node after branch, and its descendants after indent.
 func (p treePrinter) printSubtree(node adminapi.NodeStatus, branch, indent string) {
 	p.isPrinted[node.ID] = true
-	applied, lag := node.AppliedGTID, formatMilliseconds(node.LagMs)
+	applied, lag := node.AppliedGTID, describeMaxLag(p.shard, node)
 	if node.State == adminapi.StateUnreachable {
-		applied, lag = "-", "-"
+		applied = "-"
 	}
 	fmt.Fprintf(p.table, "%s%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", branch, node.ID, node.Role, node.Zone, node.State,
 		applied, lag, node.Address, strings.Join(p.listNotes(node), ", "))
@@ -216,8 +241,13 @@ func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
 	if slices.Contains(p.shard.AckSet, node.ID) {
 		notes = append(notes, "ack")
 	}
-	if node.Drained {
+	if node.DrainPending != "" {
+		notes = append(notes, "drain unfinished ("+node.DrainPending+")")
+	} else if node.Drained {
 		notes = append(notes, "drained")
+	}
+	if node.Disk.IsWarming {
+		notes = append(notes, "warming")
 	}
 	if primary, _ := p.shard.FindNode(p.shard.Primary); node.Version != primary.Version && node.Version != "" {
 		notes = append(notes, replaceControlCharacters(node.Version))
@@ -228,7 +258,7 @@ func (p treePrinter) listNotes(node adminapi.NodeStatus) []string {
 	if node.Pinned {
 		notes = append(notes, "pinned")
 	}
-	if node.Parent != node.PlannedParent && node.PlannedParent != "" {
+	if p.shard.Writable && node.Parent != node.PlannedParent && node.PlannedParent != "" {
 		notes = append(notes, "moving to "+node.PlannedParent)
 	}
 	return notes

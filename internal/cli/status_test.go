@@ -38,3 +38,23 @@ cycle1
 		t.Errorf("printTree drew\n%s\nexpected\n%s", actual, expected)
 	}
 }
+
+func TestStatusShowsMissingInformationAsSuch(t *testing.T) {
+	nodes := []adminapi.NodeStatus{{ID: "p", LagMs: 111}, {ID: "r", State: adminapi.StateUnreachable, LagMs: 20_000}}
+	for _, testCase := range []struct {
+		shard                adminapi.ShardStatus
+		expected, unexpected string
+	}{
+		{adminapi.ShardStatus{Writable: true, Primary: "p", Nodes: nodes}, "at least 20s", "last known"},
+		{adminapi.ShardStatus{Unknown: true, Primary: "r", Nodes: nodes}, "UNKNOWN", "NO FURTHER FAILURE"},
+		{adminapi.ShardStatus{Unknown: true, Primary: "r", Nodes: nodes}, "last known", "at least"},
+	} {
+		for _, showsTrees := range []bool{false, true} {
+			var output strings.Builder
+			err := printStatus(&output, adminapi.Status{Shards: []adminapi.ShardStatus{testCase.shard}}, showsTrees)
+			if text := output.String(); err != nil || !strings.Contains(text, testCase.expected) || strings.Contains(text, testCase.unexpected) {
+				t.Errorf("printStatus() = %v; expected %q and not %q in:\n%s", err, testCase.expected, testCase.unexpected, text)
+			}
+		}
+	}
+}

@@ -14,18 +14,24 @@ groups:
         expr: max by (host) (label_replace(cascade_node_disk_space_level, "host", "$1", "instance", "(.*):[0-9]+"))
 
       - alert: CascadeShardNotWritable
-        expr: max by (shard) (cascade_controller_shard_writable) == 0
+        expr: max by (shard) (cascade_controller_shard_writable) == 0 unless min by (shard) (cascade_controller_shard_unknown) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has refused writes for 30 s. `cascade status {{ $labels.shard }}` names the missing nodes."
+
+      - alert: CascadeShardStateUnknown
+        expr: max by (shard) (max_over_time(cascade_controller_shard_writable[30s])) == 0 and min by (shard) (cascade_controller_shard_unknown) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller can tell whether shard {{ $labels.shard }} commits: its voters are down or cut off. Send a write before you force a failover."
 
       - alert: CascadeStoreUnavailable
         expr: max(cascade_controller_store_reachable) == 0 or absent(cascade_controller_store_reachable)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No controller reaches the store. Writes and failovers continue, but operations and tree repair wait."
+          summary: "No controller reports that it reaches the store. Writes and failovers do not need it, but operations and tree repair wait. See `cascade status`."
 
       - alert: CascadeAckSetSmall
         expr: min by (shard) (cascade_controller_shard_ack_set_size and cascade_controller_shard_writable == 1) < 3
@@ -62,7 +68,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.host }} is full, so its primaries refuse writes. Free or add space."
+          summary: "The disk of {{ $labels.host }} is full. A shard with two full voters refuses writes. Free or add space."
 
       - alert: CascadeDiskSpaceLow
         expr: cascade:host_disk_space_level == 1
@@ -129,7 +135,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Controller {{ $labels.instance }} is down. The store needs a majority of its members."
+          summary: "Controller {{ $labels.instance }} does not answer Prometheus. The store needs a majority of its members."
 
       - alert: CascadeReplicaLagging
         expr: cascade_node_lag_seconds > 5

@@ -18,6 +18,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="CascadeShardNotWritable", shard="1"}', value: 1}
 
+  - name: controllers that are cut off from the voters claim no outage
+    interval: 10s
+    input_series:
+      - {series: 'cascade_controller_store_reachable{instance="c1"}', values: 1x12}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="0"}', values: 1 0x11}
+      - {series: 'cascade_controller_shard_unknown{instance="c1", shard="0"}', values: 0 1x11}
+      - {series: 'cascade_controller_shard_writable{instance="c1", shard="1"}', values: 1 0x11}
+      - {series: 'cascade_controller_shard_unknown{instance="c1", shard="1"}', values: 0 1x11}
+      - {series: 'cascade_controller_shard_writable{instance="c2", shard="1"}', values: 1 0x11}
+      - {series: 'cascade_controller_shard_unknown{instance="c2", shard="1"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CascadeShardStateUnknown", shard="0"}', value: 1}
+          - {labels: '{alertname="CascadeShardNotWritable", shard="1"}', value: 1}
+
   - name: no controller is left, and a node's first errant event is reported
     interval: 10s
     input_series:

@@ -55,7 +55,7 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 	h.startControllers()
 
 	h.run("status", "cascade recover-store")
-	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable && !shard.HasConverged() })
+	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable && !shard.Converged })
 	h.expectRefusal("bootstrap", "the shard is not new")
 	h.expectRefusal("force-failover 0 --accept-data-loss", "is working")
 	streamOpens := h.getNode(0, "s0-reader2").Counters.StreamOpens

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -85,4 +86,20 @@ func TestStatusFollowsVotersWithoutStore(t *testing.T) {
 	h.check(h.StartProcesses("c1"))
 	h.waitForShard(0, hasFailedOver)
 	h.run("status", "store: UNAVAILABLE", "shard 0: degraded", before.Primary+" is unreachable")
+}
+
+func TestLostFailoverEventIsMarked(t *testing.T) {
+	h := startHarness(t, devcluster.Options{})
+	readEvents := func() (string, error) { return h.try("events") }
+	h.waitForTexts(readEvents, adminapi.EventFirstPrimary)
+	h.check(h.Kill("s0-reader1"))
+	h.waitForTexts(readEvents, adminapi.EventNodeUnreachable) // By now the leader has stored the audited epoch.
+
+	before := h.getShard(0)
+	h.check(h.Kill("c2", "c3"))
+	h.check(h.Kill(before.Primary))
+	after := h.waitForShard(0, func(status adminapi.ShardStatus) bool { return status.Writable && status.Epoch > before.Epoch })
+	h.check(h.Kill("c1", after.Primary)) // Only these two hold the event.
+	h.check(h.StartProcesses("c1", "c2", "c3", before.Primary, after.Primary))
+	h.waitForTexts(readEvents, adminapi.EventUnrecordedPrimary, fmt.Sprint(after.Epoch))
 }

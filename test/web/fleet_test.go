@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
@@ -85,6 +87,19 @@ func TestLargeFleetShowsCausesHostsAndOlderEvents(t *testing.T) {
 	page.waitForText("#events", "request 0.")
 	page.waitForText("#events", "There are no older events.")
 	page.saveScreenshot("hosts.png")
+
+	t.Log("rows keep their order and their target under the focus")
+	const focusedHost = `document.activeElement.closest("tr")`
+	page.evaluate(`document.querySelector('#hosts [data-name="east-reader5"] button').focus(); window.rowIndex = ` + focusedHost + `.rowIndex`)
+	fleet.Shards[50].Change(t.Context(), func() { fleet.Shards[50].IsDown["s50-west-reader3"] = true })
+	page.waitForText("#fleet", "1852 / 1856")
+	page.expectTrue(focusedHost + `.dataset.name === "east-reader5" && rowIndex === ` + focusedHost + `.rowIndex`)
+
+	t.Log("a link scrolls to its target")
+	page.run("shrink the window", chromedp.EmulateViewport(1440, 400))
+	page.click(`#attention a[href="#shard=7"]`)
+	page.waitForText("#shard h2", "Shard 7")
+	page.expectTrue(`(({ top }) => top >= 0 && top < innerHeight)(document.querySelector("#shard h2").getBoundingClientRect())`)
 
 	start := time.Now()
 	page.reload()

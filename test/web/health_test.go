@@ -16,12 +16,13 @@ func TestFaultsAreNeverShownAsHealthy(t *testing.T) {
 	page.waitForText("#weakest", "survives 2 voters or a zone")
 	page.waitForText("#store", "survives 1 controller or a zone")
 
-	t.Log("a disconnected reader shows its lag, and a dead zone shows none")
+	t.Log("a disconnected reader shows its lag, and a dead zone its silence")
 	requireNoError(t, cluster.Partition([]string{"s0-reader1"}, []string{devcluster.TargetNodes}))
 	page.waitUntil(`/connecting · [0-9.]+ s/.test(document.querySelector('.node.warning[data-node="s0-reader1"]')?.textContent)`)
 	page.waitForText(`#zones [data-name="east-a"]`, "2 / 3")
 	requireNoError(t, cluster.Kill("east-a"))
-	page.waitForText(`#zones [data-name="east-a"]`, "0 / 3unknown")
+	page.waitForText(`#zones [data-name="east-a"]`, "0 / 3at least")
+	page.waitForText("#fleet .totals", "Largest lagat least")
 
 	t.Log("data is marked as outdated before its refresh times out")
 	requireNoError(t, cluster.Pause("c1"))
@@ -40,5 +41,19 @@ func TestFaultsAreNeverShownAsHealthy(t *testing.T) {
 	page.waitForText("#timeline .badge.failover", "failovers: unknown")
 	requireNoError(t, cluster.Kill(primary.ID))
 	page.waitForCount(fmt.Sprintf("main:not(.stale) .node.primary.good:not([data-node=%q])", primary.ID), 1)
+	page.waitUntil(`!/rpc error|dial tcp|http:/.test(document.body.innerText)`)
 	page.saveScreenshot("no-store.png")
+}
+
+func TestIsolatedControllerClaimsNoOutage(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{})
+	page := openPage(t, cluster.Config)
+	page.waitForCount(".shards a.good", 1)
+	requireNoError(t, cluster.Partition([]string{"c1"}, []string{devcluster.TargetNodes, "c2", "c3"}))
+	page.waitForText("#store", "unavailable from c1")
+	page.waitForText("#fleet .totals", "Shards writableunknown")
+	page.waitForText("#attention", "cannot tell whether writes commit")
+	page.waitForText("#shard .facts", "last known primary")
+	page.waitUntil(`!/writes are refused|not writable|at least|rpc error/.test(document.body.innerText)`)
+	page.saveScreenshot("isolated.png")
 }

@@ -78,6 +78,19 @@ func (p page) waitUntil(expression string) {
 	}
 }
 
+func (p page) evaluate(script string) {
+	p.t.Helper()
+	p.run("evaluate "+script, chromedp.Evaluate[chromedp.Void](script))
+}
+
+// expectTrue is waitUntil without waiting.
+func (p page) expectTrue(expression string) {
+	p.t.Helper()
+	if isTrue, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")")); !isTrue {
+		p.fail("expected "+expression, err)
+	}
+}
+
 func (p page) fail(description string, err error) {
 	p.t.Helper()
 	text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))

@@ -55,4 +55,29 @@ func TestSigningInAndOut(t *testing.T) {
 	page.waitForText("#session", "viewer (viewer)")
 	page.waitForCount(".node.good", 8)
 	page.waitUntil(`[...document.querySelectorAll("main button:not(#older-events)")].every((button) => !button.checkVisibility())`)
+
+	t.Log("signing out does not wait for a controller that hangs")
+	requireNoError(t, cluster.Pause("c1"))
+	page.click("#sign-out")
+	page.expectTrue(`!document.querySelector("#sign-in").hidden && !document.querySelector("main")`)
+	requireNoError(t, cluster.Resume("c1"))
+
+	t.Log("a session that ends while the page is open")
+	page.signIn(config.DefaultViewer, cluster.ReadPassword(config.DefaultViewer))
+	page.waitForCount(".node", 8)
+	requireNoError(t, cluster.Kill("c1"))
+	requireNoError(t, cluster.StartProcesses("c1"))
+	page.waitForText("#sign-in-error", "the session has ended")
+	page.waitForCount(".node", 0)
+
+	t.Log("a page from the back-forward cache shows no data of an ended session")
+	page.signIn(config.DefaultViewer, cluster.ReadPassword(config.DefaultViewer))
+	page.waitForCount(".node", 8)
+	page.evaluate(`addEventListener("pageshow", () => { window.restoredNodeCount = document.querySelectorAll(".node").length });
+		location.href = "healthz"`)
+	page.waitUntil(`location.pathname === "/healthz" && document.readyState === "complete"`)
+	page.evaluate(`fetch("v1/session", { method: "DELETE", headers: { Authorization: "Bearer " + sessionStorage.getItem("cascade-session") } })
+		.then(() => history.back())`)
+	page.waitUntil(`window.restoredNodeCount === 0`)
+	page.waitForText("#sign-in-error", "the session has ended")
 }

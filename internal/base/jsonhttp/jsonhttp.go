@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -29,6 +31,24 @@ func (e *Error) Error() string { return e.Message }
 // Errorf returns an error that Handle reports with statusCode.
 func Errorf(statusCode int, format string, arguments ...any) error {
 	return &Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// DescribeFailure returns the cause of a failed request, without its URL and the layers that reported it.
+func DescribeFailure(err error) string {
+	requestErr, isRequestErr := errors.AsType[*url.Error](err)
+	if !isRequestErr {
+		return err.Error()
+	}
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return errno.Error()
+	}
+	switch {
+	case requestErr.Timeout():
+		return "no answer before the timeout"
+	case errors.Is(err, io.EOF):
+		return "the connection was closed"
+	}
+	return requestErr.Err.Error()
 }
 
 // IsRefusal reports whether err is a server's decision about the request, as

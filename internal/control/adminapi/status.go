@@ -39,8 +39,7 @@ type Status struct {
 	Leader     string `json:"leader"`
 	// Controllers is as Controller last saw them.
 	Controllers []ControllerStatus `json:"controllers,omitempty"`
-	// Store is nil if a controller of the first release answered.
-	Store *StoreStatus `json:"store,omitempty"`
+	Store       StoreStatus        `json:"store"`
 	// FormatHeld is true while an operator keeps the shards at their format versions.
 	FormatHeld bool `json:"format_held,omitempty"`
 	// Warnings holds problems that concern no single shard.
@@ -57,13 +56,16 @@ type ShardStatus struct {
 	Rule    durability.Rule `json:"rule"`
 	// Writable is true if the primary answers and can meet the rule.
 	Writable bool `json:"writable"`
+	// Unknown is true if Writable is false, but voters that do not answer the controller may
+	// still commit. Epoch, Primary and AckSet are then the last known ones.
+	Unknown bool `json:"unknown,omitempty"`
 	// Converged is true if the shard is writable, every node that is not drained
 	// is current under its planned parent, and the ack set is complete.
 	Converged bool `json:"converged"`
 	// Healthy is true if the shard has converged and survives the failure of any voter.
 	Healthy bool `json:"healthy"`
-	// Tolerance is nil if a controller of the first release answered.
-	Tolerance *Tolerance `json:"tolerance,omitempty"`
+	// Tolerance is zero unless the shard is writable.
+	Tolerance Tolerance `json:"tolerance"`
 	// Paused is true while an operator has paused the shard's automation.
 	Paused bool `json:"paused,omitempty"`
 	// Warnings says why the shard is not healthy, and names missing nodes.
@@ -76,9 +78,6 @@ type ShardStatus struct {
 	// Nodes is sorted by ID.
 	Nodes []NodeStatus `json:"nodes"`
 }
-
-// HasConverged also serves for a controller of the first release, whose Healthy meant Converged.
-func (s ShardStatus) HasConverged() bool { return s.Converged || s.Healthy }
 
 // FindNode returns the node with the given ID.
 func (s ShardStatus) FindNode(id string) (NodeStatus, bool) {
@@ -105,8 +104,9 @@ type NodeStatus struct {
 	Address string   `json:"address"`
 	GTIDSet gtid.Set `json:"gtid_set"`
 	// AppliedGTID has the form "epoch:sequence".
-	AppliedGTID string  `json:"applied_gtid"`
-	LagMs       float64 `json:"lag_ms"`
+	AppliedGTID string `json:"applied_gtid"`
+	// LagMs is, for an unreachable node, the time since the controller last heard from it.
+	LagMs float64 `json:"lag_ms"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_directory"`
@@ -127,6 +127,8 @@ type NodeStatus struct {
 	Pinned     bool `json:"pinned,omitempty"`
 	Drained    bool `json:"drained,omitempty"`
 	Promotable bool `json:"promotable,omitempty"`
+	// DrainPending says why a drained node must not be switched off yet.
+	DrainPending string `json:"drain_pending,omitempty"`
 	// Detail says why the node cannot proceed or cannot be reached.
 	Detail   string           `json:"detail,omitempty"`
 	Counters nodeapi.Counters `json:"counters"`
@@ -164,6 +166,8 @@ const (
 	EventNodeReachable   = "node_reachable"
 	EventNodeFenced      = "node_fenced"
 	EventElectionSummary = "election_summary"
+	// EventUnrecordedPrimary marks a change of primary whose own event was lost.
+	EventUnrecordedPrimary = "unrecorded_primary"
 )
 
 // EventList is a part of the audit log, oldest first.

@@ -16,7 +16,7 @@ import (
 )
 
 // processHeader holds, as URL parameters, a controller's build and start time in
-// the responses to /healthz and /readyz. The first release sends none.
+// the responses to /healthz and /readyz.
 const processHeader = "Cascade-Process"
 
 // The kinds of events that concern format versions.
@@ -56,7 +56,7 @@ func ProbeController(ctx context.Context, client *http.Client, id, probeURL stri
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return ControllerStatus{ID: id, Error: err.Error()}
+		return ControllerStatus{ID: id, Error: jsonhttp.DescribeFailure(err)}
 	}
 	defer response.Body.Close()
 	parameters, _ := url.ParseQuery(response.Header.Get(processHeader))
@@ -71,7 +71,6 @@ func ProbeController(ctx context.Context, client *http.Client, id, probeURL stri
 }
 
 // SetFormatHold sets or removes the hold through the first controller that can.
-// Those of the first release cannot.
 func (c *Client) SetFormatHold(ctx context.Context, hold FormatHold) error {
 	var errs error
 	for _, base := range c.urls {
@@ -82,5 +81,5 @@ func (c *Client) SetFormatHold(ctx context.Context, hold FormatHold) error {
 		}
 		errs = errors.Join(errs, err)
 	}
-	return fmt.Errorf("no controller set held=%t, which needs one that is newer than the first release: %w", hold.Held, errs)
+	return fmt.Errorf("no controller set held=%t: %w", hold.Held, errs)
 }

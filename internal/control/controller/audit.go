@@ -16,7 +16,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -37,7 +37,7 @@ const (
 
 var electionEventKinds = []shard.EventKind{
 	shard.EventFailover, shard.EventSwitchover, shard.EventAbandoned, shard.EventAckSetChanged, shard.EventDiscarded,
-	shard.EventSlowPrimary, adminapi.EventElectionSummary,
+	shard.EventSlowPrimary, adminapi.EventElectionSummary, adminapi.EventUnrecordedPrimary,
 }
 
 // auditLog keeps events in the store, the newest first in key order.
@@ -59,7 +59,8 @@ func encodeEvent(event adminapi.Event) metadata.Document {
 	if event.OperationID == "" && slices.Contains(electionEventKinds, shard.EventKind(event.Kind)) {
 		prefix = electionEventsPrefix
 	}
-	return metadata.Document{Key: fmt.Sprintf("%s%019d-%016x", prefix, math.MaxInt64-event.Time.UnixNano(), xxh3.Hash(value)), Value: value}
+	event.Reason = "" // Each leader gives its own for a failover.
+	return metadata.Document{Key: fmt.Sprintf("%s%019d-%016x", prefix, math.MaxInt64-event.Time.UnixNano(), xxh3.Hash(mustEncode(event))), Value: value}
 }
 
 // mustEncode formats an event or an operation, whose types always encode.
@@ -161,15 +162,14 @@ func isAudited(event shard.Event) bool {
 	return false
 }
 
-// convertNodeEvent takes the node's history, whose first epoch replaced no primary.
-func convertNodeEvent(node metadata.NodeSpec, history gtid.Set, event shard.Event) adminapi.Event {
+func convertNodeEvent(view planner.Shard, node metadata.NodeSpec, event shard.Event) adminapi.Event {
 	kind := string(event.Kind)
-	if event.Kind == shard.EventFailover && event.Epoch == cmp.Or(history.EpochAt(1), 1) {
+	if event.Kind == shard.EventFailover && event.Epoch == cmp.Or(view.Health[node.ID].Status.History.EpochAt(1), 1) {
 		kind = adminapi.EventFirstPrimary
 	}
 	return adminapi.Event{
 		Time: event.Time, Kind: kind, Shards: []int{node.Shard}, Actor: node.ID,
-		Detail: event.Detail, Epoch: event.Epoch, DurationMs: convertToMilliseconds(event.Duration),
+		Detail: event.Detail, Reason: describeFailoverCause(view, event), Epoch: event.Epoch, DurationMs: convertToMilliseconds(event.Duration),
 	}
 }
 

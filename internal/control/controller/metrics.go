@@ -24,6 +24,9 @@ var shardMetrics = []shardMetric{
 	{"writable", "1 if the primary answers and can meet the rule.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Writable)
 	}},
+	{"unknown", "1 if no working primary answers, but voters that do not answer may commit.", func(shard adminapi.ShardStatus) float64 {
+		return convertToGauge(shard.Unknown)
+	}},
 	{"healthy", "1 if the shard's status has no warning.", func(shard adminapi.ShardStatus) float64 {
 		return convertToGauge(shard.Healthy)
 	}},

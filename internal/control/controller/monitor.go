@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/gtid"
 )
 
 const (
@@ -37,16 +39,24 @@ type shardMemory struct {
 	published   []string
 	isPublished bool
 	events      *eventLimiter
+	promotions  *promotionTracker
+}
+
+// leaderMemory lasts for one term of a leader.
+type leaderMemory struct {
+	shards map[int]*shardMemory
+	// auditedEpochs is the value of auditedEpochsKey, or nil until that has been read.
+	auditedEpochs map[int]gtid.Epoch
 }
 
 // monitor polls the fleet until ctx ends, and maintains it while this controller leads.
 func (c *controller) monitor(ctx context.Context) {
-	memories := make(map[int]*shardMemory)
+	var memory leaderMemory
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
 		interval := time.Duration(c.observer.countNodes()) * time.Second / maxPollRate
 		if !c.election.isLeader() {
-			clear(memories)
+			memory = leaderMemory{}
 			interval = followerSlowdown * max(interval, monitorInterval)
 		}
 		if time.Since(polledAt) < interval {
@@ -66,7 +76,7 @@ func (c *controller) monitor(ctx context.Context) {
 		if err != nil || !c.election.isLeader() {
 			continue
 		}
-		err = errors.Join(c.maintainShards(ctx, shards, memories), c.audit.flush(ctx))
+		err = c.runLeaderRound(ctx, shards, &memory)
 		if time.Since(prunedAt) > pruneInterval {
 			prunedAt = time.Now()
 			err = errors.Join(err, c.audit.prune(ctx), c.operations.prune(ctx))
@@ -77,7 +87,34 @@ func (c *controller) monitor(ctx context.Context) {
 	}
 }
 
-func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard, memories map[int]*shardMemory) error {
+func (c *controller) runLeaderRound(ctx context.Context, shards []planner.Shard, memory *leaderMemory) error {
+	if memory.auditedEpochs == nil {
+		epochs, err := c.audit.readAuditedEpochs(ctx)
+		if err != nil {
+			return err
+		}
+		*memory = leaderMemory{make(map[int]*shardMemory), epochs}
+	}
+	return errors.Join(c.maintainShards(ctx, shards, memory.shards, memory.auditedEpochs), c.saveAudit(ctx, memory))
+}
+
+// saveAudit stores the queued events, and only then the epochs that they cover.
+func (c *controller) saveAudit(ctx context.Context, memory *leaderMemory) error {
+	epochs := maps.Clone(memory.auditedEpochs)
+	for id, shard := range memory.shards {
+		epochs[id] = shard.promotions.auditedEpoch
+	}
+	if err := c.audit.flush(ctx); err != nil || maps.Equal(epochs, memory.auditedEpochs) {
+		return err
+	}
+	err := c.audit.writeAuditedEpochs(ctx, epochs)
+	if err == nil {
+		memory.auditedEpochs = epochs
+	}
+	return err
+}
+
+func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard, memories map[int]*shardMemory, auditedEpochs map[int]gtid.Epoch) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSteps)
 	for _, shard := range shards {
@@ -86,11 +123,14 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 			continue
 		}
 		if memories[shard.ID] == nil {
-			memories[shard.ID] = &shardMemory{isReportedDown: make(map[string]bool), events: newEventLimiter()}
+			memories[shard.ID] = &shardMemory{
+				isReportedDown: make(map[string]bool), events: newEventLimiter(), promotions: newPromotionTracker(auditedEpochs[shard.ID]),
+			}
 		}
 		memory := memories[shard.ID]
 		group.Go(func() error {
-			c.auditNodes(shard, memory.isReportedDown, memory.events)
+			c.auditEvents(shard, memory)
+			c.auditReachability(shard, memory.isReportedDown)
 			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.activateFormat(ctx, shard))
 		})
 	}
@@ -151,16 +191,31 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 	return errs
 }
 
-// auditNodes records the events that shard's nodes report, and changes in
-// whether they answer.
-func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]bool, limiter *eventLimiter) {
-	var lost, returned []string
+// auditEvents records the events that shard's nodes report, and marks those that are missing.
+func (c *controller) auditEvents(shard planner.Shard, memory *shardMemory) {
 	for _, node := range shard.Layout.ListNodes() {
 		for _, event := range c.observer.takeEvents(node) {
-			if limiter.admitEvent(event, time.Now()) {
-				c.audit.enqueue(convertNodeEvent(node, shard.Health[node.ID].Status.History, event))
+			if memory.promotions.admitEvent(event) && memory.events.admitEvent(event, time.Now()) {
+				c.audit.enqueue(convertNodeEvent(shard, node, event))
 			}
 		}
+	}
+	if summary := memory.events.takeSummary(time.Now()); summary != "" {
+		c.report(shard, adminapi.EventElectionSummary, summary, "")
+	}
+	if !shard.IsWritable() {
+		return
+	}
+	if epochs := memory.promotions.takeUnreported(shard.Health[shard.Record.Primary].Status.History); len(epochs) > 0 {
+		c.report(shard, adminapi.EventUnrecordedPrimary, fmt.Sprintf("the primary changed at unknown times, at least for epochs=%v", epochs),
+			"no controller collected those events from the nodes")
+	}
+}
+
+// auditReachability records changes in whether shard's nodes answer.
+func (c *controller) auditReachability(shard planner.Shard, isReportedDown map[string]bool) {
+	var lost, returned []string
+	for _, node := range shard.Layout.ListNodes() {
 		switch health := shard.Health[node.ID]; {
 		case health.Reachable && isReportedDown[node.ID]:
 			delete(isReportedDown, node.ID)
@@ -169,9 +224,6 @@ func (c *controller) auditNodes(shard planner.Shard, isReportedDown map[string]b
 			isReportedDown[node.ID] = true
 			lost = append(lost, node.ID)
 		}
-	}
-	if summary := limiter.takeSummary(time.Now()); summary != "" {
-		c.report(shard, adminapi.EventElectionSummary, summary, "")
 	}
 	if len(lost) > 0 {
 		c.report(shard, adminapi.EventNodeUnreachable, strings.Join(lost, ", "), "")

@@ -2,12 +2,15 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
@@ -139,7 +142,7 @@ func (p *poll) isSettled(answeredAt time.Time) bool {
 func (o *observer) getNode(spec metadata.NodeSpec) *observedNode {
 	key := nodeKey{spec.ID, spec.AdminAddress}
 	if o.nodes[key] == nil {
-		o.nodes[key] = &observedNode{}
+		o.nodes[key] = &observedNode{health: planner.Health{Error: "no answer yet", HeardAt: time.Now()}}
 	}
 	return o.nodes[key]
 }
@@ -178,7 +181,7 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 	close(n.poll.done)
 	n.poll = nil
 	if err != nil {
-		n.health.Reachable, n.health.Error = false, err.Error()
+		n.health.Reachable, n.health.Error, n.health.IsStopped = false, jsonhttp.DescribeFailure(err), errors.Is(err, syscall.ECONNREFUSED)
 		return
 	}
 	if len(status.Events) > 0 {
@@ -187,7 +190,7 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 		n.events = n.events[max(0, len(n.events)-nodeapi.MaxEventCount):]
 	}
 	status.Events = nil
-	n.health = planner.Health{Reachable: true, Status: status}
+	n.health = planner.Health{Reachable: true, Status: status, HeardAt: n.polledAt}
 }
 
 // assess builds the planner's view of one shard. The caller holds the mutex.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -39,7 +40,8 @@ func (c *controller) getStatus(ctx context.Context, shardID *int) (adminapi.Stat
 	}
 	shards := c.observer.observe(ctx, stored, 0)
 	if !hasReadStore && !inferShards(shards) {
-		return adminapi.Status{}, storeErr
+		return adminapi.Status{}, fmt.Errorf("the state of the shards is unknown, as controller=%s has heard from neither a primary nor the store; "+
+			"start the other controllers, or ask one of them: %w", c.self.ID, storeErr)
 	}
 	return c.buildStatus(shards, storeErr == nil), ctx.Err()
 }

@@ -35,7 +35,7 @@ func (o Observation) BuildStatus() adminapi.Status {
 		ClusterID: o.Cluster.ID, Controller: o.ControllerID, Leader: o.LeaderID,
 		Controllers: o.Controllers, FormatHeld: o.IsFormatHeld,
 	}
-	highestVersion := shard.FormatVersion1
+	var highestVersion shard.FormatVersion
 	for _, view := range o.Shards {
 		shardStatus := o.describeShard(view.ApplyReports())
 		status.Shards, highestVersion = append(status.Shards, shardStatus), max(highestVersion, shardStatus.FormatVersion)

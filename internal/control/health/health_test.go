@@ -22,9 +22,11 @@ type scenario struct {
 	// ackSet defaults to every voter. previous is an unfinished change's old electors.
 	ackSet, previous, down string
 	rule                   durability.Rule
-	isLegacy, isStoreDown  bool
-	edit                   func(id string, status *nodeapi.NodeStatus)
-	editStored             func(*metadata.Shard)
+	// areDownStopped makes the nodes that are down refuse connections.
+	isStoreDown, areDownStopped bool
+	edit                        func(id string, status *nodeapi.NodeStatus)
+	editStored                  func(*metadata.Shard)
+	configuredNodes             []config.Node
 }
 
 func parseMembers(ids string) (members []durability.Member) {
@@ -40,12 +42,9 @@ func (s scenario) buildStatus() adminapi.Status {
 	view := planner.Shard{MinAckSetSize: 2, Health: map[string]planner.Health{}}
 	view.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 8, PrimaryEpoch: 8, Configuration: configuration}
 	view.Layout = metadata.NewLayout(nil, configuration.Rule)
-	var membership durability.Membership
-	if !s.isLegacy {
-		configuration.IsPrimaryOptional = configuration.Rule == durability.Majority
-		view.Record.Origin, view.Layout.FormatVersion = &shard.Origin{}, shard.FormatVersion2
-		membership = durability.Membership{Epoch: 8, Current: configuration}
-	}
+	configuration.IsPrimaryOptional = configuration.Rule == durability.Majority
+	view.Record.Origin, view.Layout.FormatVersion = &shard.Origin{}, shard.FormatVersion2
+	membership := durability.Membership{Epoch: 8, Current: configuration}
 	if s.previous != "" {
 		membership.Previous = []durability.Electors{parseMembers(s.previous)}
 	}
@@ -64,12 +63,14 @@ func (s scenario) buildStatus() adminapi.Status {
 		if s.edit != nil {
 			s.edit(node.ID, &status)
 		}
-		view.Layout.Nodes[node.ID], view.Health[node.ID] = node, planner.Health{Reachable: !strings.Contains(s.down, node.ID), Status: status}
+		view.Layout.Nodes[node.ID], view.Health[node.ID] = node, planner.Health{
+			Reachable: !strings.Contains(s.down, node.ID), IsStopped: s.areDownStopped, Status: status, HeardAt: time.Unix(980, 0),
+		}
 	}
 	if s.editStored != nil {
 		s.editStored(&view.Shard)
 	}
-	return Observation{Cluster: &config.Cluster{}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
+	return Observation{Cluster: &config.Cluster{Nodes: s.configuredNodes}, HasStore: !s.isStoreDown, Shards: []planner.Shard{view}, Time: time.Unix(1000, 0)}.BuildStatus()
 }
 
 func restartVoter(inherited ...string) func(string, *nodeapi.NodeStatus) {
@@ -86,20 +87,18 @@ func TestToleranceFollowsQuorums(t *testing.T) {
 		expectedNodeCount int
 		isZoneExpected    bool
 	}{
-		"five voters":                    {scenario{}, 2, true},
-		"no store":                       {scenario{isStoreDown: true}, 2, true},
-		"one of five is down":            {scenario{down: "b2"}, 1, false},
-		"four members":                   {scenario{ackSet: "a1 a2 b1 c1", down: "b2"}, 1, true},
-		"two of five are down":           {scenario{down: "a2 b2"}, 0, false},
-		"three members":                  {scenario{ackSet: "a1 b1 c1", down: "a2 b2"}, 1, true},
-		"unfinished change to three":     {scenario{ackSet: "a1 b1 c1", previous: "a1 a2 b1 b2 c1", down: "a2 b2"}, 0, false},
-		"three members in two zones":     {scenario{ackSet: "a1 a2 c1", down: "b1 b2"}, 0, false},
-		"two members and spare voters":   {scenario{ackSet: "a1 b1"}, 0, false},
-		"rule all drops failed members":  {scenario{rule: durability.All}, 2, true},
-		"new incarnation":                {scenario{edit: restartVoter()}, 1, false},
-		"inherited incarnation":          {scenario{edit: restartVoter("first")}, 2, true},
-		"format version 1":               {scenario{isLegacy: true}, 2, true},
-		"format version 1 without store": {scenario{isLegacy: true, isStoreDown: true}, 0, false},
+		"five voters":                   {scenario{}, 2, true},
+		"no store":                      {scenario{isStoreDown: true}, 2, true},
+		"one of five is down":           {scenario{down: "b2"}, 1, false},
+		"four members":                  {scenario{ackSet: "a1 a2 b1 c1", down: "b2"}, 1, true},
+		"two of five are down":          {scenario{down: "a2 b2"}, 0, false},
+		"three members":                 {scenario{ackSet: "a1 b1 c1", down: "a2 b2"}, 1, true},
+		"unfinished change to three":    {scenario{ackSet: "a1 b1 c1", previous: "a1 a2 b1 b2 c1", down: "a2 b2"}, 0, false},
+		"three members in two zones":    {scenario{ackSet: "a1 a2 c1", down: "b1 b2"}, 0, false},
+		"two members and spare voters":  {scenario{ackSet: "a1 b1"}, 0, false},
+		"rule all drops failed members": {scenario{rule: durability.All}, 2, true},
+		"new incarnation":               {scenario{edit: restartVoter()}, 1, false},
+		"inherited incarnation":         {scenario{edit: restartVoter("first")}, 2, true},
 	} {
 		status := testCase.buildStatus().Shards[0]
 		if status.Tolerance.NodeCount != testCase.expectedNodeCount || status.Tolerance.Zone != testCase.isZoneExpected {
@@ -146,9 +145,9 @@ func TestShardWithoutValidRecordShowsItsPrimary(t *testing.T) {
 		},
 	} {
 		status := scenario{editStored: editStored}.buildStatus().Shards[0]
-		if !status.Writable || status.Primary != "a1" || status.HasConverged() || !slices.Equal(status.Warnings, []string{expectedErr.Error()}) {
+		if !status.Writable || status.Primary != "a1" || status.Converged || !slices.Equal(status.Warnings, []string{expectedErr.Error()}) {
 			t.Errorf("writable=%t primary=%q converged=%t warnings=%q; expected a degraded shard with warning %q",
-				status.Writable, status.Primary, status.HasConverged(), status.Warnings, expectedErr)
+				status.Writable, status.Primary, status.Converged, status.Warnings, expectedErr)
 		}
 		if (scenario{editStored: editStored, down: "a1"}).buildStatus().Shards[0].Writable {
 			t.Errorf("writable=true with an unreachable primary and warning %q", expectedErr)
@@ -160,5 +159,64 @@ func TestNodesWithoutStoreDegradeAConvergedShard(t *testing.T) {
 	status := scenario{edit: func(_ string, status *nodeapi.NodeStatus) { status.StoreError = "connection refused" }}.buildStatus().Shards[0]
 	if status.Healthy || !status.Converged || !strings.Contains(strings.Join(status.Warnings, ""), "the store is unreachable from a1, a2,") {
 		t.Errorf("healthy=%t converged=%t warnings=%q; expected a converged shard with a warning", status.Healthy, status.Converged, status.Warnings)
+	}
+}
+
+func losePrimary(_ string, status *nodeapi.NodeStatus) { status.State = shard.StateConnecting }
+
+func TestOutageIsClaimedOnlyWithEvidence(t *testing.T) {
+	const all, unknown = "a1 a2 b1 b2 c1 r1", "cannot tell whether writes commit"
+	copyDisks := func(_ string, status *nodeapi.NodeStatus) {
+		status.State, status.Durable.Incarnation = shard.StateConnecting, "second"
+	}
+	moved := []config.Node{{Process: config.Process{ID: "a1"}, Admin: config.NewEndpoint("new:9000")}}
+	for name, testCase := range map[string]struct {
+		scenario
+		isUnknownExpected bool
+		expectedWarning   string
+	}{
+		"isolated controller":            {scenario{down: all, isStoreDown: true}, true, unknown},
+		"rejecting firewall":             {scenario{down: all, areDownStopped: true}, true, unknown},
+		"isolated with a zone":           {scenario{down: "b1 b2 c1 r1", edit: losePrimary}, true, unknown},
+		"cut off from the primary":       {scenario{down: "a1"}, true, unknown},
+		"three stopped voters":           {scenario{down: "a1 a2 b1", areDownStopped: true, edit: losePrimary}, false, "missing voters: a1, a2, b1; start them"},
+		"copies of all data directories": {scenario{edit: copyDisks}, false, "put the originals back"},
+		"new addresses":                  {scenario{down: all, configuredNodes: moved}, true, "`cascade readdress`"},
+	} {
+		status := testCase.buildStatus().Shards[0]
+		if status.Writable || status.Unknown != testCase.isUnknownExpected || !strings.Contains(status.Warnings[0], testCase.expectedWarning) {
+			t.Errorf("%s: writable=%t unknown=%t warnings=%q; expected unknown=%t and %q",
+				name, status.Writable, status.Unknown, status.Warnings, testCase.isUnknownExpected, testCase.expectedWarning)
+		}
+	}
+}
+
+func TestUnreachableNodeLagsByItsSilence(t *testing.T) {
+	if reader, _ := (scenario{down: "r1"}).buildStatus().Shards[0].FindNode("r1"); reader.LagMs != 20_000 {
+		t.Errorf("lag_ms=%v after 20 s without an answer", reader.LagMs)
+	}
+}
+
+func TestDrainIsPendingWhileTheNodeIsNeeded(t *testing.T) {
+	drain := func(stored *metadata.Shard) {
+		node := stored.Layout.Nodes["b2"]
+		node.Drained = true
+		stored.Layout.Nodes["b2"] = node
+	}
+	feedReader := func(id string, status *nodeapi.NodeStatus) {
+		if id == "r1" {
+			status.Parent = "b2"
+		}
+	}
+	for expected, testCase := range map[string]scenario{
+		"":                            {ackSet: "a1 a2 b1 c1"},
+		"b2 still feeds r1":           {ackSet: "a1 a2 b1 c1", edit: feedReader},
+		"b2 has not left the ack set": {},
+		"no working primary confirms that the shard can spare b2": {ackSet: "a1 a2 b1 c1", down: "a1"},
+	} {
+		testCase.editStored = drain
+		if node, _ := testCase.buildStatus().Shards[0].FindNode("b2"); node.DrainPending != expected {
+			t.Errorf("drain_pending=%q; expected %q", node.DrainPending, expected)
+		}
 	}
 }

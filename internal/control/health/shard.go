@@ -28,43 +28,41 @@ func (o Observation) describeShard(stored planner.Shard) adminapi.ShardStatus {
 	status := adminapi.ShardStatus{
 		ID: view.ID, Epoch: view.Record.PrimaryEpoch, Primary: view.Record.Primary, AckSet: durability.ListIDs(view.Record.AckSet),
 		Rule: view.Record.Rule, Writable: view.IsWritable(), Paused: view.Layout.Paused, FormatVersion: view.GetFormatVersion(),
-		Tolerance: &adminapi.Tolerance{}, Backup: describeBackup(view, o.Time),
+		Unknown: view.IsStateUnknown(), Backup: describeBackup(view, o.Time),
 	}
 	if _, delay := planner.PlanFormat(stored, o.Controllers, o.IsFormatHeld); delay != nil && stored.Exists() {
 		status.FormatDetail = delay.Error()
 	}
 	var diskFaults []string
 	for _, node := range view.Layout.ListNodes() {
-		nodeStatus := describeNode(view, node)
+		nodeStatus := o.describeNode(view, node)
 		status.Nodes, diskFaults = append(status.Nodes, nodeStatus), append(diskFaults, listDiskFaults(nodeStatus)...)
 	}
 	if status.Writable {
-		*status.Tolerance = view.GetTolerance(o.HasStore)
-		status.Warnings = o.listRisks(status)
+		status.Tolerance = view.GetTolerance()
+		status.Warnings = listRisks(status)
 	}
-	faults := append(planner.ListWarnings(stored), diskFaults...)
+	faults := slices.Concat(o.listAddressFaults(view), planner.ListWarnings(stored), diskFaults)
 	status.Warnings, status.Converged = slices.Concat(status.Warnings, faults, listBudgetWarnings(status.Nodes), o.listStoreAccessWarnings(view)), len(faults) == 0
 	status.Healthy = len(status.Warnings) == 0
 	return status
 }
 
 // listRisks says why a single failure would stop the writes of a writable shard.
-func (o Observation) listRisks(status adminapi.ShardStatus) []string {
+func listRisks(status adminapi.ShardStatus) []string {
 	critical := status.Tolerance.CriticalNodes
 	switch {
 	case status.Paused:
 		return []string{fmt.Sprintf("no failover is possible: automation is paused until `cascade resume %d`", status.ID)}
 	case status.Tolerance.NodeCount > 0:
 		return nil
-	case !o.HasStore && status.FormatVersion < shard.FormatVersion2:
-		return []string{"no failover is possible: format version 1 needs the store"}
 	case len(critical) == 0 || slices.Contains(critical, status.Primary):
 		return []string{"no failover is possible: too few voters work"}
 	}
 	return []string{"writes stop if " + strings.Join(critical, " or ") + " fails"}
 }
 
-func describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatus {
+func (o Observation) describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatus {
 	observed := view.Health[node.ID]
 	report := observed.Status
 	status := adminapi.NodeStatus{
@@ -74,20 +72,21 @@ func describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatu
 		GTIDSet: report.History, AppliedGTID: report.AppliedGTID.String(), LagMs: report.LagMs,
 		PID: report.PID, DataDirectory: report.DataDirectory, Counters: report.Counters, StartedAt: report.StartedAt,
 		Detail: cmp.Or(report.Detail, report.ParentError, report.ClientError), Disk: report.Disk,
-		ElectionTimeoutMs: report.ElectionTimeout.Milliseconds(),
+		ElectionTimeoutMs: report.ElectionTimeout.Milliseconds(), Build: report.Build,
 	}
 	if observed.Reachable {
 		status.ClockOffsetMs, status.SteadyClockOffsetMs = report.ClockOffset.Milliseconds(), report.Clock.Steady.Sub(report.Clock.Wall).Milliseconds()
 	}
 	_, status.Pinned = view.Layout.Pins[node.ID]
-	if report.ID != "" {
-		status.Build = report.ApplyDefaults()
+	if node.Drained {
+		status.DrainPending = o.describePendingDrain(view, node)
 	}
-	if node.ID == view.Record.Primary {
+	if node.ID == view.Record.Primary && (!observed.Reachable || report.Role == shard.RolePrimary) {
 		status.Role = shard.RolePrimary
 	}
 	if !observed.Reachable {
 		status.State, status.Parent, status.Detail, status.Disk = adminapi.StateUnreachable, status.PlannedParent, observed.Error, nodeapi.DiskStatus{}
+		status.LagMs, status.ElectionTimeoutMs = float64(o.Time.Sub(observed.HeardAt).Milliseconds()), 0
 	}
 	status.Health = adminapi.NodeDegraded
 	switch status.State {
@@ -99,6 +98,31 @@ func describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatu
 		}
 	}
 	return status
+}
+
+func (o Observation) describePendingDrain(view planner.Shard, node metadata.NodeSpec) string {
+	switch {
+	case !view.IsWritable() && node.Role == shard.RoleVoter:
+		return "no working primary confirms that the shard can spare " + node.ID
+	case !o.HasStore:
+		return cmp.Or(view.DescribePendingDrain(node), "the drain of "+node.ID+" cannot be confirmed without the store")
+	}
+	return view.DescribePendingDrain(node)
+}
+
+// listAddressFaults names the unreachable nodes that the cluster file has moved, but the store has not.
+func (o Observation) listAddressFaults(view planner.Shard) []string {
+	var ids []string
+	for _, configured := range o.Cluster.Nodes {
+		if stored, found := view.Layout.Nodes[configured.ID]; found && !view.Health[stored.ID].Reachable && stored.AdminAddress != configured.Admin.Address {
+			ids = append(ids, stored.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the store and the cluster file of %s have different addresses for %s; if the file is right, run `cascade readdress`",
+		o.ControllerID, joinNames(ids))}
 }
 
 func listDiskFaults(node adminapi.NodeStatus) (faults []string) {

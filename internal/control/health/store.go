@@ -21,11 +21,11 @@ func HasStoreQuorum(cluster *config.Cluster, running []config.Controller) bool {
 	return len(cluster.ExternalStore) > 0 || 2*len(running) > len(cluster.Controllers)
 }
 
-func (o Observation) describeStore() (store *adminapi.StoreStatus, warnings []string) {
-	store = &adminapi.StoreStatus{Reachable: o.HasStore}
+func (o Observation) describeStore() (store adminapi.StoreStatus, warnings []string) {
+	store.Reachable = o.HasStore
 	if !o.HasStore {
 		warnings = append(warnings, fmt.Sprintf("the store is unreachable from %s: operations, tree repair and the audit log wait, "+
-			"and members, drains and pauses may be out of date", o.ControllerID))
+			"and members, drains and pauses may be out of date; start the other controllers, or ask one with `cascade status --controller ADDRESS`", o.ControllerID))
 	}
 	if len(o.Cluster.ExternalStore) == 0 {
 		store.Tolerance = new(planner.MeasureTolerance(ListReadyControllers(o.Cluster, o.Controllers),

@@ -172,10 +172,14 @@ func (s *Store) commit(ctx context.Context, attempts schedule, request transacti
 		TargetCount: len(s.members), Preferred: &s.preferred,
 		Delay: attempts.delay, MaxAttempts: attempts.maxAttempts,
 	}
-	return hedge.Do(ctx, policy, func(ctx context.Context, index int) (*clientv3.TxnResponse, error) {
+	response, err := hedge.Do(ctx, policy, func(ctx context.Context, index int) (*clientv3.TxnResponse, error) {
 		client := clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(s.members[index]), nil)
 		return client.Txn(ctx).If(request.conditions...).Then(request.onSuccess...).Else(request.onFailure...).Commit()
 	})
+	if err != nil {
+		return nil, requestError{err}
+	}
+	return response, nil
 }
 
 // run commits operations unconditionally. Reads are linearizable.

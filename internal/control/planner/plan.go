@@ -92,8 +92,8 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.
 			load.add(shard.Layout.Nodes[step.Successor], 1)
 		}
 		step.Changes = DescribeChanges(shard, result)
-		if tolerance := result.predictTolerance(true); tolerance.NodeCount == 0 && len(tolerance.CriticalNodes) > 0 &&
-			(request.Kind == adminapi.KindDrain && len(step.Changes) > 0 || shard.predictTolerance(true).NodeCount > 0) {
+		if tolerance := result.predictTolerance(); tolerance.NodeCount == 0 && len(tolerance.CriticalNodes) > 0 &&
+			(request.Kind == adminapi.KindDrain && len(step.Changes) > 0 || shard.predictTolerance().NodeCount > 0) {
 			step.Changes = append(step.Changes, NoToleranceWarning+strings.Join(tolerance.CriticalNodes, " or "))
 		}
 		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), fullCopyVoterCount) {

@@ -16,8 +16,8 @@ func ListWarnings(shard Shard) []string {
 		return []string{err.Error()}
 	}
 	var warnings []string
-	if reason := shard.DescribeOutage(); reason != "" {
-		warnings = append(warnings, "writes are refused: "+reason)
+	if !shard.IsWritable() {
+		warnings = append(warnings, shard.describeOutageWithRemedy())
 	} else if pending := shard.describePendingRule(); pending != "" {
 		warnings = append(warnings, pending)
 	}
@@ -36,27 +36,6 @@ func ListWarnings(shard Shard) []string {
 func (s Shard) listVotersFirst() []metadata.NodeSpec {
 	isVoter := func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter }
 	return append(s.selectNodes(isVoter), slices.DeleteFunc(s.Layout.ListNodes(), isVoter)...)
-}
-
-// DescribeOutage says why the shard is not writable, or returns "" if it is.
-func (s Shard) DescribeOutage() string {
-	if s.IsWritable() {
-		return ""
-	}
-	reason := "no primary is published"
-	if s.Record.Primary != "" {
-		reason = "primary " + s.describeState(s.Record.Primary)
-	}
-	missing := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable
-	})
-	if len(missing) > 0 {
-		reason += "; missing voters: " + strings.Join(listIDs(missing), ", ")
-	}
-	if s.Layout.Paused {
-		reason += "; automatic failover is paused"
-	}
-	return reason
 }
 
 // IsFarBehind reports whether node id lags too far to serve.
@@ -123,8 +102,8 @@ func (s Shard) describePendingMove(node metadata.NodeSpec) string {
 
 func (s Shard) isUpgrading() bool { return len(s.listNodeConflicts(shard.FormatVersion3)) > 0 }
 
-// describePendingDrain says what still depends on node, or returns "" if it can be switched off.
-func (s Shard) describePendingDrain(node metadata.NodeSpec) string {
+// DescribePendingDrain says what still depends on node, or returns "" if it can be switched off.
+func (s Shard) DescribePendingDrain(node metadata.NodeSpec) string {
 	children := s.selectNodes(func(child metadata.NodeSpec) bool {
 		return !child.Drained && s.Health[child.ID].Reachable && s.Health[child.ID].Status.Parent == node.ID
 	})

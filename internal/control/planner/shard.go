@@ -7,6 +7,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
@@ -29,8 +30,12 @@ type Health struct {
 	// says why not, and Status is its last answer, if any.
 	Reachable bool
 	Error     string
+	// IsStopped is true if the node's host refused the connection. After any other error the node may still work.
+	IsStopped bool
 	Status    nodeapi.NodeStatus
 	Condition Condition
+	// HeardAt is the time of the last answer, or of the first poll if there was none.
+	HeardAt time.Time
 }
 
 // IsWritable reports whether the published primary answers and can commit.

@@ -106,7 +106,7 @@ func buildDrain(isSelected selector, getCost successorCost) Stage {
 	return Stage{
 		edit:            setDrained(isSelected, true),
 		chooseSuccessor: replacePrimary(isSelected, getCost),
-		describePending: waitForNodes(isSelected, Shard.describePendingDrain),
+		describePending: waitForNodes(isSelected, Shard.DescribePendingDrain),
 	}
 }
 

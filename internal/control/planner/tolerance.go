@@ -48,42 +48,21 @@ func survivesFailures[T any](members []T, firstIndex, failureCount int, canConti
 
 // GetTolerance returns the further failures after which the shard commits again without
 // an operator. Drained voters count as failed, since they may be switched off at any time.
-func (s Shard) GetTolerance(hasStore bool) adminapi.Tolerance {
+func (s Shard) GetTolerance() adminapi.Tolerance {
 	if report, found := s.findNewestReport(); found {
-		return s.measureTolerance(quorums{membership: report.Membership, areVotersElecting: true})
+		return s.measureTolerance(report.Membership)
 	}
-	return s.predictTolerance(hasStore)
+	return s.predictTolerance()
 }
 
 // predictTolerance is GetTolerance once the voters have settled on the record's ack set.
-func (s Shard) predictTolerance(hasStore bool) adminapi.Tolerance {
+func (s Shard) predictTolerance() adminapi.Tolerance {
 	membership := durability.Membership{Current: s.Record.Configuration}
 	membership.Current.Rule = s.Layout.Rule
-	return s.measureTolerance(quorums{membership, s.Record.Origin != nil, hasStore})
+	return s.measureTolerance(membership)
 }
 
-// quorums says whose consent a failover or a change of the ack set needs.
-type quorums struct {
-	membership durability.Membership
-	// Unless areVotersElecting, as at format version 1, both need the store.
-	areVotersElecting, hasStore bool
-}
-
-func (q quorums) canElect(isPresent func(durability.Member) bool) bool {
-	if q.areVotersElecting {
-		return q.membership.IsWonBy(isPresent)
-	}
-	return q.hasStore && q.membership.Current.IsRevoked(isPresent)
-}
-
-func (q quorums) canChangeTo(next durability.Configuration, isPresent func(durability.Member) bool) bool {
-	if q.areVotersElecting {
-		return q.membership.Change(q.membership.Epoch, next).IsSatisfied(isPresent)
-	}
-	return q.hasStore && next.IsSatisfiable()
-}
-
-func (s Shard) measureTolerance(q quorums) adminapi.Tolerance {
+func (s Shard) measureTolerance(membership durability.Membership) adminapi.Tolerance {
 	working := s.selectNodes(func(node metadata.NodeSpec) bool {
 		return node.Role == shard.RoleVoter && !node.Drained && s.Health[node.ID].Reachable && findOutcome(s, node.ID) != Down
 	})
@@ -93,10 +72,10 @@ func (s Shard) measureTolerance(q quorums) adminapi.Tolerance {
 			return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
 		}
 		if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
-			return !s.Layout.Paused && q.canElect(isPresent) && s.canMeetRule(survivors)
+			return !s.Layout.Paused && membership.IsWonBy(isPresent) && s.canMeetRule(survivors)
 		}
 		next := durability.Configuration{Primary: s.Record.Primary, AckSet: convertToMembers(survivors), Rule: s.Layout.Rule}
-		return q.membership.IsSatisfied(isPresent) || len(survivors) >= s.MinAckSetSize && q.canChangeTo(next, isPresent)
+		return membership.IsSatisfied(isPresent) || len(survivors) >= s.MinAckSetSize && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
 	})
 }
 

@@ -35,6 +35,17 @@ func (i interval) isExact() bool { return i.firstEpoch == i.end.Epoch }
 // Last returns the highest GTID, or the zero GTID for an empty set.
 func (s Set) Last() GTID { return s.last.end }
 
+// ListEpochs returns the set's epochs in order. Of a summarized range it has only the last.
+func (s Set) ListEpochs() (epochs []Epoch) {
+	for _, interval := range s.earlier {
+		epochs = append(epochs, interval.end.Epoch)
+	}
+	if s.last.end.Epoch != 0 {
+		epochs = append(epochs, s.last.end.Epoch)
+	}
+	return epochs
+}
+
 // Extend returns s with every sequence up to last.Sequence added in
 // last.Epoch. It panics unless last follows s.Last().
 func (s Set) Extend(last GTID) Set {

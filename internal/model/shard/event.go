@@ -39,4 +39,6 @@ type Event struct {
 	// Duration is, for a failover or a switchover, the time since the new
 	// primary last heard from the old one.
 	Duration time.Duration `json:"duration_ns,omitempty"`
+	// PreviousPrimary is the primary that a failover or a switchover replaced.
+	PreviousPrimary string `json:"previous_primary,omitempty"`
 }

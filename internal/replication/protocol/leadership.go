@@ -132,7 +132,7 @@ func (r *Replica) startLeading() {
 }
 
 func (r *Replica) reportPromotion(previous string, isSwitchover bool) {
-	event := shard.Event{Time: r.wallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch}
+	event := shard.Event{Time: r.wallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch, PreviousPrimary: previous}
 	if isSwitchover {
 		event.Kind = shard.EventSwitchover
 	}

@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) error {
 func (d demo) printf(format string, arguments ...any) { fmt.Fprintf(d.Output, format, arguments...) }
 
 func (d demo) printStatus(ctx context.Context) error {
-	status, err := d.Cluster.WaitForShard(ctx, shardID, func(status adminapi.ShardStatus) bool { return status.HasConverged() })
+	status, err := d.Cluster.WaitForShard(ctx, shardID, func(status adminapi.ShardStatus) bool { return status.Converged })
 	if err == nil {
 		d.PrintTree(status)
 	}

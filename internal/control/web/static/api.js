@@ -13,12 +13,13 @@
  * @property {string} address
  * @property {string} gtid_set
  * @property {string} applied_gtid
- * @property {number} lag_ms
+ * @property {number} lag_ms for an unreachable node, the time since its last answer
  * @property {string} version
  * @property {{space: string, available_bytes: number, total_bytes: number, scrubbed_at?: string}} [disk]
  * @property {number} [election_timeout_ms]
  * @property {boolean} [pinned]
  * @property {boolean} [drained]
+ * @property {string} [drain_pending]
  * @property {string} [detail]
  *
  * @typedef {{node_count: number, zone: boolean, critical_zones?: string[]}} Tolerance
@@ -32,6 +33,7 @@
  * @property {number} format_version
  * @property {string} [format_detail]
  * @property {boolean} writable
+ * @property {boolean} [unknown]
  * @property {boolean} healthy
  * @property {Tolerance} tolerance
  * @property {{age_ms: number}} [backup]
@@ -96,6 +98,7 @@ async function callAPI(path, { method, body, authorization = `Bearer ${sessionSt
     // The browser then neither prompts for a password nor sends one that it has cached.
     credentials: "omit",
     body: body && JSON.stringify(body),
+    keepalive: method === "DELETE", // A sign-out outlasts the page.
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
   if (!response.ok) {
@@ -111,11 +114,11 @@ export async function signIn(name, password) {
   sessionStorage.setItem(tokenKey, (await callAPI("v1/session", { method: "POST", authorization: `Basic ${credentials}` })).token);
 }
 
-/** Forgets the token at once, and revokes it if the controller answers. */
+/** Forgets the token at once, and resolves when the controller has revoked it. */
 export async function signOut() {
   const revocation = callAPI("v1/session", { method: "DELETE" });
   sessionStorage.removeItem(tokenKey);
-  await Promise.allSettled([revocation]);
+  await revocation;
 }
 
 /** @returns {Promise<Identity>} */

@@ -12,7 +12,7 @@ import { readParameters, replaceParameter } from "./fragment.js";
 import { followOperation, openOperation } from "./operation.js";
 import { renderSession, showSignIn } from "./session.js";
 import { renderShard } from "./shard.js";
-import { maxEventLimit, renderEvents, renderTimeline } from "./timeline.js";
+import { gapKinds, maxEventLimit, renderEvents, renderTimeline } from "./timeline.js";
 
 const refreshIntervalMs = 1000;
 /** Older data is marked as outdated, even while its refresh is still in flight. */
@@ -28,7 +28,8 @@ let snapshot;
 let refreshError = "";
 /** @type {Operation[]} */
 let operations = [];
-const primaryChanges = new EventLog([["kind", "failover"], ["kind", "switchover"]], 500);
+let areOperationsCurrent = false;
+const primaryChanges = new EventLog(["failover", "switchover", ...gapKinds].map((kind) => ["kind", kind]), 500);
 /** @type {Map<number, EventLog>} */
 const eventLogs = new Map();
 
@@ -54,14 +55,15 @@ function renderPage() {
   if (snapshot && shard) {
     const { status } = snapshot;
     const shards = status.shards ?? [];
-    sections.push(renderAttention(shards, operations),
+    sections.push(renderAttention(shards, operations, areOperationsCurrent && status.store.reachable),
       html("div", { class: "columns" }, renderFleet(status, shard.id), renderZones(shards), renderTimeline(primaryChanges, status.store.reachable)),
       renderShard(shard, readParameters().get("node") ?? ""),
       html("div", { class: "columns" }, renderHosts(shards), renderEvents(shard.id, getEventLog(shard.id), status.store.reachable)));
   }
   const error = refreshError || (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs ? "the controller has not answered yet" : "");
   const staleness = snapshot ? ` The data below is from ${formatTime(snapshot.time)}.` : "";
-  patchChildren(page, [error ? renderWarnings([`Cannot refresh: ${error}.${staleness}`], "bad") : renderWarnings(snapshot?.status.warnings), ...sections]);
+  const notice = `Cannot refresh: ${error}.${staleness} Open another controller's page, or run \`cascade status\`.`;
+  patchChildren(page, [error ? renderWarnings([notice], "bad") : renderWarnings(snapshot?.status.warnings), ...sections]);
   page.classList.toggle("stale", error !== "");
   if (!snapshot) return;
   document.body.classList.toggle("operator", snapshot.identity.operator);
@@ -85,7 +87,8 @@ async function refreshSnapshot() {
 async function refreshHistory() {
   const shard = selectShard();
   if (!shard || !snapshot?.status.store.reachable) return;
-  [operations] = await Promise.all([listOperations().catch(() => operations), primaryChanges.refreshEvents(), getEventLog(shard.id).refreshEvents()]);
+  const [running] = await Promise.all([listOperations().catch(() => undefined), primaryChanges.refreshEvents(), getEventLog(shard.id).refreshEvents()]);
+  [operations, areOperationsCurrent] = [running ?? operations, running !== undefined];
 }
 
 /** @param {() => Promise<void>} refresh */
@@ -134,7 +137,23 @@ page.addEventListener("click", ({ target }) => {
     void log.refreshEvents().then(renderPage);
   }
 });
+// A link selects a shard or a node, whose details may be outside the viewport.
+page.addEventListener("click", (event) => {
+  const fragment = event.target instanceof Element && event.target.closest("a")?.getAttribute("href");
+  if (!fragment || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  location.hash = fragment;
+  renderPage();
+  document.querySelector(readParameters().has("node") ? "#node" : "#shard")?.scrollIntoView({ block: "nearest" });
+});
 addEventListener("hashchange", renderPage);
+// The back-forward cache must keep no data, because the session may end or change before the page is restored.
+addEventListener("pagehide", () => {
+  [snapshot, refreshError] = [undefined, "the controller has not answered yet"];
+  document.querySelector("dialog")?.close();
+  renderPage();
+});
+addEventListener("pageshow", ({ persisted }) => persisted && refreshSnapshot().then(renderPage));
 document.addEventListener("visibilitychange", renderPage);
 setInterval(() => {
   if (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs && !page.classList.contains("stale")) renderPage();

@@ -1,31 +1,42 @@
 /** The fleet overview: totals, one tile per shard, the zones and the hosts. */
 
 /** @import { NodeStatus, ShardStatus, Status } from "./api.js" */
-import { html } from "./dom.js";
+import { html, keepOrderWhileInUse } from "./dom.js";
 import {
-  classifyShard, compareNames, describeTolerance, formatMaxLag, groupByZone, renderAction, renderBadge, renderDrainAction,
+  classifyShard, compareNames, describeTolerance, formatMaxLag, groupByZone, isUnreachable, isVoter, renderAction, renderBadge, renderDrainAction,
 } from "./format.js";
 
 /** @type {(nodes: NodeStatus[]) => number} */
 const countCurrent = (nodes) => nodes.filter((node) => node.health === "current").length;
 
-/** @type {(label: string, count: number, total: number, shortfallSeverity: string) => Element} */
-const renderRatio = (label, count, total, shortfallSeverity) =>
-  html("div", { class: count < total && shortfallSeverity }, html("dt", {}, label), html("dd", {}, count, html("small", {}, ` / ${total}`)));
+/** @type {(label: string, count: number, total: number, shortfallSeverity: string, unknownCount: number) => Element} */
+const renderRatio = (label, count, total, shortfallSeverity, unknownCount) =>
+  html("div", { class: count + unknownCount < total ? shortfallSeverity : unknownCount > 0 && "warning" },
+    html("dt", {}, label),
+    unknownCount === total
+      ? html("dd", {}, "unknown")
+      : html("dd", {}, count, html("small", {}, ` / ${total}`, unknownCount > 0 && `, ${unknownCount} unknown`)));
 
-/** @type {(status: Status, shards: ShardStatus[]) => Element} */
-function renderTolerances({ store, controllers }, shards) {
-  const weakest = describeTolerance({
+/** @type {(shards: ShardStatus[]) => Element} */
+function renderWeakest(shards) {
+  if (shards.some((shard) => !shard.writable && !shard.unknown)) return renderBadge("not writable", "bad");
+  if (shards.some((shard) => shard.unknown)) return renderBadge("unknown", "warning");
+  const { label, severity } = describeTolerance({
     node_count: Math.min(...shards.map(({ tolerance }) => tolerance.node_count)), zone: shards.every(({ tolerance }) => tolerance.zone),
   }, "voter");
-  let storeBadge = store.reachable ? renderBadge("available, external", "good") : renderBadge("unavailable", "bad");
+  return renderBadge(label, severity);
+}
+
+/** @type {(status: Status, shards: ShardStatus[]) => Element} */
+function renderTolerances({ store, controller, controllers }, shards) {
+  let storeBadge = store.reachable ? renderBadge("available, external", "good") : renderBadge(`unavailable from ${controller}`, "bad");
   if (store.reachable && store.tolerance) {
     const { label, severity } = describeTolerance(store.tolerance, "controller");
     storeBadge = renderBadge(label, severity);
   }
   return html("dl", { class: "tolerances" },
     html("dt", {}, "Weakest shard"),
-    html("dd", { id: "weakest" }, shards.every((shard) => shard.writable) ? renderBadge(weakest.label, weakest.severity) : renderBadge("not writable", "bad")),
+    html("dd", { id: "weakest" }, renderWeakest(shards)),
     html("dt", {}, "Store"),
     html("dd", { id: "store" }, storeBadge),
     html("dt", {}, "Controllers"),
@@ -36,17 +47,19 @@ function renderTolerances({ store, controllers }, shards) {
 export function renderFleet(status, selectedShard) {
   const shards = status.shards ?? [];
   const nodes = shards.flatMap((shard) => shard.nodes);
+  const unknownShards = shards.filter((shard) => shard.unknown);
   return html("section", { id: "fleet" },
     html("div", { class: "heading" }, html("h2", {}, "Fleet"), renderAction("Rebalance", "rebalance")),
     html("dl", { class: "totals" },
-      renderRatio("Shards writable", shards.filter((shard) => shard.writable).length, shards.length, "bad"),
-      renderRatio("Healthy", shards.filter((shard) => shard.healthy).length, shards.length, "warning"),
-      renderRatio("Nodes current", countCurrent(nodes), nodes.length, "warning"),
-      html("div", {}, html("dt", {}, "Largest lag"), html("dd", {}, formatMaxLag(nodes)))),
+      renderRatio("Shards writable", shards.filter((shard) => shard.writable).length, shards.length, "bad", unknownShards.length),
+      renderRatio("Healthy", shards.filter((shard) => shard.healthy).length, shards.length, "warning", unknownShards.length),
+      renderRatio("Nodes current", countCurrent(nodes), nodes.length, "warning", unknownShards.flatMap((shard) => shard.nodes).filter(isUnreachable).length),
+      html("div", {}, html("dt", {}, "Largest lag"), html("dd", {}, formatMaxLag(nodes, shards)))),
     renderTolerances(status, shards),
     html("nav", { class: "shards", "aria-label": "Shards" }, shards.map((shard) => {
       const { severity, label } = classifyShard(shard);
-      const description = `Shard ${shard.id}: ${label}, primary ${shard.primary || "none"}, lag ${formatMaxLag(shard.nodes)}`;
+      const description = `Shard ${shard.id}: ${label}, ${shard.writable ? "" : "last known "}primary ${shard.primary || "none"}, ` +
+        `lag ${formatMaxLag(shard.nodes, [shard])}`;
       return html("a", {
         href: `#shard=${shard.id}`, class: severity, title: description, "aria-label": description, "aria-current": shard.id === selectedShard,
       }, shard.id);
@@ -54,33 +67,46 @@ export function renderFleet(status, selectedShard) {
 }
 
 /**
- * Returns a table with a row for each group of nodes.
- * @type {(key: "zone" | "host", parentKey: "region" | "zone", groups: NodeStatus[][]) => Element}
+ * Says "drained" only of a group that can be switched off.
+ * @type {(nodes: NodeStatus[]) => Element | false}
  */
-function renderGroups(key, parentKey, groups) {
+function renderDrainState(nodes) {
+  const drainedCount = nodes.filter((node) => node.drained).length;
+  const pending = nodes.find((node) => node.drain_pending)?.drain_pending;
+  if (pending) return html("span", { class: "badge warning", title: pending }, "drain unfinished");
+  if (drainedCount === nodes.length) return renderBadge("drained");
+  return drainedCount > 0 && renderBadge(`${nodes.length - drainedCount} of ${nodes.length} in service`, "warning");
+}
+
+/**
+ * Returns a table with a row for each group of nodes.
+ * @type {(key: "zone" | "host", parentKey: "region" | "zone", groups: NodeStatus[][], shards: ShardStatus[]) => Element}
+ */
+function renderGroups(key, parentKey, groups, shards) {
+  const possiblePrimaries = new Set(shards.filter((shard) => shard.unknown).flatMap((shard) => shard.nodes).filter(isVoter));
   const rows = groups.map((nodes) => {
     const name = nodes[0][key];
-    const drainedCount = nodes.filter((node) => node.drained).length;
     const currentCount = countCurrent(nodes);
     const space = ["full", "low"].find((state) => nodes.some((node) => node.disk?.space === state));
     return html("tr", { "data-name": name },
       html("th", { scope: "row" }, name, " ",
-        drainedCount > 0 && renderBadge(drainedCount === nodes.length ? "drained" : `${drainedCount} drained`),
+        renderDrainState(nodes),
         space && renderBadge(`disk ${space}`, space === "full" ? "bad" : "warning")),
       html("td", {}, nodes[0][parentKey]),
-      html("td", { class: "number" }, nodes.filter((node) => node.role === "primary").length),
+      html("td", { class: "number" }, nodes.some((node) => possiblePrimaries.has(node)) ? "unknown" : nodes.filter((node) => node.role === "primary").length),
       html("td", { class: `number ${currentCount === 0 ? "bad" : currentCount < nodes.length ? "warning" : ""}` }, `${currentCount} / ${nodes.length}`),
-      html("td", { class: "number" }, formatMaxLag(nodes)),
+      html("td", { class: "number" }, formatMaxLag(nodes, shards)),
       html("td", { class: "number" }, renderDrainAction("", name, nodes)));
   });
   const headings = [key, parentKey, "primaries", "current", "lag", ""];
   return html("table", {},
     html("thead", {}, html("tr", {}, headings.map((heading, index) => html("th", { class: index > 1 && "number" }, heading)))),
-    html("tbody", {}, rows));
+    html("tbody", {}, keepOrderWhileInUse(`#${key}s`, rows)));
 }
 
 /** @type {(shards: ShardStatus[]) => Element} */
-export const renderZones = (shards) => html("section", { id: "zones" }, renderGroups("zone", "region", groupByZone(shards.flatMap((shard) => shard.nodes))));
+export const renderZones = (shards) =>
+  html("section", { id: "zones" }, renderGroups("zone", "region", groupByZone(shards.flatMap((shard) => shard.nodes)), shards));
 
 /**
  * Lists the hosts, first those that are drained or not current.
@@ -91,5 +117,5 @@ export function renderHosts(shards) {
   const hosts = [...Map.groupBy(shards.flatMap((shard) => shard.nodes), (node) => node.host).values()]
     .sort((left, right) => Number(isNormal(left)) - Number(isNormal(right)) || compareNames(left[0].host, right[0].host));
   return html("section", { id: "hosts" }, html("h2", {}, `${hosts.length} hosts`),
-    html("div", { class: "scrolling", tabindex: 0 }, renderGroups("host", "zone", hosts)));
+    html("div", { class: "scrolling", tabindex: 0 }, renderGroups("host", "zone", hosts, shards)));
 }

@@ -35,14 +35,22 @@ export function describeTolerance({ node_count: count, zone, critical_zones: zon
 
 /** @type {(shard: ShardStatus) => {severity: Severity, label: string}} */
 export function classifyShard(shard) {
+  if (shard.unknown) return { severity: "warning", label: "unknown" };
   if (!shard.writable) return { severity: "bad", label: "not writable" };
   return shard.healthy ? { severity: "good", label: "healthy" } : { severity: "warning", label: "degraded" };
 }
 
-/** @type {(nodes: NodeStatus[]) => string} */
-export function formatMaxLag(nodes) {
-  const lags = nodes.filter((node) => node.state !== "unreachable").map((node) => node.lag_ms);
-  return lags.length > 0 ? formatDuration(Math.max(...lags)) : "unknown";
+/** @type {(node: NodeStatus) => boolean} */
+export const isUnreachable = (node) => node.state === "unreachable";
+
+/**
+ * Counts an unreachable node by its silence, unless an unknown shard suggests that the controller itself is cut off.
+ * @type {(nodes: NodeStatus[], shards: ShardStatus[]) => string}
+ */
+export function formatMaxLag(nodes, shards) {
+  const lag = formatDuration(Math.max(0, ...nodes.map((node) => node.lag_ms)));
+  if (!nodes.some(isUnreachable)) return lag;
+  return shards.some((shard) => shard.unknown) ? "unknown" : `at least ${lag}`;
 }
 
 /** Orders names with their numbers by value, so that reader2 precedes reader10. */

@@ -21,10 +21,16 @@ form.addEventListener("submit", async (event) => {
     failure.textContent = describeError(error);
   }
 });
-signOutButton.onclick = () => signOut().then(() => location.reload());
+signOutButton.onclick = () => {
+  signOut().catch((error) => {
+    failure.textContent = `This tab is signed out, but the end of its session is unconfirmed: ${describeError(error)}.`;
+  });
+  showSignIn("");
+};
 
 /** @param {string} reason says why the last session ended, if there was one */
 export function showSignIn(reason) {
+  if (!form.hidden) return; // A late response must not move the focus.
   for (const element of document.querySelectorAll("main, dialog, #session, #sign-out")) element.remove();
   failure.textContent = hasSession() ? reason : "";
   form.hidden = false;

@@ -3,8 +3,8 @@
 /** @import { NodeStatus, ShardStatus } from "./api.js" */
 import { html } from "./dom.js";
 import {
-  classifyNode, classifyShard, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, renderAction, renderBadge,
-  renderDrainAction, renderWarnings,
+  classifyNode, classifyShard, describeTolerance, formatDuration, formatIdentifier, formatMaxLag, formatTime, isUnreachable, renderAction,
+  renderBadge, renderDrainAction, renderWarnings,
 } from "./format.js";
 import { renderTree } from "./tree.js";
 
@@ -16,21 +16,23 @@ const renderFacts = (facts) => html("dl", { class: "facts" }, Object.entries(fac
 /** @type {(bytes: number) => string} */
 const formatSize = (bytes) => `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 
-/** @type {(node: NodeStatus) => Element} */
-function renderNode(node) {
+/** @type {(shard: ShardStatus, node: NodeStatus) => Element} */
+function renderNode(shard, node) {
+  const qualifier = isUnreachable(node) ? "last known " : "";
   return html("div", { id: "node", class: "heading" },
     html("h3", {}, node.id),
     renderBadge(formatIdentifier(node.state), classifyNode(node)),
     renderFacts({
       host: node.host,
       address: node.address,
-      parent: node.parent && node.parent + (node.pinned ? " (pinned)" : ""),
-      applied: node.applied_gtid,
-      lag: formatMaxLag([node]),
+      [isUnreachable(node) ? "planned parent" : "parent"]: node.parent && node.parent + (node.pinned ? " (pinned)" : ""),
+      [`${qualifier}applied`]: node.version && node.applied_gtid,
+      lag: formatMaxLag([node], [shard]),
       disk: node.disk?.space && `${formatSize(node.disk.available_bytes)} free of ${formatSize(node.disk.total_bytes)}`,
       scrubbed: node.disk?.scrubbed_at && formatTime(node.disk.scrubbed_at),
       "election timeout": node.election_timeout_ms && formatDuration(node.election_timeout_ms),
-      version: node.version,
+      [`${qualifier}version`]: node.version,
+      "drain unfinished": node.drain_pending,
       detail: node.detail,
     }),
     node.role === "voter" && renderAction("Make primary", "switchover", node.id),
@@ -42,6 +44,7 @@ function renderNode(node) {
 export function renderShard(shard, selectedID) {
   const { severity, label } = classifyShard(shard);
   const tolerance = describeTolerance(shard.tolerance, "voter");
+  const qualifier = shard.writable ? "" : "last known ";
   const selected = shard.nodes.find((node) => node.id === selectedID);
   return html("section", { id: "shard" },
     html("div", { class: "heading" },
@@ -49,10 +52,10 @@ export function renderShard(shard, selectedID) {
       renderBadge(label, severity),
       shard.writable && renderBadge(tolerance.label, tolerance.severity),
       renderFacts({
-        epoch: shard.epoch,
-        primary: shard.primary || "none",
+        [`${qualifier}epoch`]: shard.epoch,
+        [`${qualifier}primary`]: shard.primary || "none",
         rule: shard.rule,
-        "ack set": `${shard.ack_set?.length ?? 0} voters`,
+        [`${qualifier}ack set`]: `${shard.ack_set?.length ?? 0} voters`,
         backup: shard.backup ? `${formatDuration(shard.backup.age_ms)} old` : "none known",
         format: shard.format_version,
         upgrade: shard.format_detail,
@@ -60,5 +63,5 @@ export function renderShard(shard, selectedID) {
       renderAction("Switch over", "switchover")),
     renderWarnings(shard.warnings, severity),
     html("div", { class: "tree" }, renderTree(shard, selectedID)),
-    selected ? renderNode(selected) : html("p", { class: "hint" }, "Lines lead from parents to children. ACK marks the ack set. Select a node to inspect or move it."));
+    selected ? renderNode(shard, selected) : html("p", { class: "hint" }, "Lines lead from parents to children. ACK marks the ack set. Select a node to inspect or move it."));
 }

@@ -8,6 +8,8 @@ import { formatDuration, formatIdentifier, formatTime, renderBadge } from "./for
 const chart = { width: 440, height: 170, left: 50, right: 12, top: 10, bottom: 24 };
 const unreadLogText = "The audit log has not been read, so recent events may be missing.";
 export const maxEventLimit = 10_000;
+/** The kinds of events that stand for changes of primary without an event of their own. */
+export const gapKinds = ["unrecorded_primary", "election_summary"];
 const minSpanMs = 60_000;
 /** The duration axis is logarithmic, with a line at each of these values. */
 const durationTicksMs = [1, 10, 100, 1000, 10_000];
@@ -25,7 +27,8 @@ const describeChange = (event) =>
 export function renderTimeline({ events, error, isTruncated }, hasStore) {
   const isKnown = events !== undefined && hasStore && !error;
   // An operator's request has the same kind as the change that it causes, and an outcome.
-  const changes = (events ?? []).filter((event) => !event.outcome);
+  const changes = (events ?? []).filter((event) => !event.outcome && !gapKinds.includes(event.kind));
+  const hasGaps = events?.some((event) => gapKinds.includes(event.kind)) ?? false;
   const times = changes.map((event) => Date.parse(event.time));
   const endTime = Math.max(Date.now(), ...times);
   const spanMs = Math.max(minSpanMs, 1.05 * (endTime - Math.min(endTime, ...times)));
@@ -44,7 +47,7 @@ export function renderTimeline({ events, error, isTruncated }, hasStore) {
   });
   const renderLegend = (/** @type {string} */ kind) =>
     html("span", { class: `badge mark ${kind}` },
-      `${kind}s: ${isKnown ? changes.filter((event) => event.kind === kind).length + (isTruncated ? "+" : "") : "unknown"}`);
+      `${kind}s: ${isKnown ? changes.filter((event) => event.kind === kind).length + (isTruncated || hasGaps ? "+" : "") : "unknown"}`);
   const latest = changes.at(-1);
   const summary = latest ? `Latest: ${describeChange(latest)}.` : "None recorded.";
   return html("section", { id: "timeline" },
@@ -54,7 +57,7 @@ export function renderTimeline({ events, error, isTruncated }, hasStore) {
       svg("text", { x: chart.left, y: chart.height - 4, class: "summary" }, formatTime(endTime - spanMs)),
       svg("text", { x: chart.width - chart.right, y: chart.height - 4, class: "summary end" }, "now"),
       marks),
-    html("p", { class: "hint" }, isKnown ? summary : unreadLogText));
+    html("p", { class: "hint" }, isKnown ? summary : unreadLogText, hasGaps && " Some changes are not drawn: see the shards' events."));
 }
 
 /** @type {(shardID: number, log: EventLog, hasStore: boolean) => Element} */

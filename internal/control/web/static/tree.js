@@ -76,7 +76,7 @@ const truncateStart = (text, maxLength) => (text.length > maxLength ? `…${text
 function renderCard(shard, { node, columnX, y }, selectedID) {
   const severity = classifyNode(node);
   const isInAckSet = shard.ack_set?.includes(node.id) ?? false;
-  let summary = node.state === "streaming" ? (node.drained ? "drained" : node.role) : formatIdentifier(node.state);
+  let summary = node.state === "streaming" ? (node.drain_pending ? "draining" : node.drained ? "drained" : node.role) : formatIdentifier(node.state);
   if (node.state === "leading") summary = "primary";
   else if (node.health !== "failed") summary += ` · ${formatDuration(node.lag_ms)}`;
   return svg("a", {
@@ -84,6 +84,7 @@ function renderCard(shard, { node, columnX, y }, selectedID) {
     class: `node ${node.role} ${severity} ${node.drained ? "drained" : ""}`,
     transform: `translate(${columnX + column.gutterWidth},${y})`,
     "data-node": node.id,
+    "data-name": node.id,
     "aria-current": node.id === selectedID,
   },
   svg("title", {}, `${node.id}: ${node.role} on ${node.host}, ${formatIdentifier(node.state)}`),
@@ -104,6 +105,8 @@ export function renderTree(shard, selectedID) {
     zones[index - 1]?.[0].region !== node.region && svg("text", { x: 2, y: 12, class: "region" }, node.region),
     svg("rect", { y: 20, width: column.width, height: height - 20, rx: 8, class: "zone" }),
     svg("text", { x: column.gutterWidth, y: 41, class: "summary" }, truncateStart(node.zone, 22))));
+  // The order of the cards does not depend on roles, so a failover leaves the focus on its node.
+  const cards = svg("g", {}, zones.flat().flatMap((node) => placements.get(node.id) ?? []).map((placement) => renderCard(shard, placement, selectedID)));
   return svg("svg", { viewBox: `0 0 ${width} ${height}`, width, role: "group", "aria-label": `Replication tree of shard ${shard.id}` },
-    columns, renderEdges(shard, placements, selectedID), [...placements.values()].map((placement) => renderCard(shard, placement, selectedID)));
+    svg("g", {}, columns), svg("g", {}, renderEdges(shard, placements, selectedID)), cards);
 }

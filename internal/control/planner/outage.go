@@ -1,0 +1,76 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+// IsStateUnknown reports whether no working primary answers, but one may work among
+// the voters that the controller cannot reach.
+func (s Shard) IsStateUnknown() bool {
+	if s.IsWritable() || s.Record.Primary == "" {
+		return false
+	}
+	// A firewall also refuses connections, so a refusal proves nothing unless some node answers.
+	isAnyReachable := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	mayAcknowledge := func(member durability.Member) bool {
+		health := s.Health[member.ID]
+		if health.Reachable {
+			return health.Status.State == shard.StateStreaming && !isFarBehind(health)
+		}
+		return !health.IsStopped || !isAnyReachable
+	}
+	return s.Record.IsSatisfied(mayAcknowledge) || !s.Layout.Paused && durability.Membership{Current: s.Record.Configuration}.IsWonBy(mayAcknowledge)
+}
+
+// DescribeOutage says why the shard is not known to be writable, or returns "" if it is.
+func (s Shard) DescribeOutage() string {
+	if s.IsWritable() {
+		return ""
+	}
+	causes := []string{"no primary is published"}
+	if s.Record.Primary != "" {
+		causes[0] = "primary " + s.describeState(s.Record.Primary)
+	}
+	if ids := s.listUnreachableVoters(); len(ids) > 0 {
+		causes = append(causes, "missing voters: "+strings.Join(ids, ", "))
+	}
+	if s.Layout.Paused {
+		causes = append(causes, "automatic failover is paused")
+	}
+	return strings.Join(causes, "; ")
+}
+
+// describeOutageWithRemedy is the first warning of a shard that is not known to be writable.
+func (s Shard) describeOutageWithRemedy() string {
+	cause, preview := s.DescribeOutage(), fmt.Sprintf("`cascade force-failover %d --dry-run`", s.ID)
+	switch uncountedIDs := s.listUncountedVoters(); {
+	case s.IsStateUnknown():
+		return "this controller cannot tell whether writes commit: " + cause +
+			"; before you change anything, send a write, or ask another controller with `cascade status --controller ADDRESS`"
+	case s.Layout.Paused:
+		cause += fmt.Sprintf("; run `cascade resume %d`", s.ID)
+	case len(uncountedIDs) > 0 && len(s.listUnreachableVoters()) == 0:
+		cause = fmt.Sprintf("%s run, but do not count as the earlier voters: %s; if this lasts, their data directories are copies, empty or old: "+
+			"put the originals back, or see %s", strings.Join(uncountedIDs, ", "), cause, preview)
+	case len(s.listUnreachableVoters()) > 0:
+		cause += "; start them with their own disks, or if those are lost, see " + preview
+	}
+	return "writes are refused: " + cause
+}
+
+func (s Shard) listUnreachableVoters() []string {
+	return listIDs(s.selectNodes(func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable }))
+}
+
+// listUncountedVoters returns the members of the ack set whose running processes do not answer for them.
+func (s Shard) listUncountedVoters() []string {
+	return durability.ListIDs(slices.DeleteFunc(slices.Clone(s.Record.AckSet), func(member durability.Member) bool {
+		return !s.Health[member.ID].Reachable || s.answersFor(member)
+	}))
+}
