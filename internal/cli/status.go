@@ -143,11 +143,12 @@ func printWarnings(output io.Writer, warnings []string) {
 
 func describeHealth(shard adminapi.ShardStatus) string {
 	health := "UNAVAILABLE"
-	if shard.Healthy {
+	switch {
+	case shard.Healthy:
 		health = "healthy"
-	} else if shard.Writable {
+	case shard.Writable:
 		health = "degraded"
-	} else if shard.Unknown {
+	case shard.Unknown:
 		health = "UNKNOWN"
 	}
 	if shard.Paused {

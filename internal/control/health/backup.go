@@ -12,12 +12,12 @@ import (
 // maxBackupAge is the threshold of the alert CascadeBackupStale.
 const maxBackupAge = 5 * time.Minute
 
-// describeBackup returns the newest progress that a node knows, or nil if none knows of a backup.
+// describeBackup returns the newest progress that a reachable node knows, or nil if none knows of a backup.
 // A time in the future proves nothing, so it counts as being that far in the past.
 func describeBackup(view planner.Shard, now time.Time) (newest *adminapi.BackupStatus) {
 	for _, observed := range view.Health {
 		progress := observed.Status.Backup
-		if progress == nil || progress.IsZero() {
+		if !observed.Reachable || progress == nil || progress.IsZero() {
 			continue
 		}
 		if ageMs := now.Sub(progress.CurrentAt).Abs().Milliseconds(); newest == nil || ageMs < newest.AgeMs {

@@ -83,9 +83,10 @@ function renderDrainState(nodes) {
  * @type {(key: "zone" | "host", parentKey: "region" | "zone", groups: NodeStatus[][], shards: ShardStatus[]) => Element}
  */
 function renderGroups(key, parentKey, groups, shards) {
-  const possiblePrimaries = new Set(shards.filter((shard) => shard.unknown).flatMap((shard) => shard.nodes).filter(isVoter));
+  const nodesOfUnknownShards = new Set(shards.filter((shard) => shard.unknown).flatMap((shard) => shard.nodes));
   const rows = groups.map((nodes) => {
     const name = nodes[0][key];
+    const uncertain = nodes.filter((node) => nodesOfUnknownShards.has(node));
     const currentCount = countCurrent(nodes);
     const space = ["full", "low"].find((state) => nodes.some((node) => node.disk?.space === state));
     return html("tr", { "data-name": name },
@@ -93,8 +94,9 @@ function renderGroups(key, parentKey, groups, shards) {
         renderDrainState(nodes),
         space && renderBadge(`disk ${space}`, space === "full" ? "bad" : "warning")),
       html("td", {}, nodes[0][parentKey]),
-      html("td", { class: "number" }, nodes.some((node) => possiblePrimaries.has(node)) ? "unknown" : nodes.filter((node) => node.role === "primary").length),
-      html("td", { class: `number ${currentCount === 0 ? "bad" : currentCount < nodes.length ? "warning" : ""}` }, `${currentCount} / ${nodes.length}`),
+      html("td", { class: "number" }, uncertain.some(isVoter) ? "unknown" : nodes.filter((node) => node.role === "primary").length),
+      html("td", { class: `number ${currentCount === 0 ? "bad" : currentCount < nodes.length ? "warning" : ""}` },
+        uncertain.some(isUnreachable) ? "unknown" : `${currentCount} / ${nodes.length}`),
       html("td", { class: "number" }, formatMaxLag(nodes, shards)),
       html("td", { class: "number" }, renderDrainAction("", name, nodes)));
   });
