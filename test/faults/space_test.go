@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -233,4 +234,22 @@ func TestPrimaryWithFullDiskHandsOver(t *testing.T) {
 	if successor := r.WaitForSuccessor(primary); successor.ID == voter {
 		t.Errorf("primary=%s has a full disk, expected another voter to accept the payments", voter)
 	}
+}
+
+func TestRollingRestartOnFullDisks(t *testing.T) {
+	r := startWithSmallTables(t)
+	disks := map[string]smallDisk{}
+	for _, id := range []string{"s0-voter4", "s0-voter5"} {
+		disks[id] = moveToSmallDisk(t, r, id)
+	}
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
+	r.StopLoad()
+	for id, disk := range disks {
+		r.WaitUntil("the disk is full", func() bool {
+			disk.fill(r, 95)
+			return r.GetStatus(id).Disk.Space == nodeapi.SpaceFull
+		})
+	}
+	script := fmt.Sprintf("for action in stop start; do %q dev fault --dir %q $action $CASCADE_IDS; done", devtest.BuildBinary(t), r.Directory)
+	r.RunCommand("rolling-restart", "--dir", r.Directory, "--from", r.GetNode("s0-voter4").Host, "--timeout", "30s", "--exec", script)
 }
