@@ -257,7 +257,7 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 			return fmt.Errorf("status has %d of %d shards", len(status.Shards), c.Config.ShardCount)
 		}
 		for _, shard := range status.Shards {
-			if !shard.Converged {
+			if !shard.Converged && !shard.Healthy { // The upgrade tests start the first release, which reports only Healthy.
 				return fmt.Errorf("shard=%d is not healthy: %q", shard.ID, shard.Warnings)
 			}
 		}
