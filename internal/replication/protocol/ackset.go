@@ -20,7 +20,7 @@ func (r *Replica) buildAckSetView() ackSetView {
 			isPlanned:  r.belongsInAckSet(f.Member.ID),
 			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
 			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
-			isAwaited:  f.synced < l.probe.last && r.log.Synced() >= l.probe.last,
+			isAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
 			silence:    r.now - f.heardAt,
 		})
 	}

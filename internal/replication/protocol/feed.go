@@ -154,9 +154,9 @@ func (r *Replica) admitFeed(f *feed) {
 	default:
 		isUrgent := f.Mode == ModeCopy
 		if l := r.leadership; f.Mode == ModeTail {
-			isUrgent = !l.isPublished || r.mayCount(f)
+			isUrgent = !l.isEpochCommitted || r.mayCount(f)
 			r.recordProgress()
-			l.followers.reset(f.Child, r.startProbe())
+			l.followers.reset(f.Child, r.takeRoundSample())
 		}
 		f.isStarted = true
 		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
@@ -186,7 +186,7 @@ func (r *Replica) deferFeed(f *feed) {
 // (T5). A voter that reaches no other node gets a committed feed from this one.
 func (r *Replica) shouldRedirect(f *feed) bool {
 	l := r.leadership
-	return f.Mode == ModeTail && l.isPublished && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
+	return f.Mode == ModeTail && l.isEpochCommitted && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
 		!r.mayCount(f) && r.getBlockedDuration() <= r.options.FailureTimeout
 }
 
@@ -198,7 +198,7 @@ func (r *Replica) mayCount(f *feed) bool {
 
 func (r *Replica) markConflict(f *feed) {
 	f.isStarted, f.isConflicting = false, true
-	if r.leadership != nil && r.leadership.isPublished {
+	if r.leadership != nil && r.leadership.isEpochCommitted {
 		r.leadership.round++
 		f.conflictRound = r.leadership.round
 	}

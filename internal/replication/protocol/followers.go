@@ -21,7 +21,7 @@ type follower struct {
 	// if isCurrentKnown. It moves each time that the follower passes target.
 	currentAt      time.Duration
 	isCurrentKnown bool
-	target         probe
+	target         roundSample
 }
 
 // recordAck takes an acknowledgement on a stream whose subscription listed predecessors.
@@ -60,7 +60,7 @@ func (all followers) findNode(id string) *follower {
 
 // reset forgets what any incarnation of member has acknowledged, since its disk
 // may have been replaced or rolled back since then (D2, D3).
-func (all *followers) reset(member durability.Member, now probe) {
+func (all *followers) reset(member durability.Member, now roundSample) {
 	heardAt := now.startedAt
 	if known := all.find(member); known != nil {
 		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
@@ -70,7 +70,7 @@ func (all *followers) reset(member durability.Member, now probe) {
 }
 
 // updateLags gives each reachable follower that has reached its target the next one.
-func (all followers) updateLags(now probe, timeout time.Duration) {
+func (all followers) updateLags(now roundSample, timeout time.Duration) {
 	for _, f := range all {
 		if f.synced >= f.target.last && f.isReachable(now.startedAt, timeout) {
 			f.currentAt, f.isCurrentKnown, f.target = f.target.startedAt, true, now

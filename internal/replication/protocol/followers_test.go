@@ -10,7 +10,7 @@ import (
 func TestFollowerAnswersForWhatItHasInherited(t *testing.T) {
 	var all followers
 	current := durability.Member{ID: "a", Incarnation: "third"}
-	all.reset(current, probe{})
+	all.reset(current, roundSample{})
 	for inheritedCount, expected := range map[int][2]bool{-1: {}, 0: {}, 1: {false, true}, 2: {true, true}, 9: {true, true}} {
 		all.find(current).recordAck(Ack{InheritedCount: inheritedCount}, []string{"first", "second"}, 0)
 		answersFor := func(incarnation string) bool {
@@ -25,9 +25,9 @@ func TestFollowerAnswersForWhatItHasInherited(t *testing.T) {
 func TestResetForgetsProgressButNotSilence(t *testing.T) {
 	var all followers
 	member := durability.Member{ID: "a", Incarnation: "first"}
-	all.reset(member, probe{})
+	all.reset(member, roundSample{})
 	all.find(member).recordAck(Ack{Synced: 9, Round: 3}, nil, time.Second)
-	all.reset(member, probe{startedAt: time.Minute})
+	all.reset(member, roundSample{startedAt: time.Minute})
 	if f := all.find(member); len(all) != 1 || f.synced != 0 || f.round != 0 || f.isReachable(time.Minute, time.Second) {
 		t.Errorf("follower=%+v of follower_count=%d, expected one unreachable follower without progress", f, len(all))
 	}
@@ -36,17 +36,17 @@ func TestResetForgetsProgressButNotSilence(t *testing.T) {
 func TestFollowerLagIsTheAgeOfItsLastTarget(t *testing.T) {
 	var all followers
 	member := durability.Member{ID: "a"}
-	all.reset(member, probe{last: 10})
+	all.reset(member, roundSample{last: 10})
 	f := all.find(member)
 	for _, step := range []struct {
-		now      probe
+		now      roundSample
 		ack      Ack
 		expected bool
 	}{
-		{probe{last: 20, startedAt: maxFollowerLag / 2}, Ack{Synced: 9}, false},
-		{probe{last: 30, startedAt: maxFollowerLag}, Ack{Synced: 10}, true},
-		{probe{last: 40, startedAt: 2 * maxFollowerLag}, Ack{Synced: 29}, false},
-		{probe{last: 40, startedAt: 2 * maxFollowerLag}, Ack{Synced: 30}, true},
+		{roundSample{last: 20, startedAt: maxFollowerLag / 2}, Ack{Synced: 9}, false},
+		{roundSample{last: 30, startedAt: maxFollowerLag}, Ack{Synced: 10}, true},
+		{roundSample{last: 40, startedAt: 2 * maxFollowerLag}, Ack{Synced: 29}, false},
+		{roundSample{last: 40, startedAt: 2 * maxFollowerLag}, Ack{Synced: 30}, true},
 	} {
 		f.recordAck(step.ack, nil, step.now.startedAt)
 		all.updateLags(step.now, time.Second)

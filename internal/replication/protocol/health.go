@@ -51,7 +51,7 @@ func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
 	switch {
 	case l.requestsFailover:
 		r.penalize(election.RecoveryDuration) // Its longer log would get this node elected again.
-	case p.transfer != nil || !l.isPublished:
+	case p.transfer != nil || !l.isEpochCommitted:
 	case isSuperseded && r.canBeReplaced():
 		p.transfer = &leadershipTransfer{target: r.options.ID, drainedBy: r.now + drainTimeout}
 	case p.stepDown.IsDue(limit) && !r.plan.FailoverPaused && r.canBeReplaced():

@@ -15,21 +15,21 @@ import (
 type leadership struct {
 	epoch      gtid.Epoch
 	epochStart gtid.Sequence
-	// isPublished is true once the frame at epochStart is committed.
-	isPublished bool
-	policy      ackSetPolicy
-	followers   followers
+	// isEpochCommitted is true once the frame at epochStart is committed.
+	isEpochCommitted bool
+	policy           ackSetPolicy
+	followers        followers
 
 	round, confirmedRound uint64
-	// probe is the oldest heartbeat that is not yet both confirmed and committed.
-	probe            probe
+	// roundSample is the oldest heartbeat that is not yet both confirmed and committed.
+	roundSample      roundSample
 	requestsFailover bool
 
 	heartbeat, announce, marks pacer
 }
 
-// probe marks the leader's round and log at one moment.
-type probe struct {
+// roundSample marks the leader's round and log at one moment.
+type roundSample struct {
 	round     uint64
 	last      gtid.Sequence
 	startedAt time.Duration
@@ -108,7 +108,7 @@ func (r *Replica) startEpoch(first durability.Membership) {
 		epoch: epoch, epochStart: r.log.Last().Sequence,
 		policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout},
 	}
-	r.leadership.probe = r.startProbe()
+	r.leadership.roundSample = r.takeRoundSample()
 	r.isChosen = true
 	r.followLeader(r.options.ID, epoch)
 }
@@ -121,13 +121,13 @@ func (r *Replica) appendMembership(membership durability.Membership) {
 // startLeading follows the commit of the epoch's first frame.
 func (r *Replica) startLeading() {
 	l := r.leadership
-	l.isPublished = true
-	// The notification of the commit may be delayed, but the probe precedes the commit itself.
-	r.confirmProbe(0)
+	l.isEpochCommitted = true
+	// The notification of the commit may be delayed, but the sample precedes the commit itself.
+	r.confirmRoundSample(0)
 	r.hasFollowedPrimary = true
 	r.upstream.clearAncestors()
 	l.round++
-	l.probe = r.startProbe()
+	l.roundSample = r.takeRoundSample()
 	r.announceToAll()
 }
 
@@ -183,32 +183,32 @@ func (r *Replica) getRound(member durability.Member) uint64 {
 func (r *Replica) expectFollowers(configuration durability.Configuration) {
 	for _, member := range configuration.AckSet {
 		if l := r.leadership; member.ID != r.options.ID && l.followers.findNode(member.ID) == nil {
-			l.followers.reset(member, r.startProbe())
+			l.followers.reset(member, r.takeRoundSample())
 		}
 	}
 }
 
-func (r *Replica) startProbe() probe {
-	return probe{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.now, clock: r.readClock()}
+func (r *Replica) takeRoundSample() roundSample {
+	return roundSample{round: r.leadership.round, last: r.log.Last().Sequence, startedAt: r.now, clock: r.readClock()}
 }
 
-// confirmProbe records that the committed log holds the whole history as of the probe's start (T7).
-func (r *Replica) confirmProbe(stampIndex uint64) {
+// confirmRoundSample records that the committed log holds the whole history as of the sample's start (T7).
+func (r *Replica) confirmRoundSample(stampIndex uint64) {
 	l := r.leadership
-	r.freshness.observe(historyEnd{commit: r.commit, at: l.probe.clock}, r.commit)
-	r.markCurrent(Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.convertToTime(l.probe.clock).UnixNano()})
+	r.freshness.observe(historyEnd{commit: r.commit, at: l.roundSample.clock}, r.commit)
+	r.markCurrent(Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.convertToTime(l.roundSample.clock).UnixNano()})
 }
 
 func (r *Replica) tickLeadership() {
 	l := r.leadership
 	if l.heartbeat.tryAcquire(r.now, roundInterval) {
 		l.round++
-		if l.isPublished && l.confirmedRound >= l.probe.round && r.commit >= l.probe.last {
-			r.confirmProbe(r.stamp.Index + 1)
-			l.probe = r.startProbe()
+		if l.isEpochCommitted && l.confirmedRound >= l.roundSample.round && r.commit >= l.roundSample.last {
+			r.confirmRoundSample(r.stamp.Index + 1)
+			l.roundSample = r.takeRoundSample()
 		}
 	}
-	l.followers.updateLags(r.startProbe(), r.options.FailureTimeout)
+	l.followers.updateLags(r.takeRoundSample(), r.options.FailureTimeout)
 	if l.announce.tryAcquire(r.now, resendInterval) {
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
@@ -224,7 +224,9 @@ func (r *Replica) isReachable(f *follower) bool {
 func (r *Replica) isCaughtUp(f *follower) bool { return r.isReachable(f) && f.isWithinLag(r.now) }
 
 // getBlockedDuration returns how long the oldest heartbeat or frame has waited.
-func (r *Replica) getBlockedDuration() time.Duration { return r.now - r.leadership.probe.startedAt }
+func (r *Replica) getBlockedDuration() time.Duration {
+	return r.now - r.leadership.roundSample.startedAt
+}
 
 func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }) }
 

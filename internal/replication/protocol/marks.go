@@ -59,7 +59,7 @@ func (r *Replica) recordProgress() {
 		if synced >= l.epochStart {
 			mark.Reached.Sequence = synced
 		}
-		if committed := min(synced, r.commit); l.isPublished {
+		if committed := min(synced, r.commit); l.isEpochCommitted {
 			mark.Committed = gtid.GTID{Epoch: r.log.History().EpochAt(committed), Sequence: committed}
 		}
 		marks = append(marks, mark)

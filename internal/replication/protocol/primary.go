@@ -60,13 +60,13 @@ func (r *Replica) advancePrimary() {
 	// Holders of an older epoch's frame do not commit it: a later leader could still discard it.
 	if commit := durability.FindJointWatermark(r.membership, r.getSynced); commit >= l.epochStart {
 		r.advanceCommit(commit)
-		if !l.isPublished {
+		if !l.isEpochCommitted {
 			r.startLeading()
 			r.reportPromotion(r.primary.previous.ID, r.primary.isSwitchover)
 			r.elector.backoff = 0
 		}
 	}
-	if l.isPublished {
+	if l.isEpochCommitted {
 		l.confirmedRound = max(l.confirmedRound, durability.FindJointWatermark(r.membership, r.getRound))
 		r.publishRecord()
 	}
@@ -78,7 +78,7 @@ func (r *Replica) tickPrimary() {
 	if p.plan.tryAcquire(r.now, planInterval) {
 		p.next = r.planChange()
 	}
-	if !l.isPublished {
+	if !l.isEpochCommitted {
 		return
 	}
 	if l.marks.tryAcquire(r.now, markInterval) {

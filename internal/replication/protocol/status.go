@@ -86,7 +86,7 @@ func (r *Replica) describeState() (shard.State, string) {
 		return shard.StateEstablishing, ""
 	case r.isPrimary() && r.getBlockedDuration() > r.options.FailureTimeout:
 		l := r.leadership
-		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.probe.round && f.synced >= l.probe.last })
+		holders := r.selectConfiguration(func(f *follower) bool { return f.round >= l.roundSample.round && f.synced >= l.roundSample.last })
 		return shard.StateBlocked, fmt.Sprintf("rule=%s is not met: synced sequence=%d of %d here, missing ack set members %v",
 			r.membership.Current.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
 	case r.isPrimary():

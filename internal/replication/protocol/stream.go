@@ -69,7 +69,7 @@ func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
 	isMove := s == r.upstream.secondary && !s.isStandby && !s.isAccepted
 	if err := r.acceptShipment(s, shipment); err != nil {
 		r.upstream.failStream(s, err.Error())
-	} else if isMove || r.upstream.considerProbe(r.now, s, isRecent) {
+	} else if isMove || r.upstream.considerCandidateStream(r.now, s, isRecent) {
 		r.report(shard.EventReparented, r.state.PromisedEpoch, "parent=%s after %s", s.parent, s.start.GTID)
 	}
 	r.upstream.setAncestors(s, shipment.Ancestors)

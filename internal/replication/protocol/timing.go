@@ -70,7 +70,7 @@ const (
 	FeedHeartbeatInterval = 200 * time.Millisecond
 	// parentTimeout is the silence after which a node seeks another parent.
 	parentTimeout = time.Second
-	// slowLinkTimeout is how long a probe may wait for a reply when that delays no better parent.
+	// slowLinkTimeout is how long a candidate stream may wait for a reply when that delays no better parent.
 	slowLinkTimeout = 3 * time.Second
 	// stallTimeout is parentTimeout for a parent that sends only heartbeats. It
 	// outlasts a failover, so that one reconnects nothing (T2).

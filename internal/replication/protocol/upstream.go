@@ -16,7 +16,7 @@ type streamDialer interface {
 }
 
 // upstream selects a node's parent, and owns the streams from it. A change is
-// make-before-break: the new stream starts as a probe beside the current one,
+// make-before-break: the new stream starts as a candidate stream beside the current one,
 // and replaces it only once it delivers (T3). While the planned parent fails,
 // the node tries the others by itself, and keeps probing the planned one.
 type upstream struct {
@@ -24,9 +24,9 @@ type upstream struct {
 	random *rand.Rand
 
 	current *stream
-	// probes holds one stream at most, except in the search for a purged frame.
-	probes       []*stream
-	lastStreamID StreamID
+	// candidateStreams holds one stream at most, except in the search for a purged frame.
+	candidateStreams []*stream
+	lastStreamID     StreamID
 	// ancestors lists the nodes above this one, the parent last. It is shared
 	// with feeds, and so replaced rather than modified.
 	ancestors []string
@@ -48,13 +48,13 @@ type upstream struct {
 // parentSearch is what a node has learned since it last had a working stream.
 type parentSearch struct {
 	startedAt time.Duration
-	// tried lists the parents that were probed, and purged those that no
+	// tried lists the parents that were asked, and purged those that no
 	// longer had the next frame.
 	tried, purged []string
 	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
 	failedPassCount int
 	nextPassAt      time.Duration
-	// isNext follows a probe of the planned parent. One with a round trip above
+	// isNext follows a candidate stream of the planned parent. One with a round trip above
 	// reconnectInterval is always due again, and would starve the search.
 	isNext bool
 	// needsPrimary puts the primary first, which alone can settle a conflict (T4).
@@ -70,17 +70,17 @@ type parentSearch struct {
 func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool) {
 	if tree.planned != u.planned {
 		u.planned, u.plannedError, u.retry, u.search.isNext = tree.planned, "", pacer{}, false
-		u.closeStreams(u.isProbe)
+		u.closeStreams(u.isCandidateStream)
 	}
 	isWorking := u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
 	if isWorking {
 		u.search = parentSearch{startedAt: now}
 	}
 	u.advanceSecondary(now, tree, isWorking)
-	for index := len(u.probes) - 1; index >= 0; index-- {
-		u.expireProbe(now, u.probes[index], isWorking)
+	for index := len(u.candidateStreams) - 1; index >= 0; index-- {
+		u.expireCandidateStream(now, u.candidateStreams[index], isWorking)
 	}
-	if len(u.probes) > 0 {
+	if len(u.candidateStreams) > 0 {
 		return false
 	}
 	isOnPlan := u.current != nil && u.current.source == u.planned && !u.current.isSilent(now)
@@ -88,7 +88,7 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	isSearchFirst := isSearchDue && (u.search.isNext || len(u.search.purged) > 0)
 	switch {
 	case !isOnPlan && u.planned.parent != "" && now >= u.retry.dueAt && !isSearchFirst:
-		u.openProbe(now, u.planned)
+		u.openCandidateStream(now, u.planned)
 		u.search.isNext, u.retry.dueAt = true, now+reconnectInterval
 		if isWorking {
 			u.retry.dueAt = now + returnInterval
@@ -113,12 +113,12 @@ func (u *upstream) follow(now time.Duration, from source) {
 // retryNow ends the wait before the next attempt to reach the planned parent.
 func (u *upstream) retryNow() { u.retry = pacer{} }
 
-// expireProbe ends a probe that is not needed or does not deliver. Beside a
+// expireCandidateStream ends a candidate stream that is not needed or does not deliver. Beside a
 // working stream, a planned parent that is behind may take as long as it needs.
 //
 // Opening a stream takes up to three round trips, which on a congested link
 // exceed parentTimeout. Only a node's first search uses that short timeout.
-func (u *upstream) expireProbe(now time.Duration, s *stream, isWorking bool) {
+func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking bool) {
 	timeout := slowLinkTimeout
 	if !isWorking && u.search.failedPassCount == 0 {
 		timeout = parentTimeout
@@ -136,21 +136,21 @@ func (u *upstream) expireProbe(now time.Duration, s *stream, isWorking bool) {
 	}
 }
 
-// considerProbe switches to a probe that has passed the log's end at the time
+// considerCandidateStream switches to a candidate stream that has passed the log's end at the time
 // of the request, and reports whether it did. Leaving a live parent takes one
 // that is more current than this node was. For the planned parent, isRecent
 // suffices: it is about as current as this node.
-func (u *upstream) considerProbe(now time.Duration, probe *stream, isRecent bool) bool {
-	isBetter := probe.stamp.isAfter(probe.startStamp) || probe.source == u.planned && isRecent
-	if !u.isProbe(probe) || probe.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
+func (u *upstream) considerCandidateStream(now time.Duration, candidate *stream, isRecent bool) bool {
+	isBetter := candidate.stamp.isAfter(candidate.startStamp) || candidate.source == u.planned && isRecent
+	if !u.isCandidateStream(candidate) || candidate.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
 		return false
 	}
-	if probe.mode != ModeTail && len(u.search.purged) > 0 && probe.received == probe.start {
+	if candidate.mode != ModeTail && len(u.search.purged) > 0 && candidate.received == candidate.start {
 		return false // The next frame exists, and only a parent that delivers it may end the search (T6).
 	}
-	u.closeStreams(func(s *stream) bool { return s != probe && s != u.secondary })
-	u.current, u.probes, probe.progressAt = probe, nil, now
-	if probe.source == u.planned {
+	u.closeStreams(func(s *stream) bool { return s != candidate && s != u.secondary })
+	u.current, u.candidateStreams, candidate.progressAt = candidate, nil, now
+	if candidate.source == u.planned {
 		u.plannedError = ""
 	}
 	return true
@@ -174,12 +174,12 @@ func (u *upstream) continueSearch(now time.Duration, tree treeView) (isPurged bo
 		parents = slices.Insert(parents, 0, tree.primary)
 	}
 	for _, parent := range parents {
-		if !slices.Contains(s.tried, parent) && (len(u.probes) == 0 || len(s.purged) > 0) {
+		if !slices.Contains(s.tried, parent) && (len(u.candidateStreams) == 0 || len(s.purged) > 0) {
 			s.tried = append(s.tried, parent)
-			u.openProbe(now, source{parent: parent})
+			u.openCandidateStream(now, source{parent: parent})
 		}
 	}
-	if len(u.probes) > 0 {
+	if len(u.candidateStreams) > 0 {
 		return false
 	}
 	s.tried, s.nextPassAt = nil, now+returnInterval
@@ -242,17 +242,17 @@ func (u *upstream) openStream(now time.Duration, from source) *stream {
 	}
 }
 
-func (u *upstream) openProbe(now time.Duration, from source) {
+func (u *upstream) openCandidateStream(now time.Duration, from source) {
 	if u.current != nil && u.current.source == from {
 		u.current.isSuperseded = true
 	}
-	u.probes = append(u.probes, u.openStream(now, from))
+	u.candidateStreams = append(u.candidateStreams, u.openStream(now, from))
 }
 
-func (u *upstream) isProbe(s *stream) bool { return slices.Contains(u.probes, s) }
+func (u *upstream) isCandidateStream(s *stream) bool { return slices.Contains(u.candidateStreams, s) }
 
 func (u *upstream) findStream(id StreamID) *stream {
-	for _, s := range append([]*stream{u.current, u.secondary}, u.probes...) {
+	for _, s := range append([]*stream{u.current, u.secondary}, u.candidateStreams...) {
 		if s != nil && s.id == id {
 			return s
 		}
@@ -272,7 +272,7 @@ func (u *upstream) closeStream(s *stream) {
 func (u *upstream) closeAllStreams() { u.closeStreams(func(*stream) bool { return true }) }
 
 func (u *upstream) closeStreams(isSelected func(*stream) bool) {
-	for _, s := range append([]*stream{u.current, u.secondary}, u.probes...) {
+	for _, s := range append([]*stream{u.current, u.secondary}, u.candidateStreams...) {
 		if s == nil || !isSelected(s) {
 			continue
 		}
@@ -283,7 +283,7 @@ func (u *upstream) closeStreams(isSelected func(*stream) bool) {
 		case u.secondary:
 			u.secondary = nil
 		default:
-			u.probes = slices.DeleteFunc(u.probes, func(probe *stream) bool { return probe == s })
+			u.candidateStreams = slices.DeleteFunc(u.candidateStreams, func(candidate *stream) bool { return candidate == s })
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *upstreamScript) deliver(parent string, isCurrent bool) {
 		stream.received.Sequence++
 	}
 	stream.isAccepted, stream.heardAt, stream.stamp = true, s.now, s.stamp
-	s.upstream.considerProbe(s.now, stream, isCurrent)
+	s.upstream.considerCandidateStream(s.now, stream, isCurrent)
 	s.wait(0)
 }
 
@@ -116,7 +116,7 @@ func TestReparentNeedsNoNewStampFromRecentParent(t *testing.T) {
 		s.deliver("relay1", true)
 		s.tree.planned = source{parent: "reader2"}
 		s.wait(0)
-		if isMoved := s.upstream.considerProbe(s.now, s.findStream("reader2"), isRecent); isMoved != isRecent {
+		if isMoved := s.upstream.considerCandidateStream(s.now, s.findStream("reader2"), isRecent); isMoved != isRecent {
 			t.Errorf("is_moved=%t with is_recent=%t", isMoved, isRecent)
 		}
 	}
