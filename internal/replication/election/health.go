@@ -15,7 +15,7 @@ const (
 	// RecoveryDuration is how long a node must be fast before it counts as healthy again.
 	RecoveryDuration = time.Second
 	// loadWindow is the time over which a machine's load is averaged.
-	loadWindow = 5 * time.Second
+	loadWindow = 3 * time.Second
 )
 
 // CandidatePenalty says why a voter would be a bad primary. Lower is better.
@@ -52,7 +52,7 @@ type Service struct {
 type Health struct {
 	service           Service
 	syncLag, applyLag LagMeter
-	stalledShare      share
+	stalledShare      rate
 	penalizedUntil    time.Duration
 }
 
@@ -72,7 +72,7 @@ func (h *Health) ObserveStorage(now time.Duration, commit, applied gtid.Sequence
 
 // Tick reports that elapsed has passed, of which the process did not run for stalled.
 func (h *Health) Tick(elapsed, stalled time.Duration) {
-	h.stalledShare.add(stalled, elapsed, loadWindow)
+	h.stalledShare.add(float64(stalled), elapsed, loadWindow)
 }
 
 // Latency is how long the slowest steps of a payment take on one voter, apart from its wait behind other requests.
@@ -112,10 +112,3 @@ func (h *Health) Penalize(until time.Duration) { h.penalizedUntil = max(h.penali
 
 // IsPenalized reports whether the voter has PenaltyUnhealthy.
 func (h *Health) IsPenalized(now time.Duration) bool { return now < h.penalizedUntil }
-
-// share is a moving average of one duration as a fraction of the elapsed time.
-type share float64
-
-func (s *share) add(part, elapsed, window time.Duration) {
-	*s = (*s*share(window) + share(part)) / share(window+elapsed)
-}

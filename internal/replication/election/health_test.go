@@ -3,6 +3,8 @@ package election
 import (
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/gtid"
 )
 
 // tickUntilDue returns how long a primary that is slow in every period-th tick stays, up to an hour.
@@ -13,7 +15,7 @@ func tickUntilDue(stepDown *StepDown, period int, processorCount float64) (elaps
 		if index%period == 0 {
 			latency.Serving = time.Second
 		}
-		stepDown.Tick(testTick, testTimeout, latency, stepDown.processorTime+time.Duration(processorCount*float64(testTick)))
+		stepDown.Tick(testTick, testTimeout, Performance{Latency: latency, ProcessorTime: time.Duration(stepDown.usage.total) + time.Duration(processorCount*float64(testTick))})
 	}
 	return elapsed
 }
@@ -31,9 +33,27 @@ func TestStepDown(t *testing.T) {
 		{"overloaded", 1, 4, 2 * time.Second, 4 * time.Second},
 	}
 	for _, testCase := range testCases {
-		stepDown := StepDown{recentUsage: 1, usualUsage: 1}
+		stepDown := StepDown{usage: rateMeter{recent: 1, usual: 1, total: 1, usualWindow: loadWindow}}
 		if actual := tickUntilDue(&stepDown, testCase.period, testCase.processorCount); actual < testCase.minExpected || actual > testCase.maxExpected {
 			t.Errorf("%s: the primary stays for %s, expected %s to %s", testCase.name, actual, testCase.minExpected, testCase.maxExpected)
+		}
+	}
+}
+
+func TestCommitWaitCountsOnlyAtReducedThroughput(t *testing.T) {
+	for commitsPerTick, expected := range map[gtid.Sequence]bool{100: true, 200: false, 2000: false} {
+		var stepDown StepDown
+		var performance Performance
+		for range 100 {
+			performance.Commit += 200
+			stepDown.Tick(testTick, testTimeout, performance)
+		}
+		for range 40 {
+			performance.Commit, performance.CommitWait = performance.Commit+commitsPerTick, time.Second
+			stepDown.Tick(testTick, testTimeout, performance)
+		}
+		if actual := stepDown.IsDue(testTimeout); actual != expected {
+			t.Errorf("is_due=%t at commits_per_tick=%d after 200, expected %t", actual, commitsPerTick, expected)
 		}
 	}
 }
@@ -45,7 +65,7 @@ func TestMinimumTenureEndsOnceSuccessorIsFast(t *testing.T) {
 		t.Errorf("tenure=%s next_tenure=%s, expected 8s and 16s", actual, stepDown.GetNextTenure())
 	}
 	stepDown.Restart(8 * time.Second)
-	stepDown.Tick(RecoveryDuration, testTimeout, Latency{}, 0)
+	stepDown.Tick(RecoveryDuration, testTimeout, Performance{})
 	if actual := tickUntilDue(&stepDown, 1, 0); actual != 2*testTimeout {
 		t.Errorf("a successor that was fast stays slow for %s, expected %s", actual, 2*testTimeout)
 	}

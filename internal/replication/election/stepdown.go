@@ -1,22 +1,35 @@
 package election
 
-import "time"
+import (
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
 
 const (
 	// A primary steps down once it has been slow for slowTimeoutCount timeouts.
 	// Fast time cancels slow time at 1/recoveryRatio of its length.
 	slowTimeoutCount = 2
 	recoveryRatio    = 4
-	// A primary is overloaded if, over burstWindow, it uses at least minOverloadUsage
-	// processors and overloadRatio times as many as when it was fast.
-	burstWindow      = 50 * time.Millisecond
+	// A rate has changed if its average over burstWindow differs from the usual one by the factor changeRatio.
+	burstWindow = 50 * time.Millisecond
+	changeRatio = 1.4
+	// A primary is overloaded if its use of processors has risen, to at least minOverloadUsage.
+	// That would slow any successor too, so slow time then counts 1/overloadDiscount of its length.
 	minOverloadUsage = 0.25
-	overloadRatio    = 1.5
-	// Slow time counts 1/overloadDiscount of its length under overload, which would slow any successor too.
 	overloadDiscount = 100
 	// maxTenure bounds how long a slow primary stays because its predecessors were slow as well.
 	maxTenure = time.Minute
 )
+
+// Performance describes a primary at one tick.
+type Performance struct {
+	Latency Latency
+	// CommitWait is how long commits take. Unlike Latency, it includes their wait behind each other.
+	CommitWait    time.Duration
+	Commit        gtid.Sequence
+	ProcessorTime time.Duration
+}
 
 // StepDown decides when a primary has been slow for long enough to give up its role (E14).
 //
@@ -25,36 +38,35 @@ const (
 type StepDown struct {
 	minTenure, tenure          time.Duration
 	slowDuration, fastDuration time.Duration
-
-	processorTime           time.Duration
-	recentUsage, usualUsage share
+	usage, throughput          rateMeter
 }
 
 // Restart begins a tenure of at least minTenure.
-func (s *StepDown) Restart(minTenure time.Duration) {
-	s.minTenure, s.tenure, s.slowDuration, s.fastDuration = minTenure, 0, 0, 0
-}
+func (s *StepDown) Restart(minTenure time.Duration) { *s = StepDown{minTenure: minTenure} }
 
-// Tick reports that the primary has run for elapsed. It is slow if latency exceeds timeout.
-func (s *StepDown) Tick(elapsed, timeout time.Duration, latency Latency, processorTime time.Duration) {
-	used := processorTime - s.processorTime
-	if s.tenure == 0 {
-		used = 0
+// Tick reports that the primary has run for elapsed. It returns the latency that counts, which is slow above timeout.
+func (s *StepDown) Tick(elapsed, timeout time.Duration, p Performance) (latency time.Duration) {
+	s.tenure += elapsed
+	s.usage.observe(int64(p.ProcessorTime), elapsed)
+	s.throughput.observe(int64(p.Commit), elapsed)
+	// Lossy links pass pings, but too few frames. A queue at the usual throughput only shows more demand.
+	if latency = p.Latency.GetMax(); s.throughput.recent*changeRatio < s.throughput.usual {
+		latency = max(latency, p.CommitWait)
 	}
-	s.tenure, s.processorTime = s.tenure+elapsed, processorTime
-	s.recentUsage.add(used, elapsed, burstWindow)
-	if latency.GetMax() <= timeout {
-		s.usualUsage.add(used, elapsed, loadWindow)
+	if latency <= timeout {
+		s.usage.acceptAsUsual(elapsed)
+		s.throughput.acceptAsUsual(elapsed)
 		s.slowDuration = max(s.slowDuration-elapsed/recoveryRatio, 0)
 		if s.fastDuration += elapsed; s.fastDuration >= RecoveryDuration {
 			s.minTenure = 0
 		}
-		return
+		return latency
 	}
-	if s.recentUsage > max(minOverloadUsage, overloadRatio*s.usualUsage) && latency.Writing <= timeout {
+	if s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual) && p.Latency.Writing <= timeout {
 		elapsed /= overloadDiscount
 	}
 	s.slowDuration, s.fastDuration = min(s.slowDuration+elapsed, slowTimeoutCount*timeout), 0
+	return latency
 }
 
 // IsSuspected reports whether the primary has been slow lately.

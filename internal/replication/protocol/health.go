@@ -33,14 +33,14 @@ func (r *Replica) getLatency() election.Latency {
 // reviewLeadership is the only place where a primary decides to give up its role.
 func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
 	l, p := r.leadership, &r.primary
-	latency, limit := r.getLatency(), r.getLatencyLimit()
-	p.stepDown.Tick(elapsed, limit, latency, processorTime)
+	limit, wait := r.getLatencyLimit(), p.quorum.GetWait(r.now)
+	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: wait, Commit: r.commit, ProcessorTime: processorTime})
 	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered(r.now-elapsed-p.quorum.GetSilence()))
 	p.timeout = r.chooseTimeout()
 
 	// A promise to a failed candidate keeps a node from following until there is a new epoch.
 	isSuperseded := r.elector.highestEpoch > l.epoch
-	isDelayed := p.quorum.GetWait(r.now) > limit/2 || p.quorum.GetSilence() >= limit/election.HeartbeatsPerTimeout
+	isDelayed := wait > limit/2 || p.quorum.GetSilence() >= limit/election.HeartbeatsPerTimeout
 	if (isDelayed || isSuperseded || p.stepDown.IsSuspected()) && p.ping.tryAcquire(r.now, min(p.timeout/2, requestInterval)) {
 		r.pingMembers()
 	}
@@ -55,32 +55,40 @@ func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
 	case isSuperseded && r.canBeReplaced():
 		p.transfer = &leadershipTransfer{target: r.options.ID, drainedBy: r.now + drainTimeout}
 	case p.stepDown.IsDue(limit) && !r.plan.FailoverPaused && r.canBeReplaced():
-		r.transferToFasterVoter(latency.GetMax())
+		r.transferToFasterVoter(latency)
 	}
+}
+
+// hasQuorum reports whether the primary and the selected followers could commit, or change the ack set so that they can.
+func (r *Replica) hasQuorum(isSelected func(*follower) bool) bool {
+	isPresent := r.selectFollowers(isSelected)
+	return r.membership.Current.IsSatisfied(isPresent) || r.membership.Current.ListElectors().HasQuorum(isPresent)
 }
 
 // hasQuorumAnswered counts pongs too, because a voter acknowledges nothing while it waits for its disk.
 func (r *Replica) hasQuorumAnswered(since time.Duration) bool {
-	hasAnswered := r.selectFollowers(func(f *follower) bool {
+	return r.hasQuorum(func(f *follower) bool {
 		return f.heardAt >= since || r.elector.roundTrips.HasAnswered(f.Member.ID, since) && r.hasTailFeed(f.Member)
 	})
-	return r.membership.Current.IsSatisfied(hasAnswered) || r.membership.Current.ListElectors().HasQuorum(hasAnswered)
 }
 
-// transferToFasterVoter chooses the best healthy member that would have less than half of latency, if any.
+// transferToFasterVoter chooses the best of the healthy members that would
+// have less than half of latency, if there are enough of those to commit or this node serves nobody.
 func (r *Replica) transferToFasterVoter(latency time.Duration) {
-	for _, successor := range r.rankFollowers() {
-		expected := r.elector.roundTrips.GetReportedLatency(successor.ID)
-		if successor.Penalty != election.PenaltyNone || successor.IsBehind || expected >= latency/2 {
-			continue
-		}
-		r.report(shard.EventSlowPrimary, r.leadership.epoch, "target=%s latency=%s target_latency=%s %s", successor.ID, latency, expected, r.elector.health.Describe(r.now))
-		r.penalize(penaltyDuration)
-		minTenure := r.primary.stepDown.GetNextTenure()
-		r.primary.stepDown.Restart(minTenure) // The target may not run.
-		r.primary.transfer = &leadershipTransfer{target: successor.ID, minTenure: minTenure, drainedBy: r.now + r.getHeartbeatInterval()}
+	isFast := func(f *follower) bool {
+		return f.penalty == election.PenaltyNone && r.elector.roundTrips.GetReportedLatency(f.Member.ID) < latency/2
+	}
+	successors := r.rankFollowers(isFast)
+	if len(successors) == 0 || successors[0].IsBehind || latency < election.Unavailable && !r.hasQuorum(isFast) {
 		return
 	}
+	target := successors[0].ID
+	expected := r.elector.roundTrips.GetReportedLatency(target)
+	r.report(shard.EventSlowPrimary, r.leadership.epoch, "target=%s latency=%s target_latency=%s %s", target, latency, expected, r.elector.health.Describe(r.now))
+	r.penalize(penaltyDuration)
+	minTenure := r.primary.stepDown.GetNextTenure()
+	r.primary.stepDown.Restart(minTenure) // The target may not run.
+	r.primary.transfer = &leadershipTransfer{target: target, minTenure: minTenure, drainedBy: r.now}
 }
 
 func (r *Replica) pingMembers() {

@@ -31,16 +31,16 @@ func (r *Replica) rankSuccessors(voters []durability.Member, describe func(*elec
 	return successors
 }
 
-// rankFollowers ranks the primary's reachable followers by their acknowledgements. Lag
+// rankFollowers ranks the selected followers by their acknowledgements. Lag
 // counts against the most current one, since a slow primary makes all of them lag.
-func (r *Replica) rankFollowers() []election.Successor {
+func (r *Replica) rankFollowers(isSelected func(*follower) bool) []election.Successor {
 	var currentAt time.Duration
 	for _, f := range r.leadership.followers {
 		currentAt = max(currentAt, f.currentAt)
 	}
 	return r.rankSuccessors(r.selectConfiguration(r.isReachable).AckSet, func(successor *election.Successor) bool {
 		f := r.leadership.followers.findNode(successor.ID)
-		if f == nil || !r.isReachable(f) {
+		if f == nil || !r.isReachable(f) || !isSelected(f) {
 			return false
 		}
 		successor.Penalty, successor.Condition = f.penalty, f.condition

@@ -25,10 +25,9 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if r.IsCoordinating() {
 		return "", fmt.Errorf("%w: another switchover from epoch=%d is still running", ErrSwitchoverRefused, r.leadership.epoch)
 	}
-	for _, successor := range r.rankFollowers() {
-		if target == "" && r.checkSuccessor(successor.ID) == nil {
-			target = successor.ID
-		}
+	isEligible := func(f *follower) bool { return r.checkSuccessor(f.Member.ID) == nil }
+	if successors := r.rankFollowers(isEligible); target == "" && len(successors) > 0 {
+		target = successors[0].ID
 	}
 	if target == "" {
 		return "", fmt.Errorf("%w: no promotable voter is within max_lag=%s of the primary", ErrSwitchoverRefused, maxFollowerLag)

@@ -17,6 +17,11 @@ func TestSlowPrimaryHandsOver(t *testing.T) {
 		"disk":      func(n *node, duration time.Duration) { n.diskStalledUntil = n.now + duration },
 		"storage":   func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration },
 		"reads":     func(n *node, _ time.Duration) { n.service.ReadLatency = time.Second },
+		"frames": func(n *node, _ time.Duration) {
+			for _, c := range n.process.feeds {
+				c.shipper.Cursor = stalledCursor{}
+			}
+		},
 		"full_disk": func(n *node, _ time.Duration) { n.service.IsUnusable = true },
 	} {
 		t.Run(name, func(t *testing.T) {
