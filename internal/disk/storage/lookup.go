@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 
+	"example.com/cascade/internal/base/bulk"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -121,7 +122,7 @@ func (v *view) appendValue(target *lookup, write *writeset.Write, buffer []byte)
 	case isExpired(write, v.horizons.Sequence):
 		return append(buffer, writeset.ExpiredValue...), true
 	}
-	return append(buffer, write.Value...), true
+	return bulk.Append(buffer, write.Value), true
 }
 
 func (v *view) getFromRuns(candidates []*run, target *lookup, buffer []byte, collisionCount int) ([]byte, bool, error) {

@@ -45,7 +45,7 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 	added := request{call: call}
 	requestSize := group.requestSize + getRequestSize(call)
 	group.Memory.Cover(requestSize + 2*group.valueSize)
-	// A request that a voter holds during an election is then ready when that voter wins.
+	// A replica prefetches too: it may win an election while it holds the request, or forward it.
 	// A write goes ahead without its values: it may hold the memory that it would wait for.
 	if err := e.prefetch(group, &added, requestSize); err != nil && !call.IsWrite() {
 		return call, err

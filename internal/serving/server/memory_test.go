@@ -32,6 +32,18 @@ func TestSlowReaderIsBackPressured(t *testing.T) {
 	})
 }
 
+func TestLargeReadsHeldDuringElectionAreAnswered(t *testing.T) {
+	runServer(t, Options{BufferSize: testBufferSize}, func(f *fixture) {
+		const readCount = 100
+		f.connect().send("SET {a} " + largeValue).expectReplies("OK")
+		f.Depose()
+		c := f.connect().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
+		f.Promote(2)
+		time.Sleep(stallTimeout)
+		c.expectReplies(slices.Repeat([]string{largeValue}, readCount)...)
+	})
+}
+
 func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 	incompleteRequest := encodeRequests("SET {a} " + strings.Repeat(largeValue, 4))[:1<<19]
 	testCases := []struct {

@@ -140,8 +140,13 @@ func (p *pipeline) close() {
 
 // readStorage runs attempt with a permit, and repeats it while it lacks memory.
 func (p *pipeline) readStorage(mayBlock bool, attempt func() error) error {
+	isRetry := false
 	return p.quota.retry(p.ctx, func() error {
-		p.acquirePermit(p.permit.scheduler.data, mayBlock)
+		// An attempt reads a value before it finds that there is no memory for it.
+		if p.acquirePermit(p.permit.scheduler.data, mayBlock); isRetry && p.quota.pool.IsUnderPressure() {
+			return memorybudget.ErrExhausted
+		}
+		isRetry = true
 		return attempt()
 	}, p.flush)
 }
