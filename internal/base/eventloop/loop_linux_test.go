@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"sync"
 	"testing"
-	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 )
@@ -17,7 +16,7 @@ import (
 // startLoop returns a function that connects over loopback to a new task.
 func startLoop(t *testing.T) (connect func(task func(*Socket)) *net.TCPConn) {
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
-	poller, pollerErr := NewPoller(100 * time.Microsecond)
+	poller, pollerErr := NewPoller()
 	if err := errors.Join(listenErr, pollerErr); err != nil {
 		t.Fatal(err)
 	}

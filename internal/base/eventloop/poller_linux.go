@@ -8,7 +8,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,20 +18,17 @@ import (
 const maxEventCount = 256
 
 // epoll waits through Go's own poller, and so occupies no thread. That watches trigger, an
-// epoll instance that holds timer and, for one event at a time, the instance of the sockets.
+// epoll instance that watches the instance of the sockets for one event at a time.
 // Nested directly, the latter would wake a thread for every packet, even while nobody waits.
 //
 // Its system calls cannot block, and therefore bypass Go's scheduler, which would wake
 // its monitor thread and hand over the processor during a write of 20 microseconds.
 type epoll struct {
-	trigger         *os.File
-	rawTrigger      syscall.RawConn
-	instance, timer int
-
-	// These belong to the caller of Wait, which does not poll before nextPollAt.
-	minInterval time.Duration
-	nextPollAt  time.Time
-	received    [maxEventCount]unix.EpollEvent
+	trigger    *os.File
+	rawTrigger syscall.RawConn
+	instance   int
+	// received belongs to the caller of Wait.
+	received [maxEventCount]unix.EpollEvent
 
 	mutex sync.Mutex
 	// sockets is not indexed by file descriptor, since an event can outlive that.
@@ -41,20 +37,12 @@ type epoll struct {
 }
 
 // NewPoller returns the operating system's Poller. It accepts a *net.TCPConn.
-//
-// After a poll that finds several sockets ready, the next follows no sooner than minInterval.
-// One wake-up then serves many requests, each of which waits half of that on average.
-func NewPoller(minInterval time.Duration) (Poller, error) {
+func NewPoller() (Poller, error) {
 	trigger, triggerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	instance, instanceErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	err := cmp.Or(triggerErr, instanceErr, timerErr, unix.SetNonblock(trigger, true),
-		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, instance, &unix.EpollEvent{Events: unix.EPOLLONESHOT}),
-		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET}))
-	e := &epoll{
-		trigger: os.NewFile(uintptr(trigger), "epoll"), instance: instance, timer: timer,
-		minInterval: minInterval, sockets: make(map[int32]*Socket),
-	}
+	err := cmp.Or(triggerErr, instanceErr, unix.SetNonblock(trigger, true),
+		unix.EpollCtl(trigger, unix.EPOLL_CTL_ADD, instance, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	e := &epoll{trigger: os.NewFile(uintptr(trigger), "epoll"), instance: instance, sockets: make(map[int32]*Socket)}
 	if err == nil {
 		e.rawTrigger, err = e.trigger.SyscallConn()
 	}
@@ -67,7 +55,7 @@ func NewPoller(minInterval time.Duration) (Poller, error) {
 
 // Close relies on os.File.Close to wait for a concurrent Wait.
 func (e *epoll) Close() error {
-	return errors.Join(e.trigger.Close(), unix.Close(e.instance), unix.Close(e.timer))
+	return errors.Join(e.trigger.Close(), unix.Close(e.instance))
 }
 
 // Add keeps only a duplicate of the file descriptor, so that input does not wake Go's poller too.
@@ -105,9 +93,6 @@ func (e *epoll) Wait(events []Event) ([]Event, error) {
 	if err != nil {
 		return events, err
 	}
-	if count > 1 {
-		e.nextPollAt = time.Now().Add(e.minInterval)
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, event := range e.received[:count] {
@@ -130,9 +115,7 @@ func (e *epoll) receiveEvents() (count int, err error) {
 			e.pollInstance(int(trigger)) // Taking the event disarms it.
 		}
 		isArmed = true
-		if delay := time.Until(e.nextPollAt); delay > 0 {
-			_ = unix.TimerfdSettime(e.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
-		} else if count = e.pollInstance(e.instance); count == 0 {
+		if count = e.pollInstance(e.instance); count == 0 {
 			_ = unix.EpollCtl(int(trigger), unix.EPOLL_CTL_MOD, e.instance, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}
 		return count > 0

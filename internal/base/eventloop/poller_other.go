@@ -2,12 +2,7 @@
 
 package eventloop
 
-import (
-	"errors"
-	"time"
-)
+import "errors"
 
 // NewPoller fails.
-func NewPoller(time.Duration) (Poller, error) {
-	return nil, errors.New("serving clients requires Linux")
-}
+func NewPoller() (Poller, error) { return nil, errors.New("serving clients requires Linux") }

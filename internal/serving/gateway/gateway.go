@@ -77,7 +77,7 @@ type gateway struct {
 // Serve serves the clients of a TCP listener until ctx ends. It then closes
 // listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	poller, err := eventloop.NewPoller(0)
+	poller, err := eventloop.NewPoller()
 	if err != nil {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}

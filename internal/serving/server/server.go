@@ -110,7 +110,7 @@ func New(options Options) *Server {
 		clock:       clock{time.Now()},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
-		newPoller:   func() (eventloop.Poller, error) { return eventloop.NewPoller(0) },
+		newPoller:   eventloop.NewPoller,
 		connections: registry{members: make(map[*connection]struct{})},
 	}
 	s.connections.limit.Store(int64(options.MaxConnections))
