@@ -25,9 +25,7 @@ func (p *pipeline) executeQueued() bool {
 		group := p.popQueued()
 		requestCount += group.Len()
 		switch {
-		case group.followsRefusal():
-			p.refuse(group, p.progress, refusalOrder)
-		case group.Stream.IsForwarding():
+		case group.Stream.IsForwarding(), group.followsRefusal():
 			p.forwardOrRefuse(group, refusalOrder)
 		case p.shouldDefer(group):
 			p.deferred.insert(len(p.deferred.groups), group)

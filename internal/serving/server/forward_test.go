@@ -125,6 +125,7 @@ func TestForwardingTimeoutStatesOutcome(t *testing.T) {
 		c.send("INCR {a}").expectNoReply()
 		time.Sleep(forwardTimeout / 2)
 		c.expectReplies("-CLUSTERDOWN", "-CLUSTERDOWN")
+		s.former.connect().send("INCR {a}").expectReplies(movedToOther)
 		s.isPartitioned.Store(false)
 		time.Sleep(forwardTimeout)
 		s.successor.connect().send("GET {a}").expectReplies("nil")

@@ -34,6 +34,8 @@ type forwarder struct {
 	mutex         sync.Mutex
 	redirects     *rate.Limiter
 	lastRequestAt time.Time
+	// lastTimeoutAt ends forwarding early: clients may reach a successor that this node cannot.
+	lastTimeoutAt time.Time
 	// shard is nil until the first request is forwarded.
 	shard   *routing.Shard
 	streams map[streamKey]*routing.Stream
@@ -58,7 +60,14 @@ func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
 	defer f.mutex.Unlock()
 	f.lastRequestAt = time.Now()
 	elapsed := f.lastRequestAt.Sub(deposedAt)
-	return elapsed >= forwardingPeriod || elapsed >= redirectDelay && f.redirects.AllowN(f.lastRequestAt, 1)
+	return elapsed >= forwardingPeriod || f.lastTimeoutAt.After(deposedAt) ||
+		elapsed >= redirectDelay && f.redirects.AllowN(f.lastRequestAt, 1)
+}
+
+func (f *forwarder) recordTimeout() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lastTimeoutAt = time.Now()
 }
 
 // getStream returns a stream that authenticates as the client did, and so has its permissions.

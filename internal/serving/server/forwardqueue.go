@@ -86,6 +86,7 @@ func (q *forwardQueue) handleTimeout(expired *forwardedRequest) {
 	if !slices.Contains(q.requests, expired) {
 		return
 	}
+	q.forwarder.recordTimeout()
 	expired.exchange.Stream.RefuseBurst()
 	const reason = "the new primary did not answer in time"
 	for index, request := range slices.Backward(q.requests) {
