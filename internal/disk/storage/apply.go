@@ -139,12 +139,7 @@ func (a *activeMemtable) addKeyWrite(write *writeset.Write, encoded []byte, next
 		}
 		next.active.newestKeyTime = max(next.active.newestKeyTime, keyTime)
 	}
-	hash := next.hasher.hashKey(write.Key)
-	a.table.prefetchSlot(hash)
-	if getFamily(write.Kind) == valueFamily {
-		next.cache.getSegment(hash).prefetch(hash)
-	}
-	if a.pending = append(a.pending, pendingWrite{entry{hash, encoded}, *write}); len(a.pending) == prefetchBatchSize {
+	if a.pending = append(a.pending, pendingWrite{entry{next.hasher.hashKey(write.Key), encoded}, *write}); len(a.pending) == prefetchBatchSize {
 		a.insertPending(next.cache, next.sequence)
 	}
 	return nil
@@ -158,6 +153,12 @@ func (a *activeMemtable) ensureElements() *elementOverlay {
 }
 
 func (a *activeMemtable) insertPending(values *cache, sequence gtid.Sequence) {
+	for index := range a.pending {
+		write := &a.pending[index]
+		if a.table.prefetchSlot(write.hash); getFamily(write.Kind) == valueFamily {
+			values.getSegment(write.hash).prefetch(write.hash)
+		}
+	}
 	for index := range a.pending {
 		a.table.prefetchWrite(a.pending[index].hash)
 	}

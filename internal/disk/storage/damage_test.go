@@ -77,7 +77,10 @@ func TestVerifyExportFindsDamageInEveryDataFile(t *testing.T) {
 	if engine.Damage() == nil {
 		t.Error("Damage() = nil, expected the engine to learn of the damage in its export")
 	}
-	requireNoError(t, engine.Close())
+	// Pebble may have compacted a table while it was damaged, which stops the engine.
+	if err := engine.Close(); !errors.Is(err, ErrCorrupt) {
+		requireNoError(t, err)
+	}
 }
 
 func TestReplicasRepairEachOthersRecords(t *testing.T) {

@@ -49,7 +49,9 @@ func (v *view) getResident(keys [][]byte, firstIndex int, buffer []byte, visit f
 	)
 	for index, key := range keys {
 		hashes[index] = v.hasher.hashKey(key)
-		v.cache.getSegment(hashes[index]).prefetch(hashes[index])
+	}
+	for _, hash := range hashes[:len(keys)] {
+		v.cache.getSegment(hash).prefetch(hash)
 	}
 	for index, key := range keys {
 		var value []byte

@@ -25,6 +25,9 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
 		c.collectSlots(slots, batch)
 		for _, slot := range c.slots {
+			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
+		}
+		for _, slot := range c.slots {
 			if offset := c.view.findVisible(int(uint32(slot))); offset > 0 {
 				var write writeset.Write
 				size := write.Decode(c.view.table.arena[offset:])
@@ -52,7 +55,6 @@ func (c *memtableCursor) collectSlots(slots slotTable, batch hashRange) {
 		}
 		if slot != 0 && tags.contains(slot) {
 			c.slots = append(c.slots, slot)
-			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
 		}
 		index = slots.getNextIndex(index)
 	}
