@@ -11,6 +11,7 @@ import (
 )
 
 func TestSecondScanSkipsDeletedElements(t *testing.T) {
+	t.Parallel()
 	const elementCount, keptIndex = 5000, 2000
 	// The first flush follows the puts, and the second the deletions.
 	for flushCount := range 3 {
@@ -44,6 +45,7 @@ func TestSecondScanSkipsDeletedElements(t *testing.T) {
 
 // Each scan reads a view from before the last puts, so it reports gaps that are no longer empty.
 func TestCoveringGapsLosesNoElement(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

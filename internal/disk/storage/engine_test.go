@@ -38,6 +38,7 @@ func (o Options) withSummaryBudget(hasBudget bool) Options {
 }
 
 func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -84,6 +85,7 @@ func (w *workload) compareAndReplay(t *testing.T, engine *Engine) {
 }
 
 func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		load, expected := newWorkload(seed, 400), newModel()
 		load.hasExpiry = true
@@ -110,6 +112,7 @@ func TestViewAndSnapshotIgnoreLaterWrites(t *testing.T) {
 }
 
 func TestExportBesideApplyIsAnIndependentPrefix(t *testing.T) {
+	t.Parallel()
 	fs, load, expected := vfs.NewCrashableMem(), newWorkload(1, 500), newModel()
 	load.hasExpiry = true
 	engine := openEngine(t, newTestOptions(fs, 0))

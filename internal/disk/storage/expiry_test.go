@@ -41,6 +41,7 @@ func (w *workload) applyHorizon(t *testing.T, engine *Engine, horizon gtid.Seque
 }
 
 func TestRemovedPaymentsFreeTheirSpaceWithoutFurtherWrites(t *testing.T) {
+	t.Parallel()
 	const paymentCount = 20_000
 	deleteEvery := func(step int) func(*testing.T, *workload, *Engine) {
 		return func(t *testing.T, load *workload, engine *Engine) {

@@ -16,6 +16,7 @@ var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the 
 // Every release must open the directories of earlier ones. A change of format
 // takes a new version and a new fixture, and leaves the old fixtures in place.
 func TestOpenEveryFormatVersion(t *testing.T) {
+	t.Parallel()
 	for version := shard.FormatVersion1; version <= shard.MaxFormatVersion; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { testFixture(t, version) })
 	}

@@ -260,7 +260,9 @@ func (w *workload) compareReader(reader Reader, expected *model) error {
 		if err := comparePoint("Get", reader.Get, key, values); err != nil {
 			return err
 		}
-		if err := comparePoint("GetElement", reader.GetElement, key, expected.elements); err != nil {
+	}
+	for index := range w.keyCount + 10 {
+		if err := comparePoint("GetElement", reader.GetElement, formatKey(index), expected.elements); err != nil {
 			return err
 		}
 	}

@@ -121,6 +121,7 @@ func TestTimedPaymentsReachASteadyStateAndLeaveNothing(t *testing.T) {
 
 // The budget holds a small share of the filters, and the tree has several levels.
 func TestNewTimedKeysAndBalancesNeedNoOldFilter(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const flushSize, paymentCount = 80, 12_000
 		fs, load := &recordingFS{FS: vfs.NewMem()}, newWorkload(0, 100)
