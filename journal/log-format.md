@@ -49,7 +49,7 @@ The floor is the disk's 165 us for an overwrite; an append takes 415 us, because
 - **Padding each write to a page** gives the first row: seven of eight small syncs do not change the file's size. It also
   keeps the kernel from reading a recycled page before it overwrites a part of it.
 - **Zero-filling** saves 165 to 275 us at 4 to 15 KiB, and writes every byte twice. It is done only after an interval
-  with 20 syncs or more that average at most 16 KiB, about what a journal commit writes. Readers, which sync ten times a
+  with 20 syncs or more that average at most 64 KiB. The first limit was 16 KiB, about what a journal commit writes, which paced frames exceed at the peak rate. Readers, which sync ten times a
   second, never fill. Spares grow with the log from 1 MiB, and an idle log is one 4 KiB file.
 - **Recycling** gives the same gain for nothing, once the log has reached its retention.
 - Spares get their final name off the commit path, so a rotation adds no sync.

@@ -89,7 +89,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	i.startServing(clientListener)
 	select {
 	case <-ctx.Done():
-		i.handOver()
+		i.transferLeadership()
 	case <-i.ctx.Done():
 	}
 	i.stop(nil)

@@ -103,7 +103,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (n *node) serve(ctx context.Context) (err error) {
-	// The store and the admin API outlast ctx, because the handover needs them.
+	// The store and the admin API outlast ctx, because the switchover needs them.
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	n.store, err = metadata.Connect(background, metadata.Options{

@@ -112,7 +112,7 @@ func (i *instance) rebuild(ctx context.Context, donors []string) error {
 // replaceStorage replaces damaged storage, and keeps the log. Unless ctx ends
 // first, it stops the instance.
 func (i *instance) replaceStorage(ctx context.Context) {
-	i.handOver()
+	i.transferLeadership()
 	for ctx.Err() == nil {
 		i.stagingMutex.Lock()
 		err := i.stageStorage(ctx)
@@ -120,7 +120,7 @@ func (i *instance) replaceStorage(ctx context.Context) {
 			err = &lifecycle.RestartError{Reason: "replace damaged storage", Change: (*datadir.Directory).InstallStagedStorage}
 		}
 		if restart, isRestart := errors.AsType[*lifecycle.RestartError](err); isRestart {
-			i.handOver()
+			i.transferLeadership()
 			i.stop(restart)
 		} else if i.heldSequence.Store(nil); ctx.Err() == nil {
 			i.Logger.Warn("replacing the damaged storage failed; trying again", "error", err)

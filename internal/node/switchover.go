@@ -14,9 +14,9 @@ import (
 const (
 	pollInterval      = 2 * time.Millisecond
 	switchoverTimeout = 30 * time.Second
-	// handoverTimeout bounds the switchover of a primary that is stopping, and
+	// transferTimeout bounds the switchover of a primary that is stopping, and
 	// redirectTimeout how long it then stays to redirect its clients.
-	handoverTimeout = 2 * time.Second
+	transferTimeout = 2 * time.Second
 	redirectTimeout = 8 * time.Second
 )
 
@@ -58,12 +58,12 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	return nodeapi.SwitchoverResult{Primary: after.Primary, Epoch: after.PrimaryEpoch}, err
 }
 
-// handOver gives the primary role, if this node has it, to another voter.
-func (i *instance) handOver() {
+// transferLeadership gives the primary role, if this node has it, to another voter.
+func (i *instance) transferLeadership() {
 	if i.getProgress().LeaderEpoch == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(i.ctx, handoverTimeout)
+	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
 	defer cancel()
 	result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
 	if err != nil {

@@ -39,6 +39,7 @@ func (c *mixedCluster) writeSampleData(tag string) {
 	c.t.Helper()
 	c.runOnPrimary(func(connected *redis.Client) error {
 		pipeline := connected.Pipeline()
+		pipeline.SetNX(c.ctx, "{"+tag+"}large", strings.Repeat(tag, 1<<19), 0)
 		for index := range sampleCount {
 			formatKey := func(kind string) string { return fmt.Sprintf("{%s}%s-%d", tag, kind, index) }
 			pipeline.SetNX(c.ctx, formatKey("payer"), 1000, 0)
@@ -66,8 +67,8 @@ func (c *mixedCluster) readKeys(pattern string) map[string]string {
 		keys := connected.Scan(c.ctx, 0, pattern, 1000).Iterator()
 		types, values := map[string]*redis.StatusCmd{}, map[string]redis.Cmder{}
 		pipeline := connected.Pipeline()
-		for keys.Next(c.ctx) {
-			types[keys.Val()] = pipeline.Type(c.ctx, keys.Val())
+		for key := range keys.Vals(c.ctx) {
+			types[key] = pipeline.Type(c.ctx, key)
 		}
 		if err := keys.Err(); err != nil {
 			return err
@@ -102,7 +103,7 @@ func (c *mixedCluster) expectKeys(pattern string, expected map[string]string) {
 	actual := c.readKeys(pattern)
 	for key, value := range expected {
 		if actual[key] != value {
-			c.t.Fatalf("key=%s reads %q, expected %q", key, actual[key], value)
+			c.t.Fatalf("key=%s reads %.300q, expected %.300q", key, actual[key], value)
 		}
 	}
 	if len(actual) != len(expected) {
