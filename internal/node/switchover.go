@@ -14,10 +14,10 @@ import (
 const (
 	pollInterval      = 2 * time.Millisecond
 	switchoverTimeout = 30 * time.Second
-	// transferTimeout bounds the switchover of a primary that is stopping, and
+	// leadershipTransferTimeout bounds the switchover of a primary that is stopping, and
 	// redirectTimeout how long it then stays to redirect its clients.
-	transferTimeout = 2 * time.Second
-	redirectTimeout = 8 * time.Second
+	leadershipTransferTimeout = 2 * time.Second
+	redirectTimeout           = 8 * time.Second
 )
 
 var errStopped = errors.New("the replica is stopping or restarting")
@@ -63,7 +63,7 @@ func (i *instance) transferLeadership() {
 	if i.getProgress().LeaderEpoch == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(i.ctx, transferTimeout)
+	ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
 	defer cancel()
 	result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
 	if err != nil {

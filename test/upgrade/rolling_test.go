@@ -128,10 +128,19 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 
 // moveVoter puts the last voter other than the primary under the first, and every other under the primary.
 func (c *mixedCluster) moveVoter(binary string) {
-	status := c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Primary != "" })
+	isWritable := func(status adminapi.ShardStatus) bool { return status.Writable }
+	status := c.waitForShard(isWritable)
 	voters := slices.DeleteFunc([]string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}, func(id string) bool { return id == status.Primary })
-	c.runCommand(binary, append([]string{"reparent", "--to", "primary"}, voters...)...)
-	c.runCommand(binary, "reparent", voters[len(voters)-1], "--to", voters[0])
+	for _, arguments := range [][]string{append([]string{"reparent", "--to", "primary"}, voters...), {"reparent", voters[len(voters)-1], "--to", voters[0]}} {
+		output, err := c.buildCommand(binary, arguments...).CombinedOutput()
+		if err != nil && strings.Contains(string(output), "is the primary") && c.waitForShard(isWritable).Epoch > status.Epoch {
+			c.moveVoter(binary) // An election has made the request invalid.
+			return
+		}
+		if err != nil {
+			c.t.Fatalf("%s %v: %v\n%s", binary, arguments, err, output)
+		}
+	}
 }
 
 func (c *mixedCluster) eraseData(id string) {
