@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/disk/datadir"
@@ -232,7 +233,13 @@ func (p *process) TruncateLog(sequence gtid.Sequence) {
 
 // CompareLog implements protocol.Effects.
 func (p *process) CompareLog(candidate string, query protocol.LogQuery) {
-	p.schedule(p.drawDuration(0, p.config.syncLatency), func() { p.replica.HandleLogCompared(candidate, query.Compare(p.id, p.log)) })
+	p.schedule(p.drawDuration(0, p.config.syncLatency), func() {
+		report := query.Compare(p.id, p.log)
+		if p.hasDamagedLog && p.log.IsCorruptAfter(0) && slices.Contains(report.Conflicts, p.id) {
+			p.destroyIncarnation() // An earlier fault has come to light.
+		}
+		p.replica.HandleLogCompared(candidate, report)
+	})
 }
 
 // Publish implements protocol.Effects.
