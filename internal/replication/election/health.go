@@ -61,9 +61,6 @@ func (h *Health) ObserveLog(now time.Duration, last, synced gtid.Sequence) {
 	h.syncLag.Observe(now, uint64(last), uint64(synced))
 }
 
-// GetSyncLag returns how long a frame now takes to become durable.
-func (h *Health) GetSyncLag(now time.Duration) time.Duration { return h.syncLag.Get(now) }
-
 // ObserveStorage takes the commit sequence, and the last one that storage has applied.
 func (h *Health) ObserveStorage(now time.Duration, commit, applied gtid.Sequence, service Service) {
 	h.applyLag.Observe(now, uint64(commit), uint64(applied))

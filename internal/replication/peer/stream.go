@@ -83,7 +83,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			reportActivity()
 		}
 	}
-	for {
+	for isChaining := false; ; {
 		var packet delivery
 		readStartedAt := time.Now()
 		if err := c.readPacket(&packet); err != nil {
@@ -100,14 +100,16 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			return err
 		}
 		// With a backlog this goroutine goes on reading, so that one sync covers many shipments.
+		// So it does in a chain, where a frame would otherwise wait for an fsync at each hop.
 		step := t.options.Step
-		if isIdle {
+		if isIdle && !isChaining {
 			step = t.options.StepAndSync
 		}
 		step(func(replica *protocol.Replica) {
 			s.meter.isQueued = replica.GetTransitTime(packet.State) > maxTransitTime
 			replica.HandleShipment(id, protocol.Shipment{FeedState: packet.State, Frames: frames})
 			s.isSyncing.Store(true)
+			isChaining = replica.IsChaining()
 		})
 		// The parent is not at fault for this wait, so it must not seem silent.
 		for t.options.Log.UnsyncedSize() > maxUnsyncedSize && ctx.Err() == nil {

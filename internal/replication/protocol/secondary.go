@@ -49,19 +49,24 @@ func (u *upstream) selectSecondary(tree treeView) (from source) {
 func (u *upstream) isFollowingLeader() bool { return u.current != nil && u.current.mode == ModeTail }
 
 // measureChain reports whether a moved voter can do without the leader's frames,
-// because its parent delivers them in time (T1). A stream is not read during an fsync, so
-// this node's syncLag does not count against the parent. The current stream must be the leader's.
-func (u *upstream) measureChain(now, syncLag time.Duration) (isKeepingUp bool) {
+// because its parent delivers them in time (T1). The current stream must be the leader's.
+func (u *upstream) measureChain(now time.Duration) (isKeepingUp bool) {
 	chain := u.secondary
 	if chain == nil || chain.mode != ModeChained {
 		return false
 	}
 	leaderLast := max(u.current.heartbeat.Last, u.current.received.Sequence)
 	chain.lag.Observe(now, uint64(leaderLast), uint64(chain.received.Sequence))
-	if chain.lag.Get(now) > maxChainLag+syncLag {
+	if chain.lag.Get(now) > maxChainLag {
 		chain.timelyFrameCount = 0
 	}
 	return chain.timelyFrameCount >= minTimelyFrameCount
+}
+
+// IsChaining reports whether this node is either end of a ModeChained stream.
+func (r *Replica) IsChaining() bool {
+	s := r.upstream.secondary
+	return s != nil && s.mode == ModeChained || slices.ContainsFunc(r.feeds, func(f *feed) bool { return f.Mode == ModeChained })
 }
 
 // getParent returns the node that status shows as the parent, and why that is not the planned one.
