@@ -107,13 +107,14 @@ func RestartWithSnapshot(last gtid.GTID) error {
 	}}
 }
 
-// RestartWithStore returns the restart that makes the node adopt storeID (S3). That erases the
-// marks which could prove a rollback of its disk, so it continues as incarnation (E10).
-func RestartWithStore(storeID, incarnation string) error {
+// RestartWithStore returns the restart that makes the node adopt storeID, whose record has origin (S3).
+// Without one this is a fence. It erases the marks that could prove a rollback of the disk, and the next
+// boot takes no new incarnation by itself, so the node continues as incarnation (E10).
+func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) error {
 	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
 		return updateState(directory, func(state *shard.DurableState) {
 			state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil
-			if state.Incarnation != "" && !state.IsUnusedRestore() { // Neither has acknowledged anything.
+			if isUnused := state.Incarnation == "" || state.IsUnusedRestore(); origin == nil && !isUnused {
 				state.Incarnation = incarnation
 			}
 		})

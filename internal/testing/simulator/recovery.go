@@ -94,7 +94,7 @@ func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(pl
 		switch p := n.getRunningProcess(); {
 		case p == nil || !isSelected(view, n.id):
 		case request.NeedsRestart(p.directory.State()):
-			p.restartWithStore(request.StoreID)
+			p.restartWithStore(request.StoreID, request.Origin)
 		default:
 			p.step(func() {
 				p.replica.AdoptStore(request.StoreID)
@@ -105,8 +105,10 @@ func (s *store) adoptStore(request nodeapi.AdoptStoreRequest, isSelected func(pl
 	s.schedule(time.Second, func() { s.adoptStore(request, planner.MissedRecovery) })
 }
 
-func (p *process) restartWithStore(storeID string) {
-	p.step(func() { p.stop(lifecycle.RestartWithStore(storeID, shard.FormatIncarnation(p.random.Uint64()))) })
+func (p *process) restartWithStore(storeID string, origin *shard.Origin) {
+	p.step(func() {
+		p.stop(lifecycle.RestartWithStore(storeID, origin, shard.FormatIncarnation(p.random.Uint64())))
+	})
 }
 
 // fenceNodes repeats until the shard is replaced. beforeFence holds each node's status before it adopted the store.
@@ -120,7 +122,7 @@ func (s *store) fenceNodes(beforeFence map[string]shard.Status) {
 		isFenced = false
 		if p != nil {
 			beforeFence[n.id] = p.replica.GetStatus()
-			p.restartWithStore(s.record.StoreID)
+			p.restartWithStore(s.record.StoreID, nil)
 		}
 	}
 	if !isFenced || !s.replaceShard(beforeFence) {

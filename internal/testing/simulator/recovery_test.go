@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 // forceRecovery restores the store, and recovers it by fencing every node. It takes an image of first, which boots before the new origin exists.
@@ -27,5 +29,19 @@ func TestRolledBackIncarnationEndsAtStoreRecovery(t *testing.T) {
 		s.forceRecovery(voter)
 		voter.losePowerEverywhere(0)
 		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
+}
+
+func TestVoterWithoutOriginKeepsItsVoteAtStoreRebuild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.separate(voter, s.nodes...)
+		state := voter.process.directory.State()
+		state.Election = nil
+		s.expect(voter.process.directory.SaveState(state) == nil, "the state can be saved")
+		s.store.restore(s.store.takeBackup())
+		s.interruptAtEvent(shard.EventBooted, s.store.recover, func(*node) { s.primary.powerOffIndefinitely() })
+		s.network.heal()
+		s.expectWriteWithin(2 * time.Second)
 	}, useThreeVoters, useOnlyVoters)
 }
