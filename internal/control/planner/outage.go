@@ -13,7 +13,7 @@ import (
 // IsStateUnknown reports whether no working primary answers, but one may work among
 // the voters that the controller cannot reach.
 func (s Shard) IsStateUnknown() bool {
-	if s.IsWritable() || s.Record.Primary == "" {
+	if s.IsWritable() || s.Record.Primary == "" || len(s.listUnreachableVoters()) == 0 {
 		return false
 	}
 	// A firewall also refuses connections, so a refusal proves nothing unless some node answers.
