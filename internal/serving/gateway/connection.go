@@ -149,6 +149,8 @@ func (c *connection) tryReserveInput() bool {
 // waitForCapacity applies back-pressure. The client's own backlog may delay it for any time, but other clients may not.
 func (c *connection) waitForCapacity() error {
 	c.socket.Detach()
+	c.pipeline.isInputPaused.Store(true)
+	defer c.pipeline.isInputPaused.Store(false)
 	for !c.pipeline.dispatch() && c.ctx.Err() == nil {
 		select {
 		case <-c.pipeline.progressed:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -59,5 +60,25 @@ func TestAbandonedWriteNeverExecutes(t *testing.T) {
 		f.injectFaults("")
 		time.Sleep(time.Minute)
 		waiting.expectReplies("GET a", "$1 0")
+	})
+}
+
+// A library re-sends a whole pipeline, with its executed part, after a timeout or a closed connection.
+func TestOutageUnderMemoryPressureAnswersEveryRequest(t *testing.T) {
+	const bufferSize, clientCount, requestCount = 8 << 20, 6, 3000
+	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+		f.startOutage()
+		var clients sync.WaitGroup
+		for range clientCount {
+			client := f.connect()
+			_ = client.socket.SetDeadline(time.Now().Add(libraryTimeout))
+			clients.Go(func() {
+				replies := client.send(repeatRequest("INCR a", requestCount)).readReplies(requestCount)
+				if count := strings.Count(replies, "-UNAVAILABLE"); count != requestCount {
+					f.t.Errorf("refusal_count=%d, expected %d; the replies end with %q", count, requestCount, replies[max(0, len(replies)-80):])
+				}
+			})
+		}
+		clients.Wait()
 	})
 }

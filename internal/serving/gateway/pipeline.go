@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -27,6 +29,8 @@ type pipeline struct {
 	output    *output
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
+	// isInputPaused is set while back-pressure leaves the client's further requests unread.
+	isInputPaused atomic.Bool
 
 	mutex     sync.Mutex
 	isAwaited bool
@@ -102,12 +106,8 @@ func (p *pipeline) dispatch() (hasCapacity bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.advanceLocked()
-	p.isAwaited = p.isFullLocked()
+	p.isAwaited = p.unfinishedCount >= maxUnfinishedCount || p.unfinishedSize >= maxUnfinishedSize
 	return !p.isAwaited
-}
-
-func (p *pipeline) isFullLocked() bool {
-	return p.unfinishedCount >= maxUnfinishedCount || p.unfinishedSize >= maxUnfinishedSize
 }
 
 // advanceLocked submits operations until one has to wait, and passes on the leading replies.
@@ -179,7 +179,7 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) (lastReply []byt
 			continue
 		}
 		// The unread requests are as old. If they waited too, the library would time out.
-		if p.isFullLocked() {
+		if p.isInputPaused.Load() {
 			p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
 		}
 		if p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout)) {
@@ -205,8 +205,9 @@ func (p *pipeline) tryClose(isAborted bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isAwaited = true
-	for index := 0; isAborted && index < len(p.operations); index++ {
-		if abandoned := p.operations[index]; !abandoned.isFinished {
+	// Canceling the last operation first leaves no gap among those that execute.
+	for _, abandoned := range slices.Backward(p.operations) {
+		if isAborted && !abandoned.isFinished {
 			p.cancelLocked(abandoned, "the client has disconnected")
 		}
 	}

@@ -41,7 +41,7 @@ func (q *quota) initialize(budget *memorybudget.Budget) {
 func (q *quota) tryReserveInput(size int) bool {
 	if size <= freeInputSize {
 		q.releaseInput()
-		return !q.causesPressure()
+		return true
 	}
 	if q.input.Size() == 0 {
 		if q.budget.IsUnderPressure() {
@@ -69,8 +69,9 @@ func (q *quota) getInputDuration() time.Duration {
 
 func (q *quota) isAtLimit() bool { return q.account.Used() >= q.budget.AccountLimit() }
 
+// isBacklogBelowLimit turns true once the client's own requests are answered and their replies read.
 func (q *quota) isBacklogBelowLimit() bool {
-	return q.account.Used()-q.input.Size() < q.budget.AccountLimit()
+	return q.account.Used()-q.input.Size() < q.budget.AccountLimit() && (q.input.Size() > 0 || !q.causesPressure())
 }
 
 // canHold reports whether there is memory for a reply of size bytes.
