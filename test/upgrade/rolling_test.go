@@ -77,6 +77,7 @@ func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
 	c.eraseData("s0-voter4")
 	c.restartProcess(c.release, "s0-voter4")
 	status := c.waitForDelay(versionConflict)
+	c.waitForDelay("node=s0-reader1 runs version=")
 	for id, expected := range map[string]shard.FormatVersion{"s0-voter1": shard.MaxFormatVersion, "s0-voter4": shard.MaxFormatVersion - 1} {
 		if node, _ := status.FindNode(id); node.MaxFormatVersion != expected {
 			t.Errorf("node=%s has max_format_version=%d, expected %d", id, node.MaxFormatVersion, expected)
@@ -116,7 +117,10 @@ func TestReleaseIsRefusedAfterActivation(t *testing.T) {
 	c.restartProcess(c.release, nodeID)
 	c.waitForShard(func(status adminapi.ShardStatus) bool {
 		node, _ := status.FindNode(nodeID)
-		return strings.Contains(strings.Join(status.Warnings, "\n")+process.ReadLogTail(20), versionConflict) &&
+		hasWarning := slices.ContainsFunc(status.Warnings, func(warning string) bool {
+			return strings.Contains(warning, "node="+nodeID) && strings.Contains(warning, versionConflict)
+		})
+		return hasWarning && strings.Contains(process.ReadLogTail(100), versionConflict) &&
 			node.GTIDSet.Last().Sequence == 0 && !slices.Contains(status.AckSet, nodeID)
 	})
 	t.Log(c.runCommand(c.current, "status"))
