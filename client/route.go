@@ -31,3 +31,15 @@ func (c *Client) RefreshRoute(shardIndex int) { c.cluster.GetShard(shardIndex).R
 func (c *Client) DialNode(address string) (net.Conn, error) {
 	return c.dialer.OpenSocket(c.lifetime, address)
 }
+
+// DialPrimary is DialNode for the primary of a shard. It also returns Route.Replaced.
+func (c *Client) DialPrimary(ctx context.Context, shardIndex int) (socket net.Conn, replaced <-chan struct{}, err error) {
+	route, err := c.GetRoute(ctx, shardIndex)
+	if err != nil {
+		return nil, nil, err
+	}
+	if socket, err = c.DialNode(route.Primary); err != nil {
+		c.RefreshRoute(shardIndex)
+	}
+	return socket, route.Replaced, err
+}

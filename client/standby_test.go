@@ -61,15 +61,35 @@ func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {
 		handle, listRequests := replyInOrder(okReply)
 		client, shard := connectToFake(t, Options{}, handle)
 		shard.Update(func(state *routingtest.State) { state.ForeignAddress = "voter2:1" })
-		const paymentCount = 10
+		const paymentCount = 50
 		for range paymentCount {
 			if _, err := client.Transfer(t.Context(), testPayment); err != nil {
 				t.Fatal(err)
 			}
-			time.Sleep(time.Minute)
+			time.Sleep(30 * time.Second) // Each refresh of the member list asks a random node.
 		}
 		if expected := slices.Repeat([]string{"voter1:1 TRANSFER p{a} x{a} y{a} 5"}, paymentCount); !slices.Equal(listRequests(), expected) {
 			t.Errorf("requests = %q, expected all on voter1", listRequests())
+		}
+	})
+}
+
+func TestDialPrimaryReportsItsReplacement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, shard := connectToFake(t, Options{}, func(string, []string) string { return okReply })
+		socket, replaced, err := client.DialPrimary(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		start := time.Now()
+		time.AfterFunc(time.Second, func() { shard.Publish("voter2:1") })
+		select {
+		case <-replaced:
+		case <-time.After(time.Minute):
+		}
+		if elapsed := time.Since(start); elapsed != time.Second {
+			t.Errorf("replaced was closed after elapsed=%v, expected 1s", elapsed)
 		}
 	})
 }
