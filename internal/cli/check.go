@@ -27,6 +27,7 @@ under a new hash tag {check-...}.`
 
 const checkExamples = `  cascade check --dir D --duration 60s & cascade dev fault --dir D pause s0-voter1
   cascade check --controller 10.0.0.1:10000 --duration 10m --record run.json.gz
+  cascade check --dir D --gateway 127.0.0.1:6379 --user maintenance
   cascade check --from run.json.gz`
 
 // checkTimeout bounds the creation of the accounts, and the final read of the payments.
@@ -44,7 +45,7 @@ type checkCommand struct {
 }
 
 func newCheckCommand() *cobra.Command {
-	c := &checkCommand{limits: checker.DefaultLimits}
+	c := &checkCommand{options: checker.Options{HasStockClients: true}, limits: checker.DefaultLimits}
 	command := &cobra.Command{
 		Use:     "check",
 		Short:   "Record clients' requests during faults and check every promise",
@@ -60,10 +61,13 @@ func newCheckCommand() *cobra.Command {
 	flags.IntVar(&c.options.Rate, "rate", checker.DefaultRate, "operations per second for each primary; the record takes 1 KiB of memory for each")
 	flags.IntVar(&c.options.MemoSize, "memo-size", 100, "`bytes` in each payment's memo")
 	flags.IntSliceVar(&c.shards, "shards", nil, "`indexes` of the shards to check (default: all)")
+	flags.StringSliceVar(&c.options.Gateways, "gateway", nil, "`addresses` of gateways without TLS, through which further clients send")
+	flags.DurationVar(&c.options.PaymentRetention, "payment-retention", 0, "the cluster's payment_retention, less the error of the clocks (default: no payment may expire)")
 	flags.DurationVar(&c.reparentInterval, "reparent-interval", 0, "time between moves of a random relay or reader (default: none)")
 	flags.DurationVar(&c.limits.MaxWriteGap, "max-write-gap", c.limits.MaxWriteGap, "longest time without an acknowledged write (P4), or 0 for no limit")
 	flags.DurationVar(&c.limits.MaxReparentGap, "max-reparent-gap", c.limits.MaxReparentGap, "the same during a re-parent (P5); use 0 if faults overlap them")
 	flags.DurationVar(&c.limits.MaxStaleness, "max-staleness", c.limits.MaxStaleness, "oldest write that a replica read may lack, or 0 for no limit")
+	flags.DurationVar(&c.limits.MinGatewayOutage, "min-gateway-outage", c.limits.MinGatewayOutage, "shortest write gap in which a gateway may return errors, or 0 to allow all")
 	flags.DurationVar(&c.convergenceTimeout, "convergence-timeout", 30*time.Second, "time for every node to serve the last write; later ones are listed")
 	flags.StringVar(&c.credentials.Username, "user", config.DefaultUser, "client account `name`")
 	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with the client account's password (default: the one in --dir)")

@@ -35,6 +35,14 @@ const (
 	PromiseTransaction Promise = "transaction"
 	// PromiseFeed says that the change feed has exactly the committed transactions, in order.
 	PromiseFeed Promise = "feed"
+	// PromiseOnce says that no gateway or forwarding node repeats or loses a write that is not idempotent.
+	PromiseOnce Promise = "once"
+	// PromiseOrder says that a connection's writes execute in order, whatever their replies.
+	PromiseOrder Promise = "order"
+	// PromiseGateway says that a gateway returns errors only in an outage, and drops the requests of a client that has disconnected.
+	PromiseGateway Promise = "gateway"
+	// PromiseExpiry says that no payment expires early, and that expiry is final.
+	PromiseExpiry Promise = "expiry"
 )
 
 // Limits holds the bounds on time that Check enforces. Zero turns one off.
@@ -45,11 +53,13 @@ type Limits struct {
 	MaxReparentGap time.Duration
 	// MaxStaleness is the longest time for which a replica read may lack a committed write.
 	MaxStaleness time.Duration
+	// MinGatewayOutage is the shortest write gap in which a gateway may return errors.
+	MinGatewayOutage time.Duration
 }
 
 // DefaultLimits suit a cluster with default settings. MaxStaleness allows for
 // clocks that differ by 2 s.
-var DefaultLimits = Limits{MaxWriteGap: 30 * time.Second, MaxReparentGap: 100 * time.Millisecond, MaxStaleness: 12 * time.Second}
+var DefaultLimits = Limits{MaxWriteGap: 30 * time.Second, MaxReparentGap: 100 * time.Millisecond, MaxStaleness: 12 * time.Second, MinGatewayOutage: time.Second}
 
 // Violation is one observation that contradicts a promise.
 type Violation struct {
@@ -65,6 +75,10 @@ type Report struct {
 	ViolationCounts map[Promise]int `json:"violation_counts"`
 	// Counts holds the number of operations by kind and outcome.
 	Counts map[Kind]map[Outcome]int `json:"counts"`
+	// RouteCounts holds the same by route and outcome.
+	RouteCounts map[Route]map[Outcome]int `json:"route_counts"`
+	// ExpiredCount counts the attempts of payments that got EXPIRED.
+	ExpiredCount int `json:"expired_attempts"`
 	// Primaries holds the node that acknowledged writes in each epoch.
 	Primaries map[gtid.Epoch]string `json:"primaries"`
 	// CommittedCount counts the payments in the history. The other two count the
@@ -86,6 +100,7 @@ func Check(record *Record, limits Limits) *Report {
 		Shard:           record.Shard,
 		ViolationCounts: map[Promise]int{},
 		Counts:          map[Kind]map[Outcome]int{},
+		RouteCounts:     map[Route]map[Outcome]int{},
 		Primaries:       map[gtid.Epoch]string{},
 		UnverifiedNodes: record.UnverifiedNodes,
 	}}
@@ -94,6 +109,7 @@ func Check(record *Record, limits Limits) *Report {
 	}
 	slices.SortStableFunc(c.operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
 	c.countOutcomes()
+	c.expiryTimes = record.listExpiryTimes()
 	c.replayPayments()
 	c.checkPaymentReplies()
 	c.checkCounters()
@@ -102,6 +118,11 @@ func Check(record *Record, limits Limits) *Report {
 	c.checkRegisters()
 	c.checkFeeds()
 	c.checkGaps()
+	c.checkPlainWrites()
+	c.checkPipelineOrder()
+	c.checkAbandonedPayments()
+	c.checkGatewayErrors()
+	c.checkExpiry()
 	return c.Report
 }
 
@@ -115,6 +136,10 @@ type checker struct {
 	prefixes map[Balances][]sequenceRange
 	// executions holds, for each payment, the earliest attempt that may have executed it.
 	executions []*Operation
+	// attemptCounts holds, for each payment, the number of such attempts.
+	attemptCounts []int
+	// expiryTimes holds the time from which each payment may expire.
+	expiryTimes []time.Duration
 	// increments holds one answered attempt of each increment, sorted by GTID.
 	increments []*Operation
 	// firstIncrementAttempts maps the earliest attempt that may have executed an increment to its entry in increments.
@@ -129,10 +154,8 @@ func (c *checker) addViolation(promise Promise, format string, arguments ...any)
 
 func (c *checker) countOutcomes() {
 	for _, operation := range c.operations {
-		if c.Counts[operation.Kind] == nil {
-			c.Counts[operation.Kind] = map[Outcome]int{}
-		}
-		c.Counts[operation.Kind][operation.Outcome]++
+		addOutcome(c.Counts, operation.Kind, operation.Outcome)
+		addOutcome(c.RouteCounts, operation.Route, operation.Outcome)
 		if operation.Outcome == OutcomeInvalid {
 			promise := PromiseLedger
 			if operation.isCounterTransaction() {
@@ -141,6 +164,13 @@ func (c *checker) countOutcomes() {
 			c.addViolation(choosePromise(operation, promise), "%s: %s", operation, operation.Error)
 		}
 	}
+}
+
+func addOutcome[Key comparable](counts map[Key]map[Outcome]int, key Key, outcome Outcome) {
+	if counts[key] == nil {
+		counts[key] = map[Outcome]int{}
+	}
+	counts[key][outcome]++
 }
 
 // choosePromise returns P3 for a replica read, and otherwise primaryPromise.
@@ -169,6 +199,12 @@ func (r *Report) String() string {
 		countOutcome(OutcomeOK, KindReplicaRead), countOutcome(OutcomeOK, KindTokenRead), countOutcome(OutcomeRefused, KindTokenRead))
 	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
 		countOutcome(OutcomeAborted, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
+	fmt.Fprintf(&text, "  attempts of payments: %d finally declined for a defect, %d expired\n", countOutcome(OutcomeDeclined, KindTransfer), r.ExpiredCount)
+	for _, route := range []Route{RouteForwarded, RouteGateway, RouteAbandoned, RouteLibrary} {
+		if counts := r.RouteCounts[route]; counts != nil {
+			fmt.Fprintf(&text, "  route %s: %s\n", route, strings.TrimPrefix(fmt.Sprint(counts), "map"))
+		}
+	}
 	fmt.Fprintf(&text, "  change feed: %d transactions received\n", r.FeedChangeCount)
 	fmt.Fprintf(&text, "  primaries by epoch: %s\n  longest write gaps:", strings.TrimPrefix(fmt.Sprint(r.Primaries), "map"))
 	for _, gap := range r.LongestGaps {

@@ -8,11 +8,11 @@ import (
 
 const reportedGapCount = 5
 
-// ListWriteGaps returns the intervals of the load between acknowledged writes, in order.
+// ListWriteGaps returns the intervals of the load between writes that a primary itself acknowledged, in order.
 func (r *Record) ListWriteGaps() []Interval {
 	times := []time.Duration{r.Load.Start, r.Load.End}
 	for index := range r.Operations {
-		if operation := &r.Operations[index]; operation.IsAcknowledgement() && operation.End < r.Load.End {
+		if operation := &r.Operations[index]; operation.IsAcknowledgement() && operation.Route == RouteDirect && operation.End < r.Load.End {
 			times = append(times, operation.End)
 		}
 	}

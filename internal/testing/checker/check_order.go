@@ -89,10 +89,13 @@ func (c *checker) listExplainingPrefixes(operation *Operation) []sequenceRange {
 	switch operation.Kind {
 	case KindReadCounters, KindReplicaCounters:
 		return []sequenceRange{c.findCounterPrefixes(operation.Value)}
-	case KindSetRegister, KindGetRegister, KindIncrement, KindWatchedIncrement:
+	case KindSetRegister, KindGetRegister, KindPlainWrite, KindIncrement, KindWatchedIncrement, KindRESP3Increment:
 		return []sequenceRange{{operation.GTID.Sequence, maxSequence}}
 	case KindTransfer, KindReadPayment:
 		payment := &c.record.Payments[operation.Payment]
+		if operation.Outcome == OutcomeAbsent && operation.End >= c.expiryTimes[operation.Payment] {
+			return []sequenceRange{{0, maxSequence}}
+		}
 		if operation.Outcome == OutcomeAbsent && payment.isCommitted() {
 			return []sequenceRange{{0, payment.GTID.Sequence - 1}}
 		}

@@ -19,7 +19,7 @@ const (
 type sequenceRange struct{ first, last gtid.Sequence }
 
 func (p *Payment) isCommitted() bool {
-	return p.Outcome == OutcomeOK || p.Outcome == OutcomeInsufficient
+	return p.Outcome == OutcomeOK || p.Outcome == OutcomeInsufficient || p.Outcome == OutcomeDeclined
 }
 
 func fillBalances(balance int64) (balances Balances) {
@@ -44,7 +44,7 @@ func (c *checker) replayPayments() {
 	c.prefixes = map[Balances][]sequenceRange{fillBalances(absentBalance): {{0, 0}}}
 	balances, first := fillBalances(initialBalance), creationSequence
 	for _, payment := range committed {
-		if isCovered := balances[payment.From] >= payment.Amount; isCovered != (payment.Outcome == OutcomeOK) {
+		if isCovered := balances[payment.From] >= payment.Amount; payment.Outcome != OutcomeDeclined && isCovered != (payment.Outcome == OutcomeOK) {
 			c.addViolation(PromiseLedger, "the payment at gtid=%s has outcome=%s, but a replay gives balance=%d for amount=%d",
 				payment.GTID, payment.Outcome, balances[payment.From], payment.Amount)
 		}
@@ -64,7 +64,7 @@ func (c *checker) replayPayments() {
 // checkPaymentReplies compares every reply about a payment with its final record, and fills c.executions.
 func (c *checker) checkPaymentReplies() {
 	payments := c.record.Payments
-	c.executions = make([]*Operation, len(payments))
+	c.executions, c.attemptCounts = make([]*Operation, len(payments)), make([]int, len(payments))
 	isSettled := make([]bool, len(payments))
 	for _, operation := range c.operations {
 		if operation.Kind != KindTransfer && operation.Kind != KindReadPayment {
@@ -74,9 +74,11 @@ func (c *checker) checkPaymentReplies() {
 			c.checkPaymentSurvived(operation)
 			isSettled[operation.Payment] = true
 		}
-		if operation.Kind != KindTransfer || operation.Outcome == OutcomeRefused || operation.Outcome == OutcomeDuplicate {
+		// On any other route, a payment may be called a duplicate of itself.
+		if operation.Kind != KindTransfer || operation.Outcome == OutcomeRefused || operation.Outcome == OutcomeDuplicate && operation.Route == RouteDirect {
 			continue
 		}
+		c.attemptCounts[operation.Payment]++
 		execution := &c.executions[operation.Payment]
 		if *execution != nil && (*execution).IsAcknowledgement() && operation.IsAcknowledgement() {
 			c.addViolation(PromiseLedger, "payment=%d executed twice: %s, and %s", operation.Payment, *execution, operation)
@@ -99,9 +101,12 @@ func (c *checker) checkPaymentReplies() {
 
 func (c *checker) checkPaymentSurvived(operation *Operation) {
 	payment := &c.record.Payments[operation.Payment]
-	isDeclined := operation.Outcome == OutcomeInsufficient
-	hasSameGTID := operation.GTID == payment.GTID || isDeclined && operation.Kind == KindTransfer // -INSUFFICIENT has no token.
-	if !payment.isCommitted() || isDeclined != (payment.Outcome == OutcomeInsufficient) || !hasSameGTID {
+	expected := operation.Outcome
+	if expected == OutcomeDuplicate {
+		expected = OutcomeOK
+	}
+	hasSameGTID := operation.GTID == payment.GTID || expected != OutcomeOK && operation.Kind == KindTransfer // A decline has no token.
+	if payment.Outcome != expected || !hasSameGTID {
 		c.addViolation(PromiseDurability, "payment=%d finally has outcome=%s gtid=%s, after %s", operation.Payment, payment.Outcome, payment.GTID, operation)
 	}
 }
@@ -120,6 +125,9 @@ func (c *checker) checkEpochs() {
 		if operation.Kind == KindSetRegister {
 			ids = append(ids, operation.GTID)
 		}
+		if operation.Route != RouteDirect {
+			continue
+		}
 		if primary, isKnown := c.Primaries[operation.GTID.Epoch]; !isKnown {
 			c.Primaries[operation.GTID.Epoch] = operation.Node
 		} else if primary != operation.Node {
@@ -128,7 +136,8 @@ func (c *checker) checkEpochs() {
 	}
 	wasSentToPrimary := make([]bool, len(c.record.Payments))
 	for _, operation := range c.operations {
-		if operation.Kind == KindTransfer && operation.Outcome != OutcomeRefused && operation.Node == c.Primaries[c.record.Payments[operation.Payment].GTID.Epoch] {
+		if operation.Kind == KindTransfer && operation.Outcome != OutcomeRefused &&
+			(operation.Route != RouteDirect || operation.Node == c.Primaries[c.record.Payments[operation.Payment].GTID.Epoch]) {
 			wasSentToPrimary[operation.Payment] = true
 		}
 	}

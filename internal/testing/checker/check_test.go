@@ -102,11 +102,7 @@ func TestDoctoredRecordIsRejected(t *testing.T) {
 		r.FinalBalances = *newBalances(43 + r.Payments[payment].Amount)
 		r.Operations = r.Operations[:discardedPaymentRead]
 	}
-	testCases := []struct {
-		name     string
-		expected Promise
-		doctor   func(r *Record)
-	}{
+	expectViolations(t, newValidRecord, []doctoredRecord{
 		{"acknowledged payment is lost", PromiseDurability, func(r *Record) { r.Payments[0].Outcome = OutcomeAbsent }},
 		{"decline is lost", PromiseDurability, func(r *Record) { r.Payments[2].Outcome = OutcomeAbsent }},
 		{"payment has another GTID later", PromiseDurability, func(r *Record) { r.Payments[6].GTID = newGTID(2, 11) }},
@@ -148,10 +144,23 @@ func TestDoctoredRecordIsRejected(t *testing.T) {
 		{"covered payment is declined", PromiseLedger, func(r *Record) { r.Payments[2].Amount = 1 }},
 		{"account is overdrawn", PromiseLedger, func(r *Record) { r.Payments[2].Outcome, r.FinalBalances = OutcomeOK, *newBalances(43 + initialBalance) }},
 		{"record has other terms", PromiseLedger, func(r *Record) { r.Payments[3].Outcome = OutcomeInvalid }},
+	})
+}
+
+// doctoredRecord is a change to a valid record, and the promise that it breaks.
+type doctoredRecord struct {
+	name     string
+	expected Promise
+	doctor   func(r *Record)
+}
+
+func expectViolations(t *testing.T, newRecord func() *Record, testCases []doctoredRecord) {
+	if report := Check(newRecord(), DefaultLimits); len(report.Violations) > 0 {
+		t.Fatalf("expected no violation in the original record:\n%s", report)
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			record := newValidRecord()
+			record := newRecord()
 			testCase.doctor(record)
 			if report := Check(record, DefaultLimits); report.ViolationCounts[testCase.expected] == 0 {
 				t.Errorf("expected a violation of promise=%s:\n%s", testCase.expected, report)

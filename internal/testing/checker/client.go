@@ -24,6 +24,8 @@ const (
 type client struct {
 	recorder *Recorder
 	mix      []Kind
+	route    Route
+	nodes    []Node
 	// nodeIndex is the node of the next connection. An attached client never changes it.
 	nodeIndex  int
 	isAttached bool
@@ -35,14 +37,13 @@ type client struct {
 }
 
 func (c *client) run(ctx context.Context) {
-	nodes := c.recorder.options.Nodes
 	for ctx.Err() == nil {
 		var redirectAddress string
-		if connection, err := c.recorder.dial(ctx, nodes[c.nodeIndex], c.replyTimeout); err == nil {
+		if connection, err := c.recorder.dial(ctx, c.nodes[c.nodeIndex], c.route, c.replyTimeout); err == nil {
 			redirectAddress = c.runConnection(ctx, connection)
 		}
 		if !c.isAttached {
-			c.nodeIndex = findNextNode(nodes, c.nodeIndex, redirectAddress)
+			c.nodeIndex = findNextNode(c.nodes, c.nodeIndex, redirectAddress)
 		}
 		if redirectAddress == "" {
 			wakeup.Sleep(ctx, redialInterval)
@@ -120,26 +121,30 @@ type connection struct {
 	recorder *Recorder
 	id       int
 	nodeID   string
+	route    Route
 }
 
-func (r *Recorder) dial(ctx context.Context, node Node, replyTimeout time.Duration) (*connection, error) {
+func (r *Recorder) dial(ctx context.Context, node Node, route Route, replyTimeout time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	options := &r.options
 	socket, err := redis.DialContext(ctx, "tcp", node.Address,
 		redis.DialReadTimeout(replyTimeout), redis.DialWriteTimeout(replyTimeout),
-		redis.DialUseTLS(options.TLS != nil), redis.DialTLSConfig(options.TLS),
+		redis.DialUseTLS(options.TLS != nil && !slices.Contains(options.Gateways, node.Address)), redis.DialTLSConfig(options.TLS),
 		redis.DialUsername(options.Username), redis.DialPassword(options.Password))
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: DisableForwarding(socket), recorder: r, id: int(r.connectionCount.Add(1)), nodeID: node.ID}, nil
+	if route == RouteDirect {
+		socket = DisableForwarding(socket)
+	}
+	return &connection{Conn: socket, route: route, recorder: r, id: int(r.connectionCount.Add(1)), nodeID: node.ID}, nil
 }
 
 // send buffers the request. A failure breaks the connection, so receive reports it.
 func (c *connection) send(operation *Operation) {
 	requests := c.recorder.workload.encodeRequests(operation)
-	operation.requestCount = len(requests)
+	operation.Route, operation.requestCount = c.route, len(requests)
 	operation.Node, operation.Connection, operation.Start = c.nodeID, c.id, c.recorder.Elapsed()
 	for _, request := range requests {
 		_ = c.Send(request.name, request.arguments...)

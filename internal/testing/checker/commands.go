@@ -19,13 +19,14 @@ const (
 	feeSpace      = "fee"
 	registerSpace = "register"
 	counterSpace  = "counter"
+	plainSpace    = "plain"
 )
 
 // registerField makes a register a hash, because the payments role cannot overwrite a string.
 const registerField = "value"
 
 // refusalCodes are the errors that docs/commands.md defines as "not executed".
-var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "EXECABORT"}
+var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "EXECABORT", "UNAVAILABLE", "NOSESSION", expiredCode}
 
 // request is one RESP command.
 type request struct {
@@ -41,6 +42,9 @@ func (w *workload) encodeRequests(operation *Operation) []request {
 	if operation.Kind == KindTransfer {
 		return w.encodePayment(operation.Payment)
 	}
+	if operation.Kind == KindPlainWrite {
+		return w.encodePlainWrite(operation.PlainWrite)
+	}
 	name, arguments := w.encodeCommand(operation)
 	return []request{{name, arguments}}
 }
@@ -49,7 +53,9 @@ func (w *workload) encodeRequests(operation *Operation) []request {
 func (w *workload) encodeCommand(operation *Operation) (string, []any) {
 	switch operation.Kind {
 	case KindReadPayment:
-		return "HGETALL", []any{w.formatKey(paymentSpace, operation.Payment)}
+		return "HGETALL", []any{w.formatPaymentKey(paymentSpace, operation.Payment)}
+	case KindReadPlainWrite:
+		return "HGET", []any{w.formatKey(plainSpace, 0), operation.PlainWrite}
 	case KindSetRegister:
 		key := w.formatKey(registerSpace, operation.Register)
 		return "WITHGTID", []any{key, "HMSET", key, registerField, operation.Value}
@@ -76,19 +82,29 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 		return
 	}
 	errorReply, isReply := errors.AsType[redis.Error](err)
-	code, _, _ := strings.Cut(string(errorReply), " ")
+	code := parseErrorCode(errorReply)
 	switch {
 	case !isReply:
 		operation.Outcome = OutcomeUnknown
 	case code == "UNCERTAIN" && operation.isWrite():
 		operation.Outcome, operation.Error = OutcomeUnknown, code
-	case operation.Kind == KindTransfer && (code == "INSUFFICIENT" || strings.HasPrefix(string(errorReply), declinedLegPrefix)):
+	case operation.Kind == KindTransfer && (strings.HasPrefix(string(errorReply), "INSUFFICIENT") || strings.HasPrefix(string(errorReply), declinedLegPrefix)):
 		operation.Outcome = OutcomeInsufficient
-	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code):
+	case operation.Kind == KindTransfer && slices.Contains(declineCodes[w.getDefect(operation.Payment)], code):
+		operation.Outcome = OutcomeDeclined
+	case operation.Kind == KindForeignRead, isIssueTimeError(errorReply), slices.Contains(refusalCodes, code):
 		operation.Outcome, operation.Error = OutcomeRefused, code
 	default:
 		operation.Outcome, operation.Error = OutcomeInvalid, string(errorReply)
 	}
+}
+
+// parseErrorCode returns the code of an error, or that of the command for which it discarded a transaction.
+func parseErrorCode(errorReply redis.Error) string {
+	var index int
+	code, _, _ := strings.Cut(string(errorReply), " ")
+	_, _ = fmt.Sscanf(string(errorReply), "EXECABORT index=%d code=%s", &index, &code) // Any other error keeps its code.
+	return code
 }
 
 func (w *workload) decodeResult(operation *Operation, replies []any) (err error) {
@@ -96,6 +112,9 @@ func (w *workload) decodeResult(operation *Operation, replies []any) (err error)
 		return w.decodeTransaction(operation, replies)
 	}
 	reply := replies[len(replies)-1]
+	if operation.Kind == KindTransfer && w.getDefect(operation.Payment) != "" {
+		return fmt.Errorf("expected a final decline with status=%s", w.getDefect(operation.Payment))
+	}
 	if len(replies) > 1 {
 		if reply, err = mergeLegResults(reply); err != nil {
 			return err
@@ -113,7 +132,7 @@ func (w *workload) decodeResult(operation *Operation, replies []any) (err error)
 		return w.decodeToken(operation, fields[1])
 	case KindReadPayment:
 		return w.decodePayment(operation, reply)
-	case KindGetRegister:
+	case KindGetRegister, KindPlainWrite, KindReadPlainWrite:
 		operation.Value, err = decodeInteger(reply)
 		return err
 	}
@@ -152,12 +171,12 @@ func (w *workload) decodePayment(operation *Operation, reply any) error {
 		return err
 	}
 	terms := w.getTerms(operation.Payment)
-	if fields["from"] != w.formatKey(accountSpace, terms.From) || fields["to"] != w.formatKey(accountSpace, terms.To) ||
+	if fields["from"] != w.formatKey(accountSpace, terms.From) || fields["to"] != w.formatKey(w.getRecipientSpace(operation.Payment), terms.To) ||
 		fields["amount"] != strconv.FormatInt(terms.Amount-w.getFee(operation.Payment), 10) || fields["memo"] != w.memo {
 		return fmt.Errorf("expected terms=%+v and the memo that was sent", terms)
 	}
-	if operation.Outcome = Outcome(fields["status"]); operation.Outcome != OutcomeOK && operation.Outcome != OutcomeInsufficient {
-		return errors.New("expected the status ok or insufficient")
+	if operation.Outcome = w.decodeStatus(operation.Payment, fields["status"]); operation.Outcome == OutcomeInvalid {
+		return fmt.Errorf("unexpected status=%s", fields["status"])
 	}
 	operation.GTID, err = gtid.Parse(fields["gtid"])
 	return err

@@ -63,7 +63,7 @@ func (r *Recorder) newConsumers() []*consumer {
 func (c *consumer) run(ctx context.Context, end gtid.Sequence) {
 	nodes := c.recorder.options.Nodes
 	for !c.hasReached(end) && wakeup.Sleep(ctx, redialInterval) {
-		if connection, err := c.recorder.dial(ctx, nodes[c.nodeIndex], routedTimeout); err == nil {
+		if connection, err := c.recorder.dial(ctx, nodes[c.nodeIndex], RouteDirect, routedTimeout); err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
 			c.runConnection(ctx, connection)
 			stop()
@@ -151,13 +151,15 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 		return change, err
 	}
 	parseIndex := func(key, space string) int {
+		key, _, _ = strings.Cut(key, ":")
 		index, indexErr := strconv.Atoi(strings.TrimPrefix(key, w.keyPrefix+space))
 		err = errors.Join(err, indexErr)
 		return index
 	}
 	fees, payment := decoded.Payments[:len(decoded.Payments)-1], decoded.Payments[len(decoded.Payments)-1]
-	change.Index, change.Outcome = parseIndex(payment.Key, paymentSpace), Outcome(payment.Status)
-	change.Terms = Terms{From: parseIndex(payment.From, accountSpace), To: parseIndex(payment.To, accountSpace), Amount: payment.Amount}
+	change.Index = parseIndex(payment.Key, paymentSpace)
+	change.Outcome = w.decodeStatus(change.Index, payment.Status)
+	change.Terms = Terms{From: parseIndex(payment.From, accountSpace), To: parseIndex(payment.To, w.getRecipientSpace(change.Index)), Amount: payment.Amount}
 	for _, fee := range fees {
 		change.Amount += fee.Amount
 	}

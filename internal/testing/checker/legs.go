@@ -20,10 +20,12 @@ const (
 	declinedLegPrefix = "EXECABORT index=1 code=INSUFFICIENT"
 )
 
-// hasAtomicLegs reports whether the shard has activated the format version in which a decline discards its transaction.
-func hasAtomicLegs(connection redis.Conn) (bool, error) {
+// selectPaymentForms enables the payments that the shard's format version supports.
+func (w *workload) selectPaymentForms(connection redis.Conn) error {
 	info, err := redis.String(connection.Do("INFO", "server"))
-	return strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r"), err
+	w.hasFees = strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r")
+	w.hasDefects = w.hasFees && !strings.Contains(info, "\nformat_version:2\r")
+	return err
 }
 
 // getFee returns the part of a payment's amount that has its own leg.
@@ -38,21 +40,28 @@ func (w *workload) getFee(payment int) int64 {
 func (w *workload) encodePayment(payment int) []request {
 	terms, fee := w.getTerms(payment), w.getFee(payment)
 	encodeLeg := func(space string, amount int64, options ...any) request {
-		return request{"TRANSFER", append([]any{w.formatKey(space, payment),
-			w.formatKey(accountSpace, terms.From), w.formatKey(accountSpace, terms.To), amount}, options...)}
+		return request{"TRANSFER", append([]any{w.formatPaymentKey(space, payment),
+			w.formatKey(accountSpace, terms.From), w.formatKey(w.getRecipientSpace(payment), terms.To), amount}, options...)}
 	}
 	principal := encodeLeg(paymentSpace, terms.Amount-fee, "MEMO", w.memo)
+	if w.getDefect(payment) != "" {
+		return w.encodeDefectivePayment(payment, principal)
+	}
 	if fee == 0 {
 		return []request{principal}
 	}
-	return []request{{name: "MULTI"}, encodeLeg(feeSpace, fee, "MINBALANCE", -fee), principal, {name: "EXEC"}}
+	return wrapInTransaction(encodeLeg(feeSpace, fee, "MINBALANCE", -fee), principal)
+}
+
+func wrapInTransaction(first, second request) []request {
+	return []request{{name: "MULTI"}, first, second, {name: "EXEC"}}
 }
 
 // mergeLegResults returns the result that both legs in the reply to EXEC must have.
 func mergeLegResults(reply any) (any, error) {
 	results, err := redis.Values(reply, nil)
 	if err != nil || len(results) != 2 || !reflect.DeepEqual(results[0], results[1]) {
-		return nil, errors.New("expected the same status and token for both legs")
+		return nil, errors.New("expected the same result for both legs")
 	}
 	return results[0], nil
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,10 +24,11 @@ func (r *Recorder) createAccounts(ctx context.Context) error {
 	}
 	return r.retryOnPrimary(ctx, func(connection *connection) error {
 		_, err := connection.Do("MSETNX", arguments...)
-		if err == nil {
-			r.workload.hasFees, err = hasAtomicLegs(connection)
+		if err == nil && r.workload.hasExpiry {
+			// Only the feed keeps expired payments, so it must start before the first one.
+			_, err = r.consumers[0].readBatch(connection)
 		}
-		return err
+		return errors.Join(err, r.workload.selectPaymentForms(connection), r.workload.selectPlainCommand(connection))
 	})
 }
 
@@ -37,9 +39,11 @@ func (r *Recorder) Finish(ctx context.Context, convergenceTimeout time.Duration)
 	r.StopLoad()
 	r.readFromEveryNode(ctx, convergenceTimeout)
 	r.record.Operations, r.record.Payments = r.ListOperations(), r.workload.payments
-	if err := r.retryOnPrimary(ctx, r.readFinalState); err != nil {
-		return &r.record, fmt.Errorf("read back the payments of shard=%d: %w", r.options.Shard, err)
+	r.record.PlainWriteCounts = make([]int64, r.workload.plainWriteCount)
+	if err := errors.Join(r.retryOnPrimary(ctx, r.readFinalState), r.retryOnPrimary(ctx, r.readPlainWrites)); err != nil {
+		return &r.record, fmt.Errorf("read back the writes of shard=%d: %w", r.options.Shard, err)
 	}
+	r.record.restoreExpiredPayments(r.Elapsed())
 	return &r.record, nil
 }
 
@@ -66,7 +70,7 @@ func (r *Recorder) readFromEveryNode(ctx context.Context, timeout time.Duration)
 
 // readLastWrite records one token read, and reports whether node served it.
 func (r *Recorder) readLastWrite(ctx context.Context, node Node) bool {
-	connection, err := r.dial(ctx, node, routedTimeout)
+	connection, err := r.dial(ctx, node, RouteDirect, routedTimeout)
 	if err != nil {
 		return false
 	}
@@ -113,6 +117,22 @@ func (r *Recorder) readAbsentPayments(connection *connection) error {
 	return nil
 }
 
+func (r *Recorder) readPlainWrites(connection *connection) error {
+	var reads []Operation
+	for index := range r.record.PlainWriteCounts {
+		reads = append(reads, Operation{Kind: KindReadPlainWrite, PlainWrite: index})
+	}
+	for batch := range slices.Chunk(reads, readBackBatchSize) {
+		if err := connection.execute(batch); err != nil {
+			return err
+		}
+		for _, read := range batch {
+			r.record.PlainWriteCounts[read.PlainWrite] = read.Value
+		}
+	}
+	return nil
+}
+
 // execute pipelines operations. It returns an error unless each one has a result.
 func (c *connection) execute(operations []Operation) error {
 	for index := range operations {
@@ -135,7 +155,7 @@ func (c *connection) execute(operations []Operation) error {
 func (r *Recorder) retryOnPrimary(ctx context.Context, attempt func(*connection) error) error {
 	for index := 0; ; {
 		node := r.options.Nodes[index]
-		connection, err := r.dial(ctx, node, readBackTimeout)
+		connection, err := r.dial(ctx, node, RouteDirect, readBackTimeout)
 		if err == nil {
 			err = attempt(connection)
 			_ = connection.Close()

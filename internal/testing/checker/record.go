@@ -3,7 +3,8 @@
 // docs/guarantees.md. It knows the shard only through RESP.
 //
 // A Recorder sends payments, register writes, transactions and reads. Some of its clients
-// follow the primary; others stay attached to one node whatever its role. When
+// follow the primary; others stay attached to one node whatever its role, or take
+// a Route on which something else repeats their requests. When
 // the load ends it reads back every payment that it ever sent. Their GTIDs give
 // the committed history, and a replay of that gives the balances after every
 // prefix. Check then finds, for each reply, the prefix that explains it. The
@@ -12,6 +13,7 @@
 package checker
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -50,8 +52,24 @@ const (
 
 	KindIncrement        Kind = "increment"         // MULTI with Increment of all counters to Value, each in IDEMPOTENT
 	KindWatchedIncrement Kind = "watched_increment" // the same after WATCH and GET
+	KindRESP3Increment   Kind = "resp3_increment"   // KindIncrement, whose stored reply no client with RESP2 can get
 	KindReadCounters     Kind = "read_counters"     // MULTI that reads Value from all counters
 	KindReplicaCounters  Kind = "replica_counters"  // the same after READONLY
+
+	KindPlainWrite     Kind = "plain_write"      // adds 1 to the field PlainWrite, without IDEMPOTENT
+	KindReadPlainWrite Kind = "read_plain_write" // reads Value from that field
+)
+
+// Route says what may relay or repeat an Operation.
+type Route string
+
+// The routes.
+const (
+	RouteDirect    Route = ""          // a node, after CLIENT CAPA redirect
+	RouteForwarded Route = "forwarded" // a node that may forward
+	RouteGateway   Route = "gateway"
+	RouteAbandoned Route = "abandoned" // a gateway, from a client that disconnects after abandonTimeout
+	RouteLibrary   Route = "go-redis"  // go-redis with its default retries, to the nodes or a gateway
 )
 
 // Outcome classifies the reply to an Operation.
@@ -62,6 +80,8 @@ const (
 	OutcomeOK           Outcome = "ok"
 	OutcomeDuplicate    Outcome = "duplicate"
 	OutcomeInsufficient Outcome = "insufficient"
+	// OutcomeDeclined is the final decline of a payment with a defect.
+	OutcomeDeclined Outcome = "declined"
 	// OutcomeAbsent is a read of a payment that does not exist.
 	OutcomeAbsent Outcome = "absent"
 	// OutcomeRefused is an error that means "not executed".
@@ -80,6 +100,7 @@ type Balances [accountCount]int64
 // Operation is one request and its reply. Its times count from Record.StartedAt.
 type Operation struct {
 	Kind       Kind          `json:"kind"`
+	Route      Route         `json:"route,omitempty"`
 	Node       string        `json:"node"`
 	Connection int           `json:"connection"`
 	Start      time.Duration `json:"start_ns"`
@@ -92,6 +113,8 @@ type Operation struct {
 	Register int `json:"register,omitempty"`
 	// Increment is the same in all attempts of one increment.
 	Increment int `json:"increment,omitempty"`
+	// PlainWrite is an index in Record.PlainWriteCounts.
+	PlainWrite int `json:"plain_write,omitempty"`
 	// Value is that of the register or the counters, and 0 if they are absent. Each write of a register has its own.
 	Value int64 `json:"value,omitempty"`
 	// GTID is from the reply, or is the token that a token read sent.
@@ -102,16 +125,16 @@ type Operation struct {
 }
 
 func (o *Operation) String() string {
-	return fmt.Sprintf("%s on node=%s from %v to %v with outcome=%s gtid=%s", o.Kind, o.Node,
+	return fmt.Sprintf("%s on node=%s route=%s connection=%d from %v to %v with outcome=%s gtid=%s", o.Kind, o.Node, cmp.Or(o.Route, "direct"), o.Connection,
 		o.Start.Round(time.Microsecond), o.End.Round(time.Microsecond), o.Outcome, o.GTID)
 }
 
 func (o *Operation) isWrite() bool {
-	return o.Kind == KindTransfer || o.Kind == KindSetRegister || o.isIncrement()
+	return o.Kind == KindTransfer || o.Kind == KindSetRegister || o.Kind == KindPlainWrite || o.isIncrement()
 }
 
 func (o *Operation) isIncrement() bool {
-	return o.Kind == KindIncrement || o.Kind == KindWatchedIncrement
+	return o.Kind == KindIncrement || o.Kind == KindWatchedIncrement || o.Kind == KindRESP3Increment
 }
 
 func (o *Operation) isCounterTransaction() bool {
@@ -128,9 +151,9 @@ func (o *Operation) isAnswered() bool {
 }
 
 // IsAcknowledgement reports whether the node said that it executed and committed this write.
-// An increment does not count, because its reply may be a stored one.
+// An increment does not count, because its reply may be a stored one, nor does a plain write, which has no token.
 func (o *Operation) IsAcknowledgement() bool {
-	return o.isWrite() && !o.isIncrement() && o.Outcome == OutcomeOK
+	return (o.Kind == KindTransfer || o.Kind == KindSetRegister) && o.Outcome == OutcomeOK
 }
 
 // Terms are the parameters of a payment. From and To are account indexes.
@@ -143,7 +166,7 @@ type Terms struct {
 // Payment is a payment that was sent at least once, and its record after the run.
 type Payment struct {
 	Terms
-	// Outcome is OutcomeOK, OutcomeInsufficient, OutcomeAbsent, or
+	// Outcome is OutcomeOK, OutcomeInsufficient, OutcomeDeclined, OutcomeAbsent, or
 	// OutcomeInvalid for a record with other terms.
 	Outcome Outcome   `json:"outcome"`
 	GTID    gtid.GTID `json:"gtid,omitzero"`
@@ -168,6 +191,9 @@ type Record struct {
 	Shard     int       `json:"shard"`
 	Seed      uint64    `json:"seed"`
 	StartedAt time.Time `json:"started_at"`
+	// Gateways and PaymentRetention are those of Options.
+	Gateways         []string      `json:"gateways,omitempty"`
+	PaymentRetention time.Duration `json:"payment_retention_ns,omitempty"`
 	// Load is the time in which writes were sent.
 	Load Interval `json:"load"`
 	// Outages holds the times in which the durability rule could not be met.
@@ -178,6 +204,8 @@ type Record struct {
 	Payments      []Payment   `json:"payments"`
 	FinalBalances Balances    `json:"final_balances"`
 	Feeds         []FeedRun   `json:"feeds,omitempty"`
+	// PlainWriteCounts holds how often each plain write has executed.
+	PlainWriteCounts []int64 `json:"plain_write_counts,omitempty"`
 	// UnverifiedNodes did not serve the last acknowledged write after the load.
 	UnverifiedNodes []string `json:"unverified_nodes,omitempty"`
 }
@@ -188,7 +216,7 @@ func SaveRecords(path string, records []*Record) error {
 	if err != nil {
 		return err
 	}
-	compressor := gzip.NewWriter(file)
+	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
 	return errors.Join(json.NewEncoder(compressor).Encode(records), compressor.Close(), file.Close())
 }
 
@@ -227,6 +255,9 @@ func (r *Record) validate() error {
 	for index, operation := range r.Operations {
 		if (operation.Kind == KindTransfer || operation.Kind == KindReadPayment) && (operation.Payment < 0 || operation.Payment >= len(r.Payments)) {
 			return fmt.Errorf("operation=%d has payment=%d; expected less than payment_count=%d", index, operation.Payment, len(r.Payments))
+		}
+		if operation.Kind == KindPlainWrite && (operation.PlainWrite < 0 || operation.PlainWrite >= len(r.PlainWriteCounts)) {
+			return fmt.Errorf("operation=%d has plain_write=%d; expected less than %d", index, operation.PlainWrite, len(r.PlainWriteCounts))
 		}
 	}
 	return nil

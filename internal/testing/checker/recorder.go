@@ -27,8 +27,13 @@ const (
 	attachedInterval        = 50 * time.Millisecond
 	attachedTimeout         = time.Minute
 	maxAttachedPendingCount = 1024
-	chunkSize               = 4096
-	pollInterval            = 10 * time.Millisecond
+	// A relayed client outlasts the timeout of a gateway or a forwarding node.
+	relayedTimeout   = 10 * time.Second
+	abandonTimeout   = 15 * time.Millisecond
+	pipelineInterval = time.Second
+	pipelineDepth    = 100
+	chunkSize        = 4096
+	pollInterval     = 10 * time.Millisecond
 )
 
 // Node names one node of the shard and its RESP address.
@@ -49,6 +54,12 @@ type Options struct {
 	Rate int
 	// MemoSize is the size of each payment's memo in bytes.
 	MemoSize int
+	// HasStockClients adds clients that allow forwarding, and go-redis cluster clients.
+	HasStockClients bool
+	// Gateways holds the addresses of gateways without TLS, each of which gets further clients.
+	Gateways []string
+	// PaymentRetention is the least age at which a payment may expire, or 0 if none may.
+	PaymentRetention time.Duration
 }
 
 // Recorder sends load to one shard and records it. It is safe for concurrent use.
@@ -77,17 +88,23 @@ func StartRecorder(ctx context.Context, options Options) (*Recorder, error) {
 	r := &Recorder{
 		options:  options,
 		workload: newWorkload(options),
-		record:   Record{Version: formatVersion, Shard: options.Shard, Seed: options.Seed, StartedAt: time.Now()},
+		record: Record{
+			Version: formatVersion, Shard: options.Shard, Seed: options.Seed, StartedAt: time.Now(),
+			Gateways: options.Gateways, PaymentRetention: options.PaymentRetention,
+		},
 	}
+	r.consumers = r.newConsumers()
 	if err := r.createAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("create accounts in shard=%d: %w", options.Shard, err)
 	}
 	r.record.Load.Start = r.Elapsed()
 	ctx, r.stopClients = context.WithCancel(context.WithoutCancel(ctx))
-	for _, client := range r.newClients() {
+	for _, client := range append(r.newClients(), r.newRelayedClients()...) {
 		r.clients.Go(func() { client.run(ctx) })
 	}
-	r.consumers = r.newConsumers()
+	for name, library := range r.newLibraries() {
+		r.clients.Go(func() { r.runLibrary(ctx, name, library) })
+	}
 	for _, consumer := range r.consumers {
 		r.clients.Go(func() { consumer.run(ctx, maxSequence) })
 	}
@@ -99,23 +116,52 @@ func (r *Recorder) newClients() (clients []*client) {
 	batchSize := max(1, int(float64(rate)*routedInterval.Seconds())/routedClientCount)
 	for index := range routedClientCount {
 		clients = append(clients, &client{
-			recorder: r, mix: primaryMix, nodeIndex: index % len(r.options.Nodes), replyTimeout: routedTimeout,
+			recorder: r, mix: primaryMix, nodes: r.options.Nodes, nodeIndex: index % len(r.options.Nodes), replyTimeout: routedTimeout,
 			interval:  time.Duration(batchSize*routedClientCount) * time.Second / time.Duration(rate),
 			batchSize: batchSize, maxPendingCount: 16 * batchSize,
 		})
 	}
 	for range counterClientCount {
-		clients = append(clients, &client{recorder: r, mix: counterMix, replyTimeout: routedTimeout, interval: counterInterval, batchSize: 1, maxPendingCount: 16})
+		clients = append(clients, &client{recorder: r, mix: counterMix, nodes: r.options.Nodes, replyTimeout: routedTimeout, interval: counterInterval, batchSize: 1, maxPendingCount: 16})
 	}
 	// Reads have their own connections, because a refused write refuses the requests behind it.
 	// So do token reads: the reads behind them wait until a fault has ended, which would hide staleness.
 	for index := range r.options.Nodes {
 		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, tokenMix, counterMix} {
 			clients = append(clients, &client{
-				recorder: r, mix: mix, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
+				recorder: r, mix: mix, nodes: r.options.Nodes, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
 				interval: attachedInterval, batchSize: 1, maxPendingCount: maxAttachedPendingCount,
 			})
 		}
+	}
+	return clients
+}
+
+// newRelayedClients returns the clients whose requests a gateway or a former primary may repeat.
+func (r *Recorder) newRelayedClients() (clients []*client) {
+	addClients := func(route Route, nodes ...Node) {
+		// A gateway's writes wait for the reads before them, so the second client has none. WATCH ends forwarding.
+		for _, c := range []*client{
+			{mix: slices.Concat(relayedWriteMix, readMix), interval: counterInterval, batchSize: 1},
+			{mix: relayedWriteMix, interval: counterInterval, batchSize: 2},
+			{mix: slices.Concat(relayedWriteMix, readMix), interval: pipelineInterval, batchSize: pipelineDepth},
+			{mix: slices.Concat(relayedWriteMix, counterMix), interval: counterInterval, batchSize: 1},
+		} {
+			c.recorder, c.route, c.nodes, c.isAttached = r, route, nodes, route == RouteGateway
+			c.replyTimeout, c.maxPendingCount = relayedTimeout, 2*pipelineDepth
+			clients = append(clients, c)
+		}
+	}
+	if r.options.HasStockClients {
+		addClients(RouteForwarded, r.options.Nodes...)
+	}
+	for _, address := range r.options.Gateways {
+		gateway := Node{ID: address, Address: address}
+		addClients(RouteGateway, gateway)
+		clients = append(clients, &client{
+			recorder: r, route: RouteAbandoned, mix: []Kind{KindTransfer}, nodes: []Node{gateway}, isAttached: true,
+			replyTimeout: abandonTimeout, interval: attachedInterval, batchSize: 1, maxPendingCount: 1,
+		})
 	}
 	return clients
 }

@@ -6,6 +6,7 @@ import (
 	mathrand "math/rand/v2"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -19,6 +20,8 @@ const (
 	// recentPaymentCount is how far back duplicates and payment reads reach.
 	recentPaymentCount = 32
 	retryQueueSize     = 256
+	// oldPaymentInterval is the number of payments for each one that is repeated before and after its expiry.
+	oldPaymentInterval = 257
 )
 
 // The mixes of operations. Each entry is equally likely.
@@ -27,9 +30,10 @@ var (
 	readMix    = []Kind{KindReadPayment, KindReadBalances, KindGetRegister}
 	replicaMix = []Kind{KindReplicaRead, KindReplicaRead, KindReplicaCounters}
 	// tokenMix has reads without a token too, which must not go back on their connection.
-	tokenMix   = []Kind{KindTokenRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaRead}
-	counterMix = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
-	primaryMix = append(append(writeMix, writeMix...), readMix...)
+	tokenMix        = []Kind{KindTokenRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaRead}
+	counterMix      = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
+	primaryMix      = append(append(writeMix, writeMix...), readMix...)
+	relayedWriteMix = append([]Kind{KindPlainWrite, KindPlainWrite, KindIncrement}, writeMix...)
 )
 
 // workload chooses operations. All keys share one hash tag that is unique to the run.
@@ -37,12 +41,19 @@ type workload struct {
 	shard     int
 	keyPrefix string
 	memo      string
-	// hasFees is set before the load starts.
-	hasFees bool
+	startedAt time.Time
+	hasExpiry bool
+	// These are set before the load starts.
+	hasFees, hasDefects bool
+	plainCommand        string
 
 	mutex    sync.Mutex
 	random   *mathrand.Rand
 	payments []Payment
+	// paymentTimes holds the Unix time in each payment's id, in milliseconds.
+	paymentTimes    []int64
+	isDeclined      map[int]bool
+	plainWriteCount int
 	// retries holds payments whose last attempt had no final outcome.
 	retries            chan int
 	registerWriteCount int
@@ -59,6 +70,9 @@ func newWorkload(options Options) *workload {
 		random:             mathrand.New(mathrand.NewPCG(options.Seed, uint64(options.Shard))),
 		retries:            make(chan int, retryQueueSize),
 		incrementRetries:   make(chan int, retryQueueSize),
+		startedAt:          time.Now(),
+		hasExpiry:          options.PaymentRetention > 0,
+		isDeclined:         map[int]bool{},
 		isIncrementUnknown: map[int]bool{},
 	}
 	for w.keyPrefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
@@ -74,6 +88,14 @@ func (w *workload) formatKey(space string, index int) string {
 	return fmt.Sprintf("%s%s%d", w.keyPrefix, space, index)
 }
 
+// formatPaymentKey returns a key that ends in a UUIDv7, which every value of payment_ids accepts.
+func (w *workload) formatPaymentKey(space string, payment int) string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	timeMs := w.paymentTimes[payment]
+	return fmt.Sprintf("%s:%08x-%04x-7000-8000-%012x", w.formatKey(space, payment), timeMs>>16, timeMs&0xffff, payment)
+}
+
 // generateOperation returns an operation of one of the kinds in mix.
 func (w *workload) generateOperation(mix []Kind) Operation {
 	w.mutex.Lock()
@@ -86,7 +108,7 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 		operation.Kind = KindReplicaRead
 	}
 	switch operation.Kind {
-	case KindIncrement, KindWatchedIncrement:
+	case KindIncrement, KindWatchedIncrement, KindRESP3Increment:
 		w.chooseIncrement(&operation)
 	case KindForeignRead:
 		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
@@ -94,6 +116,9 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 		operation.Payment = w.choosePaymentToSend()
 	case KindReadPayment:
 		operation.Payment = w.chooseRecentPayment()
+	case KindPlainWrite:
+		operation.PlainWrite = w.plainWriteCount
+		w.plainWriteCount++
 	case KindSetRegister:
 		operation.Register = w.registerWriteCount / writesPerRegister
 		w.registerWriteCount++
@@ -114,7 +139,10 @@ func (w *workload) choosePaymentToSend() int {
 		return w.chooseRecentPayment()
 	case choice == 1 && len(w.retries) > 0:
 		return <-w.retries
+	case choice == 2 && len(w.payments) > 0 && w.hasExpiry:
+		return w.random.IntN(len(w.payments)) / oldPaymentInterval * oldPaymentInterval
 	}
+	w.paymentTimes = append(w.paymentTimes, w.startedAt.Add(time.Since(w.startedAt)).UnixMilli())
 	from := w.random.IntN(accountCount)
 	to := (from + 1 + w.random.IntN(accountCount-1)) % accountCount
 	w.payments = append(w.payments, Payment{Terms: Terms{from, to, maxAmount - w.random.Int64N(maxAmount-feeAmount)}, Outcome: OutcomeAbsent})
@@ -132,10 +160,14 @@ func (w *workload) observeOutcome(operation *Operation) {
 	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
 		w.lastAcknowledged = operation.GTID
 	}
-	if operation.isIncrement() {
+	if operation.isIncrement() && operation.Kind != KindRESP3Increment {
 		w.observeIncrement(operation)
 	}
-	if operation.Kind == KindTransfer && operation.Outcome == OutcomeUnknown && len(w.retries) < cap(w.retries) {
+	isNewDecline := operation.Outcome == OutcomeDeclined && !w.isDeclined[operation.Payment]
+	if isNewDecline {
+		w.isDeclined[operation.Payment] = true
+	}
+	if (isNewDecline || operation.Kind == KindTransfer && operation.Outcome == OutcomeUnknown && operation.Route != RouteAbandoned) && len(w.retries) < cap(w.retries) {
 		w.retries <- operation.Payment
 	}
 }
