@@ -83,6 +83,33 @@ func TestSlowDiskSyncsManyFramesAtOnce(t *testing.T) {
 	})
 }
 
+func TestStallsOfEveryDiskKeepThePrimary(t *testing.T) {
+	for _, stall := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond} {
+		runShardTest(t, func(s *testShard, primary *testVoter, _ []*testVoter) {
+			epoch := primary.getProgress().LeaderEpoch
+			for range 3 {
+				s.writeSteadily(primary, 100, 100)
+				stalledUntil := time.Now().Add(stall)
+				for _, v := range s.voters {
+					v.beforeSync.Store(new(func() error {
+						time.Sleep(time.Until(stalledUntil))
+						return nil
+					}))
+				}
+				for time.Now().Before(stalledUntil) {
+					time.Sleep(time.Millisecond)
+					s.write(100)
+				}
+				time.Sleep(50 * time.Millisecond)
+				if progress := primary.getProgress(); progress.LeaderEpoch != epoch {
+					s.t.Errorf("after stall=%v the primary of epoch=%d has progress=%+v", stall, epoch, progress)
+					return
+				}
+			}
+		})
+	}
+}
+
 func TestFailedSyncStopsTheVoterBeforeItAcknowledges(t *testing.T) {
 	runShardTest(t, func(s *testShard, primary *testVoter, others []*testVoter) {
 		var failureCount atomic.Int32
