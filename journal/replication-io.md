@@ -69,3 +69,24 @@ donor's disk, and frames in the donor's memory were free. A feed that is behind 
 always converges, it may also replay at twice the rate at which the frames were written. The cost is a longer time outside the ack set: a computed 6 s after an outage of 15 s, in place of 1.
 
 Pausing in proportion to the time that a write blocks was considered. The kernel's buffers hide a full link from that measure, and on a long link it would punish the round trip.
+
+## Hearing of a kill
+
+A kill was noticed no sooner than a power loss. The last thread to exit frees the process's memory, and only then releases the table of descriptors that all threads share.
+The time from the signal to the end of a connection, on the busy machine:
+
+| process | ms |
+|---|---|
+| A test program with 300 MB of small pages, 7 kills | 0.5 to 2 three times, 53 to 85 four times |
+| The same with huge pages | 0.8 to 10 |
+| Small pages, and the socket only in one thread's private table | 0.3 to 4 |
+| A voter with about 450 MB, of which storage has 200 in huge pages, 6 kills | 57 to 312 |
+| The same with Go's heap in huge pages too, 9 kills | 13 to 61 |
+
+Huge pages looked like the simplest cure, and are the commit "Ask for huge pages in the heap". In ten kills each at 40,000/s, with 1 ms links and data on tmpfs,
+the median gap fell only from 33 to 28 ms, the worst rose from 40 to 58, and 1,201 payments were late in place of 1,291. The timeout of 20 ms still
+comes about as early, and would come first on a node with a larger budget. A fault on a huge page can also [stall the collector](storage-stalls.md). So it was reverted, and **the target of 15 ms is missed**.
+
+Two cures do not depend on the memory's size, and neither was built. A thread with a private table is unsafe under Go's runtime, which uses its poller's descriptors from any
+thread. A second process that shares the address space would leave the freeing until after the sockets have closed, clients' included. It needs assembly for each architecture, appears as
+a second node in `ps`, and dies with the node if the kernel runs out of memory.

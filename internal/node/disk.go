@@ -18,8 +18,6 @@ const (
 	// The log's in-memory tail takes a share of the memory budget, up to a limit.
 	logCacheShare   = 16
 	maxLogCacheSize = 64 << 20
-	// heapPerLogCache is about the size of a busy node's heap, as a multiple of that tail.
-	heapPerLogCache = 6
 	// Whatever log_retention says, a log takes at most 1/logAvailableShare of the space that
 	// is still available, or 1/logTotalShare of the file system if that is more. Any
 	// number of logs thus converge on equal shares, and shrink as the data grows.
@@ -50,7 +48,7 @@ func (n *node) openDisk() (disk, error) {
 		return disk{}, err
 	}
 	budget := int64(n.Cluster.Settings.MemoryBudget)
-	logCacheSize := n.getLogCacheSize()
+	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
 	engine, err := storage.Open(storage.Options{
 		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger,
@@ -69,10 +67,6 @@ func (n *node) openDisk() (disk, error) {
 		return disk{}, errors.Join(err, engine.Close())
 	}
 	return disk{engine, log, &diskUse{}}, nil
-}
-
-func (n *node) getLogCacheSize() int64 {
-	return min(int64(n.Cluster.Settings.MemoryBudget)/logCacheShare, maxLogCacheSize)
 }
 
 // getLogRetention returns how many bytes of log to keep on a file system of these sizes.

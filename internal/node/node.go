@@ -89,7 +89,6 @@ func Run(ctx context.Context, options Options) error {
 		routesKnown: make(chan struct{}),
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
-	adviseHugeHeap(heapPerLogCache * n.getLogCacheSize())
 	n.metrics = newMetrics(n)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
