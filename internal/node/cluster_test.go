@@ -36,7 +36,7 @@ const (
 )
 
 // openInstance returns an instance that runs nothing yet.
-func openInstance(t testing.TB, fileSystem vfs.FS, id string, dial network.DialFunc) *instance {
+func openInstance(t testing.TB, fileSystem vfs.FS, root, id string, dial network.DialFunc) *instance {
 	t.Helper()
 	settings := config.Settings{MemoryBudget: 64 << 20, LogRetention: 64 << 30}
 	n := &node{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}}
@@ -46,7 +46,7 @@ func openInstance(t testing.TB, fileSystem vfs.FS, id string, dial network.DialF
 	var err error
 	n.Network, err = network.New(network.Options{Dial: dial})
 	requireNoError(t, err)
-	n.directory, err = datadir.Open(datadir.Options{FS: n.FS, Path: "/" + id, ClusterID: "test", NodeID: id})
+	n.directory, err = datadir.Open(datadir.Options{FS: n.FS, Path: filepath.Join(root, id), ClusterID: "test", NodeID: id})
 	requireNoError(t, err)
 	n.shardClock = n.loadShardClock()
 	d, err := n.openDisk()
@@ -76,15 +76,15 @@ type testVoter struct {
 	shutDown   func() error
 }
 
-// startShard returns once a primary has committed a write. Its disks and network are in memory.
-func startShard(t testing.TB) *testShard {
+// startShard returns once a primary has committed a write. Its network is in memory.
+func startShard(t testing.TB, disk vfs.FS, root string) *testShard {
 	s := &testShard{t: t, view: metadata.ShardView{
 		Record: shard.Record{Revision: 1, StoreID: "store", Configuration: durability.Configuration{Rule: durability.Majority}},
 		Plan:   shard.Plan{Rule: durability.Majority, FormatVersion: shard.MaxFormatVersion},
 		Nodes:  map[string]metadata.NodeSpec{},
 	}}
 	for index := range testVoterCount {
-		s.addVoter(fmt.Sprint("voter", index))
+		s.addVoter(disk, root, fmt.Sprint("voter", index))
 	}
 	s.publishView()
 	for _, v := range s.voters {
@@ -95,11 +95,9 @@ func startShard(t testing.TB) *testShard {
 	return s
 }
 
-func (s *testShard) addVoter(id string) {
+func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 	v := &testVoter{listener: bufconn.Listen(socketBufferSize)}
-	disk := vfs.NewMem()
-	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
-	v.instance = openInstance(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), id, func(ctx context.Context, address string) (net.Conn, error) {
+	v.instance = openInstance(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), root, id, func(ctx context.Context, address string) (net.Conn, error) {
 		return s.dial(ctx, v, address)
 	})
 	v.setRoutes(metadata.NewRoutes(1))

@@ -47,7 +47,7 @@ func requireNoError(t testing.TB, err error) {
 // startDiskTasks returns an instance that runs only tasks, on what the test publishes.
 func startDiskTasks(t *testing.T, fileSystem *vfs.MemFS, id string, tasks ...func(*instance, context.Context) error) *instance {
 	t.Helper()
-	i := openInstance(t, sizedFS{fileSystem}, id, nil)
+	i := openInstance(t, sizedFS{fileSystem}, "/", id, nil)
 	for _, task := range tasks {
 		i.spawn(func(ctx context.Context) error { return task(i, ctx) })
 	}

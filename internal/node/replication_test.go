@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -21,7 +23,9 @@ func runShardTest(t *testing.T, test func(s *testShard, primary *testVoter, othe
 	// The race detector of Go 1.26 aborts if two threads fire a bubble's timers at once.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		s := startShard(t)
+		disk := vfs.NewMem()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40})
+		s := startShard(t, disk, "/")
 		time.Sleep(time.Second) // Every voter joins the ack set.
 		primary, others := s.waitForPrimary()
 		test(s, primary, others)
@@ -161,10 +165,9 @@ func TestCommittedFramesSurviveThePrimarysShutdown(t *testing.T) {
 }
 
 // BenchmarkCommit times one frame from its proposal, through two voters' streams, logs
-// and acknowledgements, to its commit. Disks and network are in memory and there is no
-// TLS, so it leaves out the kernel.
+// and acknowledgements, to its commit. The disk is real. The network is in memory, without TLS.
 func BenchmarkCommit(b *testing.B) {
-	s := startShard(b)
+	s := startShard(b, vfs.Default, b.TempDir())
 	primary, _ := s.waitForPrimary()
 	b.ReportAllocs()
 	for b.Loop() {
