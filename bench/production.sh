@@ -35,7 +35,7 @@ generate_load() {
 	wait_until "$server_binary" verify "$shard" --dir "$dir"
 	if [[ $gateway == true ]]; then
 		start_gateway "$server_binary" "$dir" "${machines[0]}:7000"
-		extra_arguments+=(--library go-redis)
+		extra_arguments=(--library go-redis "${extra_arguments[@]}")
 	fi
 	"$binary" bench --dir "$dir" --shards "$shard" "${extra_arguments[@]}"
 }
