@@ -80,5 +80,8 @@ transaction. The change feed reads them back from the log. Keeping them only in 
 The target of 10 ms is missed. In a profile, what remains is every replica applying, flushing and compacting the same value at the same moment, on shared cores. Needless elections still happen, in two of
 three runs with staging and one of three without; in those whose logs were read, the primary was silent past the timeout. The price is that large writes beside payments get about 10 MB/s.
 
+Each part waits for a commit, which at first had no bound: on a loaded host, `SET`s of 8 MB through the gateway got `UNCERTAIN` from a healthy shard.
+A request that is 1.2 s old now sends its rest as one part, which stops payments as a single frame did. The table predates that.
+
 The first version gained little (44 and 65 ms, with emulation), and copied the value several times into fresh memory on each replica while it joined the parts. A series on the shared disk decided nothing, since
 its p99 beside nothing was 25 ms. The benchmark's transaction of 13,000 `TRANSFER`s had reused its keys, so the earlier figures above mostly measured duplicates.

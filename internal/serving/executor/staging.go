@@ -9,10 +9,12 @@ import (
 
 // Beside payments, writes of minStagedSize bytes or more are replicated ahead of their
 // transaction: one part of stagedPartSize at a time, and in each stagingInterval.
+// Each part waits for a commit, so the rest of a request that is maxStagingDelay old is one part.
 const (
 	minStagedSize   = 512 << 10
 	stagedPartSize  = 128 << 10
 	stagingInterval = 12 * time.Millisecond
+	maxStagingDelay = maxPacingDelay * 4 / 5
 )
 
 func (p *pipeline) shouldStage(size int) bool {
@@ -32,8 +34,10 @@ func (p *pipeline) stagePart() {
 		return
 	}
 	b := &p.background
-	remaining := b.precomputation.Writes()[b.stagedSize:]
-	part := remaining[:min(len(remaining), stagedPartSize)]
+	part := b.precomputation.Writes()[b.stagedSize:]
+	if len(part) > stagedPartSize && p.now.Sub(b.group.submittedAt) < maxStagingDelay {
+		part = part[:stagedPartSize]
+	}
 	p.transaction.Stage(b.stagedSize, part)
 	if b.stagedSize == 0 {
 		b.firstPart = p.last + 1

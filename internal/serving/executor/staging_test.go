@@ -3,6 +3,7 @@ package executor
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -71,5 +72,28 @@ func TestNewPrimarySeesInheritedStagedWrites(t *testing.T) {
 		read := f.newClient().submit("STRLEN {a}large")
 		f.finishStaging()
 		read.expectReplies("524288")
+	})
+}
+
+// The gateway and client libraries give up soon after maxPacingDelay.
+func TestStagingBoundsTheWaitOfEachRequest(t *testing.T) {
+	const commitDuration = 20 * time.Millisecond
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("TRANSFER {a}p {a}from {a}to 1")
+		var writes []*testGroup
+		for _, key := range []string{"{a}1", "{a}2", "{a}3"} {
+			writes = append(writes, f.newClient().submit("SET "+key+" "+strings.Repeat("x", 4<<20)))
+		}
+		for range maxPacingDelay / commitDuration {
+			f.newClient().submit("TRANSFER {a}p {a}from {a}to 1")
+			f.Commit()
+			f.Apply()
+			f.advanceClock(commitDuration)
+		}
+		for _, write := range writes {
+			write.expectReplies("OK")
+		}
+		f.finishStaging()
+		f.newClient().submit("STRLEN {a}2").expectReplies("4194304")
 	})
 }
