@@ -22,6 +22,7 @@ func (i *instance) getService() election.Service {
 		ReadLatency:   i.engine.GetReadLatency(),
 		ProcessorTime: time.Duration(processorTime.Nano()),
 		IsCold:        !i.engine.IsWarm(),
+		HasBulkLoad:   i.server.PollBulkLoad(),
 		IsUnusable:    i.isDiskFull.Load() || i.clientHealth.isUnusable.Load(),
 	}
 }

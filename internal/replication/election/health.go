@@ -46,6 +46,8 @@ type Service struct {
 	IsCold        bool
 	// IsUnusable is true if the disk is full, or clients cannot connect.
 	IsUnusable bool
+	// HasBulkLoad is true if clients are sending work that would saturate any primary.
+	HasBulkLoad bool
 }
 
 // Health measures the latency that a voter's own machine would add to a payment (E14).

@@ -42,9 +42,11 @@ func (r *Replica) chooseTimeout() time.Duration {
 	return timeout
 }
 
-// getLatencyLimit returns the latency above which this leader is slow.
+// getLatencyLimit returns the latency above which this leader is slow. Neither
+// a bulk load nor a commit that needs another region would be faster on a successor.
 func (r *Replica) getLatencyLimit() time.Duration {
-	if r.membership.IsSatisfied(func(member durability.Member) bool { return member.Region == r.self.Region }) {
+	isLocal := func(member durability.Member) bool { return member.Region == r.self.Region }
+	if r.now >= r.primary.bulkLoadUntil && r.membership.IsSatisfied(isLocal) {
 		return r.options.ElectionTimeout
 	}
 	return r.options.FailureTimeout

@@ -78,7 +78,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	}
 	if r.leadership != nil {
 		r.tickPrimary()
-		r.reviewLeadership(running, service.ProcessorTime)
+		r.reviewLeadership(running, service)
 	}
 	r.renewHeartbeat()
 }

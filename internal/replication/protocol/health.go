@@ -31,10 +31,13 @@ func (r *Replica) getLatency() election.Latency {
 }
 
 // reviewLeadership is the only place where a primary decides to give up its role.
-func (r *Replica) reviewLeadership(elapsed, processorTime time.Duration) {
+func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Service) {
 	l, p := r.leadership, &r.primary
+	if service.HasBulkLoad {
+		p.bulkLoadUntil = r.now + busyDuration
+	}
 	limit, wait := r.getLatencyLimit(), p.quorum.GetWait(r.now)
-	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: wait, Commit: r.commit, ProcessorTime: processorTime})
+	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: wait, Commit: r.commit, ProcessorTime: service.ProcessorTime})
 	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered(r.now-elapsed-p.quorum.GetSilence()))
 	p.timeout = r.chooseTimeout()
 

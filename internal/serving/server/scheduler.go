@@ -18,6 +18,8 @@ const (
 	// paymentCredit is the number of requests after a payment that count as payments
 	// too. Its connection's next payment would otherwise wait behind them.
 	paymentCredit = 16
+	// A connection with more than minBulkInputSize bytes of requests other than payments waiting is a bulk load.
+	minBulkInputSize = 8 << 10
 )
 
 // trafficClass is a kind of work. What is too long for the event loop, or may block,
@@ -61,6 +63,7 @@ type scheduler struct {
 	// singlePayment is a payment that arrived alone. It takes microseconds of
 	// processor time, and is limited only for the disk's sake.
 	singlePayment *trafficClass
+	hasBulkInput  atomic.Bool
 }
 
 func newScheduler() *scheduler {
@@ -72,6 +75,11 @@ func newScheduler() *scheduler {
 		pipelinedPayment: (&trafficClass{maxLoopInputSize: 8 << 10, maxPendingSize: maxPendingPaymentSize}).startPool(halfCount, maxWorkerCount),
 		singlePayment:    new(trafficClass).startPool(maxWorkerCount, maxWorkerCount),
 	}
+}
+
+// PollBulkLoad reports whether the server has worked on a bulk load since the last call.
+func (s *Server) PollBulkLoad() bool {
+	return s.scheduler.hasBulkInput.Swap(false) || s.scheduler.data.isPaused()
 }
 
 // permit is one connection's permission to work, which lasts until its pipeline flushes.
@@ -113,6 +121,9 @@ func (p *permit) classify(requested *trafficClass) *trafficClass {
 // acquire returns once the connection may work in class. It must hold no permit of another.
 func (p *permit) acquire(class *trafficClass, mayBlock bool) {
 	p.class = class
+	if p.credit == 0 && p.bufferedSize > minBulkInputSize {
+		p.scheduler.hasBulkInput.Store(true)
+	}
 	if !p.isInPool && (mayBlock || p.bufferedSize > class.maxLoopInputSize || class.isPaused()) {
 		p.isInPool = true
 		p.socket.MoveTo(class.pool)

@@ -166,3 +166,19 @@ func TestSlowPrimaryIsReplacedIfItsRequestIsLost(t *testing.T) {
 		s.expectWriteWithin(40 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+func TestBulkLoadKeepsItsPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.service.HasBulkLoad = true
+		s.expectNoEvent(shard.EventEstablished, func() {
+			for range 5 {
+				s.runFor(150 * time.Millisecond)
+				s.primary.pause(100 * time.Millisecond)
+			}
+			s.primary.service.HasBulkLoad = false
+			s.runFor(1200 * time.Millisecond)
+		})
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(40 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
