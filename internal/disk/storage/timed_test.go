@@ -237,7 +237,10 @@ func TestOpenRecordFileMayExpire(t *testing.T) {
 }
 
 func TestValueDeletedDuringSeparationStaysDeleted(t *testing.T) {
-	engine, load := openEngine(t, newPaymentOptions(vfs.NewMem())), newWorkload(0, 200)
+	// One flush for each key fills the nodes at separationDepth.
+	options, load := newPaymentOptions(vfs.NewMem()), newWorkload(0, 2*fanOut*separationPartCount)
+	options.tuning.splitSize = 1
+	engine := openEngine(t, options)
 	load.applyToKeys(t, engine, writeset.Put, 0, load.keyCount, []byte("deleted"))
 	requireNoError(t, engine.Flush())
 	damage := errors.New("damage that suspends runSeparation")
@@ -245,12 +248,15 @@ func TestValueDeletedDuringSeparationStaysDeleted(t *testing.T) {
 	load.applyTimedPayments(t, engine, 0, 0, 0)
 	requireNoError(t, engine.Flush())
 	requireNoError(t, engine.useDisk(func(beforeDeletions *diskState) error {
-		load.applyToKeys(t, engine, writeset.Delete, 0, load.keyCount, nil)
-		requireNoError(t, engine.Flush())
-		engine.mutex.Lock()
-		err := engine.waitUntil(func(current *view) bool { return current.disk.schedule.nextNode == nil })
-		engine.mutex.Unlock()
-		return errors.Join(err, engine.separateNextPart(beforeDeletions))
+		for index := range load.keyCount {
+			load.applyToKeys(t, engine, writeset.Delete, index, index+1, nil)
+			requireNoError(t, engine.Flush())
+			engine.mutex.Lock()
+			err := engine.waitUntil(func(current *view) bool { return current.disk.schedule.nextNode == nil })
+			engine.mutex.Unlock()
+			requireNoError(t, err)
+		}
+		return engine.separateNextPart(beforeDeletions)
 	}))
 	engine.files.catalogDamage.Store(nil)
 	requireNoError(t, engine.Repair(t.Context(), nil))
