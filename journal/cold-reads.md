@@ -46,3 +46,33 @@ On the machines of the third run above, the next build, with this change, took t
 
 The executor used to time a payment's reads, and overlapped the rest only after one took 60 µs. Storage now says which keys need a file, so every group with cold keys reads ahead
 from its first payment, and a single payment's two accounts overlap too. Other goroutines start only for cold payment keys. The gain was not measured separately.
+
+## Balances in runs of their own
+
+The floor is one read for each account that memory cannot hold, and about 26 bytes of memory for one that it can. `fio` gave the price of a random 4 KiB read, on four cores of a busy virtual machine, in one run of 3 s each:
+
+| method | reads/s | processor time |
+|---|---|---|
+| `pread`, one thread | 5,900 | 52 µs |
+| The same with `O_DIRECT` | 5,300 | 49 µs |
+| `pread`, 16 threads | 41,000 | 33 µs |
+| `io_uring` with `O_DIRECT`, 32 at a time | 47,000 | 7 µs |
+
+Direct I/O alone gains nothing: the cost is each sleep and wake-up. `io_uring` saves that only for batches, and a group of unpipelined payments has one or two misses. It remains unbuilt,
+and is the next step for a shard whose active accounts far exceed its memory. Avoiding reads came first.
+
+`BenchmarkPayments` with 12 million accounts, 14 million payments, a budget of 1,280 MiB and data in the page cache; one run each:
+
+| build | misses for each payment | the same after a restart | apply; three reads (µs) |
+|---|---|---|---|
+| 7024824, random ids | not counted | not counted | 4.1; 3.4 |
+| Separate runs, UUIDv7 | 0.17 | 2.0 | 3.7; 4.1 |
+| Also a cache of up to half the budget, refilled at a start | 0.008 | 0.008, after 8 s | 2.7; 2.2 |
+
+Separation by itself does not reduce the misses. It lets the balances' filters come first in memory, so a miss is always one read, and it makes the refill a scan of the balances instead of all pointers.
+The cache is in eight segments because growing from a quarter to half of the budget would otherwise need both at once.
+
+A wrong guess was that the page cache would then hold the balances cheaply. Tiered compaction keeps several versions of each, so the cache is the denser place.
+
+The conversion writes each new value to both families until the old ones are copied. Reading both during the conversion was the first design, but a deletion in one family must
+then hide an entry in the other. Its test found that a compaction which had to keep its deletions was scheduled again for ever.

@@ -32,7 +32,39 @@ pointer's run gives the sequence at which that version was current. The first ru
 checksum or the stored bytes, would have failed for a lost sector, so the sequence replaced it.
 
 Correcting one bit of a run's bucket from its CRC was rejected: a bucket has about 10,000 bits, so about one in 400,000 larger damages would be "corrected" into a wrong balance.
-If every replica of a shard has a damaged run, they all keep serving everything else, and a backup is the way out.
+
+### Runs
+
+A damaged run first cost a snapshot: 3.7 hours at 2 TB, and for ever if each replica had one.
+
+| option | bytes moved | why not |
+|---|---|---|
+| Copy the bucket's hash range from another replica | 64 keys at a leaf; at the root of 2 TB, 600,000 keys or 100 MB (computed) | Designed, not built. It is easy for balances. But a lost pointer leaves a record that nothing points to, which breaks the checksum's sum and the count of garbage. Finding its address takes a scan of all record files, and a packed fingerprint has no hash to search for. |
+| **One stripe of parity at the end of each file** | none; one file is read | Costs 1.6% of an 8 MB run, and covers only 64 KiB of damage in a file. It needs no protocol and no healthy replica, and covers summaries and packed files too. |
+
+The XOR of all stripes gives the wrong bits but not their stripe, so the repair tries each position against the damaged part's checksum. That is two or three trials for a bucket, not
+10,000. Pebble's tables have no parity, and still need a snapshot.
+
+## Deletions in a large tree
+
+Deletions moved down the tree once they were 1/32 of its entries: 270 million at 2 TB, whose digests would first take 5 GB.
+
+| option | why not |
+|---|---|
+| Move them down whenever the disk is low | Not built. Hashes are uniform, so any number of deletions rewrites all 170 GB of runs. |
+| Mark each record dead at the flush | Not built. It takes two reads for each deletion within the flush, and leaves pointers to dropped records, which the last release cannot read. |
+| **Pack a deleted record like an expired one** | A pointer to a fingerprint is already valid. A flush looks up at most 256 of its deletions, to estimate which files to pack. The pointer and the fingerprint, 30 bytes, stay until the old rule removes them. |
+
+## A full disk
+
+A flush that failed with `ENOSPC` stopped the engine, and the node learned of it at the next `Apply`. Exiting at once would leave every voter down until an operator
+both freed space and restarted them. Retrying the flush needs an undo for each of its steps, and does not cover Pebble's manifest. The engine's file system now repeats
+the failed `create` or `write` instead, which covers all of them. A dev cluster on a tmpfs that was full for 50 s kept all five voters, where 7024824 lost its primary at the next write.
+
+## Deleted elements
+
+After 200,000 fields of a hash were deleted, each `HGETALL` stepped over all their tombstones. Merging adjacent tombstones at `Apply` would need a Pebble read for each deletion,
+and a forced compaction does not help before the flush. A scan already knows that a gap is empty, so it now reports it, and the engine covers it with a range deletion.
 
 ## Colliding keys
 

@@ -29,3 +29,21 @@ Packing read each file at full speed through the page cache, which is the likely
 
 A voter's profile at 40,000/s had 0.46 core of samples: 0.06 in `Apply`, 0.08 in a flush, 0.12 in the log's sync, and 0.08 in receiving frames. Half of `Apply` is the stall of its first access to a
 hash table. Storage alone therefore cannot take a voter from 0.69 core to 0.4: the rest is a cost of each frame.
+
+## The processor time of a payment
+
+At 40,000/s the engine took 2.6 to 4.6 µs a payment on a loaded host, against about 2 at full speed. A quarter was in the prefetch instruction itself, up to 200 ns each. The likely
+cause is that it waits for a nested page table walk.
+
+| change | result |
+|---|---|
+| Records skip the cache; a balance of unchanged size is overwritten in place; a flush prefetches two lines of each entry, not four | 1.6 and 2.0 µs against 2.1 and 2.0 at full speed. At 40,000/s, 4.6 against 4.5 for 7024824: no gain. |
+| Prefetches in a loop of their own, so that their walks overlap | 2.36-2.54 µs against 2.62-2.83, in three simultaneous pairs at 40,000/s |
+| A fast path for one-byte sizes in `Write.Decode` | 4.56 against 4.59 µs. Dropped. |
+
+What remains is about five random memory accesses in `Apply`, two in the flush, and 0.5 µs in `write`. Fewer would need balances that bypass the memtable's index.
+
+At full speed, beside other users of the disk, several runs had `Apply` wait 0.06 to 3.5 s for a flush. A flush then takes as long as filling the next memtable. One of three runs of 7024824 waited 0.23 s. No run at 40,000/s had such a wait.
+
+In the end, at full speed with random ids, three alternating runs gave 2.4-2.9 µs to apply against 2.0-2.9 for 7024824, and 689,000-730,000 payments/s against 551,000-589,000. `Apply` itself is faster, but the total is not measurably lower.
+A checksum took 1.6-1.8 s against 2.5-2.8, with read-ahead and one read of the clock in 1,024 entries; the two gains were not separated.
