@@ -6,12 +6,14 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
@@ -249,4 +251,27 @@ func TestDamagedHeadersAreRepairedAfterARestart(t *testing.T) {
 	engine = openEngine(t, options)
 	requireRepairWithoutReplicas(t, engine)
 	requireNoError(t, engine.Close())
+}
+
+func TestValidateTableCoversTheOlderVersionsOfKeys(t *testing.T) {
+	fs := vfs.NewMem()
+	engine := openEngine(t, newPaymentOptions(fs))
+	db, key := engine.catalog.db, []byte(encodeElementKey(nil))
+	requireNoError(t, db.Set(key, []byte("older"), pebble.NoSync))
+	snapshot := db.NewSnapshot()
+	requireNoError(t, errors.Join(db.Set(key, []byte("newer"), pebble.NoSync), db.Flush()))
+	requireNoError(t, db.Checkpoint("export"))
+	files := readDirectory(t, fs, "export")
+	requireNoError(t, errors.Join(snapshot.Close(), engine.Close()))
+	maps.DeleteFunc(files, func(_, contents string) bool { return !strings.Contains(contents, "older") })
+	if len(files) == 0 {
+		t.Fatal("no table has the older version")
+	}
+	for name, contents := range files {
+		for replacement, isValid := range map[string]bool{"older": true, "wrong": false} {
+			if err := validateTable(t.Context(), vfs.NewMemFile([]byte(strings.Replace(contents, "older", replacement, 1)))); (err == nil) != isValid {
+				t.Errorf("validateTable(%s) = %v with value=%s, expected valid=%t", name, err, replacement, isValid)
+			}
+		}
+	}
 }

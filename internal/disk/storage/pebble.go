@@ -82,7 +82,22 @@ func validateTable(ctx context.Context, file sstable.ReadableFile) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(reader.ValidateBlockChecksums(), validateValueBlocks(reader), reader.Close())
+}
+
+// validateValueBlocks reads the older versions of keys, whose blocks ValidateBlockChecksums omits.
+func validateValueBlocks(reader *sstable.Reader) error {
+	if !reader.Attributes.Has(sstable.AttributeValueBlocks) {
+		return nil
+	}
+	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for next := iterator.First(); next != nil && err == nil; next = iterator.Next() {
+		_, _, err = next.Value(nil)
+	}
+	return errors.Join(err, iterator.Close())
 }
 
 // pebbleReader is the bottom of a stack of element layers.
