@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -39,6 +40,9 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 	limit, wait := r.getLatencyLimit(), p.quorum.GetWait(r.now)
 	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: wait, Commit: r.commit, ProcessorTime: service.ProcessorTime})
 	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered(r.now-elapsed-p.quorum.GetSilence()))
+	if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.synced > 0 && f.penalty == election.PenaltyNone && r.isReachable(f) }) {
+		p.healthyFollowerUntil = r.now + 2*election.RecoveryDuration // One stall of all voters changes nothing.
+	}
 	p.timeout = r.chooseTimeout()
 
 	// A promise to a failed candidate keeps a node from following until there is a new epoch.

@@ -30,12 +30,12 @@ type primaryState struct {
 	timeout, busyUntil time.Duration
 	// unreachableUntil is when a client's last report that it cannot connect expires.
 	unreachableUntil time.Duration
-	// bulkLoadUntil is when the last sign of a bulk load expires.
-	bulkLoadUntil time.Duration
-	quorum        election.QuorumMonitor
-	stepDown      election.StepDown
-	ping          pacer
-	transfer      *leadershipTransfer
+	// These are when the last signs of a bulk load, and of a healthy follower, expire.
+	bulkLoadUntil, healthyFollowerUntil time.Duration
+	quorum                              election.QuorumMonitor
+	stepDown                            election.StepDown
+	ping                                pacer
+	transfer                            *leadershipTransfer
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).

@@ -182,3 +182,17 @@ func TestBulkLoadKeepsItsPrimary(t *testing.T) {
 		s.expectWriteWithin(40 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+func TestStarvedVotersDoNotElectInALoop(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		stallVoters := func(duration time.Duration) {
+			for end := s.now + duration; s.now < end; s.runFor(20 * time.Millisecond) {
+				if voter := drawElement(s.random, s.nodes...); !voter.process.isPaused() {
+					voter.pause(2 * electionTimeout)
+				}
+			}
+		}
+		stallVoters(4 * time.Second)
+		s.expectNoEvent(shard.EventEstablished, func() { stallVoters(10 * time.Second) })
+	}, useOnlyVoters)
+}
