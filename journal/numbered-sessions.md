@@ -28,8 +28,8 @@ session implicitly with request 1 would save a round trip, but a re-sent request
   request on the wire could overtake a refused one. `CASCADE.RESUME` extends it until the sender has seen it. `UNCERTAIN` had to count as well:
   a re-elected primary would otherwise run the requests behind a discarded frame.
 - A read that is sent again can see a later write of its own pipeline. Holding every write behind every read would cost a
-  round trip for each pair, and recording every read would make reads writes. Only a read whose key a later write names is recorded, and the
-  write waits if that read has already been sent.
+  round trip for each pair, and recording every read would make reads writes. Only a read that a write to its shard follows is recorded, and the
+  write waits if that read has already been sent. Doing so only for equal keys was [wrong](independent-check.md).
 - After a lost connection, a transaction with `WATCH` must abort unless it has executed. `CASCADE.NUMBERED` without a command decides that in one step.
 
 Before format version 3 there is no session and no fallback to the wrapper. A plain write in flight at a failure gets `UNCERTAIN`, so gateways upgrade last.

@@ -66,7 +66,7 @@ func (s *session) forwardKeyless([][]byte) {
 	keyless := newOperation()
 	keyless.shard, keyless.class = s.homeShard, classSharedRead
 	keyless.AppendCommand(s.call.Arguments)
-	s.addOperation(keyless, nil)
+	s.addOperation(keyless)
 }
 
 func (s *session) answerOK([][]byte) { s.Replies.WriteSimpleString("OK") }

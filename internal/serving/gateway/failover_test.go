@@ -93,6 +93,37 @@ func TestWriteWaitsForSentReadOfItsKey(t *testing.T) {
 	})
 }
 
+// The fault stands for a failover, and for another client that overwrites the data once the lock is gone.
+func TestRepeatedReadPrecedesLaterWriteOfAnotherKey(t *testing.T) {
+	for _, parts := range [][]string{
+		{"GET {a}data;GET {a}data;DEL {a}lock"},
+		{"GET {a}data;GET {a}data", "DEL {a}lock"},
+		{"GET {a}data", "GET {a}data;DEL {a}lock"},
+	} {
+		runGateway(t, Options{}, func(f *fixture) {
+			client, other := f.connect(), &commandtest.Connection{Store: f.store}
+			client.expectReplies("MSET {a}data old {a}lock 1;GETSET a 1", "+OK $-1")
+			time.Sleep(time.Second)
+			selected := faultDropReplies
+			f.setFaults(func([]string) fault { return selected })
+			for _, part := range parts {
+				client.send(part)
+				time.Sleep(time.Millisecond)
+			}
+			f.mutex.Lock()
+			if reply, _ := other.Execute("SETNX", "{a}lock", "2"); reply == ":1\r\n" {
+				_, _ = other.Execute("SET", "{a}data", "new")
+			}
+			selected = faultNone
+			f.mutex.Unlock()
+			f.Publish(routingtest.Members[1].Address)
+			if replies := client.readReplies(3); replies != "$3 old $3 old :1" {
+				f.t.Errorf("parts=%q: replies=%q, expected both reads to precede DEL", parts, replies)
+			}
+		})
+	}
+}
+
 func TestShardWithoutSessionsRepeatsOnlyIdempotentWrites(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		f.store.Version = shard.FormatVersion2

@@ -28,6 +28,7 @@ const (
 	faultCloseAfterCommit            // Executes, then closes the connection.
 	faultSilentAfterCommit           // Executes this and later requests, never answers, and is replaced.
 	faultReject                      // Replies OOM without executing.
+	faultDropReplies                 // Executes this and later requests, and never answers.
 )
 
 // dialDelay passes on the synctest clock.
@@ -156,6 +157,8 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 		reply = "-OOM\r\n"
 	case faultCloseAfterCommit:
 		reply = routingtest.CloseConnection
+	case faultDropReplies:
+		c.isSilent = true
 	case faultSilentAfterCommit:
 		c.isSilent = true
 		f.electionCount++

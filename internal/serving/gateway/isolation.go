@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -25,6 +24,8 @@ type shardState struct {
 	// them in order. It is nil if there are none.
 	current        *upstream
 	submittedCount int
+	// unrecordedReadCount counts those that a retry would move after any later write.
+	unrecordedReadCount int
 	// dedicated is nil until it is needed.
 	dedicated *upstream
 	repliedAt time.Time
@@ -36,7 +37,7 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	}
 	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
 	switch current := state.current; {
-	case slices.ContainsFunc(next.earlierReads, (*operation).isUnfinished):
+	case next.hasFixedPosition() && state.unrecordedReadCount > 0:
 		return false
 	case current == nil && key.class == classDedicated:
 		state.current = p.getDedicatedLocked(next).acquire()
@@ -46,6 +47,9 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 		return false
 	}
 	state.submittedCount++
+	if next.mayExecuteAgain() {
+		state.unrecordedReadCount++
+	}
 	next.upstream = state.current
 	next.upstream.Submit(next.Request)
 	return true

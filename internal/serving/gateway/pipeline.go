@@ -41,7 +41,6 @@ type pipeline struct {
 	// These describe the unfinished operations.
 	unfinishedCount, unfinishedSize int
 	classCounts                     [classCount]int
-	reads                           readIndex
 
 	shards []shardState
 	// hasSlowReads is set once a read has delayed a shared upstream.
@@ -65,8 +64,8 @@ func (p *pipeline) addReply(reply []byte) {
 	p.operations = append(p.operations, answered)
 }
 
-// add queues an operation on keys for the next dispatch.
-func (p *pipeline) add(added *operation, keys [][]byte) {
+// add queues an operation for the next dispatch.
+func (p *pipeline) add(added *operation) {
 	added.OnComplete = func() { p.handleReply(added) }
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -74,12 +73,7 @@ func (p *pipeline) add(added *operation, keys [][]byte) {
 		added.isPipelined, p.operations[0].isPipelined = true, true
 	}
 	if added.IsWrite {
-		p.reads.addWrite(added, keys)
-	} else {
-		if p.reads == nil {
-			p.reads = readIndex{}
-		}
-		p.reads.addRead(added, keys)
+		p.recordUnsentReadsLocked(added.shard)
 	}
 	p.operations = append(p.operations, added)
 	p.chargeLocked(added, operationOverhead+added.Size())
@@ -87,6 +81,19 @@ func (p *pipeline) add(added *operation, keys [][]byte) {
 	if added.receivedAt.Before(p.backlogRefusedUntil) {
 		p.cancelLocked(added, "an earlier request of the pipeline has timed out")
 		p.advanceLocked()
+	}
+}
+
+// recordUnsentReadsLocked makes shard record the replies of the reads before a new write, which then need not wait for them.
+func (p *pipeline) recordUnsentReadsLocked(shard int) {
+	for _, earlier := range slices.Backward(p.operations[p.dispatchedCount:]) {
+		switch {
+		case earlier.shard != shard:
+		case earlier.IsWrite:
+			return
+		case earlier.isRecordable:
+			earlier.RecordsReply = true
+		}
 	}
 }
 
@@ -138,8 +145,10 @@ func (p *pipeline) finishLocked(finished *operation) {
 	finished.isFinished = true
 	p.countLocked(finished, -1)
 	p.chargeLocked(finished, len(finished.Reply))
-	p.reads.removeRead(finished)
 	if state := &p.shards[finished.shard]; finished.upstream != nil {
+		if finished.mayExecuteAgain() {
+			state.unrecordedReadCount--
+		}
 		if state.submittedCount--; state.submittedCount == 0 {
 			state.current.release()
 			state.current = nil

@@ -107,11 +107,11 @@ func (s *session) handleDataCommand() {
 	case wasQueueing:
 		// A retry of an idempotent transaction would repeat its reads after its writes.
 		s.transaction.RequiresWatch, s.transaction.RecordsReply = s.watch, s.call.IsWrite()
-		s.addCall(s.transaction, s.call.Keys())
+		s.addCall(s.transaction)
 	case s.call.Name() == "watch":
 		s.addWatch()
 	default:
-		s.addCall(newOperation(), s.call.Keys())
+		s.addCall(newOperation())
 	}
 	if !s.IsWatching() {
 		s.watch = nil
@@ -136,7 +136,7 @@ func (s *session) addWatch() {
 		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
 	}
 	added.StartsWatch = s.watch
-	s.addCall(added, nil)
+	s.addCall(added)
 }
 
 func (s *session) findShard() int {
@@ -146,8 +146,8 @@ func (s *session) findShard() int {
 	return hashslot.FindShard(s.call.Slot(), s.gateway.Cluster.ShardCount())
 }
 
-// addCall completes an operation with the prepared call, which reads or writes keys.
-func (s *session) addCall(added *operation, keys [][]byte) {
+// addCall completes an operation with the prepared call.
+func (s *session) addCall(added *operation) {
 	call := s.call
 	added.AppendCommand(call.Arguments)
 	added.IsWrite, added.IsIdempotent, added.shard = call.IsWrite(), call.IsIdempotent(), s.findShard()
@@ -160,10 +160,13 @@ func (s *session) addCall(added *operation, keys [][]byte) {
 	default:
 		added.class = classSharedWrite
 	}
-	s.addOperation(added, keys)
+	_, hasToken := call.ReadAfter()
+	added.isDataRead = !added.IsWrite && added.StartsWatch == nil
+	added.isRecordable = added.isDataRead && added.class != classDedicated && !hasToken
+	s.addOperation(added)
 }
 
-func (s *session) addOperation(added *operation, keys [][]byte) {
+func (s *session) addOperation(added *operation) {
 	added.identity, added.receivedAt = s.identity, s.receivedAt
-	s.pipeline.add(added, keys)
+	s.pipeline.add(added)
 }
