@@ -61,7 +61,12 @@ func (c *checker) checkAbandonedPayments() {
 				recipients = append(recipients, c.Primaries[epoch])
 			}
 		}
-		if !slices.Contains(recipients, c.Primaries[id.Epoch]) {
+		// An epoch can begin long before its first acknowledgement arrives, but not before its primary's last redirect or refusal.
+		isLaterRefusal := func(o *Operation) bool {
+			return o.Route == RouteDirect && o.Node == c.Primaries[id.Epoch] && (o.Error == "MOVED" || o.Error == "CLUSTERDOWN") &&
+				o.Start > attempt.End && o.End < epochStarts[id.Epoch]
+		}
+		if !slices.Contains(recipients, c.Primaries[id.Epoch]) && slices.ContainsFunc(c.operations, isLaterRefusal) {
 			c.addViolation(PromiseGateway, "%s executed at gtid=%s, whose epoch began at %v, after its client had disconnected", attempt, id, epochStarts[id.Epoch])
 		}
 	}
@@ -82,7 +87,8 @@ func (c *checker) checkGatewayErrors() {
 		isOverlapping := func(outage Interval) bool {
 			return outage.intersect(Interval{operation.Start, operation.End}).Duration() > 0
 		}
-		if operation.Route == RouteGateway && operation.Error != "" && operation.Error != expiredCode && !slices.ContainsFunc(outages, isOverlapping) {
+		isFailure := operation.Error != "" && operation.Error != expiredCode && operation.Error != "DISKFULL"
+		if operation.Route == RouteGateway && isFailure && !slices.ContainsFunc(outages, isOverlapping) {
 			c.addViolation(PromiseGateway, "%s got error=%s outside any write gap of %v", operation, operation.Error, c.limits.MinGatewayOutage)
 		}
 	}

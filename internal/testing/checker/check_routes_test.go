@@ -66,7 +66,8 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 		}},
 		{"gateway never answers", PromiseGateway, func(r *Record) { r.Gateways = []string{"127.0.0.1:6379"} }},
 		{"abandoned payment reaches a later primary", PromiseGateway, func(r *Record) {
-			r.Operations[abandonedPayment].Start, r.Operations[abandonedPayment].End = 5*time.Second, 6*time.Second
+			r.Operations[abandonedPayment].Start, r.Operations[abandonedPayment].End = 4*time.Second, 5*time.Second
+			r.Operations[refusedPayment].Error = "CLUSTERDOWN"
 		}},
 		{"corrected retry pays", PromiseDurability, func(r *Record) { r.Payments[r.Operations[defectivePayment].Payment].Outcome = OutcomeOK }},
 		{"payment expires early", PromiseExpiry, func(r *Record) { r.PaymentRetention = r.Operations[expiredPayment].End + 1 }},
