@@ -72,10 +72,13 @@ func (r *Replica) hasQuorum(isSelected func(*follower) bool) bool {
 	return r.membership.Current.IsSatisfied(isPresent) || r.membership.Current.ListElectors().HasQuorum(isPresent)
 }
 
-// hasQuorumAnswered counts pongs too, because a voter acknowledges nothing while it waits for its disk.
+// hasQuorumAnswered counts pongs too, because a voter acknowledges nothing while
+// it waits for its disk. Late in a silence it also looks for unread ones.
 func (r *Replica) hasQuorumAnswered(since time.Duration) bool {
+	isLate := r.primary.quorum.GetSilence() >= r.primary.timeout/2
 	return r.hasQuorum(func(f *follower) bool {
-		return f.heardAt >= since || r.elector.roundTrips.HasAnswered(f.Member.ID, since) && r.hasTailFeed(f.Member)
+		hasPong := r.elector.roundTrips.HasAnswered(f.Member.ID, since) || isLate && r.effects.HasUnreadMessage(f.Member.ID)
+		return f.heardAt >= since || hasPong && r.hasTailFeed(f.Member)
 	})
 }
 
