@@ -128,7 +128,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if !c.session.IsAuthenticated() && c.unfinishedSize > resp.MaxUnauthenticatedSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
-	if !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() || !c.tryReserveInput() {
+	if !c.tryReserveInput() || !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() {
 		if err := c.waitForCapacity(); err != nil {
 			return 0, err
 		}
@@ -149,8 +149,7 @@ func (c *connection) tryReserveInput() bool {
 // waitForCapacity applies back-pressure. The client's own backlog may delay it for any time, but other clients may not.
 func (c *connection) waitForCapacity() error {
 	c.socket.Detach()
-	c.pipeline.isInputPaused.Store(true)
-	defer c.pipeline.isInputPaused.Store(false)
+	c.pipeline.hasPausedInput.Store(true)
 	for !c.pipeline.dispatch() && c.ctx.Err() == nil {
 		select {
 		case <-c.pipeline.progressed:

@@ -65,20 +65,28 @@ func TestAbandonedWriteNeverExecutes(t *testing.T) {
 
 // A library re-sends a whole pipeline, with its executed part, after a timeout or a closed connection.
 func TestOutageUnderMemoryPressureAnswersEveryRequest(t *testing.T) {
-	const bufferSize, clientCount, requestCount = 8 << 20, 6, 3000
-	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
-		f.startOutage()
-		var clients sync.WaitGroup
-		for range clientCount {
-			client := f.connect()
-			_ = client.socket.SetDeadline(time.Now().Add(libraryTimeout))
-			clients.Go(func() {
-				replies := client.send(repeatRequest("INCR a", requestCount)).readReplies(requestCount)
-				if count := strings.Count(replies, "-UNAVAILABLE"); count != requestCount {
-					f.t.Errorf("refusal_count=%d, expected %d; the replies end with %q", count, requestCount, replies[max(0, len(replies)-80):])
-				}
-			})
-		}
-		clients.Wait()
-	})
+	for _, testCase := range []struct{ bufferSize, clientCount, requestCount, valueSize int }{
+		{8 << 20, 6, 3000, 1}, {64 << 20, 2, 100, 100 << 10}, {40 << 20, 3, 100, 100 << 10},
+	} {
+		requests := repeatRequest("SET a "+strings.Repeat("v", testCase.valueSize), testCase.requestCount)
+		runGateway(t, Options{BufferSize: testCase.bufferSize}, func(f *fixture) {
+			f.startOutage()
+			var clients sync.WaitGroup
+			for range testCase.clientCount {
+				time.Sleep(2 * timeoutCheckInterval) // One client's timeout frees memory for the next.
+				client := f.connect()
+				_ = client.socket.SetDeadline(time.Now().Add(libraryTimeout))
+				clients.Go(func() {
+					replies := client.send(requests).readReplies(testCase.requestCount)
+					if count := strings.Count(replies, "the request was not executed"); count != testCase.requestCount {
+						f.t.Errorf("%+v: refusal_count=%d; the replies end with %q", testCase, count, replies[max(0, len(replies)-80):])
+					}
+					if strings.Contains(replies, "-CLUSTERDOWN") {
+						f.t.Errorf("%+v: a pipeline got CLUSTERDOWN, expected UNAVAILABLE", testCase)
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
 }

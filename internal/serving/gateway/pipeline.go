@@ -29,8 +29,8 @@ type pipeline struct {
 	output    *output
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
-	// isInputPaused is set while back-pressure leaves the client's further requests unread.
-	isInputPaused atomic.Bool
+	// hasPausedInput is set if back-pressure has left requests unread since operations was last empty.
+	hasPausedInput atomic.Bool
 
 	mutex     sync.Mutex
 	isAwaited bool
@@ -71,6 +71,8 @@ func (p *pipeline) add(added *operation) {
 	defer p.mutex.Unlock()
 	if len(p.operations) > 0 {
 		added.isPipelined, p.operations[0].isPipelined = true, true
+	} else {
+		p.hasPausedInput.Store(false)
 	}
 	if added.IsWrite {
 		p.recordUnsentReadsLocked(added.shard)
@@ -175,28 +177,38 @@ func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	return true
 }
 
-// expire cancels the operations whose shard has answered nothing for timeout, and returns the last one's reply.
-func (p *pipeline) expire(now time.Time, timeout time.Duration) (lastReply []byte) {
+// expire cancels all operations of the shards that have left one unanswered for timeout, so
+// that none overtakes a refused one. It returns the reply of the first.
+func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	threshold := now.Add(-timeout)
-	for _, oldest := range p.operations {
-		if oldest.receivedAt.After(threshold) || p.throttledAt.After(threshold) {
-			break
-		}
-		if oldest.isFinished || p.shards[oldest.shard].repliedAt.After(threshold) {
-			continue
-		}
+	for _, shard := range p.listSilentShardsLocked(now.Add(-timeout)) {
 		// The unread requests are as old. If they waited too, the library would time out.
-		if p.isInputPaused.Load() {
+		if p.hasPausedInput.Load() {
 			p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
 		}
-		if p.cancelLocked(oldest, fmt.Sprintf("no primary of shard=%d answered within timeout=%v", oldest.shard, timeout)) {
-			lastReply = oldest.Reply
+		reason := fmt.Sprintf("no primary of shard=%d answered within timeout=%v", shard, timeout)
+		for _, expired := range slices.Backward(p.operations) {
+			if expired.shard == shard && !expired.isFinished && p.cancelLocked(expired, reason) {
+				firstReply = expired.Reply
+			}
 		}
 	}
 	p.advanceLocked()
-	return lastReply
+	return firstReply
+}
+
+// listSilentShardsLocked returns the shards that have owed the client a reply, and sent none, since threshold.
+func (p *pipeline) listSilentShardsLocked(threshold time.Time) (shards []int) {
+	for _, waiting := range p.operations {
+		if waiting.receivedAt.After(threshold) || p.throttledAt.After(threshold) {
+			break
+		}
+		if !waiting.isFinished && !p.shards[waiting.shard].repliedAt.After(threshold) && !slices.Contains(shards, waiting.shard) {
+			shards = append(shards, waiting.shard)
+		}
+	}
+	return shards
 }
 
 // close waits until every operation is finished, and cancels them once ctx ends.
