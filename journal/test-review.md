@@ -1,0 +1,31 @@
+# Review of the changed tests
+
+A model that wrote none of these changes read every change since 7024824 to an existing test, oracle or fault model outside the simulator.
+A weaker check was undone, unless the requirement had changed and the replacement is as strict on what clients see. Renames and added cases are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| upgrade `TestReleaseIsRefusedAfterActivation`, `TestMixedVersionsFailOverAndRebuild` | Accepted the version conflict in status *or* the log, and without the node's name | **Undone.** Both pass as strict as before. |
+| client `TestNodeOfAnotherClusterIsIgnored` | 20 refreshes for 50, each of which asks a random node | **Undone.** |
+| executor `TestPacingBoundsTheWaitOfEachRequest` | Pinned to format version 2, where nothing is staged | **Weaker, and it hid a fault:** staging had no such bound. `TestStagingBoundsTheWaitOfEachRequest` restores the check, and failed before the fix. |
+| server `TestReadsPassPacedWrite` | The first large write is now the slow one | Kept. It must now also complete. |
+| `faulttest` timing, the burst test, the datagram share | Repeats and scaled limits removed; the share is 1:2 again | Stricter. The limit in `test/e2e` is the same 2 s. |
+| `TestRepeatedStalls`; unit tests of the raised timeout, alarm review, slowness and handover backoff | A count of failovers became a limit on the write gap; the rest went with its code | Kept. The requirement changed, and the new limit also covers a later power loss. |
+| Re-parent tests of the planner, the ack set policy, `test/operations` and `test/faults` | A moved voter stays in the ack set | Kept. The requirement changed. Draining the last acknowledging voter must still be refused. |
+| `TestMarkQueryIsComplete`, `TestForkSearch` | Distant witnesses suffice; bisection finds a fork point | Kept. The rules changed, and the cases that must wait or count as errant remain. |
+| Watermarks, the array form of an acknowledgement, results and tolerance of format version 1, rolling upgrades from cdf668b | Deleted with their code | Kept. Reading that release's records, directories and backups is still tested. |
+| Upgrades of stopped clusters and backups | Compare every key, in place of a payment load | Kept. Payments are still re-sent, and their tokens are in the compared records. |
+| upgrade `moveVoter` | Chooses again if an election has made its request invalid | Kept. It is a new step, and any other error fails. |
+| `command/testdata`, `FuzzCommands` | Declines are stored; a transaction with a payment is atomic | Kept. The requirement changed. On 7024824, `transfer.txt` and `legs.txt` fail by moving money. |
+| Gateway unit tests | Rewritten; a test that relied on blocking output is gone; a failover may take 1.6 ms of simulated time for 0 | Kept. Replies are now compared with a model, and a dial or a retry delay still exceeds the limit. |
+| compat `TestLibrariesThroughFailovers` | Phases reordered; payments count from the fault | Kept. Every earlier application meets every fault. Direct pipelines and transactions are new, and meet only a switchover. |
+| Server's dispatcher and turn queue tests | Deleted with their code | Kept. The tests of what clients see moved, and `eventloop` tests the successor. |
+| Checker | Direct clients turn forwarding off; relayed routes may see `duplicate`; `EXPIRED`, `UNAVAILABLE` and `NOSESSION` count as refusals | Kept. A refused attempt must have no effect, and an early `EXPIRED` is a violation of its own. |
+| Epochs in controller and deployment tests | Relative to the first, which is random | Kept. `TestDemoThenDev` asks only for a later epoch, as its constant did in effect. |
+| `TestDamagedFileNeverGivesAWrongAnswer` | A scrub may be what finds the damage | Kept. No read covers parity. A wrong answer still fails, and every run's damage must now be found. |
+| Damage in `test/faults` and in backups | More damage forces the rebuild or the snapshot | Kept. The assertions are the same, and the small cases must now be repaired. |
+| `TestVerifyExportFindsDamageInEveryDataFile` | `Close` may report the damage | Kept. The test damages the live engine's files. |
+| Storage model and cache tests | A key is deleted before it becomes a record; three passes fill the cache, for two | Kept. That is `PutRecord`'s contract, and the hit rate is the same. |
+| web `TestFaultsAreNeverShownAsHealthy` | A dead zone's lag is "at least" | Kept. The requirement changed. |
+| Load generator | A host's fault explains one failover of each other shard | Kept. No late payment leaves the count, but a needless election during a fault can get that fault's label. |
+| `BenchmarkPayments`, `BenchmarkIsolation` | Reads as a primary does, on one goroutine; new keys for each transaction | Kept. Their figures are not comparable with earlier ones. |
