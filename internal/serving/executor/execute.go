@@ -66,7 +66,10 @@ func (p *pipeline) executeGroup(group *Group) bool {
 	if group.readEpoch == p.epoch {
 		return true
 	}
-	group.Replies.Buffer, group.readEpoch = group.Replies.Buffer[:0], 0
+	// The prefetched values predict the replies. Growing to that size in steps would leave four times as much garbage.
+	const replyOverhead = 16
+	predictedSize := min(group.valueSize, maxGroupSize) + replyOverhead*group.Len()
+	group.Replies.Buffer, group.readEpoch = slices.Grow(group.Replies.Buffer[:0], predictedSize), 0
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	p.overlay.warmCache(group)
 	for index := range group.requests {
