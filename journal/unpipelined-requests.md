@@ -72,3 +72,5 @@ non-blocking write would avoid that delay, but `crypto/tls` cannot resume one.
 loops by itself with its own context. On a busy host that gave 78,000, 158,000 and 182,000 a second, alternating with the first release's 78,000, 108,000 and 135,000.
 It was not measured apart from the server's changes, and is no higher than the earlier figures from a quiet host. A third of the generator's time is system calls.
 Most of the rest is valkey-go, which passes each request through three goroutines.
+
+[event-loop.md](event-loop.md) continues this.
