@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
@@ -166,6 +167,16 @@ func TestStatusNamesSilentNodes(t *testing.T) {
 	if primary, _ := status.FindNode("s0-v1"); primary.State != adminapi.StateUnreachable || !strings.Contains(status.Warnings[0], "missing voters: s0-v1, s0-v3") {
 		t.Errorf("status=%+v; expected both silent voters to be named", status)
 	}
+}
+
+func TestDrainWaitsForPrimary(t *testing.T) {
+	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	shard := s.Shards[0]
+	shard.Change(s.ctx, func() { shard.IsSilent["s0-v1"] = true })
+	s.waitForShards(func(shard adminapi.ShardStatus) bool { return !shard.Writable })
+	failover := time.AfterFunc(refusalTimeout/3, func() { shard.Change(s.ctx, func() { shard.IsDown["s0-v1"] = true }) })
+	defer failover.Stop()
+	s.execute(adminapi.Request{Kind: adminapi.KindDrain, Target: "s0-v1"})
 }
 
 // A refusal would make verify fail whenever it meets an election, however short.

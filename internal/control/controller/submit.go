@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
 )
@@ -25,11 +27,21 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 		return adminapi.Operation{}, jsonhttp.Errorf(http.StatusBadRequest, "invalid request: %v", err)
 	}
 	operation := adminapi.Operation{Request: request, Actor: actor, Summary: request.String(), StartedAt: time.Now(), State: adminapi.StatePlanned}
-	stored, err := c.fleet.readAll(ctx)
-	if err != nil {
-		return operation, err
+	var err error
+	for {
+		var stored fleet
+		if stored, err = c.fleet.readAll(ctx); err != nil {
+			return operation, err
+		}
+		var shards []planner.Shard
+		if shards, err = c.observeRequestedShards(ctx, request, stored); err == nil {
+			operation.Steps, err = c.planSteps(ctx, request, shards, stored)
+		}
+		isTransient := err != nil && slices.ContainsFunc(shards, planner.Shard.IsInTransition)
+		if !isTransient || time.Since(operation.StartedAt) > refusalTimeout || !wakeup.Sleep(ctx, maxHealthAge) {
+			break
+		}
 	}
-	operation.Steps, err = c.planSteps(ctx, request, stored)
 	switch {
 	case ctx.Err() != nil: // Nodes only seemed unreachable.
 		return operation, ctx.Err()
@@ -69,14 +81,18 @@ func hashPlan(steps []adminapi.Step) string {
 	return fmt.Sprintf("%016x", hash.Sum64())
 }
 
-// planSteps returns the steps of request, or the reason for refusing it. With
-// a refusal the steps name only the shards.
-func (c *controller) planSteps(ctx context.Context, request adminapi.Request, stored fleet) ([]adminapi.Step, error) {
+// observeRequestedShards returns the shards that request concerns, with the health of their nodes.
+func (c *controller) observeRequestedShards(ctx context.Context, request adminapi.Request, stored fleet) ([]planner.Shard, error) {
 	ids, err := planner.SelectShards(request, stored)
 	if err != nil {
 		return nil, err
 	}
-	shards := c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored))
+	return c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored)), nil
+}
+
+// planSteps returns the steps of request, or the reason for refusing it. With
+// a refusal the steps name only the shards.
+func (c *controller) planSteps(ctx context.Context, request adminapi.Request, shards []planner.Shard, stored fleet) ([]adminapi.Step, error) {
 	steps := make([]adminapi.Step, len(shards))
 	for index, shard := range shards {
 		steps[index] = adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch}

@@ -21,9 +21,9 @@ const (
 	// A stage is checked at intervals that grow from the first to the second.
 	minCheckInterval = 4 * time.Millisecond
 	maxCheckInterval = 250 * time.Millisecond
-	// refusalTimeout is how long a running step may stay unsafe before it fails.
-	// It rides out a failover or a poll that timed out.
-	refusalTimeout    = 2 * time.Second
+	// refusalTimeout is how long a request or a running step may stay unsafe before it fails.
+	// It outlasts a failover or a poll that timed out.
+	refusalTimeout    = 3 * time.Second
 	switchoverTimeout = 15 * time.Second
 )
 

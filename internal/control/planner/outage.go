@@ -28,6 +28,11 @@ func (s Shard) IsStateUnknown() bool {
 	return s.Record.IsSatisfied(mayAcknowledge) || !s.Layout.Paused && durability.Membership{Current: s.Record.Configuration}.IsWonBy(mayAcknowledge)
 }
 
+// IsInTransition reports whether the shard may be electing a primary, or a node has only just stopped serving.
+func (s Shard) IsInTransition() bool {
+	return !s.IsWritable() || slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return s.Health[node.ID].Condition == Suspect })
+}
+
 // DescribeOutage says why the shard is not known to be writable, or returns "" if it is.
 func (s Shard) DescribeOutage() string {
 	if s.IsWritable() {

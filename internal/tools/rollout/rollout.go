@@ -12,15 +12,14 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 )
 
 const (
 	pollInterval = 100 * time.Millisecond
-	// refusalTimeout outlasts a failover, and yet refuses an unsafe step promptly.
-	refusalTimeout = 15 * time.Second
+	// planTimeout outlasts a failover, and yet refuses an unsafe step promptly.
+	planTimeout = 15 * time.Second
 )
 
 // Kind is the subcommand that a step's processes run.
@@ -83,7 +82,7 @@ type Rollout struct {
 
 // Plan returns the steps, if the cluster can spare the processes of each.
 func (r Rollout) Plan(ctx context.Context) (steps []Step, err error) {
-	r.Timeout = min(r.Timeout, refusalTimeout)
+	r.Timeout = min(r.Timeout, planTimeout)
 	current, err := r.waitUntil(ctx, func(current observation) (err error) {
 		steps = r.listSteps(current)
 		for _, step := range steps {
@@ -116,7 +115,7 @@ func (r Rollout) checkPlan(ctx context.Context, current observation, steps []Ste
 			return err
 		}
 		for _, target := range step.listDrainTargets() {
-			if err := r.executeRequest(ctx, adminapi.Request{Kind: adminapi.KindDrain, Target: target, DryRun: true}); err != nil {
+			if _, err := r.Admin.Submit(ctx, adminapi.Request{Kind: adminapi.KindDrain, Target: target, DryRun: true}); err != nil {
 				return err
 			}
 		}
@@ -207,22 +206,12 @@ func (r Rollout) buildOperation(kind adminapi.Kind, step Step) phase {
 	return phase{string(kind), func(ctx context.Context) error {
 		for _, target := range step.listDrainTargets() {
 			request := adminapi.Request{Kind: kind, Target: target, Reason: "rolling restart", TimeoutMs: r.Timeout.Milliseconds()}
-			if err := r.executeRequest(ctx, request); err != nil {
+			if _, err := r.Admin.Execute(ctx, request, nil); err != nil {
 				return err
 			}
 		}
 		return nil
 	}}
-}
-
-// executeRequest repeats a refused request for a while, because an election refuses a drain too.
-func (r Rollout) executeRequest(ctx context.Context, request adminapi.Request) error {
-	for deadline := time.Now().Add(min(r.Timeout, refusalTimeout)); ; {
-		_, err := r.Admin.Execute(ctx, request, nil)
-		if !jsonhttp.IsRefusal(err) || time.Now().After(deadline) || !wakeup.Sleep(ctx, pollInterval) {
-			return err
-		}
-	}
 }
 
 // waitUntil returns the first observation that check accepts.

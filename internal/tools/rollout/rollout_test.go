@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,20 +91,5 @@ func TestControllerRestartKeepsAMajority(t *testing.T) {
 		if err := current.checkSafety(Step{Kind: KindController, IDs: []string{"c1"}}); (err == nil) != isSafeExpected {
 			t.Errorf("checkSafety() = %v with controllers=%s; expected is_safe=%t", err, states, isSafeExpected)
 		}
-	}
-}
-
-func TestDrainOutlastsAnElection(t *testing.T) {
-	var requestCount atomic.Int32
-	server := httptest.NewServer(jsonhttp.Handle(func(*http.Request) (adminapi.Operation, error) {
-		if requestCount.Add(1) == 1 {
-			return adminapi.Operation{}, jsonhttp.Errorf(http.StatusConflict, "a switchover needs a working primary")
-		}
-		return adminapi.Operation{State: adminapi.StateSucceeded}, nil
-	}))
-	defer server.Close()
-	rollout := Rollout{Admin: adminapi.NewClient(adminapi.Options{URLs: []string{server.URL}}), Timeout: time.Minute}
-	if err := rollout.buildOperation(adminapi.KindDrain, Step{Host: "a"}).run(t.Context()); err != nil {
-		t.Error(err)
 	}
 }
