@@ -30,6 +30,11 @@ func (q *QuorumMonitor) GetWait(now time.Duration) time.Duration {
 	return max(q.commitLag.Get(now), q.roundLag.Get(now))
 }
 
+// GetPendingWait is GetWait without those that have ended, so that one slow commit counts once.
+func (q *QuorumMonitor) GetPendingWait(now time.Duration) time.Duration {
+	return max(q.commitLag.getAge(now), q.roundLag.getAge(now))
+}
+
 // GetSilence returns how long the leader has waited without hearing a quorum.
 func (q *QuorumMonitor) GetSilence() time.Duration { return q.silence }
 
