@@ -27,4 +27,4 @@ The policy is `ackSetPolicy`, a type with no access to the replica, so that it d
 ## Cost
 
 If most members are slow by their own fault, none is removed. The primary asks for a failover after 4 s instead.
-While one of five voters is dead or drained, no other can move under another parent.
+Moved voters once left the ack set, down to a floor of four. They [now stay](moved-voters.md).

@@ -7,7 +7,7 @@
 | A running move was validated again at every check, and failed once its node or parent had been down for 2 s. | It is validated when requested. Afterwards a failure only delays it. |
 | The moved voter was elected meanwhile. | That completes the move. |
 | The benchmark asked for cycles, since it looked only one level down. | It follows the planned tree, and lists every refusal. |
-| Concurrent moves of voters were all accepted. | A move must leave four voters in the ack set. |
+| Concurrent moves of voters were all accepted. | A move had to leave four voters in the ack set, until [moved voters stayed in it](moved-voters.md). |
 
 Queueing a voter's move until the ack set allows it was rejected: it could take effect hours later.
 
