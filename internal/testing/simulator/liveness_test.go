@@ -110,13 +110,56 @@ func TestStoreOutageStopsNoWrites(t *testing.T) {
 	})
 }
 
+func TestShortStallsCauseNoElection(t *testing.T) {
+	const duration = 200 * time.Millisecond
+	pause := func(n *node) { n.pause(duration) }
+	stallDisk := func(n *node) { n.diskStalledUntil = n.now + duration }
+	runScenario(t, func(s *scenario) {
+		// A primary that stalls alone, or that hears no follower, is replaced (E9, E14).
+		stalls := []struct {
+			inject func(*node)
+			nodes  []*node
+		}{{pause, s.others[:1]}, {pause, s.nodes}, {stallDisk, s.others[:1]}, {stallDisk, s.others}, {stallDisk, s.nodes}}
+		s.expectNoEvent(shard.EventEstablished, func() {
+			for range 20 {
+				stall := drawElement(s.random, stalls...)
+				for _, n := range stall.nodes {
+					stall.inject(n)
+				}
+				s.runFor(duration + s.drawDuration(50*time.Millisecond, 500*time.Millisecond))
+			}
+			s.expectRecovery()
+		})
+	})
+}
+
+func TestToleranceAfterFormerVoterLeads(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		former := s.findNode("relay1")
+		s.store.updatePlan(func(plan *shard.Plan) {
+			peer := &plan.Peers[former.index]
+			peer.Role, peer.Parent, peer.Promotable = shard.RoleVoter, "", true
+		})
+		s.waitUntilAckSetHas(6)
+		s.requestSwitchover(former.id)
+		s.waitUntil("the new voter leads", func() bool { return s.getPrimary() == former })
+		s.repairPlan()
+		s.checkFaultTolerance()
+		s.expect(s.statistics["tolerated_losses"] == 1, "the check of fault tolerance runs")
+	}, func(c *config) { c.regionLatency = c.zoneLatency })
+}
+
 func TestOneBadLinkCausesNoFailover(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
 			t.Run(fmt.Sprintf("%s_of_%d", rule, voterCount), func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
 					primary, voter := s.primary.index, drawElement(s.random, s.others...).index
-					s.expectNoEvent(shard.EventFailover, func() {
+					forbidden := shard.EventEstablished
+					if rule == durability.All {
+						forbidden = shard.EventFailover // Each commit needs the link, so the primary may hand over.
+					}
+					s.expectNoEvent(forbidden, func() {
 						for _, links := range [][][2]int{{{primary, voter}}, {{voter, primary}}, {{primary, voter}, {voter, primary}}} {
 							for _, link := range links {
 								s.network.cut(link[0], link[1], forever)

@@ -9,9 +9,8 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// markTimeout is how long a mark may take to reach the disk of every witness (E11),
-// behind an acknowledgement that the last fault has delayed.
-const markTimeout = maxMessageDelay + 4*time.Second
+// markTimeout is how long a mark may take to reach the disk of every witness (E11).
+const markTimeout = 4 * time.Second
 
 // rollback is a disk that went back to the time of incarnation.
 type rollback struct {
@@ -98,6 +97,17 @@ func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Seq
 
 // checkMarksSpread checks, on a converged shard, that every witness learns what each voter has acknowledged (E11).
 func (s *simulation) checkMarksSpread() {
+	if s.waitForMarks(maxMessageDelay) {
+		return
+	}
+	// No packet that the last fault delayed is still in flight.
+	if !s.waitForMarks(markTimeout) {
+		s.failf("E11", "after timeout=%s, some witness has no mark of a committed frame for some voter%s", markTimeout, s.describeShard())
+	}
+}
+
+// waitForMarks reports whether every witness learns within timeout that each voter has what is committed now.
+func (s *simulation) waitForMarks(timeout time.Duration) bool {
 	committed := s.checker.getLastCommitted().GTID
 	isComplete := func(marks shard.Marks) bool {
 		return !slices.ContainsFunc(s.listVoters(), func(n *node) bool {
@@ -105,7 +115,5 @@ func (s *simulation) checkMarksSpread() {
 		})
 	}
 	lacksMarks := func(n *node) bool { return !isComplete(n.lastBooted.directory.State().Election.Marks) }
-	if !s.runUntil(markTimeout, func() bool { return isComplete(s.store.marks.Marks) && !slices.ContainsFunc(s.nodes, lacksMarks) }) {
-		s.failf("E11", "after timeout=%s, some witness has no mark of frame=%s for some voter%s", markTimeout, committed, s.describeShard())
-	}
+	return s.runUntil(timeout, func() bool { return isComplete(s.store.marks.Marks) && !slices.ContainsFunc(s.nodes, lacksMarks) })
 }

@@ -11,9 +11,16 @@ import (
 // that the plan promises to survive. It accepts no reason for refusing writes, and reads no
 // ack set, so one that is needlessly small fails P4.
 func (s *simulation) checkFaultTolerance() {
-	// A packet that the last fault delayed may have cost a voter its membership, and a former voter may still lead.
-	if !s.checkRecovery() || !slices.Contains(s.listVoters(), s.findPrimary()) {
+	// A packet that the last fault delayed may have cost a voter its membership.
+	if !s.checkRecovery() {
 		return
+	}
+	// Unlike a controller, the operator here takes the voter's role from a primary without a switchover.
+	if isVoterLeading := func() bool { return slices.Contains(s.listVoters(), s.findPrimary()) }; !isVoterLeading() {
+		s.requestSwitchover("")
+		if !s.runUntil(resumeTimeout, isVoterLeading) || !s.checkRecovery() {
+			s.failf("P4", "a former voter did not hand over within timeout=%s%s", resumeTimeout, s.describeShard())
+		}
 	}
 	moveVoters := func() {
 		for range s.random.IntN(3) {
