@@ -51,7 +51,7 @@ func TestReparentsCompleteDuringFailover(t *testing.T) {
 	r.Finish()
 }
 
-func TestOnlyOneOfConcurrentVoterMovesIsAccepted(t *testing.T) {
+func TestConcurrentVoterMovesKeepTheAckSet(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	r.RunInOneEpoch(func(primary faulttest.Primary) error {
 		followers := primary.Followers
@@ -59,9 +59,10 @@ func TestOnlyOneOfConcurrentVoterMovesIsAccepted(t *testing.T) {
 			return err
 		}
 		errs := startReparents(r, map[string]string{followers[1]: faulttest.Relay, followers[2]: faulttest.Relay, followers[3]: faulttest.Relay})()
+		ackSet := r.GetStatus(primary.ID).Membership.Current.AckSet
 		_, err := r.Execute(adminapi.Request{Kind: adminapi.KindReparent, Nodes: followers, To: adminapi.ToAuto})
-		if len(errs) != 2 || strings.Count(fmt.Sprint(errs), "must leave 4") != 2 {
-			return fmt.Errorf("the moves returned errors=%v; expected two refusals", errs)
+		if len(errs) > 0 || len(ackSet) != 1+len(followers) {
+			return fmt.Errorf("the moves returned errors=%v and left ack_set=%v; expected no error and every voter", errs, ackSet)
 		}
 		return err
 	})
