@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [compat, faults, browser, upgrade]
+  build-tags: [compat, faults, browser, upgrade, mutants]
   allow-parallel-runners: true
 
 linters:
