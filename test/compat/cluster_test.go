@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
@@ -80,12 +81,15 @@ func TestGatewayOnSecureCluster(t *testing.T) {
 	address := devtest.StartGateway(t, listSeeds(cluster), "--ca-file", network.NewFiles(cluster.Config.Security.TLSDirectory, "").Authority,
 		"--user-password-file", config.GetPasswordPath(cluster.Directory, config.DefaultUser))
 	execute := newSocketConnector("tcp", address)(t, resp.Version2)
+	issuedAtMs := strconv.FormatInt(time.Now().UnixMilli(), 10)
 	// Keys a and b are on different shards. The gateway's own account grants the client nothing.
 	for _, step := range []struct{ request, expected string }{
 		{"INCR a", "-NOAUTH"}, {"INCR b", "-NOAUTH"},
 		{"AUTH " + config.DefaultUser + " wrong", "-WRONGPASS"}, {"GET a", "-NOAUTH"},
 		{"AUTH " + config.DefaultUser + " " + cluster.ReadPassword(config.DefaultUser), "+OK"},
-		{"INCR a", "-NOPERM"}, {"HINCRBY a f 1", ":1"}, {"HINCRBY b f 1", ":1"}, {"HELLO 3", "%"}, {"GET {a}none", "_"}, {"GET {b}none", "_"},
+		{"INCR a", "-NOPERM"}, {"HINCRBY a f 1", "-NOPERM"},
+		{"IDEMPOTENT {a}request " + issuedAtMs + " 1 HINCRBY a f 1", "*2\r\n:1\r\n"}, {"IDEMPOTENT {b}request " + issuedAtMs + " 1 HINCRBY b f 1", "*2\r\n:1\r\n"},
+		{"HELLO 3", "%"}, {"GET {a}none", "_"}, {"GET {b}none", "_"},
 	} {
 		if reply := mustExecute(t, execute, strings.Fields(step.request)...); !strings.HasPrefix(reply, step.expected) {
 			t.Errorf("%.8s: reply=%q, expected %s", step.request, reply, step.expected)
