@@ -140,3 +140,24 @@ func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 			"-DISKFULL", "[duplicate 0:1:3]", "-DISKFULL", "[1 0:1:5]", "9")
 	})
 }
+
+// If a failover lost the replies, the retry of TRANSFER would otherwise execute after DEL.
+func TestResumableStreamCommitsNothingAfterRejection(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("MSET {a}from 10 {a}to 0 {a}lock 1")
+		f.executor.checkSpace = func() error { return errors.New("the disk is full") }
+		c := f.newClient()
+		c.stream.Resume()
+		group := c.submit("TRANSFER {a}p {a}from {a}to 1", "SET {a} 1", "GET {a}to", "DEL {a}lock", "GET {a}lock")
+		f.Commit()
+		f.Confirm()
+		f.Apply()
+		group.expectReplies("-DISKFULL", "-DISKFULL", "0", "-TRYAGAIN", "-TRYAGAIN")
+		c.stream.Resume()
+		group = c.submit("DEL {a}lock")
+		f.Commit()
+		f.Confirm()
+		f.Apply()
+		group.expectReplies("1")
+	})
+}

@@ -104,18 +104,30 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		p.writeRefusal(group, refusalUncertain)
 		return true
 	}
+	if group.Stream.isResumable.Load() && group.followsRefusal() {
+		p.writeRefusal(group, refusalOrder)
+		return true
+	}
 	replyStart := len(group.Replies.Buffer)
 	err := p.executeTransaction(group, request)
 	if err == nil {
 		return true
 	}
 	group.Replies.Buffer = group.Replies.Buffer[:replyStart]
-	if errors.Is(err, errNeedsPrecomputation) || errors.Is(err, command.ErrStalePrecomputation) {
+	switch {
+	case errors.Is(err, errNeedsPrecomputation), errors.Is(err, command.ErrStalePrecomputation):
 		return false
+	case errors.Is(err, errFollowsRejection):
+		group.Stream.RefuseBurst()
+		p.writeRefusal(group, refusalOrder)
+	default:
+		group.Stream.RecordRejection()
+		p.WriteFailure(&group.Replies, err)
 	}
-	p.WriteFailure(&group.Replies, err)
 	return true
 }
+
+var errFollowsRejection = errors.New("an earlier request of the burst was rejected")
 
 func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	var precomputation *command.Precomputation
@@ -132,6 +144,8 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	err := p.transaction.reserveReplies()
 	if spaceErr := p.checkSpace(); spaceErr != nil && hasWrites && request.call.MayAddData() {
 		err = diskFullError{spaceErr}
+	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
+		err = errFollowsRejection
 	}
 	if err != nil {
 		p.interpreter.Discard()

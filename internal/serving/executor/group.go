@@ -38,8 +38,8 @@ type Stream struct {
 	// FindAddress returns the client address of another node of the shard, or "".
 	FindAddress func(nodeID string) string
 
-	burst, firstAcceptedBurst atomic.Uint64
-	forwardedCount            atomic.Int32
+	burst, firstAcceptedBurst, firstWritableBurst atomic.Uint64
+	forwardedCount                                atomic.Int32
 	// isResumable is set by Resume.
 	isResumable atomic.Bool
 	// The rest belongs to the executor's goroutine.
@@ -64,6 +64,14 @@ func (s *Stream) Resume() {
 
 // RefuseBurst extends a refusal to the requests that the stream has received so far.
 func (s *Stream) RefuseBurst() { s.firstAcceptedBurst.Store(s.burst.Load() + 1) }
+
+// RecordRejection keeps the rest of a resumable stream's burst from writing, after a request has failed
+// for a transient cause. If that reply is lost, the client's retry must still precede the later requests.
+func (s *Stream) RecordRejection() {
+	if s.isResumable.Load() {
+		s.firstWritableBurst.Store(s.burst.Load() + 1)
+	}
+}
 
 // IsRefusing reports whether the next request will be refused because an earlier one was.
 func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurst.Load() }

@@ -71,6 +71,10 @@ func (d *Dialer) OpenSocket(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
+	if tcp, ok := transport.(*net.TCPConn); ok {
+		// After a normal close the kernel would still deliver canceled requests, once a partition ends.
+		_ = tcp.SetLinger(0) // It fails only on a closed socket.
+	}
 	socket := &boundSocket{Conn: transport, unbind: context.AfterFunc(ctx, func() { _ = transport.Close() })}
 	if d.TLS == nil {
 		return socket, nil

@@ -29,3 +29,12 @@ func TestRefusalExtendsUntilResume(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadingExtendsUntilResume(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c, routes := f.connect(), f.routes.Swap(nil)
+		c.send("CASCADE.RESUME", "INCR {a}").expectReplies("OK", "-LOADING")
+		f.routes.Store(routes)
+		c.send("INCR {a}", "CASCADE.RESUME", "INCR {a}").expectReplies("-TRYAGAIN", "OK", "1")
+	})
+}

@@ -82,6 +82,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		err = r.pipeline.readCommitted()
 	}
 	if err != nil {
+		r.pipeline.stream.RecordRejection()
 		r.server.executor.WriteFailure(r.replies, err)
 	}
 }
@@ -106,6 +107,7 @@ func (r *router) checkPermission(call *command.Call) bool {
 func (r *router) checkSlot(slot int) bool {
 	routes := r.getRoutes()
 	if !r.server.topology.checkRoutes(r.replies, routes) {
+		r.pipeline.stream.RefuseBurst()
 		return false
 	}
 	if slot == command.NoSlot {
