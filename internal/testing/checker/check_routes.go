@@ -8,8 +8,12 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-// maxHoldTime is how long a node may hold a request during an election.
-const maxHoldTime = time.Second
+const (
+	// maxHoldTime is how long a node may hold a request during an election.
+	maxHoldTime = time.Second
+	// gatewayTimeout is the silence after which a gateway fails all of a connection's requests, however new.
+	gatewayTimeout = 1750 * time.Millisecond
+)
 
 // findSoleExecution returns the GTID of a committed payment that only attempt can have executed.
 func (c *checker) findSoleExecution(attempt *Operation) (id gtid.GTID, isFound bool) {
@@ -33,7 +37,10 @@ func (c *checker) checkPipelineOrder() {
 		if previous := latest[write.Connection]; id.Sequence <= previous.Sequence {
 			c.addViolation(PromiseOrder, "%s executed at gtid=%s, but the previous write of its connection at gtid=%s", write, id, previous)
 		}
-		latest[write.Connection] = id
+		// A relayed payment that has timed out may still be on its way to a primary.
+		if write.Route == RouteDirect || write.Error != "UNCERTAIN" {
+			latest[write.Connection] = id
+		}
 	}
 }
 
@@ -85,7 +92,7 @@ func (c *checker) checkGatewayErrors() {
 	outages := slices.DeleteFunc(c.record.ListWriteGaps(), func(gap Interval) bool { return gap.Duration() < c.limits.MinGatewayOutage })
 	for _, operation := range c.operations {
 		isOverlapping := func(outage Interval) bool {
-			return outage.intersect(Interval{operation.Start, operation.End}).Duration() > 0
+			return outage.intersect(Interval{min(operation.Start, operation.End-gatewayTimeout), operation.End}).Duration() > 0
 		}
 		isFailure := operation.Error != "" && operation.Error != expiredCode && operation.Error != "DISKFULL"
 		if operation.Route == RouteGateway && isFailure && !slices.ContainsFunc(outages, isOverlapping) {

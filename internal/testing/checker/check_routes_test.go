@@ -56,13 +56,15 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 		{"refused plain write executes", PromiseRefusal, func(r *Record) { r.PlainWriteCounts[r.Operations[refusedPlainWrite].PlainWrite] = 1 }},
 		{"refused payment executes", PromiseRefusal, func(r *Record) { r.Operations[uncertainGatewayPayment].Outcome = OutcomeRefused }},
 		{"node forwards despite CLIENT CAPA", PromiseOnePrimary, func(r *Record) { r.Operations[forwardedPayment].Route = RouteDirect }},
-		{"uncertain payment is overtaken", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 30) }},
+		{"uncertain payment overtakes", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 12) }},
+		{"unanswered payment is overtaken", PromiseOrder, func(r *Record) {
+			r.Payments[9].GTID, r.Operations[uncertainGatewayPayment].Error = newGTID(2, 30), ""
+		}},
 		{"repeated payment is overtaken", PromiseOrder, func(r *Record) {
 			r.Payments[8].GTID, r.Operations[selfDuplicatePayment].GTID = newGTID(2, 16), newGTID(2, 16)
 		}},
 		{"gateway fails a request without an outage", PromiseGateway, func(r *Record) {
-			r.Operations[secondSet].End = r.Operations[refusedPlainWrite].Start - time.Millisecond
-			r.Load.End = r.Operations[refusedPlainWrite].End + time.Millisecond
+			r.Load.End = r.Operations[refusedPlainWrite].End - gatewayTimeout
 		}},
 		{"gateway never answers", PromiseGateway, func(r *Record) { r.Gateways = []string{"127.0.0.1:6379"} }},
 		{"abandoned payment reaches a later primary", PromiseGateway, func(r *Record) {
