@@ -38,6 +38,9 @@ A voter whose fork was older than 32 epochs waited for a confirmed primary, whic
 | Have the leader read old epochs from its log | The follower's own set may be summarized too. |
 | Bisect with ordinary subscriptions | Chosen, and the only one built. It needs nothing new from the leader. |
 
+With only one or two exact epochs, 2 of 280,800 seeds found what that left. A step that the leader had purged ended the search, although the fork point was retained.
+And a candidate copied only frames that the chosen set certainly contained, so none in a summary.
+
 ## Uncommitted epochs
 
 Each epoch's first frame named the voters' newest incarnations, and no predecessor that a log names may be dropped. So 562 uncommitted epochs filled the state slot.

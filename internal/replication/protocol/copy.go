@@ -28,7 +28,7 @@ func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
 func (r *Replica) copyFrames(frames []frame.Frame) {
 	for _, encoded := range frames {
 		f, err := frame.Parse(encoded)
-		if err == nil && r.truncation == nil && f.Previous() == r.log.Last() && r.copy.chosen.History.Contains(f.Position().GTID) {
+		if err == nil && r.truncation == nil && f.Previous() == r.log.Last() && r.copy.chosen.History.MayContain(f.Position().GTID) {
 			r.appendFrame(f)
 		}
 	}

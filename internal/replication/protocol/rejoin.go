@@ -50,12 +50,11 @@ func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 }
 
 // discardSuffix schedules the discard of the frames that history, the log of
-// the promised epoch, lacks (F6). It returns false if a summary hides the fork
-// point, or if the discard is not allowed: history may be out of date about
-// epoch's own frames, and a committed frame is never discarded.
+// the promised epoch, certainly lacks (F6). It returns false if that is not allowed:
+// history may be out of date about epoch's own frames, and a committed frame
+// is never discarded.
 func (r *Replica) discardSuffix(epoch gtid.Epoch, history gtid.Set) bool {
-	common := r.log.History().CommonPrefix(history)
-	return common == r.log.History().MaxCommonPrefix(history) && r.discardAfter(epoch, common)
+	return r.discardAfter(epoch, r.log.History().MaxCommonPrefix(history))
 }
 
 func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
@@ -110,6 +109,14 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 		s.start, r.log.History(), refusal.History, s.parent)
 	r.state.Errant = true
 	r.stopServing()
+}
+
+// handleForkMatch ends s, a step of the fork search in which the leader found no conflict.
+func (r *Replica) handleForkMatch(s *stream) {
+	r.upstream.closeStream(s)
+	r.fork.recordMatch(s.testedSequence)
+	r.continueForkSearch()
+	r.advance()
 }
 
 // continueForkSearch schedules the discard once the fork point is known. It returns false if none can repair the log.

@@ -58,10 +58,7 @@ func (r *Replica) HandleShipment(id StreamID, shipment Shipment) {
 		return
 	}
 	if s.testedSequence > 0 {
-		r.upstream.closeStream(s)
-		r.fork.recordMatch(s.testedSequence)
-		r.continueForkSearch()
-		r.advance()
+		r.handleForkMatch(s)
 		return
 	}
 	// Heartbeats delay a stamp at each level of an idle tree.
@@ -84,7 +81,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		return fmt.Errorf("parent descends from this node through %v", shipment.Ancestors)
 	}
 	for _, f := range shipment.Frames {
-		if s.mode == ModeCopy && !r.copy.chosen.History.Contains(f.Position().GTID) {
+		if s.mode == ModeCopy && !r.copy.chosen.History.MayContain(f.Position().GTID) {
 			break // The source's log has changed since it was chosen (F3).
 		}
 		if err := r.acceptFrame(s, f); err != nil {
@@ -169,6 +166,10 @@ func (r *Replica) HandleStreamActivity(id StreamID) {
 func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	s := r.upstream.findStream(id)
 	if s == nil {
+		return
+	}
+	if s.testedSequence > 0 && refusal.Reason == RefusalPurged {
+		r.handleForkMatch(s) // If the fork point is purged too, the discard is merely too short, and a snapshot follows.
 		return
 	}
 	isSecondary := s == r.upstream.secondary

@@ -113,3 +113,34 @@ func TestVotersWithSummarizedForksSupplySecondZone(t *testing.T) {
 		s.expectWriteWithin(5 * time.Second)
 	}, useOnlyVoters)
 }
+
+func TestForkSearchPassesPurgedFrames(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.applyStalledUntil = forever // It then restarts without knowing what is committed.
+		s.extendLog(s.primary, 1000)
+		s.waitUntilIdle(s.primary)
+		s.forkAndPowerOff(s.primary)
+		s.summarizeHistory(s.others[0], s.others[1])
+		s.clients.isStopped = true
+		s.runFor(3 * maintenanceInterval)
+		s.expectNoEvent(shard.EventRebuild, func() {
+			s.primary.restorePower()
+			s.waitUntilBooted(s.primary)
+			s.waitUntilIdle(s.getPrimary())
+			s.runFor(time.Second)
+		})
+	}, useThreeVoters, useOnlyVoters, func(c *config) { c.recentEpochCount, c.retentionSize = 1, 16<<10 })
+}
+
+func TestCandidateCopiesSummarizedEpochs(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		candidate := s.others[0]
+		candidate.powerOffIndefinitely()
+		s.summarizeHistory(s.primary, s.others[1])
+		s.allowPromotionOf(candidate)
+		candidate.losePowerEverywhere(0) // A restarted voter serves no committed frames (D4).
+		s.getPrimary().powerOffIndefinitely()
+		candidate.restorePower()
+		s.expectWriteWithin(3 * time.Second)
+	}, useThreeVoters, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
+}
