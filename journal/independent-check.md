@@ -2,6 +2,71 @@
 
 Each release was checked by a model that had written none of it. No person took part.
 
+## Format version 3
+
+The model listed the promises of the manual, added those that were missing to `cascade check`, and ran it during faults. It also wrote the fixes below.
+
+### Promises
+
+[Fault tests](../docs/fault-tests.md#the-checker) says when each check fails.
+
+| promise | source | check |
+|---|---|---|
+| P1 to P4, linearizable reads, bounded staleness, refusals, payments, `IDEMPOTENT`, `WATCH`, the feed | guarantees, commands | as before |
+| The same replies through a gateway, a forwarding node and go-redis's own retries, also when the gateway dies | clients, serving | new routes |
+| A relayed write or transaction executes once, even if it is not idempotent | clients, serving | `once` |
+| A connection's requests keep their order | clients, serving | P1, linearizability, `order` |
+| A gateway returns no error at a failover, and drops the requests of a client that has disconnected | clients | `gateway` |
+| Any failed command discards a payment's transaction, and a decline is final after its cause is corrected | commands | `ledger`, P1 |
+| No clock expires a payment early, and an expired one never executes again | commands | `expiry`, `ledger`, `feed` |
+| All of these hold during an upgrade, a rollback and a change to `payment_ids: uuidv7` | upgrading | the same; declines and gateway errors only afterwards |
+| A backup restores the state at a GTID | backup | the checksum of `restore` equals that of `verify` |
+
+Not checked: P5, because every move overlapped faults; libraries other than go-redis; the Go client; a gateway with TLS, or a paused one; a connection to several shards;
+large requests, limits and permissions; rolled-back or damaged disks; forced failovers; `rolling-restart` itself. The restored cluster was not started, and both checksums are the product's own.
+The order of expired payments comes from the feed, and must explain every reply and balance.
+
+### Schedule
+
+Eleven virtual machines ran two shards with TLS: five voters in three zones, three controllers, a machine with the relays and readers, and two with a gateway and two checks each.
+One used the `payments` role, and the other `read_write`. A run has 280 s of load. It starts on 7024824, upgrades one machine at a time, rolls one back and forward,
+activates format version 3, and then sets `uuidv7` with a retention of 30 s. A backup follows throughout. The scripts are not in this repository.
+
+| part | faults |
+|---|---|
+| about every 3 s, by the seed | A switchover or re-parent. A kill, pause or SIGTERM of the primary. A kill of a voter, a zone, all voters, the controllers or the backup. Three voters paused. A kill or SIGTERM of the gateways. |
+| power loss | Two voters during the upgrade; all voters; a zone's voters, after voters were moved. |
+| partitions | Two voters, both ways and one way; two zones in turn, after voters were moved; the distant region; the clients from three voters. |
+| clocks | The primary 2 h ahead and 20 min behind; all nodes a day ahead for 10 s. |
+| disks | Full on the primaries, and on all voters; one voter wiped. |
+
+A *local* run is the same schedule in network namespaces of one busy machine, with right clocks and with kills in place of power loss.
+
+### Results
+
+| commit | seed | where | result |
+|---|---|---|---|
+| f06e1b1 | 96002 | local | **reads after later writes** |
+| 5a103a0 | 96011 | dev cluster: kills, pauses, power loss, switchovers, outages | held |
+| 7ff40df | 96002 | local | **one late write**; 52 false reports of gateway errors |
+| 07535ea | 97001 | machines | **12 reports from lost `DISKFULL` replies; 5 late payments** |
+
+No run lost or repeated a write. With seed 96010, the check reported 114 payments that the gateway of 7024824 executed for clients that had disconnected.
+
+**A pipelined read could execute after a later write.** The gateway ordered a repeated read only against writes of the same key. After a failover,
+`GET data; DEL lock` could return data from after the lock's release, and two reads of one key could go back in time. It now orders a read against every later write to its shard.
+More reads are therefore recorded in the log; that cost was not measured.
+
+**A lost `DISKFULL` reordered a pipeline.** A full primary rejected a payment, committed later requests, and lost its role before the replies arrived. The retry then paid after them,
+or ended as `UNCERTAIN`. A relayed stream now commits nothing after a rejection until its sender has seen it. Reading that code showed the same gap after `LOADING`. Both are fixed in db57fba.
+
+**A canceled payment could still arrive.** After the gateway had closed a link, the kernel delivered its bytes when the partition ended. Links now close with a reset.
+**Not fixed:** a payment that is already in a paused or slow node's socket can execute after its `UNCERTAIN`, and after later requests. It executes once.
+Preventing that would take a session number on every payment. The manual now says so, and the `order` check allows it.
+
+The check's own mistakes: it repeated an `IDEMPOTENT` in another RESP version, expected `aborted` of a payment that lacked funds, took `DISKFULL` and the errors just after an outage for
+failover errors, and dated an epoch by its first acknowledgement. Its first run (96001) never reached the gateway with its own connections, which is now a violation.
+
 ## Format version 2
 
 The model wrote a client, a checker and a fault injector from the manual alone. They share no code with Cascade and are not in this
