@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,40 @@ func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
 		s.runFor(time.Second)
 		s.expectRecovery()
 	}, useThreeVoters)
+}
+
+func TestVoterVotesOnceInEachEpoch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, candidate := s.others[0], s.others[1]
+		hasVoted := false
+		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool {
+			hasVoted = hasVoted || to == candidate && message.Vote != nil && message.Vote.Epoch == s.epoch
+			return false
+		}
+		request := protocol.VoteRequest{Epoch: s.epoch, Incarnation: candidate.getStatus().Durable.Incarnation}
+		voter.deliverMessage(candidate.id, protocol.Message{Origin: s.store.record.Origin, VoteRequest: &request})
+		s.runFor(time.Second)
+		s.expect(!hasVoted, "the second candidate of the epoch gets no vote")
+	})
+}
+
+func TestVotesCountByTheNewestConfiguration(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		candidate, removed, lagging, current := s.others[0], s.others[1], s.others[2], s.others[3]
+		s.allowPromotionOf(candidate)
+		s.separate(candidate, s.nodes...)
+		s.separate(removed, s.nodes...)
+		s.waitUntilAckSetHas(3)
+		s.expectWrites()
+		s.separate(lagging, s.nodes...)
+		s.expectWrites()
+		s.primary.powerOffIndefinitely()
+		current.powerOffIndefinitely()
+		// The rest are a majority of the candidate's ack set, but not of the newer one.
+		s.network.heal()
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(3 * time.Second) })
+		s.expectRecovery()
+	})
 }
 
 func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
@@ -87,22 +122,29 @@ func TestErrantLogIsNotChosenIfItsForkIsHidden(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				errant := s.others[0]
-				errant.kill()
-				s.expect(errant.appendForgedFrames(500, true), "frames can be forged")
-				s.extendLog(s.primary, 10)
-				s.expectWrites()
-				for _, other := range removeNodes(s.nodes, errant) {
-					other.powerOffIndefinitely()
-				}
-				hideFork(errant)
-				errant.start()
-				s.runFor(3 * maintenanceInterval)
-				s.expectRecovery()
-			}, func(c *config) { c.retentionSize = 4096 })
-		})
+		for _, isErrantNeeded := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,errant_needed=%t", name, isErrantNeeded), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					errant := s.others[0]
+					errant.kill()
+					s.expect(errant.appendForgedFrames(500, true), "frames can be forged")
+					s.extendLog(s.primary, 10)
+					s.expectWrites()
+					for _, other := range removeNodes(s.nodes, errant) {
+						other.powerOffIndefinitely()
+					}
+					hideFork(errant)
+					errant.start()
+					s.runFor(3 * maintenanceInterval)
+					if isErrantNeeded {
+						s.others[1].restorePower()
+						s.others[2].restorePower()
+						s.runFor(10 * time.Second)
+					}
+					s.expectRecovery()
+				}, func(c *config) { c.retentionSize = 4096 })
+			})
+		}
 	}
 }
 

@@ -45,3 +45,23 @@ func TestVoterWithoutOriginKeepsItsVoteAtStoreRebuild(t *testing.T) {
 		s.expectWriteWithin(2 * time.Second)
 	}, useThreeVoters, useOnlyVoters)
 }
+
+func TestRecoveredShardWaitsForItsSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		lagging := s.others[:2]
+		for _, voter := range lagging {
+			s.separate(voter, s.nodes...)
+		}
+		s.extendLog(s.primary, 1)
+		s.expectWrites()
+		s.store.restore(s.store.takeBackup())
+		s.store.startFencing()
+		s.waitUntil("the recovery has a source", func() bool { return s.store.record.RecoverySource != nil })
+		for _, voter := range removeNodes(s.nodes, lagging...) {
+			voter.powerOffIndefinitely()
+		}
+		s.network.heal()
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
+		s.expectRecovery()
+	}, useOnlyVoters)
+}
