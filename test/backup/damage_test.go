@@ -61,7 +61,7 @@ func (s *source) backUp(arguments ...string) {
 
 func (s *source) prepareDestination() string {
 	directory := s.t.TempDir()
-	requireCommand(s.t, "dev", "--dir", directory, "--prepare", "--shards", fmt.Sprint(s.Config.ShardCount))
+	devtest.Prepare(s.t, devcluster.Options{Directory: directory, ShardCount: s.Config.ShardCount})
 	return directory
 }
 

@@ -190,7 +190,7 @@ func TestIncident12BackupHoldsNoDiscardedWrite(t *testing.T) {
 	r.ExpectDiscarded(tail)
 	r.Finish()
 
-	r.RunCommand("dev", "--dir", restoredDirectory, "--prepare")
+	devtest.Prepare(t, devcluster.Options{Directory: restoredDirectory})
 	r.RunCommand("restore", "--from", location, "--dir", restoredDirectory)
 	restored := devtest.Start(t, devcluster.Options{Directory: restoredDirectory})
 	r.RunCommand("verify", "--dir", restoredDirectory)

@@ -5,6 +5,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -52,7 +53,7 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	c.ctx = ctx
-	c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay")
+	c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", reservePorts(t))
 	file, err := config.Load(filepath.Join(c.directory, config.FileName))
 	requireNoError(t, err)
 	for _, process := range file.ListProcesses() {
@@ -62,6 +63,14 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 		return []string{"sh", "-c", `shift; exec "$0" "$@"`, filepath.Join(c.linkDirectory, process.ID)}
 	}})
 	return c
+}
+
+// reservePorts returns the base port for a cluster of an earlier release, which ignores the reservations of other clusters.
+func reservePorts(t *testing.T) string {
+	cluster := devtest.Prepare(t, devcluster.Options{Directory: t.TempDir()})
+	_, port, err := net.SplitHostPort(cluster.Nodes[0].Client.Address)
+	requireNoError(t, err)
+	return port
 }
 
 // installBinary takes effect at the next start of process id.

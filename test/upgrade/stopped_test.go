@@ -106,7 +106,7 @@ func (c *mixedCluster) restoreAndCompare(location string) {
 	expected := c.readKeys("*")
 	c.Close()
 	c.directory = c.t.TempDir()
-	c.runCommand(c.current, "dev", "--prepare", "--secure", "--no-delay")
+	devtest.Prepare(c.t, devcluster.Options{Directory: c.directory, IsSecure: true, HasNoDelay: true})
 	c.runCommand(c.current, "restore", "--from", location)
 	c.Cluster = devtest.Start(c.t, devcluster.Options{Directory: c.directory})
 	c.expectKeys("*", expected)

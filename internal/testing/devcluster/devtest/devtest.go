@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/testing/devcluster"
 )
@@ -78,6 +79,16 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+// Prepare writes the files of a cluster for a later Start. Unlike `cascade dev --prepare`, it keeps the ports reserved.
+func Prepare(t testing.TB, options devcluster.Options) *config.Cluster {
+	t.Helper()
+	cluster, err := devcluster.Prepare(options)
+	if err != nil {
+		t.Fatal(err)
+	}
 	return cluster
 }
 
