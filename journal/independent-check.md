@@ -63,13 +63,13 @@ or ended as `UNCERTAIN`. A relayed stream now commits nothing after a rejection 
 
 **A canceled payment could still arrive.** After the gateway had closed a link, the kernel delivered its bytes when the partition ended. Links now close with a reset.
 **Not fixed:** a payment that is already in a paused or slow node's socket can execute after its `UNCERTAIN`, and after later requests. It executes once.
-Preventing that would take a session number on every payment. The manual now says so, and the `order` check allows it.
+Preventing that would take a session number on every payment. The manual now says so, and the `order` check [still reports it](test-review.md#late-changes).
 
 **Not fixed: a full disk can cause `UNCERTAIN` at a failover.** A voter with a full disk was the primary, rejected writes, and lost the role. One plain write in flight got `UNCERTAIN`,
 probably because a retry was rejected, which says nothing about the attempt before it. The reply is true, but it is an error outside an outage, and the check still reports it.
 
-The check's own mistakes: it repeated an `IDEMPOTENT` in another RESP version, expected `aborted` of a payment that lacked funds, took `DISKFULL` and the errors just after an outage for
-failover errors, and dated an epoch by its first acknowledgement. Its first run (96001) never reached the gateway with its own connections, which is now a violation.
+The check's own mistakes: it repeated an `IDEMPOTENT` in another RESP version, expected `aborted` of a payment that lacked funds, and took `DISKFULL` and the errors just after an outage for
+failover errors. Its first run (96001) never reached the gateway with its own connections, which is now a violation.
 
 ## Format version 2
 

@@ -12,7 +12,7 @@ A weaker check was undone, unless the requirement had changed and the replacemen
 | `faulttest` timing, the burst test, the datagram share | Repeats and scaled limits removed; the share is 1:2 again | Stricter. The limit in `test/e2e` is the same 2 s. |
 | `TestRepeatedStalls`; unit tests of the raised timeout, alarm review, slowness and handover backoff | A count of failovers became a limit on the write gap; the rest went with its code | Kept. The requirement changed, and the new limit also covers a later power loss. |
 | Re-parent tests of the planner, the ack set policy, `test/operations` and `test/faults` | A moved voter stays in the ack set | Kept. The requirement changed. Draining the last acknowledging voter must still be refused. |
-| `TestMarkQueryIsComplete`, `TestForkSearch` | Distant witnesses suffice; bisection finds a fork point | Kept. The rules changed, and the cases that must wait or count as errant remain. |
+| `TestMarkQueryIsComplete`, `TestForkSearch` | Distant mark stores suffice; bisection finds a fork point | Kept. The rules changed, and the cases that must wait or count as errant remain. |
 | Watermarks, the array form of an acknowledgement, results and tolerance of format version 1, rolling upgrades from cdf668b | Deleted with their code | Kept. Reading that release's records, directories and backups is still tested. |
 | Upgrades of stopped clusters and backups | Compare every key, in place of a payment load | Kept. Payments are still re-sent, and their tokens are in the compared records. |
 | upgrade `moveVoter` | Chooses again if an election has made its request invalid | Kept. It is a new step, and any other error fails. |
@@ -29,3 +29,26 @@ A weaker check was undone, unless the requirement had changed and the replacemen
 | web `TestFaultsAreNeverShownAsHealthy` | A dead zone's lag is "at least" | Kept. The requirement changed. |
 | Load generator | A host's fault explains one failover of each other shard | Kept. No late payment leaves the count, but a needless election during a fault can get that fault's label. |
 | `BenchmarkPayments`, `BenchmarkIsolation` | Reads as a primary does, on one goroutine; new keys for each transaction | Kept. Their figures are not comparable with earlier ones. |
+
+## Late changes
+
+Another model that wrote none of them read the commits after that review, and replayed the four saved records of seed 97001 (on 07535ea) with the restored checks.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 13e9ad4 | `order` allowed a relayed payment that got `UNCERTAIN` to execute late | **Undone.** The check was right, and the product is not fixed. It is a [stated exception](../docs/guarantees.md#exceptions-of-the-gateway), which a run with pauses can report. |
+| 5a103a0 | A disconnected client's payment counted only if its primary refused a direct request afterwards | **Undone.** It hid 6 of 9 such payments in one record. Five of the six executed after a request that was sent after their clients had disconnected. The restored check dates an epoch by its first acknowledgement, so it can also report a payment that executed in time. |
+| 13e9ad4 | Any gateway error was allowed for 1.75 s after an outage | **Replaced.** Only a request behind one that the outage failed, on the same connection, is allowed. The record with the 52 reports (seed 96002) was not available to replay. |
+| 5a103a0 | `DISKFULL` from a gateway was always allowed | **Replaced.** The first check was wrong, but direct clients must now have seen a full disk too. |
+| ad81fa9 | Concurrent moves of voters must all succeed | Kept. The requirement changed, and all five must stay members. |
+| 236a45b | The payments role gets `NOPERM` for a bare `HINCRBY` through the gateway | Kept. The requirement changed, and both shards still execute it in `IDEMPOTENT`. |
+| 364d06e | The rollout's test of a refused drain became the controller's `TestDrainWaitsForPrimary` | Kept. It uses a real controller for a stub. A rolling restart now stops if an election takes over 3 s, where it waited 15 s. |
+| 75ae27f, 5ba6e32 | Mutants edit another function, or name a scenario | Kept. Each must still be caught, and the old cases still run. Random seeds do not find three of them in minutes. |
+| 778fbe6 | Mutant `D2-earlier-acknowledgement` is redundant | Kept. A restart or a lost frame gives a new incarnation, which `followers.find` does not match, so the mutant resets it too. |
+| 97d1e89, 8ee6267 | Four simulator checks restored; mutants are a CI stage | Stricter, and the same tests. |
+
+Reading the changes to the product found no fault:
+
+- **5bdaf81** discards only frames that the leader's log certainly lacks. Taking a purged step for a match can only shorten a discard, and a copy still ends only at the chosen log's hash.
+- **db57fba** only refuses more requests, and discards their writes before it does.
+- **0f0c4b6** and **364d06e** change when a primary steps down and when a request is refused. Each new plan passes the same checks.

@@ -8,12 +8,8 @@ import (
 	"example.com/cascade/internal/model/gtid"
 )
 
-const (
-	// maxHoldTime is how long a node may hold a request during an election.
-	maxHoldTime = time.Second
-	// gatewayTimeout is the silence after which a gateway fails all of a connection's requests, however new.
-	gatewayTimeout = 1750 * time.Millisecond
-)
+// maxHoldTime is how long a node may hold a request during an election.
+const maxHoldTime = time.Second
 
 // findSoleExecution returns the GTID of a committed payment that only attempt can have executed.
 func (c *checker) findSoleExecution(attempt *Operation) (id gtid.GTID, isFound bool) {
@@ -37,10 +33,7 @@ func (c *checker) checkPipelineOrder() {
 		if previous := latest[write.Connection]; id.Sequence <= previous.Sequence {
 			c.addViolation(PromiseOrder, "%s executed at gtid=%s, but the previous write of its connection at gtid=%s", write, id, previous)
 		}
-		// A relayed payment that has timed out may still be on its way to a primary.
-		if write.Route == RouteDirect || write.Error != "UNCERTAIN" {
-			latest[write.Connection] = id
-		}
+		latest[write.Connection] = id
 	}
 }
 
@@ -68,12 +61,7 @@ func (c *checker) checkAbandonedPayments() {
 				recipients = append(recipients, c.Primaries[epoch])
 			}
 		}
-		// An epoch can begin long before its first acknowledgement arrives, but not before its primary's last redirect or refusal.
-		isLaterRefusal := func(o *Operation) bool {
-			return o.Route == RouteDirect && o.Node == c.Primaries[id.Epoch] && (o.Error == "MOVED" || o.Error == "CLUSTERDOWN") &&
-				o.Start > attempt.End && o.End < epochStarts[id.Epoch]
-		}
-		if !slices.Contains(recipients, c.Primaries[id.Epoch]) && slices.ContainsFunc(c.operations, isLaterRefusal) {
+		if !slices.Contains(recipients, c.Primaries[id.Epoch]) {
 			c.addViolation(PromiseGateway, "%s executed at gtid=%s, whose epoch began at %v, after its client had disconnected", attempt, id, epochStarts[id.Epoch])
 		}
 	}
@@ -90,12 +78,18 @@ func (c *checker) checkGatewayErrors() {
 		return
 	}
 	outages := slices.DeleteFunc(c.record.ListWriteGaps(), func(gap Interval) bool { return gap.Duration() < c.limits.MinGatewayOutage })
+	hadFullDisk := slices.ContainsFunc(c.operations, func(o *Operation) bool { return o.Route == RouteDirect && o.Error == "DISKFULL" })
+	// timeouts holds when each connection last got an error for an outage. That also fails its newer requests in flight.
+	timeouts := map[int]time.Duration{}
 	for _, operation := range c.operations {
 		isOverlapping := func(outage Interval) bool {
-			return outage.intersect(Interval{min(operation.Start, operation.End-gatewayTimeout), operation.End}).Duration() > 0
+			return outage.intersect(Interval{operation.Start, operation.End}).Duration() > 0
 		}
-		isFailure := operation.Error != "" && operation.Error != expiredCode && operation.Error != "DISKFULL"
-		if operation.Route == RouteGateway && isFailure && !slices.ContainsFunc(outages, isOverlapping) {
+		switch {
+		case operation.Route != RouteGateway, operation.Error == "", operation.Error == expiredCode, operation.Error == "DISKFULL" && hadFullDisk:
+		case slices.ContainsFunc(outages, isOverlapping):
+			timeouts[operation.Connection] = operation.End
+		case operation.Start >= timeouts[operation.Connection]:
 			c.addViolation(PromiseGateway, "%s got error=%s outside any write gap of %v", operation, operation.Error, c.limits.MinGatewayOutage)
 		}
 	}

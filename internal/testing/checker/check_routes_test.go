@@ -47,6 +47,19 @@ func newRelayedRecord() *Record {
 	return record
 }
 
+// delayTimeoutPastOutage makes a request that follows the outage fail together with one that began in it.
+func delayTimeoutPastOutage(r *Record) {
+	r.Load.End, r.Operations[uncertainGatewayPayment].End = r.Operations[plainWrite].End, r.Operations[refusedPlainWrite].End
+}
+
+func TestTimeoutMayFailNewerRequestsOfItsConnection(t *testing.T) {
+	record := newRelayedRecord()
+	delayTimeoutPastOutage(record)
+	if report := Check(record, DefaultLimits); len(report.Violations) > 0 {
+		t.Errorf("expected no violation:\n%s", report)
+	}
+}
+
 func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 	expectViolations(t, newRelayedRecord, []doctoredRecord{
 		{"plain write is repeated", PromiseOnce, func(r *Record) { r.PlainWriteCounts[0] = 2 }},
@@ -56,6 +69,7 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 		{"refused plain write executes", PromiseRefusal, func(r *Record) { r.PlainWriteCounts[r.Operations[refusedPlainWrite].PlainWrite] = 1 }},
 		{"refused payment executes", PromiseRefusal, func(r *Record) { r.Operations[uncertainGatewayPayment].Outcome = OutcomeRefused }},
 		{"node forwards despite CLIENT CAPA", PromiseOnePrimary, func(r *Record) { r.Operations[forwardedPayment].Route = RouteDirect }},
+		{"uncertain payment is overtaken", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 30) }},
 		{"uncertain payment overtakes", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 12) }},
 		{"unanswered payment is overtaken", PromiseOrder, func(r *Record) {
 			r.Payments[9].GTID, r.Operations[uncertainGatewayPayment].Error = newGTID(2, 30), ""
@@ -64,12 +78,19 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 			r.Payments[8].GTID, r.Operations[selfDuplicatePayment].GTID = newGTID(2, 16), newGTID(2, 16)
 		}},
 		{"gateway fails a request without an outage", PromiseGateway, func(r *Record) {
-			r.Load.End = r.Operations[refusedPlainWrite].End - gatewayTimeout
+			r.Operations[secondSet].End = r.Operations[refusedPlainWrite].Start - time.Millisecond
+			r.Load.End = r.Operations[refusedPlainWrite].End + time.Millisecond
+		}},
+		{"gateway fails a request during another connection's timeout", PromiseGateway, func(r *Record) {
+			delayTimeoutPastOutage(r)
+			r.Operations[refusedPlainWrite].Connection++
+		}},
+		{"only the gateway reports a full disk", PromiseGateway, func(r *Record) {
+			r.Load.End, r.Operations[refusedPlainWrite].Error = r.Operations[plainWrite].End, "DISKFULL"
 		}},
 		{"gateway never answers", PromiseGateway, func(r *Record) { r.Gateways = []string{"127.0.0.1:6379"} }},
 		{"abandoned payment reaches a later primary", PromiseGateway, func(r *Record) {
-			r.Operations[abandonedPayment].Start, r.Operations[abandonedPayment].End = 4*time.Second, 5*time.Second
-			r.Operations[refusedPayment].Error = "CLUSTERDOWN"
+			r.Operations[abandonedPayment].Start, r.Operations[abandonedPayment].End = 5*time.Second, 6*time.Second
 		}},
 		{"corrected retry pays", PromiseDurability, func(r *Record) { r.Payments[r.Operations[defectivePayment].Payment].Outcome = OutcomeOK }},
 		{"payment expires early", PromiseExpiry, func(r *Record) { r.PaymentRetention = r.Operations[expiredPayment].End + 1 }},
