@@ -29,7 +29,7 @@ A weaker check was undone, unless the requirement had changed and the replacemen
 | `TestOneBadLinkCausesNoFailover` | Allowed a switchover under every rule | **Undone**, except under rule `all`, where each commit needs that link. |
 | `TestSustainedJitterChangesPrimaryRarely` | Replaced by `TestFalseAlarmsDelayNoFailover` | Kept. It required the raised timeout. Each stall must now end for clients within 40 ms. |
 | `TestReparentsLeaveFourMembers`, `TestVoterMovesOnlyAfterLeavingAckSet`, `TestMoveUnderDeeperParentCompletes` | A moved voter stays a member; the last one moves a reader | Kept. The requirement changed, and seeds now demand all five members. |
-| `TestRestartedShardWaitsForWitness` | Most of a distant region now suffices | Kept. The requirement changed, and the shard still waits with a minority of it. |
+| `TestRestartedShardWaitsForMarkStore` | Most of a distant region now suffices | Kept. The requirement changed, and the shard still waits with a minority of it. |
 | `TestOlderSnapshotCostsIncarnation` | Installs the snapshot directly | Kept. The normal path now refuses it, which has its own scenario. |
 | `TestSlowPrimaryRemovesNoVoter`, `TestWriteGapWithoutStore` | Failover is paused in half of the timings; 50 ms for 80 | Stricter. |
 | Nominations, fences, swaps, watermarks and migration of a running shard | Scenarios and mutants deleted, four scenarios ported | Kept. Their code is gone. Reads, promises and revocation keep their mutants under E3, E6 and E7. |

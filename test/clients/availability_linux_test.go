@@ -85,7 +85,7 @@ func closeClientPort(t *testing.T, r *faulttest.Run, id string) {
 	}
 }
 
-func TestPrimaryWithClosedClientPortHandsOver(t *testing.T) {
+func TestPrimaryWithClosedClientPortTransfersLeadership(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
 	usable, unusable := primary.Followers[0], primary.Followers[1:]
@@ -132,7 +132,7 @@ func TestIdleConnectionsLeaveFileDescriptorsForStorage(t *testing.T) {
 	r.Finish()
 }
 
-func TestPrimaryThatOnlyClientsCannotReachHandsOver(t *testing.T) {
+func TestPrimaryThatOnlyClientsCannotReachTransfersLeadership(t *testing.T) {
 	r := faulttest.Start(t, faulttest.Options{})
 	blockedAddress := r.GetNode(r.WaitForPrimary().ID).Client.Address
 	r.StopLoad()

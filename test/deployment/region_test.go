@@ -20,7 +20,7 @@ const twoRegions = "--voter home/a/db1=@11,home/b/db2=@12,home/c/db3=@13 --reade
 // its controller and voters start with their old disks and the old cluster file.
 func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 	t.Parallel()
-	const observedDuration = 12 * time.Second // Twice a restarted voter's wait for witnesses, and more.
+	const observedDuration = 12 * time.Second // Twice a restarted voter's wait for mark stores, and more.
 	subnet := chooseSubnet()
 	d := deployMachines(t, subnet, twoRegions+"--controller home/a/k1=@21")
 	d.createKey(t, "before")

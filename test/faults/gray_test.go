@@ -37,7 +37,7 @@ func throttleProcess(t *testing.T, r *faulttest.Run, id string, period time.Dura
 	return func() { cancel(); throttler.Wait() }
 }
 
-func TestSlowPrimaryHandsOver(t *testing.T) {
+func TestSlowPrimaryTransfersLeadership(t *testing.T) {
 	const maxMedianLatency = 50 * time.Millisecond
 	testCases := []struct {
 		name           string

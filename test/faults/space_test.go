@@ -220,7 +220,7 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	checkIncarnation()
 }
 
-func TestPrimaryWithFullDiskHandsOver(t *testing.T) {
+func TestPrimaryWithFullDiskTransfersLeadership(t *testing.T) {
 	r := startWithSmallTables(t)
 	voter := r.WaitForPrimary().Followers[0]
 	disk := moveToSmallDisk(t, r, voter)

@@ -46,7 +46,7 @@ type Member struct {
 }
 
 // Start starts the member. With an empty data directory it first waits for a
-// majority of the controllers, and then founds the store or joins theirs.
+// majority of the controllers, and then bootstraps the store or joins theirs.
 func Start(ctx context.Context, options Options) (*Member, error) {
 	member := &Member{options: options}
 	if err := member.start(ctx); err != nil {

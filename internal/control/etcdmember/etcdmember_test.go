@@ -39,7 +39,7 @@ func TestMemberWithEmptyDiskJoinsAsNewMember(t *testing.T) {
 	stopFirst := storetest.StartMember(t, cluster, 0)
 	storetest.StartMember(t, cluster, 1)
 	store := storetest.Connect(t, cluster, nil)
-	stopLast := storetest.StartMember(t, cluster, 2) // A founder may start after the store has formed.
+	stopLast := storetest.StartMember(t, cluster, 2) // A bootstrapper may start after the store has formed.
 	if _, err := store.SwapDocument(t.Context(), metadata.Document{Key: "key", Value: []byte("value")}); err != nil {
 		t.Fatal(err)
 	}

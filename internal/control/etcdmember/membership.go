@@ -26,10 +26,10 @@ const (
 	probeInterval     = 50 * time.Millisecond
 	changeTimeout     = 5 * time.Second
 	joinRetryInterval = time.Second
-	// A founding member asks each of the others whether it has run before, and
+	// An initial member asks each of the others whether it has run before, and
 	// waits a second for one that is listening but is itself still asking.
-	// Starting them foundingInterval apart avoids that.
-	foundingInterval = 150 * time.Millisecond
+	// Starting them bootstrapInterval apart avoids that.
+	bootstrapInterval = 150 * time.Millisecond
 )
 
 // chooseMembership sets the initial cluster of a member that has no data.
@@ -42,7 +42,7 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 		settings.InitialCluster = settings.InitialClusterFromName(settings.Name) // Validated, but not used.
 		return nil
 	}
-	self := newFounder(options)
+	self := newBootstrapper(options)
 	stop, err := self.announce()
 	if err != nil {
 		return err
@@ -51,12 +51,12 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 	notice := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		if token, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
-			wakeup.Sleep(ctx, time.Duration(slices.Index(options.Cluster.ListControllerIDs(), options.Self.ID))*foundingInterval)
+			wakeup.Sleep(ctx, time.Duration(slices.Index(options.Cluster.ListControllerIDs(), options.Self.ID))*bootstrapInterval)
 			// A controller that started meanwhile may have brought a lower token.
 			if current, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
 				token = current
 			}
-			setFounders(options, settings, token)
+			setBootstrappers(options, settings, token)
 			return ctx.Err()
 		}
 		for _, peer := range options.listPeers() {
@@ -92,7 +92,7 @@ func joinThrough(ctx context.Context, options Options, peer config.Controller, s
 		return false, nil
 	}
 	if slices.ContainsFunc(response.Members, func(member *etcdserverpb.Member) bool {
-		return isUnstartedFounder(options, member.Name, member.ClientURLs)
+		return isUnstartedBootstrapper(options, member.Name, member.ClientURLs)
 	}) {
 		return false, nil
 	}

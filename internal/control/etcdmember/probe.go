@@ -34,7 +34,7 @@ type peerState struct {
 	// storeID is etcd's cluster ID. It is empty if the controller has no data.
 	storeID string
 	members []listedMember
-	// proposedToken is the token with which a controller without data would found a store.
+	// proposedToken is the token with which a controller without data would bootstrap a store.
 	proposedToken string
 }
 

@@ -44,7 +44,7 @@ type ElectionState struct {
 	Predecessors []Predecessor `json:"predecessors,omitempty"`
 	// HasInherited is true once the latest process answers for Predecessors (E12).
 	HasInherited bool `json:"has_inherited,omitempty"`
-	// Marks is what the node has witnessed of all voters (E11).
+	// Marks is what the node has recorded of all voters (E11).
 	Marks Marks `json:"marks,omitempty"`
 }
 

@@ -58,7 +58,7 @@ func (m Marks) Merge(other Marks) Marks {
 // StoredMarks is the store's copy of the marks.
 type StoredMarks struct {
 	// StoreID names the store to which a primary last wrote them. A rebuilt or
-	// restored store has another identity, and is no witness until then (E13).
+	// restored store has another identity, and is no mark store until then (E13).
 	StoreID string `json:"store_id"`
 	Marks   Marks  `json:"marks"`
 }

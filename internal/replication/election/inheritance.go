@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// witnessWait is how long a restarted voter waits for all witnesses. It waits
-	// only shortWitnessWait once the store and every region have answered.
-	witnessWait      = 5 * time.Second
-	shortWitnessWait = 200 * time.Millisecond
+	// markStoreTimeout is how long a restarted voter waits for all mark stores. It waits
+	// only shortMarkStoreTimeout once the store and every region have answered.
+	markStoreTimeout      = 5 * time.Second
+	shortMarkStoreTimeout = 200 * time.Millisecond
 	// storeWait is how long it waits for the store alone.
 	storeWait = 2 * time.Second
 	// maxUnnamedCount bounds the predecessors that this log's membership does not name. Another log's may.
@@ -24,7 +24,7 @@ const (
 //
 // If latest inherited the others, it voted and acknowledged for them, so they take
 // its PromisedEpoch and Last. With their own, lower values, the mark of latest
-// would look like a rollback once this list or a witness has dropped an incarnation.
+// would look like a rollback once this list or a mark store has dropped an incarnation.
 func AddPredecessor(state shard.ElectionState, latest shard.Predecessor, members []durability.Member) []shard.Predecessor {
 	predecessors := append(slices.Clone(state.Predecessors), latest)
 	if state.HasInherited {
@@ -55,7 +55,7 @@ func CountRolledBack(self durability.Member, predecessors []shard.Predecessor, m
 		markCount++
 		owner := slices.IndexFunc(predecessors, func(p shard.Predecessor) bool { return p.Incarnation == mark.Incarnation })
 		// A process that this disk does not know may have answered for any predecessor
-		// that ended before it. So may those whose lower marks the witness has dropped.
+		// that ended before it. So may those whose lower marks the mark store has dropped.
 		isUnknown := owner < 0 && mark.Incarnation != self.Incarnation || markCount == shard.MaxMarksPerNode
 		for index, predecessor := range predecessors {
 			if (index == owner || isUnknown && mark.Reached.Epoch >= predecessor.EndEpoch) && !predecessor.Covers(mark) {
@@ -115,13 +115,13 @@ func (q *MarkQuery) IsComplete(now time.Duration, peers []shard.Peer, members []
 	case hasAllPeers:
 		// The store knows only what some node has told it.
 		return q.hasStoreAnswered || waited >= storeWait
-	case waited >= witnessWait:
+	case waited >= markStoreTimeout:
 		// Like the store, a relay or reader knows of a rollback that all voters share.
 		hasReplica := slices.ContainsFunc(peers, func(peer shard.Peer) bool {
 			return peer.Role != shard.RoleVoter && peer.ID != q.Self.ID && !isMissing(peer)
 		})
 		return q.hasStoreAnswered || hasAllMembers || hasReplica && q.hasAllRegions(peers)
-	case waited >= shortWitnessWait:
+	case waited >= shortMarkStoreTimeout:
 		return q.hasStoreAnswered && q.hasAllRegions(peers)
 	}
 	return false

@@ -87,12 +87,12 @@ func TestMarkQueryIsComplete(t *testing.T) {
 		expectedWait     time.Duration
 	}{
 		{"everyone", []string{"b", "c", "reader"}, true, 0},
-		{"all but a member", []string{"b", "reader"}, true, shortWitnessWait},
+		{"all but a member", []string{"b", "reader"}, true, shortMarkStoreTimeout},
 		{"all but the store", []string{"b", "c", "reader"}, false, storeWait},
-		{"all but a region", []string{"b", "c"}, true, witnessWait},
-		{"only the store", nil, true, witnessWait},
-		{"only the members", []string{"b", "c"}, false, witnessWait},
-		{"only the other region", []string{"reader"}, false, witnessWait},
+		{"all but a region", []string{"b", "c"}, true, markStoreTimeout},
+		{"only the store", nil, true, markStoreTimeout},
+		{"only the members", []string{"b", "c"}, false, markStoreTimeout},
+		{"only the other region", []string{"reader"}, false, markStoreTimeout},
 		{"only some members", []string{"b"}, false, time.Minute},
 	}
 	for _, testCase := range testCases {

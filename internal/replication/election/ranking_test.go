@@ -9,8 +9,8 @@ import (
 )
 
 func TestRankSuccessors(t *testing.T) {
-	// Each drawback is worse than the one before.
-	drawbacks := []struct {
+	// Each case is worse than the one before.
+	testCases := []struct {
 		id   string
 		edit func(*Successor)
 	}{
@@ -27,9 +27,9 @@ func TestRankSuccessors(t *testing.T) {
 		{"unhealthy", func(s *Successor) { s.Penalty = PenaltyUnhealthy }},
 	}
 	var expected []Successor
-	for _, drawback := range drawbacks {
-		successor := Successor{Peer: shard.Peer{ID: drawback.id, Zone: "b"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
-		drawback.edit(&successor)
+	for _, testCase := range testCases {
+		successor := Successor{Peer: shard.Peer{ID: testCase.id, Zone: "b"}, IsMember: true, Condition: Condition{StalledPercent: 5}}
+		testCase.edit(&successor)
 		expected = append(expected, successor)
 	}
 	actual := slices.Clone(expected)
@@ -40,7 +40,7 @@ func TestRankSuccessors(t *testing.T) {
 	}
 }
 
-func TestEqualSuccessorsTakeTurns(t *testing.T) {
+func TestEqualSuccessorsRotate(t *testing.T) {
 	successors := []Successor{{Peer: shard.Peer{ID: "a"}}, {Peer: shard.Peer{ID: "b"}}, {Peer: shard.Peer{ID: "c"}}}
 	winCounts := map[string]int{}
 	for epoch := range gtid.Epoch(90) {

@@ -59,7 +59,7 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 func (r *Replica) advanceBoot() {
 	switch {
 	case r.boot.phase == bootReading && r.state.Election != nil && r.options.OwnsIncarnation && r.findLocalStateLoss() == "":
-		// The disk of a running process was not rolled back, so no witness needs to check it (E10).
+		// The disk of a running process was not rolled back, so no mark store needs to check it (E10).
 		r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
 		r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.log.Last().Epoch)
 		r.startElector()

@@ -11,10 +11,10 @@ import (
 // maxQueryInterval bounds the growing interval between a restarted voter's queries.
 const maxQueryInterval = 2 * time.Second
 
-// inheritance is a restarted voter's check, by the witnesses, that its disk has lost nothing (E12).
+// inheritance is a restarted voter's check, by the mark stores, that its disk has lost nothing (E12).
 type inheritance struct {
 	query election.MarkQuery
-	// refusedBy describes a witness that knows a later generation, or "" (E13).
+	// refusedBy describes a mark store that knows a later generation, or "" (E13).
 	refusedBy string
 	// isGranted is true once query is complete.
 	isGranted          bool
@@ -73,7 +73,7 @@ func (r *Replica) advanceMarks(isNeeded bool) {
 	}
 }
 
-// advanceInheritance keeps asking after the query is complete, since a late witness may know more.
+// advanceInheritance keeps asking after the query is complete, since a late mark store may know more.
 func (r *Replica) advanceInheritance() {
 	i := &r.inheritance
 	if i.query.Self.ID == "" {
@@ -104,7 +104,7 @@ func (r *Replica) isAwaitingMarks(id string) bool {
 	return len(r.inherited) > 0 && !r.inheritance.query.HasAnswered(id)
 }
 
-// describeInheritance returns a clause about the witnesses that this voter awaits, or "".
+// describeInheritance returns a clause about the mark stores that this voter awaits, or "".
 func (r *Replica) describeInheritance() string {
 	switch i := &r.inheritance; {
 	case i.isGranted || len(r.state.Election.Predecessors) == 0:

@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// markStore holds what this node has witnessed of all voters (E11).
+// markStore holds what this node has recorded of all voters (E11).
 type markStore struct {
 	// marks is shared with feeds, and so replaced rather than modified.
 	marks     *shard.Marks

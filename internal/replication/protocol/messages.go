@@ -34,7 +34,7 @@ type Message struct {
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each
-// is a witness (E12, E13), and its Suspicion only makes its promise known.
+// is a mark store (E12, E13), and its Suspicion only makes its promise known.
 func (m Message) IsOpenToReplicas() bool {
 	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, Suspicion: m.Suspicion}
 }
@@ -95,7 +95,7 @@ type Pong struct {
 	Latency time.Duration `cbor:"CommitRoundTrip"`
 }
 
-// MarkQuery asks a witness for its marks, on behalf of the sender's Incarnation (E12).
+// MarkQuery asks a mark store for its marks, on behalf of the sender's Incarnation (E12).
 type MarkQuery struct{ Incarnation string }
 
 // MarkReport answers a MarkQuery.

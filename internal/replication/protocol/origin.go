@@ -19,7 +19,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 			r.adoptStore(message.StoreID)
 		}
 	case r.getOrigin() != nil && origin.Supersedes(*r.getOrigin()):
-		// A reader may not say who the voters are. As a witness, it may refuse.
+		// A reader may not say who the voters are. As a mark store, it may refuse.
 		r.inheritance.refusedBy = "node=" + from
 	}
 	switch own := r.getOrigin(); {

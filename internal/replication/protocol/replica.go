@@ -190,7 +190,7 @@ func (r *Replica) HandleRecord(record shard.Record) {
 
 // HandleMessage takes a control message from another node.
 func (r *Replica) HandleMessage(from string, message Message) {
-	// An errant node remains a witness, since its marks are not in its log (D1, T4).
+	// An errant node remains a mark store, since its marks are not in its log (D1, T4).
 	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
 		return
 	}

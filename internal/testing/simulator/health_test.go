@@ -10,7 +10,7 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-func TestSlowPrimaryHandsOver(t *testing.T) {
+func TestSlowPrimaryTransfersLeadership(t *testing.T) {
 	for name, slowDown := range map[string]func(*node, time.Duration){
 		"link":      (*node).throttleLink,
 		"processor": (*node).throttleProcessor,

@@ -9,7 +9,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// markTimeout is how long a mark may take to reach the disk of every witness (E11).
+// markTimeout is how long a mark may take to reach the disk of every mark store (E11).
 const markTimeout = 4 * time.Second
 
 // rollback is a disk that went back to the time of incarnation.
@@ -28,9 +28,9 @@ func (r rollback) isProvenBy(id string, marks shard.Marks) bool {
 	})
 }
 
-// unwitnessedRollback ends a run that has left the fault model: no witness that
+// unmarkedRollback ends a run that has left the fault model: no mark store that
 // answered a restarted voter knew more than its old disk (E12).
-type unwitnessedRollback struct{}
+type unmarkedRollback struct{}
 
 // rollBack restores the node's image. It mostly waits until the store can prove
 // the loss, so that few runs leave the fault model.
@@ -44,7 +44,7 @@ func (n *node) rollBack(duration time.Duration) bool {
 	return true
 }
 
-// checkInheritance checks that an old disk is refused if a witness that answered knows of it (E12).
+// checkInheritance checks that an old disk is refused if a mark store that answered knows of it (E12).
 func (c *checker) checkInheritance(p *process) {
 	inherited := p.replica.GetStatus().Inherited
 	isOld := false
@@ -53,11 +53,11 @@ func (c *checker) checkInheritance(p *process) {
 			continue
 		}
 		if isOld = true; r.isProvenBy(p.id, p.answeredMarks) {
-			c.failf("E12", "node=%s inherits incarnation=%s on a disk that a witness has shown to be old", p.id, r.incarnation)
+			c.failf("E12", "node=%s inherits incarnation=%s on a disk that a mark store has shown to be old", p.id, r.incarnation)
 		}
 	}
 	if isOld {
-		panic(unwitnessedRollback{})
+		panic(unmarkedRollback{})
 	}
 	for _, incarnation := range inherited {
 		c.logs[incarnationKey{p.id, incarnation}] = p.log
@@ -84,7 +84,7 @@ func (c *checker) checkLostIncarnation(p *process, event shard.Event) {
 }
 
 // recordAck keeps the simulator's own marks, of the committed frames that members have
-// acknowledged to primary p. Whatever p then tells a witness or a voter must prove as much (E11).
+// acknowledged to primary p. Whatever p then tells a mark store or a voter must prove as much (E11).
 func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Sequence) {
 	committed := gtid.GTID{Epoch: p.progress.LeaderEpoch, Sequence: min(synced, p.progress.Commit)}
 	if committed.Epoch == 0 || committed.Epoch != c.commitEpoch || c.findEpoch(committed.Sequence) != committed.Epoch || committed.Sequence == 0 ||
@@ -95,18 +95,18 @@ func (c *checker) recordAck(p *process, voter durability.Member, synced gtid.Seq
 	p.expectedMarks = append(p.expectedMarks, shard.Mark{Node: voter.ID, Incarnation: voter.Incarnation, Reached: committed, Committed: committed})
 }
 
-// checkMarksSpread checks, on a converged shard, that every witness learns what each voter has acknowledged (E11).
+// checkMarksSpread checks, on a converged shard, that every mark store learns what each voter has acknowledged (E11).
 func (s *simulation) checkMarksSpread() {
 	if s.waitForMarks(maxMessageDelay) {
 		return
 	}
 	// No packet that the last fault delayed is still in flight.
 	if !s.waitForMarks(markTimeout) {
-		s.failf("E11", "after timeout=%s, some witness has no mark of a committed frame for some voter%s", markTimeout, s.describeShard())
+		s.failf("E11", "after timeout=%s, some mark store has no mark of a committed frame for some voter%s", markTimeout, s.describeShard())
 	}
 }
 
-// waitForMarks reports whether every witness learns within timeout that each voter has what is committed now.
+// waitForMarks reports whether every mark store learns within timeout that each voter has what is committed now.
 func (s *simulation) waitForMarks(timeout time.Duration) bool {
 	committed := s.checker.getLastCommitted().GTID
 	isComplete := func(marks shard.Marks) bool {

@@ -56,7 +56,7 @@ func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 			s.others = removeNodes(s.listVoters(), s.primary)
 			script(s)
 		})
-		if s.statistics["unwitnessed_rollback"] > 0 {
+		if s.statistics["unmarked_rollback"] > 0 {
 			t.Fatalf("seed=%d: the script ended early, since a voter inherited on an old disk", seed)
 		}
 		if err != nil {

@@ -97,8 +97,8 @@ func (s *simulation) run(script func()) (err error) {
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
-		case unwitnessedRollback:
-			s.statistics["unwitnessed_rollback"]++
+		case unmarkedRollback:
+			s.statistics["unmarked_rollback"]++
 		case *ViolationError:
 			err = recovered
 		default:

@@ -93,8 +93,8 @@ func requireCoverage(t *testing.T, totals Statistics) {
 	if blockedCount > totals["seeds"]/10 {
 		t.Errorf("blocked_count=%d of seed_count=%d, expected at most a tenth", blockedCount, totals["seeds"])
 	}
-	if count := totals["unwitnessed_rollback"]; count > totals["seeds"]/20 {
-		t.Errorf("unwitnessed_rollback=%d of seed_count=%d, expected at most a twentieth", count, totals["seeds"])
+	if count := totals["unmarked_rollback"]; count > totals["seeds"]/20 {
+		t.Errorf("unmarked_rollback=%d of seed_count=%d, expected at most a twentieth", count, totals["seeds"])
 	}
 }
 

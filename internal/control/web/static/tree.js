@@ -11,8 +11,8 @@ import { classifyNode, formatDuration, formatIdentifier, groupByZone } from "./f
 const roles = ["primary", "voter", "relay", "reader"];
 const card = { width: 146, height: 40, rowPitch: 46, maxLabelLength: 15 };
 const column = { gutterWidth: 26, width: 180, pitch: 184, regionGap: 14, headerHeight: 50 };
-const lanePitch = 5;
-const gutterLaneCount = 4;
+const trackPitch = 5;
+const gutterTrackCount = 4;
 const edgeColorCount = 6;
 
 /** @typedef {{node: NodeStatus, columnX: number, y: number, bandY: number}} Placement */
@@ -24,7 +24,7 @@ function placeColumns(zones) {
 }
 
 /**
- * Returns the distinct parents of one role's nodes in other zones. Each needs a lane above that band.
+ * Returns the distinct parents of one role's nodes in other zones. Each needs a routing track above that band.
  * @type {(nodes: NodeStatus[], role: string) => string[]}
  */
 function listRemoteParents(nodes, role) {
@@ -38,7 +38,7 @@ function placeNodes(zones, columnXs) {
   const placements = new Map();
   let height = column.headerHeight;
   for (const role of roles) {
-    const bandY = height + lanePitch * (listRemoteParents(zones.flat(), role).length + 1);
+    const bandY = height + trackPitch * (listRemoteParents(zones.flat(), role).length + 1);
     zones.forEach((nodes, zoneIndex) => nodes.filter((node) => node.role === role).forEach((node, rowIndex) => {
       const y = bandY + rowIndex * card.rowPitch;
       placements.set(node.id, { node, columnX: columnXs[zoneIndex], y, bandY });
@@ -55,11 +55,11 @@ function renderEdges(shard, placements, selectedID) {
     const parent = placements.get(child.node.parent);
     if (!parent) return [];
     const parentIndex = parentIDs.indexOf(parent.node.id);
-    const gutterOffset = 5 + lanePitch * (parentIndex % gutterLaneCount);
+    const gutterOffset = 5 + trackPitch * (parentIndex % gutterTrackCount);
     let path = `M${parent.columnX + column.gutterWidth},${parent.y + card.height * 0.7} H${parent.columnX + gutterOffset}`;
     if (parent.columnX !== child.columnX) {
-      const laneIndex = listRemoteParents(shard.nodes, child.node.role).indexOf(parent.node.id);
-      path += ` V${child.bandY - lanePitch * (laneIndex + 1.5)} H${child.columnX + gutterOffset}`;
+      const trackIndex = listRemoteParents(shard.nodes, child.node.role).indexOf(parent.node.id);
+      path += ` V${child.bandY - trackPitch * (trackIndex + 1.5)} H${child.columnX + gutterOffset}`;
     }
     path += ` V${child.y + card.height * 0.35} H${child.columnX + column.gutterWidth}`;
     const classes = ["edge", `color-${parentIndex % edgeColorCount}`];

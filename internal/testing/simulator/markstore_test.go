@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// expectDiskRefused restores voter's image, and expects a witness to disprove it.
+// expectDiskRefused restores voter's image, and expects a mark store to disprove it.
 func (s *scenario) expectDiskRefused(voter *node) {
 	count := s.statistics["refused_disk"]
 	voter.replaceDisk(voter.image.root, 0)
@@ -16,7 +16,7 @@ func (s *scenario) expectDiskRefused(voter *node) {
 	s.expect(s.statistics["refused_disk"] > count, "the old disk is refused")
 }
 
-func TestRestartedShardWaitsForWitness(t *testing.T) {
+func TestRestartedShardWaitsForMarkStore(t *testing.T) {
 	for name, restore := range map[string]func(s *scenario){
 		"store":  func(s *scenario) { s.network.heal() },
 		"member": func(s *scenario) { s.primary.restorePower() },
@@ -71,7 +71,7 @@ func TestShardRestartsPromptlyWithoutOneVoter(t *testing.T) {
 	})
 }
 
-func TestDistantWitnessRefusesRolledBackShard(t *testing.T) {
+func TestDistantMarkStoreRefusesRolledBackShard(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.store.disconnect(forever)
 		for _, voter := range s.listVoters() {
@@ -86,7 +86,7 @@ func TestDistantWitnessRefusesRolledBackShard(t *testing.T) {
 	})
 }
 
-func TestLostUncommittedAcknowledgementIsWitnessed(t *testing.T) {
+func TestLostUncommittedAcknowledgementLeavesMark(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		for _, other := range s.others[1:] {
@@ -100,7 +100,7 @@ func TestLostUncommittedAcknowledgementIsWitnessed(t *testing.T) {
 	})
 }
 
-func TestLostVoteIsWitnessed(t *testing.T) {
+func TestLostVoteLeavesMark(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		candidate, voter := s.others[0], s.others[1]
 		s.allowPromotionOf(candidate)
@@ -148,21 +148,21 @@ func TestCrashLoopDuringElectionsLosesNoIncarnation(t *testing.T) {
 	}
 }
 
-func TestLateWitnessIsAskedBeforeElection(t *testing.T) {
+func TestLateMarkStoreIsAskedBeforeElection(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		voter, witness := s.others[0], s.others[1]
+		voter, markStore := s.others[0], s.others[1]
 		s.store.disconnect(forever)
 		s.runFor(100 * time.Millisecond)
 		s.captureImage(voter)
 		s.runFor(4 * time.Second)
 		s.primary.powerOffIndefinitely()
-		witness.powerOffIndefinitely()
+		markStore.powerOffIndefinitely()
 		s.network.heal()
 		voter.replaceDisk(voter.image.root, 0)
 		s.runFor(20 * time.Second)
 		s.expect(len(voter.getStatus().Inherited) > 0, "the store's outdated marks accept the old disk")
 		s.expectNoEvent(shard.EventEstablished, func() {
-			witness.restorePower()
+			markStore.restorePower()
 			s.runFor(5 * time.Second)
 		})
 		s.expectRecovery()
