@@ -45,6 +45,7 @@ Another model that wrote none of them read the commits after that review, and re
 | 364d06e | The rollout's test of a refused drain became the controller's `TestDrainWaitsForPrimary` | Kept. It uses a real controller for a stub. A rolling restart now stops if an election takes over 3 s, where it waited 15 s. |
 | 75ae27f, 5ba6e32 | Mutants edit another function, or name a scenario | Kept. Each must still be caught, and the old cases still run. Random seeds do not find three of them in minutes. |
 | 778fbe6 | Mutant `D2-earlier-acknowledgement` is redundant | Kept. A restart or a lost frame gives a new incarnation, which `followers.find` does not match, so the mutant resets it too. |
+| 833a1a2 | Tests prepare a cluster in their own process, which keeps its ports reserved | Kept. No assertion changed. |
 | 97d1e89, 8ee6267 | Four simulator checks restored; mutants are a CI stage | Stricter, and the same tests. |
 
 Reading the changes to the product found no fault:
