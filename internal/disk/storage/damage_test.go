@@ -37,15 +37,20 @@ func flipBits(t *testing.T, fs vfs.FS, path string, percent, size int) {
 	requireNoError(t, errors.Join(err, file.Close()))
 }
 
+func readFile(t *testing.T, fs vfs.FS, path string) string {
+	t.Helper()
+	contents, err := fsutil.ReadFile(fs, path)
+	requireNoError(t, err)
+	return string(contents)
+}
+
 func readDirectory(t *testing.T, fs vfs.FS, directory string) map[string]string {
 	t.Helper()
 	names, err := fs.List(directory)
 	requireNoError(t, err)
 	files := map[string]string{}
 	for _, name := range names {
-		contents, err := fsutil.ReadFile(fs, fs.PathJoin(directory, name))
-		requireNoError(t, err)
-		files[name] = string(contents)
+		files[name] = readFile(t, fs, fs.PathJoin(directory, name))
 	}
 	return files
 }
@@ -202,12 +207,12 @@ func TestRunsAndPackedFilesAreRepairedFromTheirParity(t *testing.T) {
 	engine, load := openWithPackedFile(t, fs)
 	disk := engine.current.Load().disk
 	for _, file := range []*dataFile{disk.runs[0].file, disk.recordFiles[0].file} {
-		expected := readDirectory(t, fs, "storage")[file.name]
+		expected := readFile(t, fs, "storage/"+file.name)
 		// The header, buckets, summary and parity, and the bounds between them.
 		for _, percent := range []int{0, 40, 84, 85, 86, 87, 90, 93, 94, 95, 96} {
 			for _, size := range []int{1, 2048} {
 				flipBits(t, fs, "storage/"+file.name, percent, size)
-				if requireRepairWithoutReplicas(t, engine); readDirectory(t, fs, "storage")[file.name] != expected {
+				if requireRepairWithoutReplicas(t, engine); readFile(t, fs, "storage/"+file.name) != expected {
 					t.Fatalf("file=%s differs after the repair of size=%d bytes at percent=%d", file.name, size, percent)
 				}
 			}
