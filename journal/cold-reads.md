@@ -28,7 +28,7 @@ keeps its processor during a short system call, so few reads overlap, and heartb
 Those figures are closed loops on 3 million accounts with a budget of 256 MiB, while the runs were evicted from the page cache ten times a second. With cached accounts,
 six pairs of runs gave ratios from 0.64 to 3.3, with a median of 0.91, so the noise could hide a cost.
 
-On the machines of the third run above, the next build, with this change, took the first 8 minutes from 22% late to 3.3%. [docs/performance.md](../docs/performance.md#cold-data) has the whole run.
+On the machines of the third run above, the next build, with this change, took the first 8 minutes from 22% late to 3.3%. [measurements-7024824.md](measurements-7024824.md#cold-data) has the whole run.
 
 ## What else the runs showed
 

@@ -1,7 +1,7 @@
 # The write gap of a failover
 
 A payment is late after 50 ms. At 40,000/s for 600 s, 0.1% is 24,000 payments, or 1,200 for each of the churn run's 20 failures.
-[The performance page](../docs/performance.md#churn-and-gray-runs) describes the machines. The final runs are of commit 5e3a600.
+[The performance page](measurements-7024824.md#churn-and-gray-runs) describes the machines. The final runs are of commit 5e3a600.
 
 ## Stages
 

@@ -42,3 +42,9 @@ Single runs on the same loaded machine, at 1,000 operations/s.
 | primary with 10% of its processor time | stays; median 65 ms | handover after 45 to 200 ms |
 | two of three zones return from a power loss | 8.4 s | 0.8 to 1.7 s |
 | the only voter in a second zone needs a snapshot | 2.8 s | 0.2 to 1.2 s |
+
+# Without repeats or scaled limits
+
+The monitor hid faults of the product: the flood test had an unprovoked failover in five of five runs, and passed. It is gone, with the repeats and the scaled limits.
+Each cluster now runs on cores that no other cluster of its test binary uses. Counting cores without pinning had let one busy cluster delay all others. The disk is still shared, and
+a stall of the whole host can still fail a test that forbids an election.

@@ -3,7 +3,7 @@
 ## Problem
 
 The fleet had only run at 1,000 payments/s a shard. The target is 2,560,000/s in all through the loss of a zone, with no write gap over
-150 ms. The rate was met and the gap was not; [docs/performance.md](../docs/performance.md#fleet) has the figures.
+150 ms. The rate was met and the gap was not; [measurements-7024824.md](measurements-7024824.md#fleet) has the figures.
 
 ## Sizing
 

@@ -51,10 +51,13 @@ A *local* run is the same schedule in network namespaces of one busy machine, wi
 | 7ff40df | 96002 | local | **one late write**; 52 false reports of gateway errors |
 | 07535ea | 97001 | machines | **12 reports from lost `DISKFULL` replies; 5 late payments** |
 | 13e9ad4 | 97001 | local | **one `UNCERTAIN` beside a full disk** |
-| 5ba6e32 | 97001 | machines | held |
+| 5ba6e32 | 97001 | machines | held under the narrowed checks; **18 reports** under the restored ones |
 
 The last run had 316,173 acknowledged payments and register writes. Its longest write gap was 11.5 s, when all voters were separated and lost power. No process exited by itself,
 `verify` found no difference, and both restored shards matched. It does not clear the two findings below that are not fixed.
+
+The [review](test-review.md) then restored the checks that had been narrowed, and the same records were judged again. Eight payments executed in an epoch that began about
+1.5 s after their clients had left the gateway. Ten requests got `UNCERTAIN` from a gateway within 60 ms, just before an outage. Neither was traced or fixed.
 
 No run lost or repeated a write. With seed 96010, the check reported 114 payments that the gateway of 7024824 executed for clients that had disconnected.
 

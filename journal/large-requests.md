@@ -49,7 +49,7 @@ The three mechanisms were not measured separately. Pacing has a price: 2 sorted 
   That was not enough, since one slow execution passes 7 ms. They are now exempt by size. The first attempt counted the replaced value too, and still took 90 to 210 ms each.
 - A pause of up to 8 s exceeded clients' usual timeouts, and a few such requests in a row could reach the second queue's 10 s. A paused `SET` of 4 MiB or more also filled its class's
   bound on pending bytes, so that every `GET` waited with it. Each request now waits at most 1.5 s, outside that bound. The price is more large requests in a run, and so a
-  higher p99 for payments than in the table; [performance.md](../docs/performance.md#payments-beside-large-requests) has figures, from busier machines.
+  higher p99 for payments than in the table; [measurements-7024824.md](measurements-7024824.md#payments-beside-large-requests) has figures, from busier machines.
 
 # The executor at a change of primary
 
