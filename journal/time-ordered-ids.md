@@ -6,7 +6,8 @@ Safety rests on one rule: the transaction that drops the records before a time a
 | choice | rejected alternative |
 |---|---|
 | The primary's setting selects the kind of each record | Treating every key that looks like a UUIDv7 as timed would drop accounts with such names, and payments from before the setting. |
-| The horizon counts from the time that the backup has reached | An archived sequence says nothing about id times: a payment written now may have an id just above the horizon. |
+| A new horizon waits in the executor until the backup has reached the sequence of its request, and each payment meanwhile lowers it to its own id | Counting from the time that the backup had reached, which was built first. The committed horizon trails that by up to 35 s, and by any amount when retention is first set, so a payment with an id in between was accepted, and removed before it was archived. A bound computed from storage would miss the payments in flight. |
+| An id may be as old as the horizon | Refusing ids older than half the retention would guarantee each record a lifetime. But that refusal must be final under any clock and setting, and so needs a second replicated horizon. |
 | After a return to `any`, the horizon advances until it has passed the remaining timed records | Stopping keeps them for ever. Continuing refuses old ids that `any` should accept. |
 
 ## The model

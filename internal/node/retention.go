@@ -25,7 +25,8 @@ func (i *instance) runRetention(ctx context.Context) error {
 	retention := time.Duration(i.Cluster.Settings.PaymentRetention)
 	for retention > 0 && wakeup.Sleep(ctx, servingCheckInterval) {
 		if now := i.shardClock.Now().Earliest; i.executor.IsServing() && !now.IsZero() {
-			i.executor.AdvanceHorizons(writeset.Horizons{Sequence: i.findSequenceHorizon(now.Add(-retention)), Time: i.findTimeHorizon(now, retention)})
+			horizons := writeset.Horizons{Sequence: i.findSequenceHorizon(now.Add(-retention)), Time: i.findTimeHorizon(now, retention)}
+			i.executor.AdvanceHorizons(horizons, i.getArchivedSequence())
 			wakeup.Sleep(ctx, min(retentionInterval, retention))
 		}
 	}
@@ -37,21 +38,12 @@ func (i *instance) findSequenceHorizon(cutoff time.Time) gtid.Sequence {
 	horizon, err := i.engine.FindHorizon(cutoff)
 	if err != nil {
 		i.Logger.Warn("expire payments", "error", err)
-	} else if horizon = min(horizon, i.getArchivedSequence()); horizon > i.engine.Horizon() {
-		return horizon
 	}
-	return 0
+	return horizon
 }
 
 // findTimeHorizon returns 0 if the time horizon should stay.
 func (i *instance) findTimeHorizon(now time.Time, retention time.Duration) writeset.KeyTime {
-	if i.getArchivedSequence() == 0 {
-		return 0
-	}
-	// A payment that is not archived yet may have any key time after the horizon, which therefore stops with the backup.
-	if backup := i.backup.progress.Load(); !backup.IsZero() && backup.CurrentAt.Before(now) {
-		now = backup.CurrentAt
-	}
 	horizon, current := writeset.KeyTime(now.Add(-retention).UnixMilli()), i.engine.TimeHorizon()
 	newest, step := i.engine.NewestKeyTime(), min(retention/timeHorizonStepDivisor, maxTimeHorizonStep)
 	// After a return to other ids, the horizon only has to pass the remaining timed records.

@@ -144,7 +144,7 @@ type Executor struct {
 	// servingEpoch is the epoch that this node executes requests in, or 0. An earlier
 	// primary may have acknowledged writes up to inheritedSequence.
 	servingEpoch, inheritedSequence atomic.Uint64
-	requestedHorizons               atomic.Pointer[writeset.Horizons]
+	requestedHorizons               atomic.Pointer[horizonRequest]
 	checksumRequests                chan chan<- checksumResult
 	prefetchWorkers                 *semaphore.Weighted
 

@@ -90,19 +90,24 @@ type modelShard struct {
 	delayed []func(*rapid.T)
 }
 
+func startModelShard(t *rapid.T) *modelShard {
+	s := &modelShard{fs: vfs.NewMem(), directory: "/0", model: ledgerModel{entries: map[modelKey]modelEntry{}}}
+	s.progress.FormatVersion = shard.FormatVersion2
+	s.openEngine(t)
+	t.Cleanup(func() { requireNoError(t, s.engine.Close()) })
+	s.startPrimary(t, 0)
+	accounts := "MSET {a}from 1000"
+	for _, key := range modelKeys {
+		accounts += " " + key.formatAccount() + " 0"
+	}
+	s.expectReply(t, s.prefetch(t, accounts), "OK")
+	s.progress.Commit = s.progress.Last
+	return s
+}
+
 func TestNoPaymentExecutesTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := &modelShard{fs: vfs.NewMem(), directory: "/0", model: ledgerModel{entries: map[modelKey]modelEntry{}}}
-		s.progress.FormatVersion = shard.FormatVersion2
-		s.openEngine(t)
-		defer func() { requireNoError(t, s.engine.Close()) }()
-		s.startPrimary(t, 0)
-		accounts := "MSET {a}from 1000"
-		for _, key := range modelKeys {
-			accounts += " " + key.formatAccount() + " 0"
-		}
-		s.expectReply(t, s.prefetch(t, accounts), "OK")
-		s.progress.Commit = s.progress.Last
+		s := startModelShard(t)
 		for range 2 {
 			t.Repeat(map[string]func(*rapid.T){
 				"pay": s.sendPayments, "delay": s.delayPayment, "deliver": s.deliverPayment, "delete": s.deleteKey, "set": s.setKey,
@@ -203,7 +208,7 @@ func (s *modelShard) advanceTimeHorizon(t *rapid.T) {
 	if s.progress.FormatVersion >= shard.FormatVersion3 {
 		s.model.horizonStep = max(s.model.horizonStep, step)
 	}
-	s.pipeline.AdvanceHorizons(writeset.Horizons{Time: writeset.KeyTime(getModelTime(step).UnixMilli())})
+	s.pipeline.AdvanceHorizons(writeset.Horizons{Time: writeset.KeyTime(getModelTime(step).UnixMilli())}, s.progress.Last)
 	s.stepExecutor()
 }
 
@@ -212,7 +217,7 @@ func (s *modelShard) advanceSequenceHorizon(*rapid.T) {
 		entry.isDigest = entry.isDigest || entry.isPaid && !entry.isTimed
 		s.model.entries[key] = entry
 	}
-	s.pipeline.AdvanceHorizons(writeset.Horizons{Sequence: s.progress.Last})
+	s.pipeline.AdvanceHorizons(writeset.Horizons{Sequence: s.progress.Last}, s.progress.Last)
 	s.stepExecutor()
 }
 
@@ -293,13 +298,18 @@ func (s *modelShard) prefetch(t *rapid.T, request string) *Group {
 	return group
 }
 
-// expectReply reads the reply before its commit, which a failover may still prevent.
-func (s *modelShard) expectReply(t *rapid.T, group *Group, expectedPrefix string) {
+// executeGroup returns the reply before its commit, which a failover may still prevent.
+func (s *modelShard) executeGroup(t *rapid.T, group *Group) string {
 	s.pipeline.Submit(group)
 	s.stepExecutor()
 	reply, err := executortest.ReadReply(bufio.NewReader(bytes.NewReader(group.Replies.Buffer)))
-	if !strings.HasPrefix(reply, expectedPrefix) {
-		t.Fatalf("request=%q: reply=%q error=%v, expected %q", group.requests[0].call.Arguments, reply, err, expectedPrefix)
+	requireNoError(t, err)
+	return reply
+}
+
+func (s *modelShard) expectReply(t *rapid.T, group *Group, expectedPrefix string) {
+	if reply := s.executeGroup(t, group); !strings.HasPrefix(reply, expectedPrefix) {
+		t.Fatalf("request=%q: reply=%q, expected %q", group.requests[0].call.Arguments, reply, expectedPrefix)
 	}
 }
 

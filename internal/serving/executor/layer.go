@@ -36,8 +36,9 @@ type layer struct {
 	size     int
 	// last is the sequence of the newest transaction in the layer.
 	last gtid.Sequence
-	// horizons are the highest so far. They outlast reset.
-	horizons writeset.Horizons
+	// horizons are the highest so far. They and pendingHorizon outlast reset.
+	horizons       writeset.Horizons
+	pendingHorizon pendingHorizon
 }
 
 func newLayer() *layer {
@@ -52,8 +53,11 @@ func (l *layer) add(encoded []byte) {
 	for writes := writeset.NewIterator(encoded); writes.Next(); {
 		l.size += entryOverhead
 		switch writes.Kind {
-		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord, writeset.Delete:
+		case writeset.Put, writeset.PutRecord, writeset.Delete:
 			l.keys.put(writes.Key, entry{writes.Value, writes.Kind != writeset.Delete})
+		case writeset.PutTimedRecord:
+			l.keys.put(writes.Key, entry{writes.Value, true})
+			l.pendingHorizon.excludeRecord(writes.Key)
 		case writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:

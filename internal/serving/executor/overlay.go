@@ -74,7 +74,7 @@ func (o *overlay) raiseFloor(sequence, applied gtid.Sequence) bool {
 func (o *overlay) rotate() {
 	o.floor, o.retireAtSize = o.retiring.last, 0
 	o.retiring.reset()
-	o.retiring.last, o.retiring.horizons = o.active.last, o.active.horizons
+	o.retiring.last, o.retiring.horizons, o.retiring.pendingHorizon = o.active.last, o.active.horizons, o.active.pendingHorizon
 	o.active, o.retiring = o.retiring, o.active
 }
 

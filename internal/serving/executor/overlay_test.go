@@ -156,7 +156,7 @@ func TestExpiredPaymentLeavesOverlay(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		payments := listPayments(2)
 		f.execute(append([]string{"MSET {a}from 10 {a}to 0"}, payments...)...)
-		f.executor.AdvanceHorizons(writeset.Horizons{Sequence: 3})
+		f.executor.AdvanceHorizons(writeset.Horizons{Sequence: 3}, 3)
 		f.execute("GET {a}")
 		executortest.CheckReplies(t, f.execute(payments...), "-EXPIRED", "[duplicate 0:1:4]")
 	})

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/writeset"
 )
 
 // These frames come from the node itself, and each takes one sequence between two batches.
@@ -38,35 +37,6 @@ func (p *pipeline) proposeControlFrame() bool {
 	}
 	p.last, p.proposed, p.failure = next, next, err
 	return true
-}
-
-// AdvanceHorizons asks the primary to commit horizons. It does not wait, and does
-// nothing if the node cannot write now.
-func (e *Executor) AdvanceHorizons(horizons writeset.Horizons) {
-	e.requestedHorizons.Store(&horizons)
-	e.monitor.wake.Notify()
-}
-
-func (p *pipeline) proposeHorizons() {
-	horizons := p.requestedHorizons.Swap(nil)
-	if horizons == nil {
-		return
-	}
-	if p.sealOpenBatch(); p.overlay == nil {
-		return
-	}
-	current := p.overlay.active.horizons
-	if horizons.Sequence > current.Sequence && horizons.Sequence <= p.last {
-		p.transaction.AdvanceHorizon(horizons.Sequence)
-	}
-	if horizons.Time > current.Time && p.progress.FormatVersion >= shard.FormatVersion3 {
-		p.transaction.AdvanceTimeHorizon(horizons.Time)
-	}
-	if p.transaction.Size() == 0 {
-		return
-	}
-	p.overlay.add(p.last+1, p.transaction.Pending())
-	p.sealSystemTransaction()
 }
 
 // sealSystemTransaction proposes the open transaction, which no request has made, as a frame of its own.
