@@ -92,8 +92,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 
 		replicaConnections: map[string]*connection{},
 	}
-	var err error
-	if c.cluster, err = routing.Connect(ctx, c.dialer, options.Addresses, c.identity); err != nil {
+	c.cluster = routing.NewCluster(c.dialer, options.Addresses, c.identity)
+	if err := c.cluster.Connect(ctx); err != nil {
 		return nil, err
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())

@@ -33,3 +33,23 @@ session implicitly with request 1 would save a round trip, but a re-sent request
 - After a lost connection, a transaction with `WATCH` must abort unless it has executed. `CASCADE.NUMBERED` without a command decides that in one step.
 
 Before format version 3 there is no session and no fallback to the wrapper. A plain write in flight at a failure gets `UNCERTAIN`, so gateways upgrade last.
+
+## Fencing what a sender has given up on
+
+Payments have no number, so one that lay in a paused node's socket could execute after its `UNCERTAIN` and after later writes. For the same reason,
+`DISKFULL` on a retry said nothing about the first attempt, and became `UNCERTAIN`.
+
+| Design | Verdict |
+|---|---|
+| Number every payment | Two more writes for each. Not built. |
+| Bind each attempt to an epoch | Needs no storage, but misses a delay within one epoch, and requests that were sent ahead to a candidate. Not built. |
+| A deadline on the node's monotonic clock | Rests on clock rates, which idle standby connections would have to track. Not built. |
+| A generation in the session record | Every stream of payments would need a session, and a client can move to another stream. Not built. |
+| **A fencing token for each process and shard, in one of 65,535 stored counters** | Built. Nothing is opened or evicted, and a collision costs one retry. |
+
+The token rises only when a sent write is given up on, and `CASCADE.FENCE` is pipelined before the next request. A failover therefore costs one small
+transaction for each gateway and no round trip, and a payment costs the primary one lookup in a map.
+
+A fence does not help until a later request carries it. In the [independent check](independent-check.md), eight abandoned payments were written to a standby connection during a partition,
+and the kernel delivered them at its third retransmission, 1.4 s later. Resetting a connection at every cancellation would let one impatient
+client starve the others whenever commits are slow. It is reset only if the canceled request is still unanswered after 750 ms, and never twice in a row.

@@ -91,10 +91,7 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 		return err
 	}
 	identity := routing.Identity{User: c.client.Username, Password: c.client.Password}
-	cluster, err := routing.Connect(command.Context(), &routing.Dialer{TLS: c.client.TLS}, c.client.Addresses, identity)
-	if err != nil {
-		return err
-	}
+	cluster := routing.NewCluster(&routing.Dialer{TLS: c.client.TLS}, c.client.Addresses, identity)
 	defer cluster.Close()
 	listener, err := net.Listen("tcp", c.listenAddress)
 	if err != nil {
@@ -111,7 +108,7 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 	}
 	logger, stopLogging := asynclog.New(command.ErrOrStderr(), func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) })
 	defer stopLogging()
-	logger.Info("serving", "address", listener.Addr(), "shard_count", cluster.ShardCount())
+	logger.Info("serving", "address", listener.Addr())
 	return gateway.Serve(command.Context(), listener, gateway.Options{
 		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress,
 		TLS: clientTLS, MaxConnections: c.maxConnectionCount, RequestTimeout: c.requestTimeout, Logger: logger,

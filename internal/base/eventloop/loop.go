@@ -42,8 +42,8 @@ type Descriptor interface {
 type Event struct {
 	Socket                 *Socket
 	IsReadable, IsWritable bool
-	// IsHungUp says that the peer will send no more.
-	IsHungUp bool
+	// IsHungUp says that the peer will send no more, and IsReset that it has also given up on what it sent.
+	IsHungUp, IsReset bool
 }
 
 // Loop runs the tasks of its sockets. It is safe for concurrent use.

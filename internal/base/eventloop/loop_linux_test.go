@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -122,5 +123,22 @@ func TestBlockedTasksLeaveLoopFree(t *testing.T) {
 	client := connect(func(socket *Socket) { _, _ = socket.Write([]byte("served")) })
 	if received, err := io.ReadAll(client); string(received) != "served" {
 		t.Errorf("received=%q with error=%v", received, err)
+	}
+}
+
+func TestResetDiscardsUnreadInput(t *testing.T) {
+	results := make(chan error)
+	client := startLoop(t)(func(socket *Socket) {
+		socket.Detach()
+		<-socket.InputContext().Done()
+		_, err := socket.Read(make([]byte, 1))
+		results <- err
+	})
+	_, err := client.Write([]byte("abandoned"))
+	if err := errors.Join(err, client.SetLinger(0), client.Close()); err != nil {
+		t.Error(err)
+	}
+	if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("err=%v, expected ECONNRESET", err)
 	}
 }

@@ -99,7 +99,7 @@ func (e *epoll) Wait(events []Event) ([]Event, error) {
 		const failure = unix.EPOLLHUP | unix.EPOLLERR
 		if socket := e.sockets[event.Fd]; socket != nil {
 			events = append(events, Event{
-				Socket: socket, IsReadable: event.Events&unix.EPOLLIN != 0,
+				Socket: socket, IsReadable: event.Events&unix.EPOLLIN != 0, IsReset: event.Events&unix.EPOLLERR != 0,
 				IsWritable: event.Events&(unix.EPOLLOUT|failure) != 0, IsHungUp: event.Events&(unix.EPOLLRDHUP|failure) != 0,
 			})
 		}

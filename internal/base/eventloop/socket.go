@@ -28,7 +28,7 @@ type Socket struct {
 	isDrained  bool
 	burstCount uint64
 
-	isHungUp, isReadClosed atomic.Bool
+	isHungUp, isReset, isReadClosed atomic.Bool
 	// awaitsSpace is set from a short write until all is sent.
 	awaitsSpace atomic.Bool
 
@@ -58,6 +58,9 @@ func (s *Socket) release() {
 }
 
 func (s *Socket) appendReadyJobs(jobs []Job, event Event) []Job {
+	if event.IsReset {
+		s.isReset.Store(true)
+	}
 	if event.IsHungUp {
 		s.markHungUp()
 	}
@@ -81,6 +84,9 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		s.awaitInput()
 		if s.isHungUp.Load() {
 			s.markInputReady() // No further event will come.
+		}
+		if s.isReset.Load() {
+			return 0, syscall.ECONNRESET // The kernel would first deliver the unread input.
 		}
 		if s.isReadClosed.Load() {
 			return 0, net.ErrClosed

@@ -33,6 +33,7 @@ type Call struct {
 	token       gtid.Token     // READAFTER
 	idempotency idempotencyKey // IDEMPOTENT
 	number      requestNumber  // CASCADE.NUMBERED
+	fence       fencingToken   // The connection's last CASCADE.FENCE
 	queued      []*Call        // EXEC
 	watches     []*watchedKey  // WATCH and EXEC
 }

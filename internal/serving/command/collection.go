@@ -16,6 +16,7 @@ const (
 
 	prefixSession      byte = 0x10
 	prefixSessionReply byte = 0x11
+	prefixFence        byte = 0x12
 )
 
 // The byte after a collection's id selects one of its indexes.

@@ -87,6 +87,8 @@ type primaryState struct {
 	watches watchTable
 	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
 	idempotencyHorizon int64
+	// fences caches the stored fences by index.
+	fences map[uint16]uint64
 }
 
 // NewInterpreter returns an Interpreter that has executed nothing.
@@ -98,7 +100,7 @@ func NewInterpreter(settings Settings) *Interpreter {
 // may be executed again if its first execution was discarded. precomputation is
 // nil, or is of call and has been run.
 //
-// An error is one that transaction returned. Its writes are then rolled back, and
+// An error is ErrFenced, or one that transaction returned. Its writes are then rolled back, and
 // the caller must discard the reply.
 func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transaction Transaction, reply *resp.Writer) error {
 	e := &i.execution
@@ -108,9 +110,12 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	precomputation.resetUse()
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
-		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch}
+		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
 	}
-	err := e.runCall(call)
+	err := e.checkFence(call)
+	if err == nil {
+		err = e.runCall(call)
+	}
 	if err == nil {
 		err = precomputation.checkUse()
 	}

@@ -30,6 +30,8 @@ const (
 	evictionSampleCount = 8
 )
 
+const errSessionFormat = replyError("ERR sessions need format_version=3; finish the upgrade of this shard")
+
 // requestNumber holds the parameters of CASCADE.NUMBERED. It is zero for any other call.
 type requestNumber struct {
 	sessionID, replyIndex, number uint64
@@ -43,8 +45,8 @@ type sessionRecord struct {
 
 func (c *Call) isNumbered() bool { return c.number.sessionID != 0 }
 
-// UsesSession reports whether the call is CASCADE.SESSION or CASCADE.NUMBERED.
-func (c *Call) UsesSession() bool { return c.isNumbered() || c.spec == sessionSpec }
+// UsesSession reports whether the call is CASCADE.SESSION, CASCADE.NUMBERED or CASCADE.FENCE.
+func (c *Call) UsesSession() bool { return c.isNumbered() || c.spec.Flags&flagSession != 0 }
 
 // resolveNumbered replaces "CASCADE.NUMBERED session_id reply_index number command..." by its command.
 func (c *Call) resolveNumbered() error {
@@ -61,7 +63,7 @@ func (c *Call) resolveNumbered() error {
 	if err := c.resolveCommand(c.operands[3:]); err != nil {
 		return err
 	}
-	if c.spec == numberedSpec || c.spec == sessionSpec || c.spec != execSpec && c.spec.Flags&(FlagWrite|FlagReadOnly) == 0 {
+	if c.spec.Flags&flagSession != 0 || c.spec != execSpec && c.spec.Flags&(FlagWrite|FlagReadOnly) == 0 {
 		return newReplyError("ERR '%s' requires a data command or EXEC, got '%s'", numberedSpec.Name, c.spec.Name)
 	}
 	return nil
@@ -82,7 +84,7 @@ func (n requestNumber) appendReplyKey(buffer []byte) []byte {
 // runOpenSession handles CASCADE.SESSION. The id contains the transaction's sequence, so it is never reused.
 func runOpenSession(e *execution, _ *Call) error {
 	if e.transaction.FormatVersion() < shard.FormatVersion3 {
-		return replyError("ERR sessions need format_version=3; finish the upgrade of this shard")
+		return errSessionFormat
 	}
 	evicted, evictedIndex := sessionRecord{usedAt: math.MaxUint64}, uint64(0)
 	for sample := uint64(0); sample < evictionSampleCount && evicted.usedAt != 0; sample++ {

@@ -82,3 +82,12 @@ func TestNewSessionsEvictUnusedOnes(t *testing.T) {
 	}
 	expectReply(t, connection, active+"1 1 INCR a", ":1")
 }
+
+func TestFenceValidatesItsArguments(t *testing.T) {
+	connection := newConnection()
+	for _, arguments := range []string{"0 1", "65536 1", "1 -1", "x 1"} {
+		expectReply(t, connection, "CASCADE.FENCE "+arguments, "-ERR fence_index must be from 1 to 65535...")
+	}
+	connection.Store.Version = shard.FormatVersion2
+	expectReply(t, connection, "CASCADE.FENCE 1 1", "-ERR sessions need format_version=3...")
+}

@@ -24,6 +24,8 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 	var elementKeys [][]byte
 	if c.isNumbered() {
 		elementKeys = append(elementKeys, appendSessionKey(nil, c.number.sessionID))
+	} else if c.spec == fenceSpec {
+		elementKeys = append(elementKeys, appendFenceKey(nil, c.fence.index))
 	}
 	if c.spec != execSpec {
 		return c.appendElementKeys(elementKeys, getValue, 0)

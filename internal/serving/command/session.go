@@ -7,7 +7,7 @@ import (
 	"example.com/cascade/internal/model/resp"
 )
 
-// Session is the MULTI and WATCH state of one connection. The zero value is a
+// Session is the MULTI, WATCH and CASCADE.FENCE state of one connection. The zero value is a
 // new connection, and a Session holds nothing that must be released.
 type Session struct {
 	isInTransaction bool
@@ -20,6 +20,7 @@ type Session struct {
 	watches map[uint64]*watchedKey
 	// watchedSlot is that of the first watched key.
 	watchedSlot int
+	fence       fencingToken
 }
 
 // InTransaction reports whether the connection is between MULTI and EXEC.
@@ -44,7 +45,7 @@ func (s *Session) Size() int {
 // refusing a command that was not passed to Prepare.
 func (s *Session) Abort() {
 	if s.isInTransaction {
-		*s = Session{isInTransaction: true, isAborted: true}
+		*s = Session{isInTransaction: true, isAborted: true, fence: s.fence}
 	}
 }
 
@@ -52,6 +53,7 @@ func (s *Session) Abort() {
 // returns true if the call must be routed and executed. Otherwise it has
 // appended the reply. It keeps no reference to call.
 func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) {
+	call.fence = s.fence
 	err := call.parse()
 	status := ""
 	if err != nil {
@@ -90,6 +92,9 @@ func (s *Session) applyCall(call *Call) (status string, err error) {
 	case unwatchSpec:
 		s.watches = nil
 		return "OK", nil
+	case fenceSpec:
+		s.fence = call.fence
+		return "", nil
 	default:
 		return "", nil
 	}
@@ -100,7 +105,7 @@ func (s *Session) applyCallInTransaction(call *Call) (status string, err error) 
 	case execSpec:
 		return "", s.finishTransaction(call)
 	case discardSpec:
-		*s = Session{}
+		*s = Session{fence: s.fence}
 		return "OK", nil
 	}
 	if err := s.queueCall(call); err != nil {
@@ -114,7 +119,7 @@ func (s *Session) queueCall(call *Call) error {
 	switch {
 	case call.isNumbered():
 		return newReplyError("ERR Command '%s' not allowed inside a transaction, except around EXEC", numberedSpec.Name)
-	case call.spec == multiSpec || call.spec == watchSpec || call.spec == sessionSpec:
+	case call.spec == multiSpec || call.spec == watchSpec || call.spec.Flags&flagSession != 0:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
 	case call.wrapper == readAfterSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)
@@ -140,7 +145,7 @@ func (s *Session) finishTransaction(exec *Call) error {
 	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
 	exec.argumentCount = s.queuedArgumentCount
 	watchedSlot := s.watchedSlot
-	*s = Session{}
+	*s = Session{fence: s.fence}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	}

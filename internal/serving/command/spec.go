@@ -16,6 +16,8 @@ const (
 	flagKeyScan
 	// flagStateless marks a command that reads nothing. Outside a transaction, Session.Prepare runs it.
 	flagStateless
+	// flagSession marks a command that controls the retries of others.
+	flagSession
 	// flagPayment marks TRANSFER.
 	flagPayment
 	// flagRemoves marks a write command that only removes data.

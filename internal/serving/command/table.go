@@ -18,8 +18,9 @@ var (
 	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
 	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
 
-	sessionSpec  = &Spec{Name: "cascade.session", Arity: 1, Flags: FlagWrite | flagRemoves, run: runOpenSession}
-	numberedSpec = &Spec{Name: "cascade.numbered", Arity: -4, Flags: FlagWrite | flagRemoves, run: runAbortedExec}
+	sessionSpec  = &Spec{Name: "cascade.session", Arity: 1, Flags: FlagWrite | flagRemoves | flagSession, run: runOpenSession}
+	numberedSpec = &Spec{Name: "cascade.numbered", Arity: -4, Flags: FlagWrite | flagRemoves | flagSession, run: runAbortedExec}
+	fenceSpec    = &Spec{Name: "cascade.fence", Arity: 3, Flags: FlagWrite | flagRemoves | flagSession, parse: parseFence, run: runFence}
 
 	// Every function has a first key, and that suffices for routing. Told of movable keys,
 	// redis-py would ask one fixed node for them before each call, even after it has died.
@@ -30,7 +31,7 @@ var (
 // specs lists every data command. docs/commands.md must list the same.
 var specs = []*Spec{
 	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
-	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec,
+	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec, fenceSpec,
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
 	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
 

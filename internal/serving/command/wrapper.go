@@ -22,7 +22,7 @@ func (c *Call) unwrap() error {
 	if err := c.resolveCommand(wrapped); err != nil {
 		return err
 	}
-	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&flagCountedKeys != 0 || isWrapper(c.spec) {
+	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&(flagCountedKeys|flagSession) != 0 || isWrapper(c.spec) {
 		expectedKind := "write"
 		if c.wrapper.Flags == FlagReadOnly {
 			expectedKind = "read"

@@ -117,7 +117,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	switch {
 	case errors.Is(err, errNeedsPrecomputation), errors.Is(err, command.ErrStalePrecomputation):
 		return false
-	case errors.Is(err, errFollowsRejection):
+	case errors.Is(err, errFollowsRejection), errors.Is(err, command.ErrFenced):
 		group.Stream.RefuseBurst()
 		p.writeRefusal(group, refusalOrder)
 	default:

@@ -62,9 +62,7 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
 	}
 	socket.OnWritable = &c.output
-	c.pipeline = pipeline{
-		upstreams: g.upstreams, quota: &c.quota, output: &c.output, progressed: wakeup.New(), shards: make([]shardState, g.Cluster.ShardCount()),
-	}
+	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, progressed: wakeup.New()}
 	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
 	c.session.initialize()
 	return c

@@ -190,3 +190,17 @@ func TestClientsShareOpenConnectionsThroughFailover(t *testing.T) {
 		})
 	})
 }
+
+func TestRetryOnFullDiskHasCertainOutcome(t *testing.T) {
+	for _, write := range []string{"TRANSFER {a}p {a}from a 1", "INCR a"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			client := f.connect()
+			client.expectReplies("MSET {a}from 1 a 0", "+OK")
+			f.injectFaults(strings.Fields(write)[0], faultDelay, faultDiskFull)
+			time.AfterFunc(time.Millisecond, func() { f.Publish(routingtest.Members[1].Address) })
+			client.expectReplies(write, "-DISKFULL")
+			time.Sleep(2 * delayDuration)
+			client.expectReplies("GET a", "$1 0")
+		})
+	}
+}

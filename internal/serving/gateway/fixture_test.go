@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/cascade/internal/base/eventloop/eventlooptest"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
@@ -29,10 +31,15 @@ const (
 	faultSilentAfterCommit           // Executes this and later requests, never answers, and is replaced.
 	faultReject                      // Replies OOM without executing.
 	faultDropReplies                 // Executes this and later requests, and never answers.
+	faultDiskFull                    // Replies DISKFULL without executing.
+	faultDelay                       // Executes after delayDuration, as a node that was paused does.
 )
 
-// dialDelay passes on the synctest clock.
-const dialDelay = 100 * time.Millisecond
+// These pass on the synctest clock.
+const (
+	dialDelay     = 100 * time.Millisecond
+	delayDuration = 10 * time.Second
+)
 
 // fixture is a gateway in front of two shards that share one in-memory store. The key "a" is in shard 1, and "b" in shard 0.
 type fixture struct {
@@ -51,22 +58,31 @@ type fixture struct {
 // runGateway runs test on in-memory connections and a synctest clock.
 func runGateway(t *testing.T, options Options, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		f := &fixture{t: t, sockets: make(chan net.Conn), stop: stop, store: commandtest.NewStore()}
-		f.Cluster = routingtest.NewCluster(t.Context(), 2, f.newHandler)
-		f.injectFaults("")
-		var err error
-		if options.Cluster, err = routing.Connect(ctx, &routing.Dialer{Dial: f.Dial}, []string{"voter1:1"}, routing.Identity{}); err != nil {
-			t.Fatal(err)
-		}
+		f := newFixture(t)
+		f.startGateway(options, routing.Identity{})
 		f.Update(func(state *routingtest.State) { state.DialDelay = dialDelay })
-		options.Logger = slog.New(slog.DiscardHandler)
-		var serving sync.WaitGroup
-		poller, _ := eventlooptest.NewPoller() // It cannot fail.
-		serving.Go(func() { _ = serve(ctx, pipeListener{ctx, f.sockets}, poller, options) })
-		t.Cleanup(func() { serving.Wait(); options.Cluster.Close() })
 		test(f)
 	})
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, sockets: make(chan net.Conn), store: commandtest.NewStore()}
+	f.Cluster = routingtest.NewCluster(t.Context(), 2, f.newHandler)
+	f.injectFaults("")
+	return f
+}
+
+// startGateway returns a function that waits for the result of serve.
+func (f *fixture) startGateway(options Options, identity routing.Identity) (wait func() error) {
+	ctx, stop := context.WithCancel(f.t.Context())
+	f.stop, options.Logger = stop, slog.New(slog.DiscardHandler)
+	options.Cluster = routing.NewCluster(&routing.Dialer{Dial: f.Dial}, []string{"voter1:1"}, identity)
+	var serving errgroup.Group
+	poller, _ := eventlooptest.NewPoller() // It cannot fail.
+	serving.Go(func() error { return serve(ctx, pipeListener{ctx, f.sockets}, poller, options) })
+	f.t.Cleanup(func() { _ = serving.Wait(); options.Cluster.Close() })
+	synctest.Wait()
+	return serving.Wait
 }
 
 type pipeListener struct {
@@ -144,10 +160,18 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 			selected = f.selectFault(inner)
 		}
 	}
-	if selected == faultRefuse || selected == faultUncertainBeforeCommit || selected == faultReject {
+	if selected == faultRefuse || selected == faultUncertainBeforeCommit || selected == faultReject || selected == faultDiskFull {
 		command = []string{"DISCARD"} // A refused EXEC ends the transaction.
 	}
-	reply, _ := c.Execute(command...) // The in-memory store never fails.
+	if selected == faultDelay {
+		f.mutex.Unlock()
+		time.Sleep(delayDuration)
+		f.mutex.Lock()
+	}
+	reply, err := c.Execute(command...)
+	if err != nil { // The in-memory store never fails, so the request is fenced.
+		selected = faultRefuse
+	}
 	switch selected {
 	case faultRefuse:
 		c.isRefusing, reply = true, "-TRYAGAIN\r\n"
@@ -155,6 +179,8 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 		c.isRefusing, reply = true, "-UNCERTAIN\r\n"
 	case faultReject:
 		reply = "-OOM\r\n"
+	case faultDiskFull:
+		reply = "-DISKFULL\r\n"
 	case faultCloseAfterCommit:
 		reply = routingtest.CloseConnection
 	case faultDropReplies:

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -40,10 +41,13 @@ const (
 	DefaultMaxConnections = 10_000
 	// timeoutCheckInterval is the resolution of every timeout of a connection.
 	timeoutCheckInterval = 50 * time.Millisecond
+	// connectInterval is the delay between attempts to reach the first node.
+	connectInterval = 250 * time.Millisecond
 )
 
 // Options configures Serve.
 type Options struct {
+	// Cluster must not be connected yet.
 	Cluster *routing.Cluster
 	// TLS is nil for plaintext clients.
 	TLS *tls.Config
@@ -74,8 +78,8 @@ type gateway struct {
 	connections sync.Map
 }
 
-// Serve serves the clients of a TCP listener until ctx ends. It then closes
-// listener, and answers the requests that it has read.
+// Serve serves the clients of a TCP listener until ctx ends, or the first contact with the
+// cluster shows wrong credentials or certificates. It then closes listener, and answers the requests that it has read.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	poller, err := eventloop.NewPoller()
 	if err != nil {
@@ -98,8 +102,36 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 	}
 	defer g.loop.Close()
 	go g.checkTimeouts(lifetime)
-	bounded := boundedListener{listener, ctx, semaphore.NewWeighted(int64(cmp.Or(options.MaxConnections, DefaultMaxConnections)))}
-	return network.Serve(ctx, bounded, options.Logger, func(ctx context.Context, accepted net.Conn) {
+	services, ctx := errgroup.WithContext(ctx)
+	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.
+	firstAttempt, endFirstAttempt := context.WithTimeout(ctx, options.RequestTimeout/2)
+	defer endFirstAttempt()
+	services.Go(func() error { return g.connect(ctx, endFirstAttempt) })
+	<-firstAttempt.Done()
+	services.Go(func() error { return g.acceptClients(ctx, lifetime, listener) })
+	return services.Wait()
+}
+
+// connect returns once a node has described the cluster, or ctx has ended.
+func (g *gateway) connect(ctx context.Context, afterAttempt func()) error {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, connectInterval) {
+		err := g.Cluster.Connect(ctx)
+		switch afterAttempt(); {
+		case err == nil:
+			g.Logger.Info("connected", "shard_count", g.Cluster.ShardCount())
+			return nil
+		case routing.IsConfigurationError(err):
+			return err
+		}
+		g.logLimiter.Do(func() { g.Logger.Warn("no node answers; retrying", "error", err) })
+	}
+	return nil
+}
+
+// acceptClients stops accepting and reading when ctx ends. Connections last at most for lifetime.
+func (g *gateway) acceptClients(ctx, lifetime context.Context, listener net.Listener) error {
+	bounded := boundedListener{listener, ctx, semaphore.NewWeighted(int64(cmp.Or(g.MaxConnections, DefaultMaxConnections)))}
+	return network.Serve(ctx, bounded, g.Logger, func(ctx context.Context, accepted net.Conn) {
 		err := g.loop.Add(accepted, func(socket *eventloop.Socket) {
 			defer bounded.permits.Release(1)
 			c := newConnection(lifetime, g, socket)
@@ -110,7 +142,7 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		})
 		if err != nil {
 			bounded.permits.Release(1)
-			options.Logger.Warn("cannot serve a connection", "error", err)
+			g.Logger.Warn("cannot serve a connection", "error", err)
 		}
 	})
 }

@@ -3,9 +3,11 @@ package gateway
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -86,5 +88,28 @@ func TestShutdownAnswersRequestsInFlight(t *testing.T) {
 func TestOversizedRequestGetsItsError(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		f.connect().expectReplies("SET a "+strings.Repeat("v", resp.MaxRequestSize), "-ERR Protocol error: bulk_length=8388608 exceeds")
+	})
+}
+
+func TestGatewayStartsBeforeTheCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.Update(func(state *routingtest.State) { state.DialDelay = time.Hour })
+		f.startGateway(Options{}, routing.Identity{})
+		client := f.connect()
+		client.expectReplies("INCR a", "-UNAVAILABLE the request was not executed: the gateway has reached no node")
+		client.expectReplies("MULTI;INCR a", "+OK +QUEUED")
+		f.Update(func(state *routingtest.State) { state.DialDelay = 0 })
+		time.Sleep(routing.DialTimeout + connectInterval)
+		client.expectReplies("INCR a;EXEC;INCR b", "+QUEUED *2 :1 :2 :1")
+	})
+}
+
+func TestWrongPasswordStopsTheGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wait := newFixture(t).startGateway(Options{}, routing.Identity{Password: "guess"})
+		if err := wait(); err == nil || !strings.Contains(err.Error(), "WRONGPASS") {
+			t.Errorf("err=%v, expected WRONGPASS", err)
+		}
 	})
 }

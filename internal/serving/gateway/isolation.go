@@ -29,6 +29,7 @@ type shardState struct {
 	// dedicated is nil until it is needed.
 	dedicated *upstream
 	repliedAt time.Time
+	isProbed  bool
 }
 
 func (p *pipeline) trySubmitLocked(next *operation) bool {

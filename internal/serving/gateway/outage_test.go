@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 // libraryTimeout is the shortest time after which a library re-sends by default.
@@ -89,4 +91,55 @@ func TestOutageUnderMemoryPressureAnswersEveryRequest(t *testing.T) {
 			clients.Wait()
 		})
 	}
+}
+
+func TestUncertainPaymentNeverFollowsLaterWrite(t *testing.T) {
+	// SET shares the payment's upstream, and GETSET takes another.
+	for later, expected := range map[string]string{"SET a 7": "+OK", "GETSET a 7": "$1 0"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			client := f.connect()
+			client.expectReplies("MSET {a}from 1 a 0;GET a", "+OK $1 0")
+			f.injectFaults("TRANSFER", faultDelay)
+			client.expectReplies("TRANSFER {a}p {a}from a 1", "-UNCERTAIN")
+			time.Sleep(delayDuration / 2)
+			client.expectReplies(later, expected)
+			time.Sleep(delayDuration)
+			client.expectReplies("GET a", "$1 7")
+		})
+	}
+}
+
+func TestAbandonedPaymentIsNotDeliveredAfterPartition(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.connect().expectReplies("MSET {a}from 1 a 0", "+OK")
+		f.Update(func(state *routingtest.State) { state.PartitionEnd = time.Now().Add(time.Second) })
+		f.connect().send("TRANSFER {a}p {a}from a 1").socket.Close()
+		time.Sleep(time.Minute)
+		f.connect().expectReplies("GET a", "$1 0")
+	})
+}
+
+func TestTimeoutSparesNewerRequests(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.startOutage()
+		time.AfterFunc(libraryTimeout, func() { f.injectFaults("") })
+		client := f.connect().send("INCR a")
+		time.Sleep(burstDuration / 2)
+		client.send("INCR a")
+		time.Sleep(time.Second)
+		if replies := client.send("INCR a").readReplies(3); strings.Count(replies, "-UNAVAILABLE") != 2 || !strings.HasSuffix(replies, " :1") {
+			f.t.Errorf("replies=%q, expected only the last request to execute", replies)
+		}
+	})
+}
+
+func TestRecoveryEndsRefusalOfBacklog(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.startOutage()
+		client := f.connect()
+		client.expectReplies(repeatRequest("INCR a", 2*maxUnfinishedCount), "-UNAVAILABLE")
+		f.injectFaults("")
+		time.Sleep(backlogRefusalDuration / 4)
+		client.expectReplies("INCR a", ":1")
+	})
 }

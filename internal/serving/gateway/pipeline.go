@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 	// A connection stops reading at either limit on its unfinished operations.
 	maxUnfinishedCount = 8192
 	maxUnfinishedSize  = 8 << 20
+	// Requests that arrive within burstDuration were probably written together, and time out together.
+	burstDuration = 250 * time.Millisecond
 	// backlogRefusalDuration suffices to read and refuse a pipeline of a million requests.
 	backlogRefusalDuration = 2 * time.Second
 )
@@ -69,6 +72,9 @@ func (p *pipeline) add(added *operation) {
 	added.OnComplete = func() { p.handleReply(added) }
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.shards == nil {
+		p.shards = make([]shardState, p.upstreams.cluster.ShardCount())
+	}
 	if len(p.operations) > 0 {
 		added.isPipelined, p.operations[0].isPipelined = true, true
 	} else {
@@ -177,25 +183,41 @@ func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	return true
 }
 
-// expire cancels all operations of the shards that have left one unanswered for timeout, so
-// that none overtakes a refused one. It returns the reply of the first.
+// expire cancels the operations that a silent shard has left unanswered for timeout. It returns the reply of the first.
 func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, shard := range p.listSilentShardsLocked(now.Add(-timeout)) {
-		// The unread requests are as old. If they waited too, the library would time out.
+		minAge := timeout - burstDuration
 		if p.hasPausedInput.Load() {
-			p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
+			minAge = math.MinInt64
+			p.refuseBacklogLocked(shard, now)
 		}
 		reason := fmt.Sprintf("no primary of shard=%d answered within timeout=%v", shard, timeout)
 		for _, expired := range slices.Backward(p.operations) {
-			if expired.shard == shard && !expired.isFinished && p.cancelLocked(expired, reason) {
+			if expired.shard == shard && !expired.isFinished && now.Sub(expired.receivedAt) >= minAge && p.cancelLocked(expired, reason) {
 				firstReply = expired.Reply
 			}
 		}
 	}
 	p.advanceLocked()
 	return firstReply
+}
+
+// refuseBacklogLocked fails the requests that back-pressure has left unread, until shard answers
+// again. They are as old as those that have timed out, so the library would time out if they waited too.
+func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
+	p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
+	if state := &p.shards[shard]; !state.isProbed {
+		state.isProbed = true
+		probed := p.upstreams.acquireShared(upstreamKey{p.operations[0].identity, shard, classSharedWrite})
+		probed.Probe(func() {
+			probed.release()
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			state.isProbed, p.backlogRefusedUntil = false, time.Time{}
+		})
+	}
 }
 
 // listSilentShardsLocked returns the shards that have owed the client a reply, and sent none, since threshold.

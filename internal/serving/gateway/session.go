@@ -36,8 +36,8 @@ type session struct {
 	identity        identity
 	isAuthenticated atomic.Bool
 	isQuitting      bool
-	// homeShard answers the commands that have no key.
-	homeShard int
+	// shardCount is 0 until the gateway has reached a node. homeShard answers the commands that have no key.
+	shardCount, homeShard int
 
 	command.Session
 	// transaction collects the requests from MULTI on. It is sent whole, because its shard is unknown before its first key.
@@ -53,7 +53,7 @@ var callPool = sync.Pool{New: func() any { return new(command.Call) }}
 
 func (s *session) initialize() {
 	s.Client = handshake.Client{Server: s, Replies: &s.replies, ID: s.gateway.acceptedCount.Add(1)}
-	s.replies.Version, s.homeShard = resp.Version2, rand.N(s.gateway.Cluster.ShardCount())
+	s.replies.Version = resp.Version2
 	s.setIdentity("", "")
 	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
 }
@@ -72,6 +72,10 @@ func (s *session) serveRequest(reader *resp.Reader) error {
 }
 
 func (s *session) handleRequest() {
+	if s.shardCount == 0 {
+		s.shardCount = s.gateway.Cluster.ShardCount()
+		s.homeShard = rand.N(max(s.shardCount, 1))
+	}
 	switch local := findLocalCommand(s.call.Arguments[0]); {
 	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
@@ -99,7 +103,7 @@ func (s *session) handleDataCommand() {
 	case !needsExecution:
 	case s.call.UsesSession():
 		s.Replies.WriteError(errorcode.Generic.Sprintf("the gateway numbers requests itself; send '%s' to a primary", arguments[0]))
-	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.gateway.Cluster.ShardCount() > 1:
+	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.shardCount > 1:
 		s.Replies.WriteError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
 	case s.watch != nil && s.watchedShard != s.findShard() && (wasQueueing || s.call.Name() == "watch"):
 		s.watch.Invalidate()
@@ -143,7 +147,7 @@ func (s *session) findShard() int {
 	if s.call.Slot() == command.NoSlot {
 		return s.homeShard
 	}
-	return hashslot.FindShard(s.call.Slot(), s.gateway.Cluster.ShardCount())
+	return hashslot.FindShard(s.call.Slot(), max(s.shardCount, 1))
 }
 
 // addCall completes an operation with the prepared call.
@@ -167,6 +171,11 @@ func (s *session) addCall(added *operation) {
 }
 
 func (s *session) addOperation(added *operation) {
+	if s.shardCount == 0 {
+		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
+		s.pipeline.addReply(added.Reply)
+		return
+	}
 	added.identity, added.receivedAt = s.identity, s.receivedAt
 	s.pipeline.add(added)
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 	"unique"
 
-	"golang.org/x/sync/semaphore"
-
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -67,19 +65,17 @@ func (u *upstream) release() {
 
 // upstreamPool opens upstreams, and owns the shared ones.
 type upstreamPool struct {
-	ctx            context.Context
-	cluster        *routing.Cluster
-	standbyPermits *semaphore.Weighted
+	ctx     context.Context
+	cluster *routing.Cluster
+	// standbyCount counts the dedicated upstreams that have a standby.
+	standbyCount atomic.Int64
 
 	mutex  sync.Mutex
 	shared map[upstreamKey]*upstream
 }
 
 func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPool {
-	return &upstreamPool{
-		ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{},
-		standbyPermits: semaphore.NewWeighted(int64(dedicatedStandbyCount * cluster.ShardCount())),
-	}
+	return &upstreamPool{ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{}}
 }
 
 func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {
@@ -92,9 +88,11 @@ func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Mem
 
 // openDedicated returns an upstream that the caller owns, and whose replies wait for memory.
 func (p *upstreamPool) openDedicated(key upstreamKey, memory routing.Memory) *upstream {
-	opened, lifetime := p.open(key, p.standbyPermits.TryAcquire(1), memory)
+	opened, lifetime := p.open(key, p.standbyCount.Add(1) <= int64(dedicatedStandbyCount*p.cluster.ShardCount()), memory)
 	if opened.hasStandby {
-		context.AfterFunc(lifetime, func() { p.standbyPermits.Release(1) })
+		context.AfterFunc(lifetime, func() { p.standbyCount.Add(-1) })
+	} else {
+		p.standbyCount.Add(-1)
 	}
 	return opened
 }

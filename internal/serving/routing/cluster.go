@@ -28,30 +28,37 @@ type Cluster struct {
 	cancel        context.CancelFunc
 	// discoveries is indexed by shard. Each starts on first use.
 	discoveries []func() *discovery
+	shardCount  atomic.Int32
 	// authenticatingNode is the hedge.Policy.Preferred of Authenticate.
 	authenticatingNode atomic.Int32
 }
 
-// Connect learns the shard count from one of addresses, which are those of any nodes.
-func Connect(ctx context.Context, dialer *Dialer, addresses []string, identity Identity) (*Cluster, error) {
+// NewCluster returns a Cluster without shards. addresses are those of any nodes.
+func NewCluster(dialer *Dialer, addresses []string, identity Identity) *Cluster {
 	c := &Cluster{dialer: dialer, identity: identity, seedAddresses: addresses}
-	first, err := c.describeShard(ctx, 0, addresses)
-	if err != nil {
-		return nil, fmt.Errorf("connect: %w", err)
-	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Connect learns the shard count from a node. Call it again only after it has failed.
+func (c *Cluster) Connect(ctx context.Context) error {
+	first, err := c.describeShard(ctx, 0, c.seedAddresses)
+	if err != nil {
+		return fmt.Errorf("connect: %w", err)
+	}
 	for index := range first.shardCount {
-		shard := NewShard(dialer, index, first.shardCount)
+		shard := NewShard(c.dialer, index, first.shardCount)
 		c.discoveries = append(c.discoveries, sync.OnceValue(func() *discovery { return startDiscovery(c, shard) }))
 	}
-	return c, nil
+	c.shardCount.Store(int32(first.shardCount))
+	return nil
 }
 
 // Close stops discovery and closes its connections.
 func (c *Cluster) Close() { c.cancel() }
 
-// ShardCount returns the number of shards.
-func (c *Cluster) ShardCount() int { return len(c.discoveries) }
+// ShardCount returns the number of shards, or 0 until Connect has succeeded.
+func (c *Cluster) ShardCount() int { return int(c.shardCount.Load()) }
 
 // GetShard returns a shard, whose primary the Cluster follows from now on.
 func (c *Cluster) GetShard(shardIndex int) *Shard { return c.discoveries[shardIndex]().shard }
@@ -74,7 +81,10 @@ func (c *Cluster) ListMembers(ctx context.Context, shardIndex int, timeout time.
 
 // Authenticate asks any node whether it accepts identity. If not, the error is a *RejectionError.
 func (c *Cluster) Authenticate(ctx context.Context, identity Identity) error {
-	addresses := c.discoveries[0]().listKnownAddresses()
+	addresses := c.seedAddresses
+	if c.ShardCount() > 0 {
+		addresses = c.discoveries[0]().listKnownAddresses()
+	}
 	policy := hedge.Policy{
 		TargetCount: len(addresses), MaxAttempts: len(addresses), Preferred: &c.authenticatingNode, Delay: hedgeDelay,
 		IsFinal: func(err error) bool { return errors.As(err, new(*RejectionError)) },

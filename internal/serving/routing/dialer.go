@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -37,6 +38,11 @@ func (e *RejectionError) Error() string { return getErrorMessage(e.Reply) }
 
 // Unwrap returns the reply as valkey-go's error.
 func (e *RejectionError) Unwrap() error { return DecodeReply(e.Reply).Error() }
+
+// IsConfigurationError reports whether err shows that the credentials or the TLS settings do not match a node's.
+func IsConfigurationError(err error) bool {
+	return errors.As(err, new(*RejectionError)) || errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError))
+}
 
 // Dialer connects to the nodes of one cluster. It must not be copied after its first use.
 type Dialer struct {

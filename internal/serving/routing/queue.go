@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// A primary that has been silent for stallDuration gets no further requests
 	// until it replies, so that their outcome stays certain.
 	stallDuration = 250 * time.Millisecond
+	// A link is reset if a canceled request is unanswered recallTimeout after it was sent. That
+	// removes it from this kernel, which would deliver it after a partition, and from the node.
+	recallTimeout = 750 * time.Millisecond
 )
 
 // attempt is the progress of one pass over a queue's requests.
@@ -34,6 +38,9 @@ type attempt struct {
 	// prerequisite is a probe or a CASCADE.SESSION whose reply must precede further requests.
 	prerequisite *Request
 	opensSession bool
+	// fenceRequest is the last CASCADE.FENCE. isFenced is set once the shard has accepted one.
+	fenceRequest *Request
+	isFenced     bool
 	// stopCause ends the attempt once every sent request is answered.
 	stopCause    error
 	hasSucceeded bool
@@ -45,6 +52,7 @@ type queue struct {
 	// changed wakes the stream's goroutine.
 	changed wakeup.Signal
 	version resp.Version
+	fence   *fence
 
 	mutex sync.Mutex
 	// requests includes finished ones that follow an unfinished one, or whose replies are still due.
@@ -72,10 +80,30 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 	if q.lastError != nil {
 		reason += "; last error: " + q.lastError.Error()
 	}
-	request.MayHaveExecuted = request.MayHaveExecuted || request.pendingReplyCount > 0
+	// A second reset in a row could keep a slow request from ever finishing.
+	if a := q.attempt; request.pendingReplyCount > 0 && !errors.Is(q.lastError, errRecalled) {
+		time.AfterFunc(recallTimeout-time.Since(request.sentAt), func() { q.recall(request, a.link) })
+	}
+	q.fenceIfUnansweredLocked(request)
 	request.Abandon(notExecuted, reason)
 	q.advanceLocked()
 	return true
+}
+
+func (q *queue) recall(canceled *Request, holder *link) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if canceled.pendingReplyCount > 0 {
+		holder.close(errRecalled)
+	}
+}
+
+// fenceIfUnansweredLocked gives up on the reply to request, if one is due.
+func (q *queue) fenceIfUnansweredLocked(request *Request) {
+	if request.pendingReplyCount > 0 && request.IsWrite {
+		request.MayHaveExecuted = true
+		q.fence.raiseTo(request.fencingToken + 1)
+	}
 }
 
 // finishEach calls finish for every unfinished request, and completes those that it finishes.
@@ -84,7 +112,7 @@ func (q *queue) finishEach(finish func(*Request)) {
 	q.mutex.Lock()
 	for _, request := range q.requests {
 		if !request.isFinished {
-			request.MayHaveExecuted = request.MayHaveExecuted || request.pendingReplyCount > 0
+			q.fenceIfUnansweredLocked(request)
 			if finish(request); request.isFinished {
 				finished = append(finished, request)
 			}
@@ -176,6 +204,7 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 	q.attempt, q.lastError = nil, cause
 	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
 		if request.pendingReplyCount > 0 && !request.isFinished {
+			q.fenceIfUnansweredLocked(request)
 			if request.recordUnknownOutcome(); request.isFinished {
 				finished = append(finished, request)
 			}
@@ -194,7 +223,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	defer func() { completeRequests(aborted...) }()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	a, now := q.attempt, time.Now()
+	a, now, fencingToken := q.attempt, time.Now(), q.fence.token.Load()
 	if a.answeredCount == a.sentCount && a.stopCause != nil {
 		return batch, a.stopCause
 	}
@@ -202,6 +231,9 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		request := q.requests[a.sentCount]
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
+		case !request.isInternal && (a.fenceRequest == nil || a.fenceRequest.fencingToken < fencingToken):
+			a.fenceRequest = q.insertInternalLocked("CASCADE.FENCE", strconv.Itoa(q.fence.index), strconv.FormatInt(fencingToken, 10))
+			batch = q.appendRequestLocked(batch, a.fenceRequest, now)
 		case hasLostWatch && request.number.session != nil:
 			batch, request.pendingReplyCount = request.number.appendNumbered(batch, nil), 1
 		case hasLostWatch:
@@ -215,6 +247,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		default:
 			batch = q.appendRequestLocked(batch, request, now)
 		}
+		q.requests[a.sentCount].sentAt, q.requests[a.sentCount].fencingToken = now, fencingToken
 	}
 	q.advanceLocked()
 	return batch, nil
@@ -267,6 +300,10 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	reply, a.reply, a.hasReplied = a.reply, nil, true
 	q.updateAttemptLocked(request, reply)
 	if !request.isFinished {
+		// Only a write that has not executed needs space, and the fence stops its earlier attempts.
+		if a.isFenced && ParseErrorCode(reply) == errorcode.DiskFull {
+			request.MayHaveExecuted = false
+		}
 		if request.recordReply(reply); request.isFinished {
 			finished = request
 		}
@@ -282,6 +319,11 @@ func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 	case outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown:
 		if a.stopCause == nil {
 			a.stopCause = errors.New(getErrorMessage(reply))
+		}
+	case request == a.fenceRequest:
+		if stored, err := DecodeReply(reply).AsInt64(); err == nil {
+			a.isFenced = true
+			q.fence.raiseTo(stored)
 		}
 	case request == a.prerequisite:
 		if a.opensSession {

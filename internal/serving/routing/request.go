@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
@@ -32,6 +33,9 @@ type Request struct {
 	// pendingReplyCount counts the replies that the current attempt still owes.
 	pendingReplyCount int
 	number            requestNumber
+	// sentAt and fencingToken are those of the last attempt.
+	sentAt       time.Time
+	fencingToken int64
 	// isInternal marks the stream's own requests, which are never retried.
 	isInternal, isFinished bool
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/resp"
@@ -24,6 +25,19 @@ type session struct {
 
 	lastNumber, lastReplyIndex int64
 	freeReplyIndexes           []int64
+}
+
+// fence is the sender's side of CASCADE.FENCE. The streams of a Shard share one, because a client may move between them.
+type fence struct {
+	index int
+	// token is above that of every write that was sent and given up on.
+	token atomic.Int64
+}
+
+func (f *fence) raiseTo(token int64) {
+	for current := f.token.Load(); current < token && !f.token.CompareAndSwap(current, token); {
+		current = f.token.Load()
+	}
 }
 
 // requestNumber identifies a request in a session. It is zero for an unnumbered request.

@@ -2,6 +2,8 @@ package routing
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -34,6 +36,7 @@ type Shard struct {
 	index, shardCount int
 	route             atomic.Pointer[route]
 	refreshRequests   wakeup.Signal
+	fence             fence
 
 	mutex  sync.Mutex
 	voters []string
@@ -44,6 +47,7 @@ type Shard struct {
 // NewShard returns a Shard without a primary.
 func NewShard(dialer *Dialer, shardIndex, shardCount int) *Shard {
 	s := &Shard{dialer: dialer, index: shardIndex, shardCount: shardCount, refreshRequests: wakeup.New()}
+	s.fence.index = 1 + rand.N(math.MaxUint16)
 	s.route.Store(&route{replaced: make(chan struct{}), endLeadership: func() {}})
 	return s
 }

@@ -23,6 +23,7 @@ const (
 
 var (
 	errNoPrimary = errors.New("no primary is known")
+	errRecalled  = errors.New("a canceled request stayed unanswered")
 	errReplaced  = errors.New("the primary was replaced")
 )
 
@@ -45,6 +46,7 @@ type StreamOptions struct {
 // starts with CASCADE.RESUME, after which a node that refuses one request refuses all later
 // ones. A failover keeps a prefix of the log. The executed requests are therefore always a prefix
 // of the stream, and sending them again has no effect because they are idempotent or numbered.
+// CASCADE.FENCE keeps a write that an attempt has left unanswered from executing after a later one.
 type Stream struct {
 	ctx           context.Context
 	shard         *Shard
@@ -56,7 +58,7 @@ type Stream struct {
 // OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
 func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
 	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval}
-	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session)}
+	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session), fence: &s.fence}
 	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
 	go stream.run()
 	if options.HasStandby {
@@ -74,9 +76,17 @@ func (s *Stream) Submit(requests ...*Request) {
 }
 
 // Cancel finishes request with notExecuted if it certainly has no effect, and otherwise with
-// UNCERTAIN. It is not sent afterwards. Cancel returns false if it was already finished.
+// UNCERTAIN. It is not sent afterwards, and does not execute after a later write of any stream of
+// the Shard. Cancel returns false if it was already finished.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
 	return s.queue.cancel(request, notExecuted, reason)
+}
+
+// Probe calls onComplete, which must not block, once the primary has answered a read or the stream has ended.
+func (s *Stream) Probe(onComplete func()) {
+	probe := &Request{OnComplete: onComplete}
+	probe.AppendStrings("EXISTS", s.shard.FindKey())
+	s.Submit(probe)
 }
 
 func (s *Stream) abandonAll() {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"syscall"
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
@@ -81,6 +82,9 @@ func (c *connection) run() {
 		c.server.metrics.closedConnections.WithLabelValues("protocol_error").Inc()
 		c.replies.WriteError(protocolErr.Error())
 	}
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.abort()
+	}
 	c.pipeline.close()
 	c.session.reset()
 	c.releaseInput()
@@ -90,8 +94,9 @@ func (c *connection) run() {
 	}
 }
 
-// abort closes the connection without sending its outstanding replies.
+// abort closes the connection without executing its held requests or sending its outstanding replies.
 func (c *connection) abort() {
+	c.pipeline.stream.RefuseBurst()
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
 }

@@ -4,6 +4,7 @@ package eventlooptest
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -74,7 +75,7 @@ func (d *descriptor) receive() {
 		count, err := d.connection.Read(buffer)
 		if err != nil {
 			close(d.received)
-			d.poller.report(eventloop.Event{Socket: d.socket, IsHungUp: true})
+			d.poller.report(eventloop.Event{Socket: d.socket, IsHungUp: true, IsReset: errors.Is(err, syscall.ECONNRESET)})
 			return
 		}
 		select {

@@ -36,6 +36,8 @@ var Members = []routing.Member{
 type State struct {
 	// IsPaused holds the addresses that keep their connections open and answer nothing.
 	IsPaused map[string]bool
+	// A command that is sent before PartitionEnd arrives then, unless its connection has been closed.
+	PartitionEnd time.Time
 	// DialDelay is the time that connecting takes.
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
@@ -123,6 +125,9 @@ func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan
 	defer socket.Close()
 	handle := c.newHandler()
 	for command := range commands {
+		if !c.crossPartition(socket) {
+			return
+		}
 		reply, isPaused := c.answer(address, command, handle), false
 		if c.Update(func(state *State) { isPaused = state.IsPaused[address] }); reply == StaySilent || isPaused {
 			<-c.ctx.Done()
@@ -135,6 +140,14 @@ func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan
 			return
 		}
 	}
+}
+
+// crossPartition reports whether a command on socket reaches the node.
+func (c *Cluster) crossPartition(socket net.Conn) bool {
+	var delay time.Duration
+	c.Update(func(state *State) { delay = time.Until(state.PartitionEnd) })
+	// Setting a deadline fails once either end of a pipe is closed.
+	return delay <= 0 || wakeup.Sleep(c.ctx, delay) && socket.SetDeadline(time.Time{}) == nil
 }
 
 // moveToShard returns the address of a member in a shard. The port is the shard's index plus 1.
