@@ -103,11 +103,10 @@ func (t Tally) FindMostAdvanced() Ballot {
 // Ignoring a vote is always safe, since it could have been lost. That keeps a
 // log from deciding if its voter counts nowhere, or its membership lacks votes.
 func (t Tally) FindWinningLog() (Ballot, bool) {
-	var members []durability.Member
-	for _, vote := range t {
-		members = append(members, vote.Membership.ListMembers()...)
+	isMember := func(vote Ballot) bool {
+		return slices.ContainsFunc(t, func(other Ballot) bool { return slices.ContainsFunc(other.Membership.ListMembers(), vote.AnswersFor) })
 	}
-	for votes := t.Filter(func(vote Ballot) bool { return slices.ContainsFunc(members, vote.AnswersFor) }); len(votes) > 0; {
+	for votes := t.Filter(isMember); len(votes) > 0; {
 		best := votes.FindMostAdvanced()
 		if best.Membership.IsWonBy(votes.Includes) {
 			return best, true

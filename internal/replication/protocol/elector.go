@@ -51,7 +51,7 @@ func (r *Replica) loadMembership() {
 	if err != nil {
 		panic(fmt.Sprintf("read the configuration of the log at %s: %v", log.Position(), err))
 	}
-	r.membership, r.membershipEnd = membership, log.Position().Sequence
+	r.membership, r.membershipEnd, r.membershipPayload = membership, log.Position().Sequence, log.Configuration
 	r.followLeader(membership.Current.Primary, membership.Epoch)
 }
 
@@ -101,7 +101,9 @@ func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ball
 		r.elector.highestEpoch = max(r.elector.highestEpoch, ballot.Epoch)
 	}
 	var err error
-	ballot.Membership, err = r.getOrigin().GetMembership(ballot.Log)
+	if ballot.Membership = r.membership; ballot.Log.Configuration != r.membershipPayload {
+		ballot.Membership, err = r.getOrigin().GetMembership(ballot.Log)
+	}
 	isVoter := r.isPlannedVoter(from) || r.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)
 	return ballot, err == nil && ballot.Member.ID == from && isVoter
 }

@@ -97,8 +97,9 @@ type Replica struct {
 
 	// membership is the one in force in the log, since a frame at or before membershipEnd.
 	// Until the shard has an origin, it is the record's.
-	membership    durability.Membership
-	membershipEnd gtid.Sequence
+	membership        durability.Membership
+	membershipEnd     gtid.Sequence
+	membershipPayload string
 
 	bootstrapper bootstrapper
 	elector      elector

@@ -196,10 +196,14 @@ func (p *process) ship(c *connection) {
 		if !isNeeded {
 			return
 		}
-		c.shippedAt = p.now
-		p.checker.checkShipment(p, c.shipper.Mode, shipment.Frames)
-		c.parent.sendAfter(p.reserveLink(len(shipment.Frames)), func() { c.child.process.receiveShipment(c, shipment) })
+		p.sendShipment(c, shipment)
 	}
+}
+
+func (p *process) sendShipment(c *connection, shipment protocol.Shipment) {
+	c.shippedAt = p.now
+	p.checker.checkShipment(p, c.shipper.Mode, shipment.Frames)
+	c.parent.sendAfter(p.reserveLink(len(shipment.Frames)), func() { c.child.process.receiveShipment(c, shipment) })
 }
 
 // reserveLink returns how long the node takes to transmit frameCount more frames.

@@ -35,10 +35,12 @@ type fileSystem struct {
 type inode struct {
 	// entries is nil for a regular file.
 	entries map[string]*inode
-	// data differs from durableData only from dirtyStart to dirtyEnd.
-	data, durableData    []byte
-	dirtyStart, dirtyEnd int
+	// data differs from durableData only in the dirty extents.
+	data, durableData []byte
+	dirty             []extent
 }
+
+type extent struct{ start, end int }
 
 func newDirectory() *inode { return &inode{entries: map[string]*inode{}} }
 
@@ -55,8 +57,10 @@ func (i *inode) clone() *inode {
 
 func (i *inode) sync() {
 	i.durableData = growTo(i.durableData, len(i.data))
-	copy(i.durableData[i.dirtyStart:i.dirtyEnd], i.data[i.dirtyStart:])
-	i.dirtyStart, i.dirtyEnd = 0, 0
+	for _, e := range i.dirty {
+		copy(i.durableData[e.start:e.end], i.data[e.start:])
+	}
+	i.dirty = i.dirty[:0]
 }
 
 // tear keeps a random part of the unsynced sectors at and below i.
@@ -64,18 +68,21 @@ func (i *inode) tear(random *rand.Rand) {
 	for _, name := range i.listNames() {
 		i.entries[name].tear(random)
 	}
-	if i.dirtyEnd == 0 {
+	if len(i.dirty) == 0 {
 		return
 	}
 	keepProbability := drawElement(random, 0, 0, 0.5, 0.9, 1)
 	i.durableData = growTo(i.durableData, drawElement(random, 0, random.IntN(len(i.data)+1), len(i.data)))
-	end := min(i.dirtyEnd, len(i.durableData))
-	for offset := i.dirtyStart / sectorSize * sectorSize; offset < end; offset += sectorSize {
+	start, end := len(i.data), 0
+	for _, e := range i.dirty {
+		start, end = min(start, e.start), max(end, min(e.end, len(i.durableData)))
+	}
+	for offset := start / sectorSize * sectorSize; offset < end; offset += sectorSize {
 		if random.Float64() < keepProbability {
 			copy(i.durableData[offset:min(offset+sectorSize, end)], i.data[offset:])
 		}
 	}
-	i.data, i.dirtyStart, i.dirtyEnd = slices.Clone(i.durableData), 0, 0
+	i.data, i.dirty = append(i.data[:0], i.durableData...), nil
 }
 
 func growTo(data []byte, size int) []byte {
@@ -242,10 +249,7 @@ func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
 	if f.fileSystem.isFull && end > len(i.data) {
 		return 0, syscall.ENOSPC
 	}
-	if i.dirtyEnd == 0 {
-		i.dirtyStart = start
-	}
-	i.data, i.dirtyStart, i.dirtyEnd = growTo(i.data, end), min(i.dirtyStart, start), max(i.dirtyEnd, end)
+	i.data, i.dirty = growTo(i.data, end), append(i.dirty, extent{start, end})
 	return copy(i.data[start:], buffer), nil
 }
 
