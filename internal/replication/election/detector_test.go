@@ -46,7 +46,7 @@ func TestStallRaisesNoRoundTrip(t *testing.T) {
 		t.Error("expected no round trip before the first commit")
 	}
 	quorum.Observe(3, 2, 1, 0, 0)
-	quorum.Tick(10, 10, false)
+	quorum.Tick(10, 10, func(time.Duration) bool { return false })
 	if actual := quorum.GetSilence(); actual != 7 {
 		t.Errorf("silence=%d, expected only the 7 since the last frame", actual)
 	}

@@ -9,7 +9,8 @@ import (
 // QuorumMonitor measures how long a leader waits for its followers (E9).
 type QuorumMonitor struct {
 	commitLag, roundLag LagMeter
-	silence             time.Duration
+	// silence began after the tick at answeredAt. It leaves out the leader's own stalls.
+	silence, answeredAt time.Duration
 }
 
 // Observe takes the end of the log and the newest round, and how much of each the followers have answered.
@@ -18,10 +19,10 @@ func (q *QuorumMonitor) Observe(now time.Duration, last, commit gtid.Sequence, r
 	q.roundLag.Observe(now, round, confirmedRound)
 }
 
-// Tick reports that the leader has listened for elapsed, and whether a quorum has answered since the silence began.
-func (q *QuorumMonitor) Tick(now, elapsed time.Duration, hasAnswered bool) {
-	if q.silence = min(q.silence+elapsed, q.GetWait(now)); hasAnswered {
-		q.silence = 0
+// Tick reports that the leader has listened for elapsed. hasAnswered says whether a quorum has answered since a time.
+func (q *QuorumMonitor) Tick(now, elapsed time.Duration, hasAnswered func(since time.Duration) bool) {
+	if q.silence = min(q.silence+elapsed, q.GetPendingWait(now)); q.silence == 0 || hasAnswered(q.answeredAt) {
+		q.silence, q.answeredAt = 0, now
 	}
 }
 

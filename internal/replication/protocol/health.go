@@ -39,7 +39,7 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 	}
 	limit, wait := r.getLatencyLimit(), p.quorum.GetWait(r.now)
 	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: p.quorum.GetPendingWait(r.now), Commit: r.commit, ProcessorTime: service.ProcessorTime})
-	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered(r.now-elapsed-p.quorum.GetSilence()))
+	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered)
 	if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.synced > 0 && f.penalty == election.PenaltyNone && r.isReachable(f) }) {
 		p.healthyFollowerUntil = r.now + 2*election.RecoveryDuration // One stall of all voters changes nothing.
 	}

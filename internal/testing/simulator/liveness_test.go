@@ -196,3 +196,22 @@ func TestSwitchoverLeavesNoRequestInDoubt(t *testing.T) {
 		s.expect(s.statistics["uncertain_write"] == 0, "every write gets a definite reply")
 	})
 }
+
+// The stalls make every follower unhealthy, and so the timeout and the ticks long. Both shorten again during a later stall.
+func TestFollowersThatAnswerPingsCauseNoFailover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.config.zoneLatency = electionTimeout / 4
+		s.expectNoEvent(shard.EventPrimaryLost, func() {
+			for range 8 {
+				for _, stalled := range [][]*node{s.nodes, s.nodes, removeNodes(s.nodes, s.others[0])} {
+					for range 7 {
+						for _, n := range stalled {
+							n.diskStalledUntil = s.now + 180*time.Millisecond
+						}
+						s.runFor(190 * time.Millisecond)
+					}
+				}
+			}
+		})
+	}, useOnlyVoters)
+}
