@@ -148,7 +148,7 @@ func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 	storeID := request.StoreID
 	if request.NeedsRestart(n.directory.State()) {
 		n.currentAtFence.Store(new(n.GetStatus().CurrentAt))
-		i.stop(lifecycle.RestartWithStore(storeID, request.Origin, shard.FormatIncarnation(rand.Uint64())))
+		i.stop(lifecycle.RestartWithStore(storeID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
 	} else {
 		i.step(func(replica *protocol.Replica) { replica.AdoptStore(storeID) })
 		i.viewChanged.Notify() // The replica has ignored that store's record until now.

@@ -3,8 +3,6 @@
 package shard
 
 import (
-	"fmt"
-
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 )
@@ -70,9 +68,6 @@ type BootView struct {
 	Watermark Watermark
 	Marks     StoredMarks
 }
-
-// FormatIncarnation returns the incarnation that a random number stands for.
-func FormatIncarnation(random uint64) string { return fmt.Sprintf("%016x", random) }
 
 // DurableState is what a node keeps on disk beside its log.
 type DurableState struct {

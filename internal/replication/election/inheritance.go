@@ -56,9 +56,12 @@ func CountRolledBack(self durability.Member, predecessors []shard.Predecessor, m
 		owner := slices.IndexFunc(predecessors, func(p shard.Predecessor) bool { return p.Incarnation == mark.Incarnation })
 		// A process that this disk does not know may have answered for any predecessor
 		// that ended before it. So may those whose lower marks the mark store has dropped.
-		isUnknown := owner < 0 && mark.Incarnation != self.Incarnation || markCount == shard.MaxMarksPerNode
+		isUnknown := owner < 0 && mark.Incarnation != self.Incarnation
+		if markCount == shard.MaxMarksPerNode {
+			isUnknown, mark.Incarnation = true, ""
+		}
 		for index, predecessor := range predecessors {
-			if (index == owner || isUnknown && mark.Reached.Epoch >= predecessor.EndEpoch) && !predecessor.Covers(mark) {
+			if (index == owner || isUnknown && predecessor.MayPrecede(mark)) && !predecessor.Covers(mark) {
 				count = max(count, index+1) // It may have answered for all before it.
 			}
 		}

@@ -78,13 +78,14 @@ func (r *Replica) startIncarnation(stateLoss string) {
 	r.boot.phase = bootSaving
 	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch) // A frame may be synced before its promise.
 	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.log.Last().GTID}
-	r.state.Incarnation, r.state.PromisedEpoch, r.state.SnapshotFrom = r.generateID(), epoch, 0
+	r.state.PromisedEpoch, r.state.SnapshotFrom = epoch, 0
 	r.state.BootCounter++
 	r.startElector()
 	predecessors := election.AddPredecessor(*r.state.Election, latest, r.membership.ListMembers())
+	r.state.Incarnation = shard.NewIncarnation(predecessors, r.options.Random.Uint64())
 	if stateLoss != "" {
 		predecessors = nil
-		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
+		r.replaceLostIncarnation(stateLoss)
 	}
 	r.setPredecessors(predecessors)
 }
@@ -95,9 +96,13 @@ func (r *Replica) resumeIncarnation(lastBoot shard.BootRecord, stateLoss string)
 	r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
 	r.state.BootCounter = max(r.state.BootCounter, lastBoot.BootCounter) + 1
 	if stateLoss != "" {
-		r.state.Incarnation = r.generateID()
-		r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
+		r.replaceLostIncarnation(stateLoss)
 	}
+}
+
+func (r *Replica) replaceLostIncarnation(stateLoss string) {
+	r.state.Incarnation = shard.NewIncarnation(nil, r.options.Random.Uint64())
+	r.report(shard.EventNewIncarnation, r.state.PromisedEpoch, "incarnation=%s: %s", r.state.Incarnation, stateLoss)
 }
 
 func (r *Replica) finishBoot() {

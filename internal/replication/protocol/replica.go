@@ -349,8 +349,6 @@ func (r *Replica) appendFrame(f frame.Frame) {
 	}
 }
 
-func (r *Replica) generateID() string { return shard.FormatIncarnation(r.options.Random.Uint64()) }
-
 func (r *Replica) report(kind shard.EventKind, epoch gtid.Epoch, format string, arguments ...any) {
 	r.effects.Report(shard.Event{Time: r.wallTime, Kind: kind, Epoch: epoch, Detail: fmt.Sprintf(format, arguments...)})
 }

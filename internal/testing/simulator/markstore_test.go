@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -175,4 +177,39 @@ func TestStoreOfLaterGenerationRefusesRestartedVoters(t *testing.T) {
 		s.store.record = shard.Record{StoreID: "other", Revision: 1, Epoch: s.epoch.NextGeneration()}
 		s.expectNoEvent(shard.EventInherited, func() { s.runFor(10 * time.Second) })
 	})
+}
+
+func TestVoteOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
+	for name, loseDisk := range map[string]func(*node){
+		"empty": func(n *node) { n.emptyDisk(0) },
+		"old":   func(n *node) { n.replaceDisk(n.image.root, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				candidate, voter := s.others[0], s.others[1]
+				s.captureImage(voter)
+				s.runFor(2 * time.Second)
+				// Only these two learn of the candidate's epoch.
+				s.separate(candidate, s.others[2:]...)
+				s.network.interceptMessage = func(_, to *node, _ protocol.Message) bool { return to != candidate && to != voter }
+				s.interruptAtEvent(shard.EventAbandoned, func() { s.requestSwitchover(candidate.id) }, func(*node) {})
+				s.runFor(time.Second) // The candidate saves the mark of the vote.
+				candidate.powerOffIndefinitely()
+				loseDisk(voter)
+				s.network.heal()
+				s.runFor(time.Second)
+				s.expect(s.checker.commitEpoch == s.epoch && slices.Contains(s.checker.configuration.AckSet, voter.getMember()), "the voter rejoins the earlier epoch")
+
+				s.primary.losePowerEverywhere(0)
+				s.primary.powerOffIndefinitely()
+				s.others[2].powerOffIndefinitely()
+				candidate.restorePower()
+				s.expectWrites()
+			})
+		})
+	}
+}
+
+func (n *node) getMember() durability.Member {
+	return durability.Member{ID: n.id, Incarnation: n.incarnation, Zone: n.store.plan.Peers[n.index].Zone, Region: n.region}
 }
