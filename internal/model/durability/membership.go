@@ -21,7 +21,7 @@ func (c Configuration) ListElectors() Electors {
 		return c.AckSet
 	}
 	getScore := func(member Member) int {
-		score := 2 * countMembers(c.AckSet, func(other Member) bool { return other.Zone == member.Zone && other.Region == member.Region })
+		score := 2 * c.countZoneMembers(member)
 		if member.ID == c.Primary {
 			score++
 		}
@@ -29,6 +29,17 @@ func (c Configuration) ListElectors() Electors {
 	}
 	excluded := slices.MaxFunc(c.AckSet, func(a, b Member) int { return getScore(a) - getScore(b) })
 	return slices.DeleteFunc(slices.Clone(c.AckSet), func(member Member) bool { return member == excluded })
+}
+
+// NeedsTieBreaker reports whether the ack set has only two members or, under Majority,
+// two zones of equal size. One of the two alone then decides each election (A1).
+func (c Configuration) NeedsTieBreaker() bool {
+	isUneven := func(member Member) bool { return 2*c.countZoneMembers(member) != len(c.AckSet) }
+	return len(c.AckSet) <= 2 || c.Rule == Majority && !slices.ContainsFunc(c.AckSet, isUneven)
+}
+
+func (c Configuration) countZoneMembers(member Member) int {
+	return countMembers(c.AckSet, func(other Member) bool { return other.Zone == member.Zone && other.Region == member.Region })
 }
 
 // Membership is the payload of a configuration frame. A log's last one is in

@@ -186,8 +186,12 @@ func (r *Replica) deferFeed(f *feed) {
 // (T5). A voter that reaches no other node gets a committed feed from this one.
 func (r *Replica) shouldRedirect(f *feed) bool {
 	l := r.leadership
-	return f.Mode == ModeTail && l.isEpochCommitted && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit &&
-		!r.mayCount(f) && r.getBlockedDuration() <= r.options.FailureTimeout
+	if f.Mode != ModeTail || !l.isEpochCommitted || r.getBlockedDuration() > r.options.FailureTimeout {
+		return false
+	}
+	known := l.followers.findNode(f.Child.ID)
+	isReturning := known == nil || r.now-known.heardAt >= removalTimeout || !r.mayCount(f)
+	return isReturning && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit
 }
 
 // mayCount reports whether f's child is in the ack set, or may inherit a member of it (E12).

@@ -31,7 +31,7 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	reduced := r.newConfiguration(r.options.ID, slices.DeleteFunc(slices.Clone(next.AckSet), func(member durability.Member) bool {
 		return member.ID == current.Primary && c.takeOver == nil && !c.Votes.Includes(member)
 	}))
-	isKept := next.Rule == durability.Majority && (next.IsSatisfied(ready.Includes) || len(reduced.AckSet) < minKeptMemberCount)
+	isKept := next.Rule == durability.Majority && (next.IsSatisfied(ready.Includes) || !reduced.IsSatisfied(ready.Includes))
 	if isKept || !r.isViable(reduced) {
 		return next
 	}

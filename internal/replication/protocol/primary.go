@@ -9,13 +9,8 @@ import (
 	"example.com/cascade/internal/replication/election"
 )
 
-const (
-	// planInterval paces the primary's review of its ack set.
-	planInterval = 20 * time.Millisecond
-	// minKeptMemberCount is the size below which a failed member stays if commits
-	// do not need it. Of two members, one alone would decide each election.
-	minKeptMemberCount = 3
-)
+// planInterval paces the primary's review of its ack set.
+const planInterval = 20 * time.Millisecond
 
 // primaryState is what an elector adds to a leadership. A higher promise resets it.
 type primaryState struct {
@@ -103,7 +98,7 @@ func (r *Replica) planChange() *durability.Membership {
 	members, isCaughtUp := r.leadership.policy.selectMembers(r.buildAckSetView()), r.selectFollowers(r.isCaughtUp)
 	preferred := r.newConfiguration(r.options.ID, members)
 	for _, member := range r.membership.Current.AckSet {
-		if len(preferred.AckSet) < minKeptMemberCount && r.belongsInAckSet(member.ID) {
+		if preferred.NeedsTieBreaker() && r.belongsInAckSet(member.ID) {
 			if larger := r.newConfiguration(r.options.ID, append(slices.Clip(preferred.AckSet), member)); larger.IsSatisfied(isCaughtUp) {
 				preferred = larger
 			}

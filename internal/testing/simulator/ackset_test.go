@@ -76,3 +76,20 @@ func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
 		s.expect(duplicate.getStatus().ParentError == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
 	}, useOnlyVoters)
 }
+
+func TestZoneLossIsSurvivedWhileThirdZoneCatchesUp(t *testing.T) {
+	for _, zone := range [][]string{{"voter1", "voter4"}, {"voter2", "voter5"}} {
+		runScenario(t, func(s *scenario) {
+			voter := s.findNode("voter3")
+			voter.powerOffIndefinitely()
+			s.runFor(5 * time.Second)
+			s.interruptAtEvent(shard.EventReparented, voter.restorePower, func(*node) {
+				for _, id := range zone {
+					s.findNode(id).powerOffIndefinitely()
+				}
+			})
+			s.expect(voter.getStatus().Parent != s.primary.id, "the voter catches up from another node than the primary")
+			s.expectWriteWithin(2 * time.Second)
+		}, useOnlyVoters)
+	}
+}

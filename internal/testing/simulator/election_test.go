@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,9 +69,14 @@ func TestAckSetChangesAndRestartsNeedNoStore(t *testing.T) {
 		s.store.disconnect(forever)
 		for _, voter := range s.listVoters() {
 			voter.powerOffIndefinitely()
-			s.waitUntil("the dead voter is removed", func() bool { return len(s.checker.configuration.AckSet) == 4 })
+			if isTieBreaker := voter.id == "voter3"; !isTieBreaker {
+				s.waitUntil("the dead voter is removed", func() bool { return len(s.checker.configuration.AckSet) == 4 })
+			}
+			s.expectWrites()
 			voter.restorePower()
-			s.waitUntil("the voter is added again", func() bool { return len(s.checker.configuration.AckSet) == 5 })
+			s.waitUntilBooted(voter)
+			s.waitUntil("the new incarnation is added", func() bool { return slices.Contains(s.checker.configuration.AckSet, voter.getMember()) })
+			s.expect(len(s.checker.configuration.AckSet) == 5, "every voter is a member")
 		}
 		s.expectRecovery()
 	})
