@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
@@ -108,6 +109,26 @@ func TestResumedSwitchoverIsNotRepeated(t *testing.T) {
 	shard.Record.PrimaryEpoch, shard.Record.Primary = 2, "v3"
 	if progress, err := stage.Check(settle(shard)); progress != (Progress{}) || err != nil {
 		t.Errorf("Check() in a later epoch = %+v, %v; expected nothing pending", progress, err)
+	}
+}
+
+func TestVoterWithFullDiskIsLastSuccessor(t *testing.T) {
+	fillDisk := func(health *Health) { health.Status.Disk.Space = nodeapi.SpaceFull }
+	shard := newShard(0)
+	for _, id := range []string{"v3", "v4", "v5"} {
+		shard = changeHealth(shard, id, fillDisk)
+	}
+	// Zone a, with v1 and v2, has three primaries.
+	load := countPrimaries(map[int]metadata.Shard{0: shard.Shard, 1: shard.Shard, 2: shard.Shard})
+	if successor, err := shard.chooseSuccessor(matchNode("v1"), load.getCost); successor != "v2" {
+		t.Errorf("chooseSuccessor = %q, %v; expected v2, which alone has space", successor, err)
+	}
+	shard = changeHealth(shard, "v2", fillDisk)
+	if _, err := shard.chooseSuccessor(matchNode("v1"), load.getCost); err != nil {
+		t.Errorf("chooseSuccessor among full disks: %v", err)
+	}
+	if successors := balancePrimaries([]Shard{shard}, load); len(successors) > 0 {
+		t.Errorf("balancePrimaries = %v, expected no move to a full disk", successors)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -43,9 +44,16 @@ func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (stri
 	if len(candidates) == 0 {
 		return "", fmt.Errorf("no other voter can replace primary=%s: one must be promotable, not drained, current and in the ack set", s.Record.Primary)
 	}
+	if withSpace := slices.DeleteFunc(slices.Clone(candidates), s.hasFullDisk); len(withSpace) > 0 {
+		candidates = withSpace
+	}
 	return slices.MinFunc(candidates, func(a, b metadata.NodeSpec) int {
 		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(s.countChildren(a.ID, ""), s.countChildren(b.ID, "")))
 	}).ID, nil
+}
+
+func (s Shard) hasFullDisk(node metadata.NodeSpec) bool {
+	return s.Health[node.ID].Status.Disk.Space == nodeapi.SpaceFull
 }
 
 func (s Shard) listSuccessors() []metadata.NodeSpec {
@@ -111,7 +119,7 @@ func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 			best := shard.Layout.Nodes[cmp.Or(successors[shard.ID], shard.Record.Primary)]
 			load.add(best, -1)
 			for _, candidate := range append([]metadata.NodeSpec{shard.Layout.Nodes[shard.Record.Primary]}, shard.listSuccessors()...) {
-				if load.getCost(candidate) < load.getCost(best) {
+				if load.getCost(candidate) < load.getCost(best) && !shard.hasFullDisk(candidate) {
 					best, isChanged = candidate, true
 				}
 			}

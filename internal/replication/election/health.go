@@ -25,8 +25,10 @@ type CandidatePenalty uint8
 const (
 	PenaltyNone CandidatePenalty = iota
 	PenaltyApplyBacklog
-	PenaltyUnhealthy  // is slow, or recently failed as a candidate or primary
+	PenaltyUnhealthy  // was recently slow
 	PenaltyRebuilding // cannot lead
+	PenaltyFailed     // recently could not finish an election, or could not commit
+	PenaltyUnusable   // would serve no payment
 )
 
 // Condition tells healthy voters apart. The zero value is the best.
@@ -55,7 +57,7 @@ type Health struct {
 	service           Service
 	syncLag, applyLag LagMeter
 	stalledShare      rate
-	penalizedUntil    time.Duration
+	penalizedUntil    [PenaltyUnusable + 1]time.Duration
 }
 
 // ObserveLog takes the ends of the log, and of its durable prefix.
@@ -106,8 +108,16 @@ func (h *Health) GetCondition() Condition {
 	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare)}
 }
 
-// Penalize makes IsPenalized true at least until the given time.
-func (h *Health) Penalize(until time.Duration) { h.penalizedUntil = max(h.penalizedUntil, until) }
+// Penalize gives the voter penalty at least until the given time.
+func (h *Health) Penalize(penalty CandidatePenalty, until time.Duration) {
+	h.penalizedUntil[penalty] = max(h.penalizedUntil[penalty], until)
+}
 
-// IsPenalized reports whether the voter has PenaltyUnhealthy.
-func (h *Health) IsPenalized(now time.Duration) bool { return now < h.penalizedUntil }
+// GetPenalty returns the highest penalty that has not ended.
+func (h *Health) GetPenalty(now time.Duration) CandidatePenalty {
+	penalty := PenaltyUnusable
+	for penalty > PenaltyNone && now >= h.penalizedUntil[penalty] {
+		penalty--
+	}
+	return penalty
+}

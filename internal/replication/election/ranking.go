@@ -22,6 +22,8 @@ type Successor struct {
 	Condition Condition
 	// IsBehind is true if the voter would have to fetch or discard frames first.
 	IsBehind bool
+	// Last is the end of its log, if that is known.
+	Last     gtid.Sequence
 	IsMember bool
 	// ChildCount counts the relays and readers that the voter feeds.
 	ChildCount int
@@ -53,8 +55,11 @@ func (s Succession) RankSuccessors(successors []Successor) {
 func (s Succession) getSortKey(voter Successor, minStalledPercent int) []int {
 	isFirst := s.Previous.ID == ""
 	return []int{
-		int(voter.Penalty),
+		int(max(voter.Penalty, PenaltyUnhealthy)),
+		// Copying a backlog stops the shard for seconds, whereas a slow primary soon hands over.
 		countTrue(voter.IsBehind),
+		countTrue(voter.IsBehind) * -int(voter.Last),
+		int(voter.Penalty),
 		countTrue(isFirst && voter.ID != s.Preferred),
 		countTrue(voter.Condition.IsCold),
 		countTrue(voter.ID == s.Previous.ID),

@@ -23,8 +23,11 @@ func TestRankSuccessors(t *testing.T) {
 		{"non_member", func(s *Successor) { s.IsMember = false }},
 		{"previous", func(*Successor) {}},
 		{"cold", func(s *Successor) { s.Condition.IsCold = true }},
-		{"behind", func(s *Successor) { s.IsBehind = true }},
 		{"unhealthy", func(s *Successor) { s.Penalty = PenaltyUnhealthy }},
+		{"behind", func(s *Successor) { s.IsBehind, s.Last, s.Penalty = true, 9000, PenaltyUnhealthy }},
+		{"further_behind", func(s *Successor) { s.IsBehind, s.Last = true, 5000 }},
+		{"failed", func(s *Successor) { s.Penalty = PenaltyFailed }},
+		{"unusable", func(s *Successor) { s.Penalty = PenaltyUnusable }},
 	}
 	var expected []Successor
 	for _, testCase := range testCases {

@@ -116,8 +116,8 @@ func (t Tally) FindWinningLog() (Ballot, bool) {
 	return Ballot{}, false
 }
 
-// maxCheapCopy is the number of transactions that a voter copies in about a round trip.
-const maxCheapCopy = 2000
+// maxCheapCopy is the number of transactions that fit into a vote, if they are payments.
+const maxCheapCopy = 1000
 
 // IsCloseTo reports whether a brief copy, and no truncation, makes b's log equal to best's.
 func (b Ballot) IsCloseTo(best Ballot) bool {

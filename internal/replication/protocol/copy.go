@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/election"
 )
 
 // logCopy is a winning candidate's adoption of the chosen log (E8). It exists
@@ -55,5 +56,5 @@ func (r *Replica) advanceCopy() bool {
 func (r *Replica) failCopy() {
 	r.copy = nil
 	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
-	r.penalize(penaltyDuration)
+	r.penalize(election.PenaltyFailed, penaltyDuration)
 }

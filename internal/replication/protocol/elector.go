@@ -73,8 +73,10 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	// A client that cannot connect is alone in that while others write.
 	service.IsUnusable = service.IsUnusable || r.primary.busyUntil <= r.now && r.now < r.primary.unreachableUntil
 	e.health.ObserveStorage(r.now, r.commit, r.options.GetApplied(), service)
-	if max(stalled, e.health.GetLatency(r.now, 0, false).GetMax()) > r.options.ElectionTimeout {
-		r.penalize(election.RecoveryDuration)
+	if service.IsUnusable {
+		r.penalize(election.PenaltyUnusable, election.RecoveryDuration)
+	} else if max(stalled, e.health.GetLatency(r.now, 0, false).GetMax()) > r.options.ElectionTimeout {
+		r.penalize(election.PenaltyUnhealthy, election.RecoveryDuration)
 	}
 	if r.leadership != nil {
 		r.tickPrimary()

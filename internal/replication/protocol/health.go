@@ -57,7 +57,7 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 	l.requestsFailover = isTransferLate || p.quorum.GetSilence() >= p.timeout || r.getBlockedDuration() > blockedTimeout
 	switch {
 	case l.requestsFailover:
-		r.penalize(election.RecoveryDuration) // Its longer log would get this node elected again.
+		r.penalize(election.PenaltyFailed, election.RecoveryDuration) // Its longer log would get this node elected again.
 	case p.transfer != nil || !l.isEpochCommitted:
 	case isSuperseded && r.canBeReplaced():
 		p.transfer = &leadershipTransfer{target: r.options.ID, drainedBy: r.now + drainTimeout}
@@ -95,7 +95,7 @@ func (r *Replica) transferToFasterVoter(latency time.Duration) {
 	target := successors[0].ID
 	expected := r.elector.roundTrips.GetReportedLatency(target)
 	r.report(shard.EventSlowPrimary, r.leadership.epoch, "target=%s latency=%s target_latency=%s %s", target, latency, expected, r.elector.health.Describe(r.now))
-	r.penalize(penaltyDuration)
+	r.penalize(election.PenaltyUnhealthy, penaltyDuration)
 	minTenure := r.primary.stepDown.GetNextTenure()
 	r.primary.stepDown.Restart(minTenure) // The target may not run.
 	r.primary.transfer = &leadershipTransfer{target: target, minTenure: minTenure, drainedBy: r.now}

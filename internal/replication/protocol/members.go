@@ -27,18 +27,20 @@ func (r *Replica) buildBallot() election.Ballot {
 }
 
 func (r *Replica) getPenalty() election.CandidatePenalty {
-	switch {
+	switch penalty := r.elector.health.GetPenalty(r.now); {
 	case r.needsSnapshot():
 		return election.PenaltyRebuilding
-	case r.elector.health.IsPenalized(r.now):
-		return election.PenaltyUnhealthy
+	case penalty != election.PenaltyNone:
+		return penalty
 	case r.commit > r.options.GetApplied()+maxApplyBacklog:
 		return election.PenaltyApplyBacklog
 	}
 	return election.PenaltyNone
 }
 
-func (r *Replica) penalize(duration time.Duration) { r.elector.health.Penalize(r.now + duration) }
+func (r *Replica) penalize(penalty election.CandidatePenalty, duration time.Duration) {
+	r.elector.health.Penalize(penalty, r.now+duration)
+}
 
 // isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
 func (r *Replica) isVoter() bool {

@@ -76,7 +76,7 @@ func (r *Replica) considerCampaign() {
 	if rank < 0 {
 		return
 	}
-	if e.campaignAt = r.scheduleCampaign(winnableAt, successors[:rank]); now >= e.campaignAt {
+	if e.campaignAt = r.scheduleCampaign(winnableAt, successors[rank], successors[:rank]); now >= e.campaignAt {
 		if r.leader.id != "" {
 			r.report(shard.EventPrimaryLost, r.leader.epoch, "primary=%s suspected_by=%v", r.leader.id, durability.ListIDs(ballots.ListMembers()))
 		}
@@ -85,10 +85,12 @@ func (r *Replica) considerCampaign() {
 }
 
 // scheduleCampaign returns when this voter runs, unless one of the better successors has by then.
-func (r *Replica) scheduleCampaign(winnableAt time.Duration, better []election.Successor) time.Duration {
+func (r *Replica) scheduleCampaign(winnableAt time.Duration, self election.Successor, better []election.Successor) time.Duration {
 	step := r.elector.backoff.Scale(rankDelay, firstRankDelay)
 	if r.membership.Current.Primary == "" {
 		step = firstRankDelay
+	} else if self.IsBehind || self.Penalty == election.PenaltyUnusable {
+		step = max(step, candidateTimeout) // Even a better voter that is stalled would serve sooner.
 	}
 	var delay time.Duration
 	start := winnableAt

@@ -59,10 +59,10 @@ func (r *Replica) rankPreVoters() []election.Successor {
 			successor.IsSilent = true
 			return successor.ID != r.leader.id
 		}
-		successor.Penalty, successor.Condition = ballot.Penalty, ballot.Condition
+		successor.Penalty, successor.Condition, successor.Last = ballot.Penalty, ballot.Condition, ballot.Log.Position().Sequence
 		successor.Condition.IsCold = ballot.Condition.IsCold || ballot.IsRestarted
-		// The last attempt of a voter with a penalty may have failed at even a brief copy.
-		successor.IsBehind = !ballot.IsCloseTo(best) || ballot.Penalty != election.PenaltyNone && ballot.Log.Position() != best.Log.Position()
+		// A failed candidate may have failed at even a brief copy.
+		successor.IsBehind = !ballot.IsCloseTo(best) || ballot.Penalty >= election.PenaltyFailed && ballot.Log.Position() != best.Log.Position()
 		return ballot.Penalty != election.PenaltyRebuilding
 	})
 }

@@ -77,11 +77,7 @@ func TestSlowPrimaryChoosesNoLaggingVoter(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		lagging := s.others[0]
 		s.preferHostOf(lagging)
-		for _, c := range s.primary.process.feeds {
-			if c.child.node == lagging {
-				c.shipper.Cursor = stalledCursor{}
-			}
-		}
+		s.stallFeedOf(lagging)
 		s.primary.diskStalledUntil = forever
 		s.waitUntil("another voter leads", func() bool { return s.getPrimary() != s.primary })
 		s.expect(s.getPrimary() != lagging, "a current voter leads")
