@@ -40,6 +40,20 @@ func TestStepDown(t *testing.T) {
 	}
 }
 
+func TestSlightlySlowPrimaryStaysLonger(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{
+		testTimeout * 5 / 4: 8 * testTimeout, 2 * testTimeout: 2 * testTimeout, Unavailable: 2 * testTimeout,
+	} {
+		var stepDown StepDown
+		for !stepDown.IsDue(testTimeout) {
+			stepDown.Tick(testTick, testTimeout, Performance{Latency: Latency{Serving: latency}})
+		}
+		if stepDown.tenure != expected {
+			t.Errorf("a primary with latency=%s stays for %s, expected %s", latency, stepDown.tenure, expected)
+		}
+	}
+}
+
 func TestCommitWaitCountsOnlyAtReducedThroughput(t *testing.T) {
 	for commitsPerTick, expected := range map[gtid.Sequence]bool{100: true, 200: false, 2000: false} {
 		var stepDown StepDown

@@ -62,6 +62,8 @@ func (s *StepDown) Tick(elapsed, timeout time.Duration, p Performance) (latency 
 		}
 		return latency
 	}
+	// A handover delays every client, so a latency just above the timeout must last longer.
+	elapsed = time.Duration(float64(elapsed) * min(float64(latency)/float64(timeout)-1, 1))
 	if s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual) && p.Latency.Writing <= timeout {
 		elapsed /= overloadDiscount
 	}
