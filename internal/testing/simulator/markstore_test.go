@@ -157,6 +157,7 @@ func TestLateMarkStoreIsAskedBeforeElection(t *testing.T) {
 		s.runFor(100 * time.Millisecond)
 		s.captureImage(voter)
 		s.runFor(4 * time.Second)
+		s.waitUntilIdle(s.primary) // Otherwise the rollback could leave a write with one copy.
 		s.primary.powerOffIndefinitely()
 		markStore.powerOffIndefinitely()
 		s.network.heal()
@@ -197,8 +198,9 @@ func TestVoteOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
 				candidate.powerOffIndefinitely()
 				loseDisk(voter)
 				s.network.heal()
-				s.runFor(time.Second)
-				s.expect(s.checker.commitEpoch == s.epoch && slices.Contains(s.checker.configuration.AckSet, voter.getMember()), "the voter rejoins the earlier epoch")
+				s.waitUntilBooted(voter)
+				s.waitUntil("the voter rejoins", func() bool { return slices.Contains(s.store.record.AckSet, voter.getMember()) })
+				s.expect(s.checker.commitEpoch == s.epoch, "the epoch is below that of the lost vote")
 
 				s.primary.losePowerEverywhere(0)
 				s.primary.powerOffIndefinitely()
