@@ -107,14 +107,15 @@ func (r *Replica) chooseLog() (election.Ballot, bool) {
 	voters := c.Votes.ListMembers()
 	best, verdict := c.ChooseLog(r.now, r.getMember(), r.isViable(r.newConfiguration(r.options.ID, voters)), len(r.listMissingMembers(voters)) == 0)
 	if verdict == election.VerdictNeedsComparison {
-		r.requestLogComparison(&c.Comparison, best, c.Votes)
+		r.requestLogComparison(c, best)
 	}
 	return best, verdict == election.VerdictWon
 }
 
 func (r *Replica) abandonCandidacy(reason string) {
 	r.report(shard.EventAbandoned, r.state.PromisedEpoch, "%s", reason)
-	r.elector.campaign = nil
-	r.failCopy()
+	r.elector.campaign, r.copy = nil, nil
+	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	r.penalize(election.PenaltyFailed, penaltyDuration)
 	r.elector.detector.Expire()
 }

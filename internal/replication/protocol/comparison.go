@@ -6,19 +6,19 @@ import (
 )
 
 // requestLogComparison asks the owner of a vote whether its log conflicts with those of the other votes (F3).
-func (r *Replica) requestLogComparison(comparison *election.Comparison, owner election.Ballot, votes election.Tally) {
-	if !comparison.Begin(owner.Member.ID) {
+func (r *Replica) requestLogComparison(c *campaign, owner election.Ballot) {
+	if !c.Comparison.Begin(owner.Member.ID) {
 		return
 	}
 	query := LogQuery{Epoch: owner.Epoch}
-	for _, vote := range comparison.ListTrusted(votes) {
+	for _, vote := range c.Comparison.ListTrusted(c.Votes) {
 		query.Positions = append(query.Positions, VoterPosition{vote.Member.ID, vote.Log.Position()})
 	}
 	r.send(owner.Member.ID, Message{LogQuery: &query})
 }
 
-func (r *Replica) finishLogComparison(comparison *election.Comparison, owner string, report LogReport, votes election.Tally) {
-	if excluded := comparison.Finish(owner, report.Conflicts, votes); len(excluded) > 0 {
+func (r *Replica) finishLogComparison(c *campaign, owner string, report LogReport) {
+	if excluded := c.Comparison.Finish(owner, report.Conflicts, c.Votes); len(excluded) > 0 {
 		r.report(shard.EventDivergence, report.Epoch, "the log of voter=%s is unreadable or conflicts with those of %v; not counting %v", owner, report.Conflicts, excluded)
 	}
 }

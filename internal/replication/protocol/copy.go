@@ -5,7 +5,6 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/replication/election"
 )
 
 // logCopy is a winning candidate's adoption of the chosen log (E8). It exists
@@ -50,11 +49,4 @@ func (r *Replica) advanceCopy() bool {
 		r.upstream.follow(r.now, source{parent: r.copy.source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
 	}
 	return false
-}
-
-// failCopy ends any copy of a candidacy that was abandoned.
-func (r *Replica) failCopy() {
-	r.copy = nil
-	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
-	r.penalize(election.PenaltyFailed, penaltyDuration)
 }

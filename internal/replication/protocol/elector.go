@@ -118,8 +118,6 @@ func (r *Replica) observePromise() {
 	r.observeCandidate()
 }
 
-func (r *Replica) getPrimary() (string, gtid.Epoch) { return r.leader.id, r.leader.epoch }
-
 func (r *Replica) getPromisedLeader() string {
 	if r.leader.epoch == r.state.PromisedEpoch {
 		return r.leader.id

@@ -232,10 +232,8 @@ func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }
 
 // announce tells the selected voters who leads the promised epoch.
 func (r *Replica) announce(isSelected func(id string) bool) {
-	announcement := Announcement{Epoch: r.state.PromisedEpoch, Record: r.record, NeedsVoters: true}
-	if l := r.leadership; l != nil {
-		announcement.History, announcement.RequestsFailover = r.log.History(), l.requestsFailover
-	}
+	l := r.leadership
+	announcement := Announcement{Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true, RequestsFailover: l.requestsFailover}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
 			r.send(id, Message{Announcement: &announcement})

@@ -21,9 +21,8 @@ func (r *Replica) advanceUpstream() {
 }
 
 func (r *Replica) getTreeView() treeView {
-	primary, epoch := r.getPrimary()
 	return treeView{
-		self: r.self, peers: r.plan.Peers, primary: primary, hasHistory: epoch > 0,
+		self: r.self, peers: r.plan.Peers, primary: r.leader.id, hasHistory: r.leader.epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
 		canChain: r.savedState.FormatVersion >= shard.FormatVersion3,
 	}

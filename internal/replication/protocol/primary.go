@@ -9,9 +9,6 @@ import (
 	"example.com/cascade/internal/replication/election"
 )
 
-// planInterval paces the primary's review of its ack set.
-const planInterval = 20 * time.Millisecond
-
 // primaryState is what an elector adds to a leadership. A higher promise resets it.
 type primaryState struct {
 	// previous is the primary that this one replaced.
@@ -72,7 +69,7 @@ func (r *Replica) advancePrimary() {
 
 func (r *Replica) tickPrimary() {
 	l, p := r.leadership, &r.primary
-	if p.plan.tryAcquire(r.now, planInterval) {
+	if p.plan.tryAcquire(r.now, requestInterval) {
 		p.next = r.planChange()
 	}
 	if !l.isEpochCommitted {

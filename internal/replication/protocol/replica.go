@@ -46,8 +46,8 @@ type Options struct {
 	// ElectionTimeout is the least silence after which voters replace a busy primary (E9).
 	ElectionTimeout time.Duration
 	MinAckSetSize   int
-	// MaxTailBacklog is the number of transactions by which a voter outside the
-	// ack set may be behind and still catch up from the primary.
+	// MaxTailBacklog is the number of transactions by which a returning
+	// voter may be behind and still catch up from the primary.
 	MaxTailBacklog gtid.Sequence
 }
 
@@ -248,7 +248,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.Vote != nil:
 		r.handleVote(from, *message.Vote)
 	case message.LogReport != nil && r.isCampaigning(message.LogReport.Epoch):
-		r.finishLogComparison(&c.Comparison, from, *message.LogReport, c.Votes)
+		r.finishLogComparison(c, from, *message.LogReport)
 	case message.TakeOver != nil:
 		r.handleTakeOver(*message.TakeOver)
 	case message.Unreachable != nil && message.Unreachable.Epoch == r.state.PromisedEpoch:

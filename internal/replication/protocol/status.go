@@ -8,13 +8,12 @@ import (
 )
 
 func (r *Replica) publish() {
-	primary, primaryEpoch := r.getPrimary()
 	progress := shard.Progress{
 		FormatVersion: r.savedState.FormatVersion,
 		Accepting:     r.isAccepting(),
 		IsVoter:       r.isVoter(),
-		Primary:       primary,
-		PrimaryEpoch:  primaryEpoch,
+		Primary:       r.leader.id,
+		PrimaryEpoch:  r.leader.epoch,
 		Last:          r.log.Last().Sequence,
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
@@ -30,25 +29,22 @@ func (r *Replica) publish() {
 	}
 	if l := r.leadership; l != nil {
 		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover
-	}
-	if r.isPrimary() {
-		progress.LeaderEpoch, progress.ConfirmedRound = r.leadership.epoch, r.leadership.confirmedRound
+		progress.LeaderEpoch, progress.ConfirmedRound = l.epoch, l.confirmedRound
 	} else {
-		progress.PrimaryLost = primary == "" || primary == r.options.ID
+		progress.PrimaryLost = r.leader.id == "" || r.leader.id == r.options.ID
 	}
 	r.effects.Publish(r.annotate(progress, state))
 }
 
 // GetStatus describes the replica to an operator.
 func (r *Replica) GetStatus() shard.Status {
-	primary, primaryEpoch := r.getPrimary()
 	status := shard.Status{
 		Role:               r.self.Role,
 		Durable:            r.savedState,
 		Inherited:          r.inherited,
 		Children:           []string{},
-		Primary:            primary,
-		PrimaryEpoch:       primaryEpoch,
+		Primary:            r.leader.id,
+		PrimaryEpoch:       r.leader.epoch,
 		History:            r.log.History(),
 		Commit:             r.commit,
 		PrimaryClockOffset: r.primaryClockOffset,

@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
@@ -49,18 +48,16 @@ func (r *Replica) IsCoordinating() bool {
 }
 
 func (r *Replica) checkSuccessor(id string) error {
-	followers := r.leadership.followers
-	index := slices.IndexFunc(followers, func(f *follower) bool { return f.Member.ID == id })
-	switch {
+	switch f := r.leadership.followers.findNode(id); {
 	case id == r.options.ID:
 		return errors.New("is already the primary")
-	case index < 0 || !r.isReachable(followers[index]):
+	case f == nil || !r.isReachable(f):
 		return errors.New("is not a voter that streams from the primary")
 	case !r.canLead(id, r.selectConfiguration(r.isReachable).AckSet):
 		return errors.New("is drained, is not promotable, or could not satisfy the rule")
-	case !r.isCaughtUp(followers[index]):
-		return fmt.Errorf("lags by more than max_lag=%s: it has synced sequence=%d of %d", maxFollowerLag, followers[index].synced, r.log.Last().Sequence)
-	case followers[index].penalty == election.PenaltyApplyBacklog:
+	case !r.isCaughtUp(f):
+		return fmt.Errorf("lags by more than max_lag=%s: it has synced sequence=%d of %d", maxFollowerLag, f.synced, r.log.Last().Sequence)
+	case f.penalty == election.PenaltyApplyBacklog:
 		return fmt.Errorf("has more than max_backlog=%d transactions left to apply", maxApplyBacklog)
 	}
 	return nil

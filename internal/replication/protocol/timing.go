@@ -1,8 +1,6 @@
 package protocol
 
-import (
-	"time"
-)
+import "time"
 
 // These decide only when something is tried, never whether it is safe.
 const (
@@ -40,7 +38,7 @@ const (
 	// it while no client can be waiting, so that a new shard gets its preferred primary.
 	rankDelay      = 6 * time.Millisecond
 	firstRankDelay = 250 * time.Millisecond
-	// requestInterval paces a candidate's requests, and a primary's request to take over.
+	// requestInterval paces a candidate's requests, a primary's request to take over, and its review of the ack set.
 	requestInterval = 20 * time.Millisecond
 	// candidateTimeout is the least silence after which voters give up on a candidate.
 	candidateTimeout = 3 * requestInterval
@@ -48,7 +46,7 @@ const (
 	campaignTimeout = 150 * time.Millisecond
 	// firstElectionWait lets every voter of a new shard join its first ack set.
 	firstElectionWait = 2 * time.Second
-	// penaltyDuration is how long a failed candidate or a slow primary ranks last.
+	// penaltyDuration is how long a failed candidate or a slow primary keeps its penalty.
 	penaltyDuration = 10 * time.Second
 	// drainTimeout bounds how long a switchover holds requests before the election.
 	drainTimeout = 500 * time.Millisecond
