@@ -2,18 +2,55 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/config"
 )
 
 const (
 	forecastInterval = 10 * time.Second
 	// A forecast looks forecastRatio times as far ahead as it has observed, and so up to a week.
 	forecastRatio = 7
+
+	maxHeapReserve = 1 << 30
 )
+
+// getHeapReserve returns the part of budget that storage leaves to the program and to the Go heap,
+// which holds the log's tail, the overlay and the clients' buffers, and as much garbage again.
+func getHeapReserve(budget int64) int64 { return min(budget/4, maxHeapReserve) }
+
+func getLogTailSize(budget int64) int64 { return min(budget/16, 64<<20) }
+
+// readMachineMemorySize returns no limit on a system without /proc.
+func readMachineMemorySize() int64 {
+	proc, _ := procfs.NewDefaultFS() // Meminfo then fails too.
+	if memory, err := proc.Meminfo(); err == nil {
+		return int64(*memory.MemTotalBytes)
+	}
+	return math.MaxInt64
+}
+
+// getMemoryBudget lowers memory_budget if the nodes of this host would otherwise
+// leave less than an eighth of machineSize to the kernel and its page cache.
+func (n *node) getMemoryBudget(machineSize int64) int64 {
+	nodeCount := int64(1)
+	for _, other := range n.Cluster.Nodes {
+		if other.Host == n.spec.Host && other.ID != n.NodeID {
+			nodeCount++
+		}
+	}
+	budget, limit := n.Cluster.Settings.MemoryBudget, config.Size(machineSize/8*7/nodeCount)
+	if limit < budget {
+		n.Logger.Warn("this host cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
+	}
+	return int64(min(budget, limit))
+}
 
 // runBudgetForecasts reports when the filters of payment keys will outgrow memory_budget.
 func (i *instance) runBudgetForecasts(ctx context.Context) error {
@@ -34,6 +71,6 @@ func findBudgetShortage(forecast storage.FilterForecast) nodeapi.BudgetShortage 
 	}
 	return nodeapi.BudgetShortage{
 		SecondsLeft:   int64(forecast.GetTimeLeft().Seconds()),
-		RequiredBytes: storage.GetRequiredBudget(forecast.GetSizeAfter(nodeapi.BudgetDayCount*24*time.Hour)) + maxLogCacheSize,
+		RequiredBytes: storage.GetRequiredBudget(forecast.GetSizeAfter(nodeapi.BudgetDayCount*24*time.Hour)) + maxHeapReserve,
 	}
 }

@@ -15,9 +15,6 @@ import (
 
 const (
 	maintainInterval = 250 * time.Millisecond
-	// The log's in-memory tail takes a share of the memory budget, up to a limit.
-	logCacheShare   = 16
-	maxLogCacheSize = 64 << 20
 	// Whatever log_retention says, a log takes at most 1/logAvailableShare of the space that
 	// is still available, or 1/logTotalShare of the file system if that is more. Any
 	// number of logs thus converge on equal shares, and shrink as the data grows.
@@ -47,11 +44,10 @@ func (n *node) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	budget := int64(n.Cluster.Settings.MemoryBudget)
-	logCacheSize := min(budget/logCacheShare, maxLogCacheSize)
+	budget := n.getMemoryBudget(readMachineMemorySize())
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
 	engine, err := storage.Open(storage.Options{
-		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - logCacheSize, Logger: n.Logger,
+		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
 		GetAvailableSize: func() int64 { return int64(n.diskReport.get().AvailableBytes) },
 		GetFormatVersion: n.FormatVersion,
 		SyncLog:          func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) },
@@ -59,7 +55,7 @@ func (n *node) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	logOptions := wal.Options{CacheSize: logCacheSize, RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	logOptions := wal.Options{CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
 	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
 		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})

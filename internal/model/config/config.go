@@ -40,7 +40,7 @@ type Cluster struct {
 
 // Settings are the tunable limits and timeouts of every node.
 type Settings struct {
-	// MemoryBudget bounds a node's caches, write buffers and indexes.
+	// MemoryBudget bounds a node's process under ordinary load.
 	MemoryBudget Size `yaml:"memory_budget"`
 	// LogRetention is the size of the log that a node keeps for replicas.
 	LogRetention Size `yaml:"log_retention"`
@@ -58,7 +58,7 @@ type Settings struct {
 	// MaxConnections bounds the client connections of a node.
 	MaxConnections int `yaml:"max_connections"`
 	// ClientBufferSize bounds the requests and replies that a node holds for all
-	// its clients, in addition to MemoryBudget. One reply may take a quarter of it.
+	// its clients. One reply may take a quarter of it.
 	ClientBufferSize Size `yaml:"client_buffer_size"`
 	// FrameInterval is the least time between a busy primary's frames. It trades
 	// commit latency for the voters' processor time and fsyncs.
