@@ -209,7 +209,7 @@ func (e *Engine) rotateMemtable(payloadSize int) {
 			segment.evictionCount.Store(0)
 		}
 	}
-	e.cacheResizeDue.Notify() // The summaries have grown.
+	e.cacheWorkDue.Notify() // The summaries have grown.
 }
 
 // startMemtable replaces e.active. The caller releases the new table.

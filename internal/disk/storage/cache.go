@@ -37,6 +37,8 @@ type cacheSegment struct {
 	// successor, if set, is being filled to replace this segment, and receives
 	// every update too. Engine.mutex guards it.
 	successor *cacheSegment
+	// missingHashes, unless nil, may have values that only the disk holds. runMaintenance owns it.
+	missingHashes *hashRange
 }
 
 // cacheSet packs entries into adjacent CPU cache lines.
@@ -57,8 +59,14 @@ func newCache(reservedSize int, undersized wakeup.Signal) *cache {
 	}
 	for index := range segments {
 		segments[index] = newCacheSegment(size, undersized)
+		segments[index].missingHashes = getSegmentHashes(index)
 	}
 	return segments
+}
+
+func getSegmentHashes(index int) *hashRange {
+	first := uint64(index) << (64 - cacheSegmentBits)
+	return &hashRange{first, first | math.MaxUint64>>cacheSegmentBits}
 }
 
 func (c *cache) getSegment(hash uint64) *cacheSegment { return c[hash>>(64-cacheSegmentBits)] }
@@ -113,6 +121,20 @@ func (c *cacheSegment) fill(hash uint64, key, value []byte, sequence gtid.Sequen
 	set.mutex.Unlock()
 }
 
+// fillAsOldest is fill for a value that nobody has asked for, and that therefore displaces no other.
+func (c *cacheSegment) fillAsOldest(hash uint64, key, value []byte, sequence gtid.Sequence) {
+	set := c.getSet(hash)
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	switch start, end := set.findEntry(key); {
+	case start < end || set.lastWrite > sequence || getCacheEntrySize(key, value) > len(set.entries):
+	case end+getCacheEntrySize(key, value) > len(set.entries):
+		c.countEviction()
+	default:
+		set.insertEntry(end, key, value)
+	}
+}
+
 // update records a write by the frame that ends at sequence. It drops key, and
 // caches value in its place if isCacheable.
 func (c *cacheSegment) update(hash uint64, key, value []byte, isCacheable bool, sequence gtid.Sequence) {
@@ -150,7 +172,7 @@ func (c *cacheSegment) copyTo(destination *cacheSegment, hasher keyHasher) {
 		set.mutex.Lock()
 		for start := 0; start < int(set.size); start = set.getEntryEnd(start) {
 			entry, keySize := set.entries[start+cacheEntryHeaderSize:set.getEntryEnd(start)], set.entries[start]
-			destination.fill(hasher.hashKey(entry[:keySize]), entry[:keySize], entry[keySize:], math.MaxUint64)
+			destination.fillAsOldest(hasher.hashKey(entry[:keySize]), entry[:keySize], entry[keySize:], math.MaxUint64)
 		}
 		set.mutex.Unlock()
 	}
@@ -159,7 +181,7 @@ func (c *cacheSegment) copyTo(destination *cacheSegment, hasher keyHasher) {
 // storeEntry replaces the entry of key. A set that is nearly full keeps its
 // entries in the order of their writes, and evicts the oldest.
 func (c *cacheSegment) storeEntry(set *cacheSet, key, value []byte) {
-	entrySize := cacheEntryHeaderSize + len(key) + len(value)
+	entrySize := getCacheEntrySize(key, value)
 	start, end := set.findEntry(key)
 	if end-start == entrySize && int(set.size)+entrySize <= len(set.entries) {
 		copy(set.entries[end-len(value):], value)
@@ -168,25 +190,26 @@ func (c *cacheSegment) storeEntry(set *cacheSet, key, value []byte) {
 	if set.removeEntry(start, end); entrySize > len(set.entries) {
 		return
 	}
-	keptSize := int(set.size)
-	if keptSize+entrySize > len(set.entries) {
-		for keptSize = 0; set.getEntryEnd(keptSize)+entrySize <= len(set.entries); {
-			keptSize = set.getEntryEnd(keptSize)
+	if int(set.size)+entrySize > len(set.entries) {
+		for set.size = 0; set.getEntryEnd(int(set.size))+entrySize <= len(set.entries); {
+			set.size = uint8(set.getEntryEnd(int(set.size)))
 		}
-		if c.evictionCount.Add(1) == c.getEvictionLimit() {
-			c.undersized.Notify()
-		}
+		c.countEviction()
 	}
-	copy(set.entries[entrySize:], set.entries[:keptSize])
-	set.entries[0], set.entries[1] = byte(len(key)), byte(len(value))
-	copy(set.entries[cacheEntryHeaderSize:], key)
-	copy(set.entries[cacheEntryHeaderSize+len(key):], value)
-	set.size = uint8(keptSize + entrySize)
+	set.insertEntry(0, key, value)
+}
+
+func (c *cacheSegment) countEviction() {
+	if c.evictionCount.Add(1) == c.getEvictionLimit() {
+		c.undersized.Notify()
+	}
 }
 
 func (c *cacheSegment) getEvictionLimit() int64 { return int64(min(len(c.sets)/4+1, maxEvictionCount)) }
 
 func (c *cacheSegment) isUndersized() bool { return c.evictionCount.Load() >= c.getEvictionLimit() }
+
+func getCacheEntrySize(key, value []byte) int { return cacheEntryHeaderSize + len(key) + len(value) }
 
 func (s *cacheSet) getEntryEnd(start int) int {
 	return start + cacheEntryHeaderSize + int(s.entries[start]) + int(s.entries[start+1])
@@ -201,6 +224,15 @@ func (s *cacheSet) findEntry(key []byte) (start, end int) {
 		}
 	}
 	return start, end
+}
+
+// insertEntry adds an entry that fits, before the one at start.
+func (s *cacheSet) insertEntry(start int, key, value []byte) {
+	end := start + getCacheEntrySize(key, value)
+	s.size = uint8(end + copy(s.entries[end:], s.entries[start:s.size]))
+	s.entries[start], s.entries[start+1] = byte(len(key)), byte(len(value))
+	copy(s.entries[start+cacheEntryHeaderSize:], key)
+	copy(s.entries[end-len(value):], value)
 }
 
 // removeEntry takes the result of findEntry.

@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"context"
 	"errors"
-	"math/bits"
+	"math"
+	"slices"
 
 	"example.com/cascade/internal/model/writeset"
 )
@@ -13,11 +13,13 @@ const (
 	refillBatchSize = 1 << 15
 	// The cache is not refilled from values that exceed maxRefillRatio times its largest size.
 	maxRefillRatio = 8
+	// A resized segment is refilled if it had evicted from more than 1/lossShare of its sets.
+	lossShare = 16
 )
 
 // resizeCache doubles each segment that evicts often. Beyond its reserved size the
 // cache takes only memory that no required summary needs, and gives that back when one does.
-func (e *Engine) resizeCache() (hasGrown bool) {
+func (e *Engine) resizeCache() {
 	summarySize, _ := e.current.Load().disk.measureSummaries()
 	reservedSize := e.options.tuning.cacheSize / cacheSegmentCount
 	for index, segment := range e.current.Load().cache { // Only this goroutine replaces segments.
@@ -27,22 +29,23 @@ func (e *Engine) resizeCache() (hasGrown bool) {
 			e.replaceSegment(index, size/2)
 		case segment.isUndersized() && mayDouble:
 			e.replaceSegment(index, 2*size)
-			hasGrown = true
 		}
 	}
-	return hasGrown
 }
 
 // replaceSegment replaces a segment with a copy of size bytes, without blocking Apply.
 func (e *Engine) replaceSegment(index, size int) {
 	segments := *e.current.Load().cache
-	previous, resized := segments[index], newCacheSegment(size, e.cacheResizeDue)
+	previous, resized := segments[index], newCacheSegment(size, e.cacheWorkDue)
 	defer resized.release()
 	e.mutex.Lock()
 	previous.successor = resized
 	e.mutex.Unlock()
 
 	previous.copyTo(resized, e.options.tuning.keyHasher)
+	if previous.missingHashes != nil || int(previous.evictionCount.Load()) > len(previous.sets)/lossShare {
+		resized.missingHashes = getSegmentHashes(index)
+	}
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -50,44 +53,48 @@ func (e *Engine) replaceSegment(index, size int) {
 	e.replaceVersion(func(next *view) { next.cache = &segments })
 }
 
-// refillCache reads the values sequentially after Open. A node that became the
-// primary with an empty cache would instead read the disk for nearly every balance.
+// refillCache reads one batch of the values that the cache lacks after Open, or after writes have
+// outrun its growth. A primary would otherwise read the disk for each of those balances.
 func (e *Engine) refillCache() error {
-	disk := e.current.Load().disk
-	var values runEstimate
-	for _, live := range disk.runs {
-		if live.Family == valueFamily {
-			values.add(live.EntryCount, live.SummaryOffset)
-		}
-	}
-	if !disk.areValuesSeparate() || values.size > maxRefillRatio*2*int64(e.options.tuning.cacheSize) {
-		return nil
-	}
-	shift := 64 - max(bits.Len(uint(values.entryCount/refillBatchSize)), cacheSegmentBits)
-	for batch := uint64(0); batch < 1<<(64-shift) && e.ctx.Err() == nil; {
-		hashes := hashRange{batch << shift, (batch+1)<<shift - 1}
-		if err := e.fillCache(hashes); err != nil && !errors.Is(err, ErrCorrupt) { // Damage reports that.
-			return err
-		}
-		// After growth, the same batch replaces what it has evicted.
-		if !e.resizeCache() {
-			batch++
-		}
-	}
-	return context.Cause(e.ctx)
-}
-
-func (e *Engine) fillCache(hashes hashRange) error {
 	current, err := e.acquireView()
 	if err != nil {
 		return nil //nolint:nilerr // Close is flushing, which a failure would interrupt.
 	}
 	defer current.release()
+	index := slices.IndexFunc(current.cache[:], func(segment *cacheSegment) bool { return segment.missingHashes != nil })
+	if index < 0 {
+		e.hasRefilledCache.Store(true)
+		return nil
+	}
+	defer e.cacheWorkDue.Notify()
+	segment, values := current.cache[index], current.disk.measureValues()
+	if !current.disk.areValuesSeparate() || values.size > maxRefillRatio*2*int64(e.options.tuning.cacheSize) {
+		segment.missingHashes = nil
+		return nil
+	}
+	batch, width := *segment.missingHashes, math.MaxUint64/uint64(1+values.entryCount/refillBatchSize)
+	if segment.missingHashes = nil; width < batch.last-batch.first {
+		segment.missingHashes = &hashRange{batch.first + width + 1, batch.last}
+		batch.last = batch.first + width
+	}
 	var write writeset.Write
-	return current.mergeFamily(valueFamily, hashes, nil, func(next entry) error {
+	err = current.mergeFamily(valueFamily, batch, nil, func(next entry) error {
 		if next.decodeWrite(&write); write.Kind == writeset.Put {
-			current.cache.getSegment(next.hash).fill(next.hash, write.Key, write.Value, current.sequence)
+			segment.fillAsOldest(next.hash, write.Key, write.Value, current.sequence)
 		}
 		return nil
 	})
+	if errors.Is(err, ErrCorrupt) {
+		return nil // Damage reports that.
+	}
+	return err
+}
+
+func (d *diskState) measureValues() (values runEstimate) {
+	for _, live := range d.runs {
+		if live.Family == valueFamily {
+			values.add(live.EntryCount, live.SummaryOffset)
+		}
+	}
+	return values
 }

@@ -41,10 +41,10 @@ type Engine struct {
 	// flushWaiterCount is the number of goroutines that wait for a flush.
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
-	applyRate      atomic.Int64
-	stallTime      atomic.Int64
-	cacheResizeDue wakeup.Signal
-	gaps           chan elementGaps
+	applyRate    atomic.Int64
+	stallTime    atomic.Int64
+	cacheWorkDue wakeup.Signal
+	gaps         chan elementGaps
 
 	// unchangedExports has the directories of Export that no repair has followed as its keys.
 	unchangedExports sync.Map
@@ -71,7 +71,7 @@ type Engine struct {
 }
 
 func newEngine(options Options) *Engine {
-	e := &Engine{options: options.withDefaults(), cacheResizeDue: wakeup.New(), commitLock: make(chan struct{}, 1)}
+	e := &Engine{options: options.withDefaults(), cacheWorkDue: wakeup.New(), commitLock: make(chan struct{}, 1)}
 	e.gaps = make(chan elementGaps, gapQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.spaceWaiter.FS, e.spaceWaiter.logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
@@ -143,7 +143,7 @@ func (e *Engine) publishFirstView(contents diskContents) {
 		sequence:   contents.checkpoint.Position().Sequence,
 		horizons:   contents.horizons,
 		hasher:     e.options.tuning.keyHasher,
-		cache:      newCache(e.options.tuning.cacheSize, e.cacheResizeDue),
+		cache:      newCache(e.options.tuning.cacheSize, e.cacheWorkDue),
 		active:     e.startMemtable(0),
 		disk:       e.newDiskState(contents),
 		gaps:       e.gaps,

@@ -6,12 +6,9 @@ import (
 	"example.com/cascade/internal/disk/storage/offheap"
 )
 
-// runMaintenance flushes old writes, sizes the cache and covers gaps among elements until the engine stops.
+// runMaintenance flushes old writes, sizes and refills the cache, and covers gaps among elements until the engine stops.
 func (e *Engine) runMaintenance() error {
-	if err := e.refillCache(); err != nil {
-		return err
-	}
-	e.hasRefilledCache.Store(true)
+	e.cacheWorkDue.Notify()
 	for {
 		select {
 		case <-e.ctx.Done():
@@ -21,8 +18,11 @@ func (e *Engine) runMaintenance() error {
 				e.memtables.replaceSpare(nil) // The load is low.
 			}
 			e.expireMemtable()
-		case <-e.cacheResizeDue:
+		case <-e.cacheWorkDue:
 			e.resizeCache()
+			if err := e.refillCache(); err != nil {
+				return err
+			}
 		case gaps := <-e.gaps:
 			for _, gap := range gaps.ranges {
 				e.coverGap(gaps.table, gap)

@@ -141,23 +141,62 @@ func TestCacheGrowsWithoutReadsAndIsRefilledAtOpen(t *testing.T) {
 		load.requireCached(t, engine, []byte("newer"))
 		requireNoError(t, engine.Close())
 
-		unblocked := make(chan struct{})
-		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && operation.Offset == fileHeaderSize && strings.HasSuffix(operation.Path, runSuffix) {
-				<-unblocked
-			}
-			return nil
-		}))
-		engine = openEngine(t, options)
-		synctest.Wait()
+		engine, unblock := openWithBlockedMaintenance(t, options)
 		isWarmEarly := engine.IsWarm()
-		close(unblocked)
-		if synctest.Wait(); isWarmEarly || !engine.IsWarm() {
+		if unblock(); isWarmEarly || !engine.IsWarm() {
 			t.Errorf("IsWarm() = %t before the values were read and %t after, expected false and true", isWarmEarly, engine.IsWarm())
 		}
 		load.requireCached(t, engine, []byte("newer"))
 		requireNoError(t, engine.Close())
 	})
+}
+
+func TestCacheRegainsWhatItEvictedWhileItsGrowthLagged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, load := Options{FS: vfs.NewMem(), Directory: "storage", MemoryBudget: 8 << 20}, newWorkload(0, 10_000)
+		engine := openEngine(t, options)
+		load.applyTimedPayments(t, engine, 0, 0, 0)
+		load.applyToKeys(t, engine, writeset.Put, 0, 100, []byte("balance"))
+		requireNoError(t, engine.Close())
+
+		engine, unblock := openWithBlockedMaintenance(t, options)
+		load.applyToKeys(t, engine, writeset.Put, 100, load.keyCount, []byte("balance"))
+		unblock()
+		load.requireCached(t, engine, []byte("balance"))
+		requireNoError(t, engine.Close())
+	})
+}
+
+// openWithBlockedMaintenance holds the first read of the cache's refill until unblock, which waits for the engine to be idle.
+func openWithBlockedMaintenance(t *testing.T, options Options) (engine *Engine, unblock func()) {
+	unblocked := make(chan struct{})
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == fileHeaderSize && strings.HasSuffix(operation.Path, runSuffix) {
+			<-unblocked
+		}
+		return nil
+	}))
+	engine = openEngine(t, options)
+	synctest.Wait()
+	return engine, func() {
+		close(unblocked)
+		synctest.Wait()
+	}
+}
+
+func TestResizedCacheStillEvictsItsOldestEntry(t *testing.T) {
+	hasher := keyHasher(0)
+	previous, resized := newCacheSegment(cacheSetSize, nil), newCacheSegment(2*cacheSetSize, nil)
+	defer previous.release()
+	defer resized.release()
+	value := make([]byte, cacheSetSize/3)
+	previous.update(0, []byte("old"), value, true, 1)
+	previous.update(0, []byte("new"), value, true, 2)
+	previous.copyTo(resized, hasher)
+	resized.update(0, []byte("newest"), value, true, 3)
+	if hasOld, hasNew := resized.contains(0, []byte("old")), resized.contains(0, []byte("new")); hasOld || !hasNew {
+		t.Errorf("has_old=%t has_new=%t, expected only the new entry", hasOld, hasNew)
+	}
 }
 
 func TestCacheBorrowsOnlyMemoryThatFiltersDoNotNeed(t *testing.T) {
