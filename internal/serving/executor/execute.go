@@ -15,14 +15,20 @@ func (p *pipeline) executeQueued() bool {
 		return false
 	}
 	p.overlay.trim(p.background.limitFloor(min(p.engine.AppliedSequence(), p.queue[0].prefetchedAt)))
-	for requestCount := 0; p.overlay != nil && len(p.queue) > 0; {
+	p.deferred.scanCount++
+	for index, requestCount := 0, 0; p.overlay != nil && index < len(p.queue); {
+		// A group that waits for the disk holds back only the later ones of its stream.
+		if next := p.queue[index]; next.Stream.lastScan == p.deferred.scanCount || !next.collectDiskReads() {
+			next.Stream.lastScan, index = p.deferred.scanCount, index+1
+			continue
+		}
 		if requestCount >= maxStepRequests || p.transaction.Size() >= p.limits.frameSize {
 			return true
 		}
 		if !p.hasCapacity(p.limits.overlaySize) {
 			return false
 		}
-		group := p.popQueued()
+		group := p.removeQueued(index)
 		requestCount += group.Len()
 		switch {
 		case group.Stream.IsForwarding(), group.followsRefusal():
@@ -39,8 +45,9 @@ func (p *pipeline) executeQueued() bool {
 	return false
 }
 
-func (p *pipeline) popQueued() *Group {
-	group := p.queue[0]
+func (p *pipeline) removeQueued(index int) *Group {
+	group := p.queue[index]
+	copy(p.queue[1:], p.queue[:index])
 	p.queue[0] = nil
 	if len(p.queue) == 1 {
 		p.queue = p.queue[:0]

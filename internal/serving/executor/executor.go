@@ -146,7 +146,7 @@ type Executor struct {
 	servingEpoch, inheritedSequence atomic.Uint64
 	requestedHorizons               atomic.Pointer[horizonRequest]
 	checksumRequests                chan chan<- checksumResult
-	prefetchWorkers                 *semaphore.Weighted
+	diskReadLimit                   *semaphore.Weighted
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -179,7 +179,7 @@ func New(options Options) *Executor {
 		logger:           options.Logger,
 		logLimiter:       rate.Sometimes{Interval: time.Second},
 		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{})},
-		prefetchWorkers:  semaphore.NewWeighted(maxWorkers),
+		diskReadLimit:    semaphore.NewWeighted(maxDiskReadCount),
 		checksumRequests: make(chan chan<- checksumResult, 1),
 	}
 }

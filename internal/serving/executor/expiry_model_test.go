@@ -292,8 +292,8 @@ func (s *modelShard) prefetch(t *rapid.T, request string) *Group {
 	group.Memory.Account = memorybudget.NewBudget(1 << 20).NewAccount()
 	_, err := s.pipeline.Add(group, new(client).prepareCall(request))
 	requireNoError(t, err)
-	if !s.pipeline.PrefetchResident(group) {
-		s.pipeline.FinishPrefetch(group)
+	for s.pipeline.TryPrefetch(group); !group.collectDiskReads(); {
+		<-s.pipeline.monitor.wake
 	}
 	return group
 }

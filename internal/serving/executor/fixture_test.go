@@ -130,8 +130,8 @@ func (c *client) prefetch(requests ...string) *testGroup {
 			}
 		}
 	}
-	if !c.executor.PrefetchResident(&group.Group) {
-		c.executor.FinishPrefetch(&group.Group)
+	if !c.executor.TryPrefetch(&group.Group) {
+		c.executor.WaitAndPrefetch(&group.Group)
 	}
 	return group
 }

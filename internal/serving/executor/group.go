@@ -114,10 +114,12 @@ type Group struct {
 	prefetchedAt gtid.Sequence
 	valueSize    int
 	valueChunk   []byte
-	// deferred lists the indexes in prefetched that FinishPrefetch has to load,
+	// deferred lists the indexes in prefetched that TryPrefetch has to load,
 	// and batchKeys is its scratch memory.
 	deferred  []int
 	batchKeys [][]byte
+	// diskReads is nil unless prefetched still lacks their values.
+	diskReads *diskReads
 	// onResident is keepResident, bound once because that allocates.
 	onResident func(position int, value []byte, exists bool)
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -117,11 +118,10 @@ func TestSlowReadsOverlap(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		f.execute("MSET {a}from 1000 {a}to 0")
 		f.Engine.ReadDelay = time.Millisecond
-		start := time.Now()
 		group := f.newClient().prefetch(listPayments(100)...)
 		// The clock is simulated. One at a time, the 300 reads would take 300 ms.
-		if elapsed := time.Since(start); elapsed > 25*time.Millisecond {
-			f.t.Errorf("prefetch took elapsed=%v, expected at most 25ms", elapsed)
+		if time.Sleep(25 * time.Millisecond); !group.collectDiskReads() {
+			f.t.Error("the reads take more than 25ms")
 		}
 		if count := f.Engine.ReadAheadCount.Load(); count != 299 {
 			f.t.Errorf("read_ahead_count=%d, expected every key but the first", count)
@@ -129,6 +129,33 @@ func TestSlowReadsOverlap(t *testing.T) {
 		if index := slices.IndexFunc(group.prefetched, func(value prefetchedValue) bool { return !value.isLoaded }); index >= 0 {
 			f.t.Errorf("value at index=%d was not loaded", index)
 		}
+	})
+}
+
+func TestSlowReadsOfConsecutiveGroupsOverlap(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.execute("MSET {a}from 1000 {a}to 0")
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		c, other := f.newClient(), f.newClient()
+		last, unrelated := c.prefetch("INCR {a}to"), other.prefetch("INCR {a}other")
+		f.Engine.ReadDelay = 10 * time.Millisecond
+		for _, payment := range listPayments(50) {
+			c.submit(payment)
+		}
+		c.submitGroup(last).expectNoReply()
+		other.submitGroup(unrelated).expectReplies("1")
+		time.Sleep(3*f.Engine.ReadDelay + time.Millisecond) // Each payment reads three keys.
+		last.expectReplies("51")
+	})
+}
+
+func TestDeposedPrimaryRedirectsWithoutWaitingForTheDisk(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		f.Engine.ReadDelay = time.Minute
+		group := f.newClient().submit(listPayments(1)...)
+		f.Update(func(progress *shard.Progress) { progress.LeaderEpoch, progress.Primary = 0, "successor" })
+		group.expectReplies("-MOVED")
+		time.Sleep(4 * f.Engine.ReadDelay)
 	})
 }
 

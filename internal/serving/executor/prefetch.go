@@ -2,10 +2,9 @@ package executor
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/serving/command"
@@ -17,9 +16,6 @@ const (
 	// maxDeferredValueSize covers a balance and a usual payment record. Values up
 	// to this size count as part of keyOverhead.
 	maxDeferredValueSize = 256
-	// These bound the goroutines that read the records of repeated payments.
-	maxWorkersPerGroup = 16
-	maxWorkers         = 128
 )
 
 type prefetchedValue struct {
@@ -56,7 +52,7 @@ func (e *Executor) Add(group *Group, call *command.Call) (*command.Call, error) 
 
 // prefetch reads the keys and elements of target into group. Their size predicts
 // that of the reply, which lets the connection apply back-pressure in time. A
-// payment's reply is always short, so its reads are deferred to FinishPrefetch.
+// payment's reply is always short, so its reads are deferred to TryPrefetch.
 func (e *Executor) prefetch(group *Group, target *request, requestSize int) error {
 	firstIndex, previousSize, keys := len(group.prefetched), group.valueSize, target.call.Keys()
 	target.prefetchStart, target.prefetchEnd = firstIndex, firstIndex
@@ -119,7 +115,7 @@ func (g *Group) clearPrefetched() {
 	if g.valueSize > 0 {
 		clear(g.prefetched)
 	}
-	g.prefetched, g.valueChunk, g.valueSize = g.prefetched[:0], g.valueChunk[:0], 0
+	g.prefetched, g.valueChunk, g.valueSize, g.diskReads = g.prefetched[:0], g.valueChunk[:0], 0, nil
 }
 
 func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
@@ -129,9 +125,9 @@ func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byt
 	return reader.Get(key, buffer)
 }
 
-// PrefetchResident does those of the reads that Add has deferred which need no file, and
-// reports whether that was all. It never blocks. Call it before Submit.
-func (e *Executor) PrefetchResident(group *Group) (isComplete bool) {
+// TryPrefetch does the reads that Add has deferred, and only starts those that need a file. It never
+// blocks. Call it before Submit, and then WaitAndPrefetch if it returns false.
+func (e *Executor) TryPrefetch(group *Group) bool {
 	if len(group.deferred) == 0 {
 		return true
 	}
@@ -144,48 +140,21 @@ func (e *Executor) PrefetchResident(group *Group) (isComplete bool) {
 	}
 	e.engine.GetResident(group.batchKeys, group.onResident)
 	group.deferred = slices.DeleteFunc(group.deferred, func(index int) bool { return group.prefetched[index].isLoaded })
+	if len(group.deferred) > 0 && e.diskReadLimit.TryAcquire(int64(len(group.deferred))) {
+		e.startDiskReads(group)
+	}
 	return len(group.deferred) == 0
+}
+
+// WaitAndPrefetch starts the reads that TryPrefetch has left, once fewer others are in progress.
+func (e *Executor) WaitAndPrefetch(group *Group) {
+	_ = e.diskReadLimit.Acquire(context.Background(), int64(len(group.deferred))) // Only a context makes it fail.
+	e.startDiskReads(group)
 }
 
 func (g *Group) keepResident(position int, value []byte, exists bool) {
 	if target := &g.prefetched[g.deferred[position]]; len(value) <= maxDeferredValueSize {
 		target.entry, target.isLoaded = entry{append(target.balance[:0], value...), exists}, true
-	}
-}
-
-// FinishPrefetch does the reads that PrefetchResident has left, so that their waits for the disk overlap.
-// It queues them all in the kernel first, because a goroutine that waits for a short read holds a processor.
-func (e *Executor) FinishPrefetch(group *Group) {
-	recordCount := 0
-	for _, index := range group.deferred[1:] {
-		if e.engine.ReadAhead(group.prefetched[index].key); group.prefetched[index].isPaymentKey {
-			recordCount++
-		}
-	}
-	var takenCount atomic.Int64
-	loadRemaining := func() {
-		for count := takenCount.Add(1); count <= int64(len(group.deferred)); count = takenCount.Add(1) {
-			e.loadDeferred(&group.prefetched[group.deferred[count-1]])
-		}
-	}
-	// The record of an old payment takes a second read, which only other goroutines can overlap.
-	var workers sync.WaitGroup
-	for range min(recordCount, maxWorkersPerGroup) {
-		if e.prefetchWorkers.TryAcquire(1) {
-			workers.Go(func() {
-				defer e.prefetchWorkers.Release(1)
-				loadRemaining()
-			})
-		}
-	}
-	loadRemaining()
-	workers.Wait()
-	group.deferred = group.deferred[:0]
-}
-
-func (e *Executor) loadDeferred(target *prefetchedValue) {
-	if value, exists, err := e.engine.Get(target.key, target.balance[:0]); err == nil && len(value) <= maxDeferredValueSize {
-		target.entry, target.isLoaded = entry{value, exists}, true
 	}
 }
 

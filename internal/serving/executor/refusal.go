@@ -38,11 +38,13 @@ func (p *pipeline) refuseQueued() {
 		group := p.queue[0]
 		switch {
 		case hasOtherPrimary && group.Stream.FindAddress(p.progress.Primary) != "":
-			p.forwardOrRefuse(p.popQueued(), reason)
+			p.forwardOrRefuse(p.removeQueued(0), reason)
+		case p.overlay != nil && group.diskReads != nil:
+			return // It waits for its own reads, which a retry would repeat.
 		case p.now.Sub(group.submittedAt) >= p.limits.holdTimeout:
-			p.refuseInOrder(p.popQueued(), reason)
+			p.refuseInOrder(p.removeQueued(0), reason)
 		case group.followsRefusal():
-			p.refuseInOrder(p.popQueued(), refusalOrder)
+			p.refuseInOrder(p.removeQueued(0), refusalOrder)
 		default:
 			return
 		}

@@ -91,7 +91,7 @@ func (p *pipeline) flush() {
 		if group.Len() == 0 {
 			group.recycle()
 		} else {
-			p.finishPrefetch(&group.Group)
+			p.startPrefetch(&group.Group)
 			group.submit(p.executor, p.permit.class)
 		}
 	}
@@ -102,11 +102,11 @@ func (p *pipeline) flush() {
 	p.permit.release()
 }
 
-// finishPrefetch leaves the event loop only if a payment's key is not in memory.
-func (p *pipeline) finishPrefetch(group *executor.Group) {
-	if !p.executor.PrefetchResident(group) {
+// startPrefetch leaves the event loop only if too many keys are being read from the disk.
+func (p *pipeline) startPrefetch(group *executor.Group) {
+	if !p.executor.TryPrefetch(group) {
 		p.permit.acquire(p.permit.class, true)
-		p.executor.FinishPrefetch(group)
+		p.executor.WaitAndPrefetch(group)
 	}
 }
 
