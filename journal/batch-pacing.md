@@ -103,3 +103,29 @@ That is 13% less, and far from 1.5 cores for the shard. Latencies on that host s
 A wrong guess was that waking the executor for each group is expensive. Letting requests collect until the open batch is due changed nothing measurable: 1.46 and 1.44 cores against
 1.38 and 1.54 with batches, and a lower rate with 500 unpipelined connections that saturated the cores. It was dropped. In a profile of the primary without emulation, execution is 8% of
 its time, proposing and sending frames 10%, syncing 12%, reading requests 21% and the scheduler 15%.
+
+## A fixed interval again, of 3 ms
+
+The series above ran on a busy host. These ran on idle ones, at a9887eb, where the setting was the lower bound of the adaptive interval. An interval above a commit's
+duration leaves one frame in flight, which the commit itself then paces.
+
+One machine with emulated disks and links of 1 ms, 40,000 payments/s for 10 s, alternating:
+
+| `frame_interval` | Primary cores | Voter cores | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 1 ms | 1.24, 1.19, 1.17 | 0.65, 0.63, 0.61 | 3.5, 3.4, 3.6 | 5.8, 6.1, 6.6 |
+| 2 ms | 1.07, 1.03, 1.06 | 0.47, 0.46, 0.45 | 3.9, 3.8, 3.8 | 6.0, 6.1, 5.9 |
+| 4 ms | 1.14, 1.07, 1.15 | 0.47, 0.44, 0.46 | 4.0, 3.8, 4.1 | 6.8, 6.4, 7.0 |
+
+Six virtual machines of 4 cores with TLS, for 20 s, twice each in turn. The second run at 5 ms had a profiler on two nodes.
+
+| `frame_interval` | Cores of five voters | Of their machines, with the tunnels | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 1 ms | 3.57, 3.37 | 5.2, 5.0 | 5.1, 6.5 | 9.7, 14.1 |
+| 5 ms | 3.08, 3.07 | 4.3, 4.2 | 7.1, 6.5 | 12.6, 11.9 |
+
+So the premise of the adaptive rule was wrong: 1 ms is not needed for the p99 on fast links. The rule was deleted, and the default is 3 ms.
+
+In one run each on tmpfs, a pause of about 1 ms after each poll of the event loop took the primary from 1.77 to 1.40 cores with
+batching clients, for 0.7 ms. With 1,000 unpipelined connections it gained nothing (2.31, 2.36) and cost 2 ms, so it was dropped. `GOMAXPROCS=2` on the virtual machines
+gave 2.88 cores at 5 ms, and a p50 of 11.5 ms.

@@ -36,6 +36,8 @@ Alternating whole builds, the five voters took 3.75, 4.00 and 3.69 cores with 70
 - **Go's monitor thread** took 16% of a voter. It sleeps while the process is idle; each `fdatasync` wakes it, and it then polls every 20 µs. Both
   rejected rows keep it at its slowest rate. Waiting in `poll` was expected to save a third. It removed the monitor from the profile, but the socket stays
   registered with Go's poller, whose thread still wakes for every packet. The sleeping goroutine works, but takes one of the process's processors for good and depends on the runtime's internals.
+- **Giving up the processor before `fdatasync`** (`runtime.entersyscallblock`) should have let that thread sleep through the sync. Two voters with it took 0.49 and 0.52 cores in two runs, and two
+  without 0.46 and 0.48, and they made 900 more context switches a second. Not kept. On separate machines the monitor is 19% of a voter, and the sleeping goroutine removed no context switch.
 - **One write for each sync**, with the marker and the sync point deferred, was not built. The sync point's write is about 1% of a voter, and the marker's is as small. Without them, a
   process crash would leave the last synced frames without evidence, as only a power loss does today (D2).
 - **A raw `fdatasync`** would stop the whole process at the next collection during a disk stall. **`io_uring`** is disabled in common container runtimes, so it

@@ -96,7 +96,7 @@ func NewCluster() *Cluster {
 			MinAckSetSize:    2,
 			MaxConnections:   20_000,
 			ClientBufferSize: 256 * MiB,
-			FrameInterval:    time.Millisecond,
+			FrameInterval:    3 * time.Millisecond,
 
 			StoreElectionTimeout: 400 * time.Millisecond,
 		},

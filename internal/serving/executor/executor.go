@@ -82,8 +82,8 @@ type Options struct {
 	// ShardClock defaults to one that has heard no other voter, so that nothing expires.
 	ShardClock *shardclock.Clock
 	// BatchInterval is the least time between batches that are in flight together.
-	// A longer one saves the voters processor time and adds half of itself to the
-	// mean latency (journal/batch-pacing.md). It defaults to 1 ms.
+	// A longer one saves the voters processor time and adds up to half of itself to the
+	// mean latency (journal/batch-pacing.md). It defaults to 3 ms.
 	BatchInterval time.Duration
 	// CheckSpace, if set, returns an error while the disk is too full for more data. It must be cheap.
 	CheckSpace func() error
@@ -122,7 +122,7 @@ var defaultLimits = limits{
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
-	batchInterval:   time.Millisecond,
+	batchInterval:   3 * time.Millisecond,
 }
 
 // timeoutCheckInterval is the resolution of the timeouts in limits.

@@ -95,26 +95,6 @@ func TestOverlappingRequestsShareBatch(t *testing.T) {
 	})
 }
 
-func TestSlowCommitsSpaceBatchesFurther(t *testing.T) {
-	for commitDuration, expected := range map[time.Duration]time.Duration{6 * time.Millisecond: 3 * time.Millisecond, time.Second / 2: 4 * time.Millisecond} {
-		runWithPacing(t, func(f *fixture) {
-			c := f.newClient()
-			c.submit("INCR {a}")
-			time.Sleep(commitDuration)
-			f.Commit()
-			c.submit("INCR {a}")
-			c.submit("INCR {a}")
-			start := time.Now()
-			for ; f.GetFrameCount() < 3; synctest.Wait() {
-				time.Sleep(time.Millisecond / 2)
-			}
-			if interval := time.Since(start); interval != expected {
-				f.t.Errorf("interval=%v after commit_duration=%v, expected %v", interval, commitDuration, expected)
-			}
-		})
-	}
-}
-
 func TestOpenBatchIsNotConfirmedByEarlierRound(t *testing.T) {
 	runWithPacing(t, func(f *fixture) {
 		first, second := f.newClient().submit("GET {a}"), f.newClient().submit("GET {a}")

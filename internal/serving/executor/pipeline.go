@@ -17,10 +17,6 @@ const (
 	// maxStepRequests is the number of requests after which the executor looks for
 	// commits again, which bounds the delay that execution adds to a reply.
 	maxStepRequests = 128
-	// Batches are spaced so that about pipelineDepth are in flight, by at most
-	// maxBatchIntervalFactor times the configured interval (journal/batch-pacing.md).
-	pipelineDepth          = 2
-	maxBatchIntervalFactor = 4
 	// maxReloadedCount bounds the applied transactions that a new overlay starts with.
 	maxReloadedCount = 2000
 	// maxPayloadBeforeTransaction leaves room in a frame for the largest transaction.
@@ -57,9 +53,7 @@ type pipeline struct {
 	unresolved []unresolvedBatch
 	// uncommittedSize is the payload of sealed.
 	uncommittedSize int
-	// commitDuration is how long the last completed batch was in flight.
-	commitDuration time.Duration
-	unusedBatches  []*batch
+	unusedBatches   []*batch
 	// wasRefused is set for the rest of a step in which the Replicator refused.
 	wasRefused bool
 	// failure is an error of the Replicator that ends Run.
@@ -155,7 +149,6 @@ func (p *pipeline) release(progress shard.Progress) {
 		}
 	}
 	p.removeSealed(safeCount, func(sealed *batch) {
-		p.commitDuration = p.now.Sub(sealed.sealedAt)
 		p.metrics.observeRelease(sealed, p.now)
 		for _, group := range sealed.groups {
 			group.OnComplete()
@@ -241,14 +234,13 @@ func (p *pipeline) dropOverlay() {
 }
 
 // getSealDelay returns how much longer the open batch should grow. Every batch costs
-// each voter system calls, and a frame an fsync, so batches that overlap are spaced: the
-// more, the longer a commit takes anyway. A request that finds nothing in flight never waits.
+// each voter system calls, and a frame an fsync, so batches that overlap are spaced.
+// A request that finds nothing in flight never waits.
 func (p *pipeline) getSealDelay() time.Duration {
 	if len(p.sealed) == 0 || p.transaction.Size() >= p.limits.frameSize {
 		return 0
 	}
-	interval := min(max(p.commitDuration/pipelineDepth, p.limits.batchInterval), maxBatchIntervalFactor*p.limits.batchInterval)
-	return interval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
+	return p.limits.batchInterval - p.now.Sub(p.sealed[len(p.sealed)-1].sealedAt)
 }
 
 // getTimeout returns the time after which step has work without any event, or 0 for never.

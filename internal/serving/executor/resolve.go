@@ -27,7 +27,7 @@ func (p *pipeline) abandonEpoch() {
 		p.unresolved = append(p.unresolved, unresolvedBatch{*sealed, p.epoch, p.proposed, p.now.Add(p.limits.resolveTimeout)})
 		sealed.groups = nil
 	})
-	p.proposed, p.commitDuration = 0, 0
+	p.proposed = 0
 }
 
 // resolveBatches sends the replies of the frames that have committed after all,
