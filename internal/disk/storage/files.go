@@ -52,7 +52,8 @@ type fileStore struct {
 	// damageCount counts files, and repairCount overwritten ranges.
 	damageCount, repairCount atomic.Uint64
 	// timedReadStart is when the one read that is being timed began, after processStart, or 0.
-	timedReadStart atomic.Int64
+	// timedReadDuration is that of the one before.
+	timedReadStart, timedReadDuration atomic.Int64
 }
 
 func formatFileName(number uint64, suffix string) string {
