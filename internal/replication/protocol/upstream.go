@@ -145,6 +145,9 @@ func (u *upstream) considerCandidateStream(now time.Duration, candidate *stream,
 	if !u.isCandidateStream(candidate) || candidate.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
 		return false
 	}
+	if candidate.mode == ModeCommitted && candidate.isBehind && now-candidate.openedAt < slowLinkTimeout && u.current != nil && candidate.received.Sequence < u.current.received.Sequence {
+		return false // On a long link a new stream needs many round trips to catch up, which would delay readers.
+	}
 	if candidate.mode != ModeTail && len(u.search.purged) > 0 && candidate.received == candidate.start {
 		return false // The next frame exists, and only a parent that delivers it may end the search (T6).
 	}

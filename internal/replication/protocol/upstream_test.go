@@ -122,6 +122,28 @@ func TestReparentNeedsNoNewStampFromRecentParent(t *testing.T) {
 	}
 }
 
+func TestReparentKeepsOldStreamWhileNewOneCatchesUp(t *testing.T) {
+	for name, endCatchUp := range map[string]func(old, candidate *stream){
+		"reaches its parent's commit": func(_, candidate *stream) { candidate.isBehind = false },
+		"reaches the old stream":      func(old, candidate *stream) { candidate.received = old.received },
+		"times out":                   func(_, candidate *stream) { candidate.openedAt -= slowLinkTimeout },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newUpstreamScript(t, "relay1", "voter1")
+			s.deliver("voter1", true)
+			s.tree.planned = source{parent: "voter2"}
+			s.wait(0)
+			old, candidate := s.findStream("voter1"), s.findStream("voter2")
+			old.received.Sequence, candidate.isBehind = 100, true
+			s.deliver("voter2", true)
+			s.expectStreams("voter1", "voter2")
+			endCatchUp(old, candidate)
+			s.deliver("voter2", true)
+			s.expectStreams("voter2")
+		})
+	}
+}
+
 func TestReaderLeavesRegionOnlyAfterPrecedingReaders(t *testing.T) {
 	s := newUpstreamScript(t, "reader3", "")
 	s.refuse(RefusalUnavailable, "relay1", "reader1", "reader2", "voter2")
