@@ -12,23 +12,21 @@ const (
 	// stream send a batch at once, and ride out a backoff.
 	windowSlack     = 4
 	liveWindowSlack = 1.5
-	// Each round adds additiveIncrement to the window's growth, and a backoff keeps additiveDecay of it. A new
-	// stream starts at the maximum, so it gains its share of a full link and then grows about as slowly as TCP.
-	additiveIncrement = maxPacketSize / 32.0
-	maxAdditiveGrowth = 32 * maxPacketSize
-	additiveDecay     = 0.6
-	// After some rounds without a queue the link may have room: the window grows by minGrowth, and by incrementGain
-	// more in each further round. A short queue overflows before it shows, so each probe that ends in congestion
-	// doubles the number of those rounds.
-	minProbeDelayCount, maxProbeDelayCount = 4, 64
-	minGrowth                              = 0.02
-	incrementGain                          = 1.5
+	// A round multiplies the window's increment by incrementGain, and a backoff by incrementDecay. The link
+	// then overflows only once in some 30 rounds, which leaves TCP the time to gain a share.
+	incrementGain, incrementDecay = 1.06, 0.25
+	// The increment after a backoff is between these two. A new stream has the larger one, and so gains its share.
+	minIncrement, maxIncrement = maxPacketSize / 3, 4 * maxPacketSize
 	// A congested round multiplies the window by a factor between these two.
 	minBackoff, maxBackoff = 0.5, 0.85
+	// A stream below its minimum rate is urgent. Its window grows by at least minUrgentGrowth, its
+	// increment by urgentGain, and a backoff takes at most urgentLossPenalty times the share that was lost.
+	minUrgentGrowth, urgentGain, urgentLossPenalty = 1.0 / 64, 1.4, 8
 	// pacingGain spreads a window over most of a round trip, so that a short queue absorbs it.
-	pacingGain = 1.1
-	// pacingQuantum is the duration of the longest burst. Timers are no more precise.
-	pacingQuantum = 2 * time.Millisecond
+	pacingGain = 1.03
+	// pacingQuantum is the duration of a burst, since timers are no more precise. A sender that keeps
+	// waking later, by up to maxWakeupDelay, sends longer bursts, or it would lose most of its rate.
+	pacingQuantum, maxWakeupDelay = 2 * time.Millisecond, 20 * time.Millisecond
 
 	// A queue is standing if it delays each of a round's acks, at least minAckCount, by minQueueDelay.
 	minQueueDelay = 2 * time.Millisecond
@@ -43,7 +41,8 @@ const (
 
 // controller decides how fast a sender may send. Like TCP it keeps a window, which
 // it cuts on congestion. Unlike TCP it learns how many packets the link loses while
-// it has no queue, and takes only further losses for congestion.
+// it has no queue, and takes only further losses for congestion. Its growth does
+// not depend on the round trip, which busy machines lengthen as much as a queue does.
 type controller struct {
 	// inFlight describes the packets after lastAck.lastNumber.
 	inFlight     []sentPacket
@@ -59,10 +58,10 @@ type controller struct {
 	round                   round
 	// backoffRoundTrip is the round trip at the last verdict, if that was congestion.
 	backoffRoundTrip time.Duration
-	additiveGrowth   float64
-	// A probe begins once queueFreeCount, the rounds since the last queue or backoff, reaches probeDelayCount.
-	queueFreeCount, probeDelayCount int
-	hasProbed                       bool
+	// minRate is the argument of Conn.SetMinRate.
+	minRate float64
+	// wakeupDelay is the moving average of how late the sender wakes.
+	wakeupDelay time.Duration
 	// isBacklogged is true if data waited throughout the last round.
 	isBacklogged bool
 }
@@ -94,10 +93,7 @@ func (r *round) addAck(roundTrip time.Duration, reorderDistance uint64) {
 }
 
 func newController(now time.Time) controller {
-	c := controller{
-		windowSize: initialWindowSize, increment: math.Inf(1), additiveGrowth: maxAdditiveGrowth, probeDelayCount: minProbeDelayCount,
-		minRoundTrip: silenceTimeout, loss: newLossEstimate(), parityBudget: newParityBudget(),
-	}
+	c := controller{windowSize: initialWindowSize, increment: math.Inf(1), minRoundTrip: silenceTimeout, loss: newLossEstimate(), parityBudget: newParityBudget()}
 	c.startRound(now, false)
 	return c
 }
@@ -119,9 +115,13 @@ func (c *controller) getAckWait(now time.Time) time.Duration {
 	return now.Sub(c.inFlight[0].sentAt)
 }
 
+func (c *controller) observeWakeup(delay time.Duration) {
+	c.wakeupDelay += (min(delay, maxWakeupDelay) - c.wakeupDelay) / 32
+}
+
 // recordSent returns the number of a packet that leaves now. isLast is true if no data waits behind it.
 func (c *controller) recordSent(now time.Time, size int, isLast bool) uint64 {
-	if earliest := now.Add(-pacingQuantum); c.nextSendAt.Before(earliest) {
+	if earliest := now.Add(-max(pacingQuantum, 2*c.wakeupDelay)); c.nextSendAt.Before(earliest) {
 		c.nextSendAt = earliest
 	}
 	gain := pacingGain + min(c.increment/c.windowSize, 1)
@@ -144,7 +144,7 @@ func (c *controller) handleAck(now time.Time, a *ack) (time.Time, bool) {
 		c.inFlightSize -= p.size
 	}
 	c.inFlight = c.inFlight[count:]
-	if c.windowSize < windowSlack*float64(a.size-last.ackedSize) {
+	if !c.round.isRecovery && c.windowSize < windowSlack*float64(a.size-last.ackedSize) {
 		c.windowSize += float64(a.size-c.lastAck.size) * min(c.increment/c.windowSize, 1)
 	}
 	c.lastAck, c.roundTrip = a.ackTotals, now.Sub(last.sentAt)
@@ -157,13 +157,13 @@ func (c *controller) handleAck(now time.Time, a *ack) (time.Time, bool) {
 		c.startRound(now, true)
 	case !last.sentAt.Before(c.round.startedAt):
 		c.isBacklogged = !c.round.isDrained
-		c.startRound(now, !c.round.isRecovery && c.judgeRound())
+		c.startRound(now, !c.round.isRecovery && c.judgeRound(now))
 	}
 	return last.sentAt, true
 }
 
 // judgeRound adapts the window to the round that has ended, and reports whether it was congested.
-func (c *controller) judgeRound() bool {
+func (c *controller) judgeRound(now time.Time) bool {
 	r := &c.round
 	sentCount := float64(c.lastAck.lastNumber - r.startAck.lastNumber)
 	lostCount := sentCount - float64(c.lastAck.packetCount-r.startAck.packetCount)
@@ -171,24 +171,30 @@ func (c *controller) judgeRound() bool {
 	idleRoundTrip := c.minRoundTrip + c.minRoundTrip/16 + ackInterval
 	hasStandingQueue := r.ackCount >= minAckCount && r.minRoundTrip > c.minRoundTrip+minQueueDelay
 	// Packets that were overtaken may yet arrive.
-	isLossy := c.loss.observeRound(sentCount, lostCount, hasStandingQueue || meanRoundTrip > idleRoundTrip) > float64(r.reorderDistance)
+	excessLossCount := c.loss.observeRound(sentCount, lostCount, hasStandingQueue || meanRoundTrip > idleRoundTrip) - float64(r.reorderDistance)
 	c.parityBudget.observeRound(hasStandingQueue)
-	if isDelayed := c.observeDelay(r.minRoundTrip); !isLossy && !isDelayed {
-		c.accelerate(r.minRoundTrip > idleRoundTrip)
-		return false
+	isDelayed := c.observeDelay(r.minRoundTrip)
+	isCongested := isDelayed || excessLossCount > 0
+	deliveredSize := float64(c.lastAck.size - r.startAck.size)
+	isUrgent := deliveredSize < c.minRate*now.Sub(r.startedAt).Seconds()
+	if isCongested {
+		// Emptying the queue shows newer streams the link's true round trip.
+		backoff := max(min(maxBackoff, 1-lostCount/sentCount, float64(c.minRoundTrip)/float64(meanRoundTrip)), minBackoff)
+		if r.isDrained {
+			// A live stream keeps its rate for as long as the link delivers it, and bulk transfers yield.
+			backoff = max(backoff, min(liveWindowSlack*deliveredSize/c.windowSize, 1))
+		} else if isUrgent && !isDelayed {
+			backoff = max(backoff, 1-urgentLossPenalty*excessLossCount/sentCount)
+		}
+		c.windowSize, c.backoffRoundTrip = max(c.windowSize*backoff, minWindowSize), r.minRoundTrip
+		c.increment = min(max(min(c.increment, c.windowSize)*incrementDecay, minIncrement), maxIncrement)
+	} else {
+		c.increment, c.backoffRoundTrip = c.increment*incrementGain, 0
 	}
-	// Emptying the queue shows newer streams the link's true round trip.
-	backoff := min(maxBackoff, 1-lostCount/sentCount, float64(c.minRoundTrip)/float64(meanRoundTrip))
-	if r.isDrained {
-		// A live stream keeps its rate for as long as the link delivers it, and bulk transfers yield.
-		backoff = max(backoff, min(liveWindowSlack*float64(c.lastAck.size-r.startAck.size)/c.windowSize, 1))
+	if isUrgent {
+		c.increment = max(c.increment*urgentGain, c.windowSize*minUrgentGrowth)
 	}
-	c.windowSize = max(c.windowSize*max(backoff, minBackoff), minWindowSize)
-	c.increment, c.additiveGrowth, c.queueFreeCount, c.backoffRoundTrip = 0, c.additiveGrowth*additiveDecay, 0, r.minRoundTrip
-	if c.hasProbed {
-		c.probeDelayCount, c.hasProbed = min(2*c.probeDelayCount, maxProbeDelayCount), false
-	}
-	return true
+	return isCongested
 }
 
 // observeDelay takes a round's least round trip, and reports whether it shows too long a queue.
@@ -199,18 +205,4 @@ func (c *controller) observeDelay(roundTrip time.Duration) bool {
 		c.minRoundTrip = roundTrip
 	}
 	return roundTrip > c.minRoundTrip+maxQueueDelay
-}
-
-func (c *controller) accelerate(hasQueue bool) {
-	c.additiveGrowth, c.backoffRoundTrip = min(c.additiveGrowth+additiveIncrement, maxAdditiveGrowth), 0
-	if c.queueFreeCount++; hasQueue {
-		c.increment, c.queueFreeCount = 0, 0
-	}
-	c.increment = max(c.increment, min(c.additiveGrowth, c.windowSize/16))
-	if c.queueFreeCount >= c.probeDelayCount {
-		c.increment, c.hasProbed = max(c.increment*incrementGain, c.windowSize*minGrowth), true
-	}
-	if c.queueFreeCount >= 2*maxProbeDelayCount {
-		c.probeDelayCount = minProbeDelayCount
-	}
 }

@@ -220,6 +220,14 @@ func (c *Conn) Close() error {
 	return nil
 }
 
+// SetMinRate states the bytes per second that the writer needs. Below that rate the stream
+// slows down only in proportion to its losses. Above it, the stream shares the link as TCP does.
+func (c *Conn) SetMinRate(bytesPerSecond float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sender.controller.minRate = bytesPerSecond
+}
+
 // IsPathBroken reports whether the peer has gone silent, gets no packets, or has refused the stream.
 // A dead peer looks the same as a path that has stopped carrying UDP.
 func (c *Conn) IsPathBroken() bool {
@@ -227,6 +235,9 @@ func (c *Conn) IsPathBroken() bool {
 	defer c.mutex.Unlock()
 	if errors.Is(c.failure, syscall.ECONNRESET) {
 		return c.receiver.packetCount == 0 && c.sender.controller.lastAck.packetCount == 0
+	}
+	if errors.Is(c.failure, net.ErrClosed) {
+		return len(c.sender.segments) > 0
 	}
 	return errors.Is(c.failure, syscall.ECONNREFUSED) || c.getSilence(time.Now()) > brokenPathTimeout
 }

@@ -48,7 +48,7 @@ func FuzzPackets(f *testing.F) {
 		c := newConn(connectionID{}, nil, nil, nil)
 		s, r, now := &c.sender, &c.receiver, time.Now()
 		for data := range bytes.SplitSeq(sequence, separator) {
-			s.write(pattern[:5000])
+			s.write(bytes.Repeat([]byte("payment"), 700))
 			for retryAt := (time.Time{}); retryAt.IsZero(); {
 				_, retryAt = s.nextPacket(now)
 			}

@@ -1,3 +1,5 @@
+//go:build !race
+
 package datagram
 
 import (
@@ -14,7 +16,7 @@ const (
 	// liveRate is that of 40,000 payments a second, written every liveInterval.
 	liveRate     = 9.5 * megabyte
 	liveInterval = 4 * time.Millisecond
-	patternSize  = 99_991
+	patternSize  = 999_983
 )
 
 // pattern is what every stream repeats, twice over.
@@ -24,13 +26,19 @@ var pattern = func() []byte {
 	return bytes.Repeat(contents, 2)
 }()
 
-// linkModel runs streams through one bottleneck, in simulated time.
+// linkModel runs streams through one bottleneck, in simulated time and on
+// one goroutine, which the race detector would only slow.
 type linkModel struct {
 	t                       *testing.T
 	delay, jitter, maxQueue time.Duration
 	lossRate, bandwidth     float64
 	// headerSize is what UDP and IP add to each of a stream's packets.
 	headerSize int
+	// Each end of a stream runs at random intervals of up to wakeupDelay, as on a busy machine.
+	wakeupDelay time.Duration
+	// About once a second, the link loses all packets for burstLossDuration.
+	burstLossDuration time.Duration
+	burstLossEndsAt   time.Time
 
 	random         *rand.Rand
 	now, busyUntil time.Time
@@ -45,12 +53,34 @@ type modelStream struct {
 	sender   sender
 	receiver receiver
 	// rate is that at which data becomes available, or 0 if all of it is.
-	rate                  float64
-	startedAt             time.Time
-	writtenSize, readSize int
+	rate                     float64
+	startedAt                time.Time
+	writtenSize, readSize    int
+	senderHost, receiverHost modelHost
 	// throughput and lags, which are beyond the link's delay, describe the last run.
 	throughput float64
 	lags       []time.Duration
+}
+
+// modelHost holds the packets that have arrived at one end of a stream until that end runs.
+type modelHost struct {
+	runsAt  time.Time
+	packets []packet
+}
+
+// run calls handle for each packet, and returns false before runsAt.
+func (h *modelHost) run(m *linkModel, handle func(*packet)) bool {
+	if m.now.Before(h.runsAt) {
+		return false
+	}
+	for index := range h.packets {
+		handle(&h.packets[index])
+	}
+	h.packets = h.packets[:0]
+	if m.wakeupDelay > 0 {
+		h.runsAt = m.now.Add(time.Duration(m.random.Int64N(int64(m.wakeupDelay))))
+	}
+	return true
 }
 
 func newLinkModel(t *testing.T, lossRate float64) *linkModel {
@@ -61,8 +91,10 @@ func newLinkModel(t *testing.T, lossRate float64) *linkModel {
 }
 
 func (m *linkModel) addStream(rate float64) *modelStream {
-	m.streams = append(m.streams, &modelStream{sender: newSender(m.now), rate: rate, startedAt: m.now})
-	return m.streams[len(m.streams)-1]
+	s := &modelStream{sender: newSender(m.now), rate: rate, startedAt: m.now}
+	s.sender.controller.minRate = 2 * rate // As a feed sets it.
+	m.streams = append(m.streams, s)
+	return s
 }
 
 func (m *linkModel) run(duration time.Duration) {
@@ -76,6 +108,9 @@ func (m *linkModel) run(duration time.Duration) {
 			deliver()
 		}
 		delete(m.arrivals, m.now.UnixNano())
+		if m.burstLossDuration > 0 && m.random.Int64N(int64(time.Second/modelStep)) == 0 {
+			m.burstLossEndsAt = m.now.Add(m.burstLossDuration)
+		}
 		flowCount := len(m.streams)
 		if m.tcp != nil {
 			flowCount++
@@ -86,15 +121,28 @@ func (m *linkModel) run(duration time.Duration) {
 				continue
 			}
 			s := m.streams[index]
-			count, _ := s.receiver.read(buffer)
-			if !bytes.Equal(buffer[:count], pattern[s.readSize%patternSize:][:count]) {
-				m.t.Fatalf("the stream has wrong contents after offset=%d", s.readSize)
+			if s.receiverHost.run(m, func(p *packet) { s.receiver.handlePacket(p); s.receiver.scheduleAck(m.now) }) {
+				s.throughput += float64(m.readStream(s, buffer)) / duration.Seconds()
 			}
-			s.readSize, s.throughput = s.readSize+count, s.throughput+float64(count)/duration.Seconds()
-			m.writeStream(s)
-			m.sendPackets(s)
+			if s.senderHost.run(m, func(p *packet) { s.sender.handleAck(m.now, &p.ack) }) {
+				m.writeStream(s)
+				m.sendPackets(s)
+			}
 		}
 	}
+}
+
+// readStream checks and acknowledges what has arrived, and returns its size.
+func (m *linkModel) readStream(s *modelStream, buffer []byte) int {
+	count, _ := s.receiver.read(buffer)
+	if !bytes.Equal(buffer[:count], pattern[s.readSize%patternSize:][:count]) {
+		m.t.Fatalf("the stream has wrong contents after offset=%d", s.readSize)
+	}
+	if p, isDue := s.receiver.takeAck(m.now); isDue {
+		m.transmit(p, m.now, &s.senderHost)
+	}
+	s.readSize += count
+	return count
 }
 
 func (m *linkModel) writeStream(s *modelStream) {
@@ -108,17 +156,10 @@ func (m *linkModel) writeStream(s *modelStream) {
 }
 
 func (m *linkModel) sendPackets(s *modelStream) {
-	if p, isDue := s.receiver.takeAck(m.now); isDue {
-		m.transmit(p, m.now, func(p *packet) { s.sender.handleAck(m.now, &p.ack) })
-	}
 	for p, retryAt := s.sender.nextPacket(m.now); retryAt.IsZero(); p, retryAt = s.sender.nextPacket(m.now) {
-		if !m.enqueue(float64(m.headerSize + p.getSize())) {
-			continue
+		if m.enqueue(float64(m.headerSize + p.getSize())) {
+			m.transmit(p, m.busyUntil, &s.receiverHost)
 		}
-		m.transmit(p, m.busyUntil, func(p *packet) {
-			s.receiver.handlePacket(p)
-			s.receiver.scheduleAck(m.now)
-		})
 	}
 }
 
@@ -133,8 +174,8 @@ func (m *linkModel) enqueue(size float64) bool {
 	return true
 }
 
-func (m *linkModel) transmit(p packet, leavesAt time.Time, handle func(*packet)) {
-	if m.random.Float64() < m.lossRate {
+func (m *linkModel) transmit(p packet, leavesAt time.Time, destination *modelHost) {
+	if m.random.Float64() < m.lossRate || m.now.Before(m.burstLossEndsAt) {
 		return
 	}
 	decoded, isValid := decodePacket(p.encode(nil))
@@ -143,7 +184,7 @@ func (m *linkModel) transmit(p packet, leavesAt time.Time, handle func(*packet))
 	}
 	delay := m.delay + time.Duration(m.random.Int64N(int64(m.jitter)+1))
 	key := leavesAt.Add(delay).Truncate(modelStep).UnixNano()
-	m.arrivals[key] = append(m.arrivals[key], func() { handle(&decoded) })
+	m.arrivals[key] = append(m.arrivals[key], func() { destination.packets = append(destination.packets, decoded) })
 }
 
 func (m *linkModel) expectBetween(name string, actual, lowest, highest float64) {
@@ -255,4 +296,34 @@ func TestLiveStreamRecovers(t *testing.T) {
 			m.expectBetween("lag_p99_ms", s.getLagP99Ms(), 0, 20)
 		})
 	}
+}
+
+func TestStreamThatFellBehindCatchesUp(t *testing.T) {
+	for name, configure := range map[string]func(*linkModel){
+		"busy machines": func(m *linkModel) { m.wakeupDelay = 40 * time.Millisecond },
+		"burst loss":    func(m *linkModel) { m.burstLossDuration = 3 * time.Millisecond },
+		"both":          func(m *linkModel) { m.wakeupDelay, m.burstLossDuration = 20*time.Millisecond, 3*time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLinkModel(t, 0.001)
+			m.delay, m.bandwidth = m.delay/2, 3*megabyte
+			configure(m)
+			s := m.addStream(liveRate)
+			m.run(3 * time.Second)
+			m.bandwidth = 50 * megabyte
+			m.run(8 * time.Second)
+			m.run(time.Second)
+			m.expectBetween("lag_p99_ms", s.getLagP99Ms(), 0, 300)
+		})
+	}
+}
+
+func TestBulkStreamFillsLinkBetweenBusyMachines(t *testing.T) {
+	m := newLinkModel(t, 0.001)
+	m.bandwidth, m.wakeupDelay = 10*megabyte, 25*time.Millisecond
+	s := m.addStream(0)
+	m.run(4 * time.Second)
+	m.run(10 * time.Second)
+	m.expectBetween("utilization", s.throughput/m.bandwidth, 0.8, 1)
 }

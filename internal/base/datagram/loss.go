@@ -24,16 +24,14 @@ func newLossEstimate() lossEstimate {
 
 // observeRound returns how many of a round's losses are beyond what random loss explains.
 func (e *lossEstimate) observeRound(sentCount, lostCount float64, hasQueue bool) float64 {
-	// The mean, a margin, and 3.5 standard deviations.
+	// The mean, a margin, and 4.5 standard deviations. On a link that loses nothing, one loss is congestion, as it is for TCP.
 	mean := e.rate * sentCount
-	explainedCount, limit := 1.25*mean+3.5*math.Sqrt(mean), e.idleRate
-	if !hasQueue {
-		explainedCount, limit = explainedCount+1, maxLossRate
-	}
-	e.rate = min(max((e.rate*e.weight+min(lostCount, 2*explainedCount))/(e.weight+sentCount), 0), limit)
+	explainedCount := 1.25*mean + 4.5*math.Sqrt(mean)
+	e.rate = min(max((e.rate*e.weight+min(lostCount, explainedCount+0.5))/(e.weight+sentCount), 0), maxLossRate)
 	e.weight = min(e.weight+sentCount, lossMemory)
 	if !hasQueue {
 		e.idleRate = e.rate
 	}
+	e.rate = min(e.rate, e.idleRate)
 	return lostCount - explainedCount
 }

@@ -33,6 +33,8 @@ type sender struct {
 
 	controller controller
 	lastSentAt time.Time
+	// retryAt is the last result of nextPacket.
+	retryAt time.Time
 	// shortSendAt is when a short segment may follow another.
 	shortSendAt time.Time
 	// pingCount is the number of pings since the last other packet.
@@ -76,6 +78,10 @@ func (s *sender) addEmptySegment() {
 
 // nextPacket returns the next packet to send, or else the time at which to ask again.
 func (s *sender) nextPacket(now time.Time) (p packet, retryAt time.Time) {
+	if !s.retryAt.IsZero() && now.After(s.retryAt) {
+		s.controller.observeWakeup(now.Sub(s.retryAt))
+	}
+	s.retryAt = time.Time{}
 	if len(s.block) == maxBlockLength || len(s.block) > 0 && !now.Before(s.blockEndsAt) {
 		s.endBlock()
 	}
@@ -102,6 +108,7 @@ func (s *sender) nextPacket(now time.Time) (p packet, retryAt time.Time) {
 		if len(s.block) > 0 {
 			retryAt = chooseEarlier(retryAt, s.blockEndsAt)
 		}
+		s.retryAt = retryAt
 		return p, retryAt
 	}
 	p.number, s.lastSentAt = s.controller.recordSent(now, p.getSize(), s.getQueueLength() == 0), now

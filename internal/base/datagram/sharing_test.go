@@ -8,8 +8,6 @@ import (
 	"time"
 )
 
-// Each of these simulations runs on one goroutine, so the race detector would only slow it.
-
 // newSharedLink returns a link of 8 MB/s with live streams that need 80% of it.
 func newSharedLink(t *testing.T, streamCount int, maxQueue time.Duration, lossRate float64) *linkModel {
 	m := newLinkModel(t, lossRate)
@@ -54,6 +52,17 @@ func TestLiveStreamsKeepUpWithoutVisibleQueue(t *testing.T) {
 	m.run(30 * time.Second)
 	m.expectLiveStreamsKeepUp()
 	m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.05)
+}
+
+func TestStreamBelowMinRateDoesNotFloodNarrowLink(t *testing.T) {
+	for _, maxQueue := range []time.Duration{5 * time.Millisecond, 50 * time.Millisecond} {
+		m := newSharedLink(t, 1, maxQueue, 0.001)
+		m.bandwidth /= 2
+		m.run(5 * time.Second)
+		m.run(15 * time.Second)
+		m.expectBetween("utilization", m.streams[0].throughput/m.bandwidth, 0.85, 1)
+		m.expectBetween("overflow_rate", m.overflowSize/m.sentSize, 0, 0.1)
+	}
 }
 
 // measureTCPShare adds a TCP transfer, and returns its share of the link once that has settled.

@@ -16,7 +16,9 @@ const (
 	// datagramTimeout is how much longer than the TCP handshake the datagram one may take.
 	datagramTimeout = 300 * time.Millisecond
 	// datagramRetryInterval spaces the checks whether a TCP connection is still needed.
-	datagramRetryInterval = 5 * time.Second
+	datagramRetryInterval = time.Second
+	// stallTimeout is the longest stall of a peer or its link that a TCP handshake would outlast.
+	stallTimeout = 4 * time.Second
 )
 
 // DialDistant is Dial for a transfer from another region. It uses the datagram transport,
@@ -45,6 +47,13 @@ func (n *Network) NewBulkHTTPClient(isDistant func(address string) bool) *http.C
 // IsDatagram reports whether connection uses the datagram transport.
 func IsDatagram(connection net.Conn) bool { return connection.LocalAddr().Network() == "udp" }
 
+// SetMinRate calls that method of an accepted datagram.Conn. TCP has no such setting.
+func (s *Socket) SetMinRate(bytesPerSecond float64) {
+	if stream, isDatagram := s.Conn.(*datagram.Conn); isDatagram {
+		stream.SetMinRate(bytesPerSecond)
+	}
+}
+
 func (n *Network) dialLongLink(ctx context.Context, address string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -57,24 +66,30 @@ func (n *Network) dialLongLink(ctx context.Context, address string) (net.Conn, e
 	if socket, err := n.dialUDP(ctx, address); err == nil {
 		if connection, err := datagram.Connect(ctx, socket); err == nil {
 			go func() { (<-fallback).discard() }()
-			return &datagramConnection{connection, func() { n.suspensions.add(address, time.Now()) }}, nil
+			return &datagramConnection{connection, &n.suspensions, address}, nil
 		}
 	}
 	result := <-fallback
 	return result.connection, result.err
 }
 
-// datagramConnection calls onBroken if its user gives it up because its path is broken.
+// datagramConnection suspends UDP to address if its user gives it up because its path is broken.
 type datagramConnection struct {
 	*datagram.Conn
-	onBroken func()
+	suspensions *datagramSuspensions
+	address     string
 }
 
 func (c *datagramConnection) Close() error {
 	isBroken := c.IsPathBroken()
 	err := c.Conn.Close()
 	if err == nil && isBroken {
-		c.onBroken()
+		c.suspensions.add(c.address, time.Now())
+		time.AfterFunc(stallTimeout, func() {
+			if !c.IsPathBroken() { // The peer has answered the end of the stream.
+				c.suspensions.remove(c.address)
+			}
+		})
 	}
 	return err
 }

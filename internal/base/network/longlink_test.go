@@ -91,6 +91,47 @@ func TestBrokenUDPPathFallsBackToTCP(t *testing.T) {
 	}
 }
 
+func TestStallDoesNotCountAsBrokenPath(t *testing.T) {
+	t.Parallel()
+	const unlimited = 1 << 30
+	socket := &failingSocket{}
+	socket.remainingSendCount.Store(unlimited)
+	socket.remainingReceiveCount.Store(1)
+	network, _ := New(Options{
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+		DialUDP: func(ctx context.Context, address string) (_ net.Conn, err error) {
+			socket.Conn, err = new(net.Dialer).DialContext(ctx, "udp", address)
+			return socket, err
+		},
+	})
+	address := startSource(t, network, 1<<20)
+	connection, err := network.dialLongLink(t.Context(), address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "the path seems broken", connection.(*datagramConnection).IsPathBroken)
+	if _ = connection.Close(); !network.suspensions.isSuspended(address, time.Now()) {
+		t.Fatal("closing a silent connection did not suspend UDP")
+	}
+	socket.remainingReceiveCount.Store(unlimited)
+	waitUntil(t, "the suspension is forgotten", func() bool {
+		network.suspensions.mutex.Lock()
+		defer network.suspensions.mutex.Unlock()
+		return len(network.suspensions.byAddress) == 0
+	})
+}
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	for deadline := time.Now().Add(30 * time.Second); !isDone(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
 func TestSuspensionGrowsOnlyWithRelapses(t *testing.T) {
 	var suspensions datagramSuspensions
 	now := time.Now()

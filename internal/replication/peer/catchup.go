@@ -29,6 +29,8 @@ type pacedCursor struct {
 	limitRaisedAt time.Time
 	// resumeAt is when Next returns frames again.
 	resumeAt time.Time
+	// minRate is minReplaySpeed times the bytes per second at which the last frames were written.
+	minRate float64
 }
 
 // Next implements protocol.Cursor. The frames that it returns may delay the next ones.
@@ -55,9 +57,11 @@ func (c *pacedCursor) Next(limit gtid.Sequence, maxSize int) ([]frame.Frame, err
 	for _, f := range frames {
 		size += len(f)
 	}
+	if size > 0 {
+		c.minRate = float64(minReplaySpeed*size) / max(frames[len(frames)-1].Time().Sub(frames[0].Time()), 0).Seconds()
+	}
 	if size > 0 && c.Position().Sequence < limit && now.Sub(c.limitRaisedAt) < busyDuration {
-		budgetDelay := time.Duration(float64(size*busyBudgetShare) / float64(limiter.Limit()) * float64(time.Second))
-		delay = min(budgetDelay, frames[len(frames)-1].Time().Sub(frames[0].Time())/minReplaySpeed)
+		delay = time.Duration(float64(size) / max(float64(limiter.Limit())/busyBudgetShare, c.minRate) * float64(time.Second))
 	}
 	for ; !isLive && size > 0; size -= limiter.Burst() {
 		delay = max(delay, limiter.ReserveN(now, min(size, limiter.Burst())).DelayFrom(now))

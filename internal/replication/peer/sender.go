@@ -78,6 +78,7 @@ func (s *feedSender) ship() (timeout time.Duration, isBatching bool, err error) 
 	}
 	isWritten, err := s.writeShipment(state)
 	if err == nil {
+		s.connection.socket.SetMinRate(s.cursor.minRate)
 		err = s.connection.socket.Flush()
 	}
 	timeout = protocol.FeedHeartbeatInterval - time.Since(s.sentAt)
