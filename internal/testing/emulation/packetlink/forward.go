@@ -20,8 +20,9 @@ const (
 
 // Conditions apply to one direction of a link.
 type Conditions struct {
-	Delay       time.Duration
-	LossPercent float64
+	// A packet takes Delay and a random part of Jitter, but overtakes no other.
+	Delay, Jitter time.Duration
+	LossPercent   float64
 	// BytesPerSecond is unlimited if zero. Packets that would wait longer than QueueDuration are dropped.
 	BytesPerSecond int64
 	QueueDuration  time.Duration
@@ -72,6 +73,6 @@ func (f *forwarder) forwardPackets(source, destination *os.File) {
 			wait += time.Duration(int64(size) * int64(time.Second) / conditions.BytesPerSecond)
 		}
 		busyUntil = now.Add(wait)
-		packets <- delayedPacket{bytes.Clone(buffer[:size]), busyUntil.Add(conditions.Delay)}
+		packets <- delayedPacket{bytes.Clone(buffer[:size]), busyUntil.Add(conditions.Delay + rand.N(conditions.Jitter+1))}
 	}
 }
