@@ -126,8 +126,9 @@ func (r *Recorder) newClients() (clients []*client) {
 	}
 	// Reads have their own connections, because a refused write refuses the requests behind it.
 	// So do token reads: the reads behind them wait until a fault has ended, which would hide staleness.
+	// One client sends only writes that cannot be declined, so that a series of declines is no write gap.
 	for index := range r.options.Nodes {
-		for _, mix := range [][]Kind{writeMix, readMix, replicaMix, tokenMix, counterMix} {
+		for _, mix := range [][]Kind{writeMix, {KindSetRegister}, readMix, replicaMix, tokenMix, counterMix} {
 			clients = append(clients, &client{
 				recorder: r, mix: mix, nodes: r.options.Nodes, nodeIndex: index, isAttached: true, replyTimeout: attachedTimeout,
 				interval: attachedInterval, batchSize: 1, maxPendingCount: maxAttachedPendingCount,
