@@ -46,7 +46,7 @@ And a candidate copied only frames that the chosen set certainly contained, so n
 Each epoch's first frame named the voters' newest incarnations, and no predecessor that a log names may be dropped. So 562 uncommitted epochs filled the state slot.
 A larger slot would only move the limit. The first frame now keeps the inherited names, and the primary replaces them after it has committed.
 
-## Not fixed
+## Fixed later
 
 A voter's process votes in a failed epoch, and then loses its disk. Its replacement joins a lower epoch, and restarts. The first one's mark then looks like that of a
-successor on a rolled-back disk, so the replacement is refused. One seed stopped there, after three lost disks among three voters. Telling the two apart needs marks that name their disk.
+successor on a rolled-back disk, so the replacement is refused. One seed stopped there, after three lost disks among three voters. Telling the two apart needs [marks that name their disk](election-review.md).
