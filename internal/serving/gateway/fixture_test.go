@@ -31,7 +31,7 @@ const (
 	faultSilentAfterCommit           // Executes this and later requests, never answers, and is replaced.
 	faultReject                      // Replies OOM without executing.
 	faultDropReplies                 // Executes this and later requests, and never answers.
-	faultDiskFull                    // Replies DISKFULL without executing.
+	faultDiskFull                    // Undoes a request that writes, and replies DISKFULL.
 	faultDelay                       // Executes after delayDuration, as a node that was paused does.
 )
 
@@ -160,7 +160,7 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 			selected = f.selectFault(inner)
 		}
 	}
-	if selected == faultRefuse || selected == faultUncertainBeforeCommit || selected == faultReject || selected == faultDiskFull {
+	if selected == faultRefuse || selected == faultUncertainBeforeCommit || selected == faultReject {
 		command = []string{"DISCARD"} // A refused EXEC ends the transaction.
 	}
 	if selected == faultDelay {
@@ -180,7 +180,10 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 	case faultReject:
 		reply = "-OOM\r\n"
 	case faultDiskFull:
-		reply = "-DISKFULL\r\n"
+		if f.store.Writes.Size() > 0 {
+			f.store.Rollback()
+			reply = "-DISKFULL\r\n"
+		}
 	case faultCloseAfterCommit:
 		reply = routingtest.CloseConnection
 	case faultDropReplies:

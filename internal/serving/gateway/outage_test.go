@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -141,5 +142,21 @@ func TestRecoveryEndsRefusalOfBacklog(t *testing.T) {
 		f.injectFaults("")
 		time.Sleep(backlogRefusalDuration / 4)
 		client.expectReplies("INCR a", ":1")
+	})
+}
+
+func TestTransactionFromBeforeActivationIsNotRefusedByFullDisk(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.store.Version = shard.FormatVersion2
+		client := f.connect()
+		client.expectReplies("MSET {a}from 1 a 0", "+OK")
+		f.injectFaults("EXEC", faultDropReplies, faultDiskFull)
+		time.AfterFunc(1200*time.Millisecond, func() { // The stream may ask for a session again.
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.store.Version = shard.FormatVersion3
+			f.Publish(routingtest.Members[1].Address)
+		})
+		client.expectReplies("MULTI;TRANSFER {a}p {a}from a 1;EXEC", "+OK +QUEUED *1 *2 $9 duplicate")
 	})
 }

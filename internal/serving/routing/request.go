@@ -82,8 +82,13 @@ func (r *Request) CloneRead() *Request {
 	return &Request{OnComplete: r.OnComplete, commands: r.commands, commandCount: r.commandCount}
 }
 
+// needsNumber excludes a write that may have executed without one. Storing the number would make
+// its retry need space, and DISKFULL would then deny the first execution.
 func (r *Request) needsNumber() bool {
-	return r.number.session == nil && (r.RecordsReply || r.IsWrite && !r.IsIdempotent)
+	if r.number.session != nil || r.IsWrite && r.MayHaveExecuted {
+		return false
+	}
+	return r.RecordsReply || r.IsWrite && !r.IsIdempotent
 }
 
 func (r *Request) isRepeatable() bool { return !r.IsWrite || r.IsIdempotent || r.number.session != nil }
