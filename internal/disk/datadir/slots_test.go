@@ -109,7 +109,7 @@ func TestLargestStateFitsInSlot(t *testing.T) {
 	name, last := strings.Repeat("n", 128), gtid.GTID{Epoch: 9 << 40, Sequence: 1 << 40}
 	var election shard.ElectionState
 	for index := range restartCount {
-		incarnation := fmt.Sprintf("%016x", index)
+		incarnation := shard.NewIncarnation(election.Predecessors, uint64(index))
 		election.Predecessors = append(election.Predecessors, shard.Predecessor{Incarnation: incarnation, EndEpoch: last.Epoch, PromisedEpoch: last.Epoch, Last: last})
 		election.Origin.Configuration.AckSet = slices.Repeat([]durability.Member{{ID: name, Incarnation: incarnation, Zone: name, Region: name}}, voterCount)
 		for nodeIndex := range 20 {
