@@ -50,7 +50,7 @@ type Options struct {
 	// Seed chooses the operations. Their interleaving is not reproducible.
 	Seed uint64
 	// Rate is the number of operations per second for the primary. Each node
-	// gets another 100 per second from its attached clients, and the primary 200 on the counters.
+	// gets another 120 per second from its attached clients, and the primary 200 on the counters.
 	Rate int
 	// MemoSize is the size of each payment's memo in bytes.
 	MemoSize int
