@@ -53,3 +53,24 @@ Reading the changes to the product found no fault:
 - **5bdaf81** discards only frames that the leader's log certainly lacks. Taking a purged step for a match can only shorten a discard, and a copy still ends only at the chosen log's hash.
 - **db57fba** only refuses more requests, and discards their writes before it does.
 - **0f0c4b6** and **364d06e** change when a primary steps down and when a request is refused. Each new plan passes the same checks.
+
+## Changes after a5e541b
+
+A third model that wrote none of them read these commits whole. It undid none. Where a row says that a test catches a fault, that fault was put into the product, and the test failed.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 1fa72ed | `TestLateMarkStoreIsAskedBeforeElection` waits until no write is in flight before it rolls a disk back | Kept. The old timing could destroy one of a write's two copies, which no mark could show. The assertions are the same, and it catches a voter that does not ask the late mark store. |
+| 1fa72ed | `TestVoteOfLostDiskDoesNotDisproveItsReplacement` waits for the rejoin, in place of 1 s | Kept. That is its precondition. Both cases catch a `MayPrecede` that ignores names. |
+| 6e93161 | `TestAckSetChangesAndRestartsNeedNoStore` no longer waits for the third zone's voter to leave | Kept. The requirement changed. Writes must now continue, and each voter must return under its new incarnation. |
+| 484876f, cf0e3d8 | The order in `TestRankSuccessors`; the required budget in `TestFindBudgetShortage` | Kept. The requirements changed, and both are still exact. |
+| 5808a2c | The recorder attaches one more client to each node, which sends only `SET` | Kept, although it followed a failure and changes the workload. The measure was wrong: a decline counted as no answer. More probes cannot make a gap shorter than the time in which the shard acknowledged nothing, and the limits are the same. |
+| abf4fbb | The simulated disk keeps a list of dirty extents, for one range | Kept. A power loss draws the same numbers and tears the same sectors. |
+| 3418d47 | Fuzzing runs 300,000 inputs for each target, in place of 10 s | Kept, as a trade. In 10 s on a busy machine the 15 targets ran 3.8 million inputs, and now run 4.5. Seven cheap parsers get fewer, down from at most 655,000. The log's recovery got 834. |
+| cdbd02c | The link model runs without the race detector, and gives live streams a minimum rate | Kept. It has one goroutine, feeds set that rate, and no limit changed. But the tests of TCP's share beside a bulk stream now describe only snapshots. No test bounds what catch-up takes, which the manual says can be nearly all. |
+| 0809f32 | `TestSlowReadsOverlap` checks that the reads have ended after 25 ms, in place of timing the call | Kept. The limit is the same. |
+| 8a2c7cc | `TestSlowCommitsSpaceBatchesFurther` | Deleted with its code. |
+
+Reading the changes to the product found one wrong answer. A transaction of payments that had executed before its shard had sessions was numbered at its retry.
+Storing the number needs space, so a full disk refused it, and 40dd577 had made that refusal certain. `TestTransactionFromBeforeActivationIsNotRefusedByFullDisk` failed before the fix.
+The manual also promised a fence for forwarding nodes, whose clients never send a later write through them.
