@@ -55,7 +55,7 @@ func (t *Transport) Send(to string, message protocol.Message) {
 func (t *Transport) getControlLink(id string) *controlLink {
 	if peer, isMember := t.peers[id]; isMember && t.controlLinks[id] == nil {
 		ctx, cancel := context.WithCancel(t.ctx)
-		link := &controlLink{cancel: cancel, isWarm: peer.IsWarm, spares: make(chan spare), queued: wakeup.New()}
+		link := &controlLink{cancel: cancel, isWarm: peer.IsWarm, spares: make(chan spare), queued: wakeup.New(), usedAt: time.Now()}
 		t.controlLinks[id] = link
 		t.goroutines.Go(func() { t.runControlLink(ctx, id, link) })
 	}

@@ -79,6 +79,18 @@ func TestControlConnectionIsReplacedWhenSilentAndClosedWhenIdle(t *testing.T) {
 	})
 }
 
+func TestControlConnectionThatOpensBeforeItsFirstMessageIsNotIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, far := startTransport(t)
+		transport.mutex.Lock()
+		link := transport.getControlLink("far")
+		transport.mutex.Unlock()
+		far.expectCounts(t, 1, 0)
+		link.send(testMessage)
+		far.expectCounts(t, 1, 1)
+	})
+}
+
 func TestHeartbeatsNeedNoLockOfTheFramesAndEndWithoutRenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval = heartbeatLifetime / 100
