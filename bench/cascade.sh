@@ -3,7 +3,7 @@
 #
 #   cascade.sh --data DIRECTORY [--experiment steady] [--binary cascade] [--topology voters|regions]
 #              [--rule majority] [--relay-parent auto|primary] [--secure false] [--memory-budget 4GiB]
-#              [--log-retention 64GiB] [--payment-retention 0s]
+#              [--log-retention 64GiB] [--payment-retention 0s] [--gateway false]
 #              [--primary-cores LIST] [--replica-cores LIST] [--client-cores LIST] [-- flags of cascade bench]
 #
 # The experiments are the scenarios of cascade bench, and:
@@ -16,8 +16,9 @@
 source "$(dirname "$0")/common.sh"
 data=required experiment=steady binary=cascade topology=voters rule=majority relay_parent=auto secure=false
 memory_budget=4GiB log_retention=64GiB primary_cores=$all_cores replica_cores=$all_cores client_cores=$all_cores
-payment_retention=0s
+payment_retention=0s gateway=false
 parse_options "$@"
+[[ $gateway == false || $secure == true ]] || fail "--gateway true needs --secure true"
 create_data_directory "$data"
 clean_up_on_exit TERM
 
@@ -122,6 +123,11 @@ taskset --all-tasks --pid --cpu-list "$primary_cores" "$primary_pid" >/dev/null
 if [[ $relay_parent != auto ]]; then
 	mapfile -t relays < <(list_nodes role relay id)
 	call_cascade reparent "${relays[@]}" --to "$relay_parent" >/dev/null
+fi
+if [[ $gateway == true ]]; then
+	taskset --pid --cpu-list "$client_cores" $$ >/dev/null
+	start_gateway "$binary" "$data/cluster" "$(list_nodes role primary address)"
+	clean_up_on_exit TERM
 fi
 
 case $experiment in
