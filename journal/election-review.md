@@ -42,6 +42,7 @@ transactions behind, for the gaps of 3.5 and 2.1 s. The logs do not show penalti
 
 While that voter is down, the shard no longer survives the loss of the primary together with a voter of the other zone. Status never promised that.
 The same logs showed a winner removing a primary that had only stalled, although it needed a lagging voter either way, and then waiting 0.5 s. It now removes it only if that suffices.
+A review found, by reading, what that costs. Of four members in two zones, two are lost for good while a third is being rebuilt. The winner then keeps all four, and cannot shrink later. That is not fixed.
 
 **A lost disk's vote disproved its replacement.** The mark of a vote in a failed epoch looked like that of a later process on a rolled-back disk.
 
