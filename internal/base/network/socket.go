@@ -48,6 +48,9 @@ func GetSocket(connection net.Conn) *Socket {
 	return connection.(*Socket)
 }
 
+// NetConn returns the underlying connection, as that of a tls.Conn does.
+func (s *Socket) NetConn() net.Conn { return s.Conn }
+
 func (s *Socket) Read(buffer []byte) (size int, err error) {
 	defer s.isWaiting.Store(false)
 	if s.raw == nil {

@@ -62,8 +62,7 @@ func (d *Dialer) getResponseTimeout() time.Duration {
 	return cmp.Or(d.ResponseTimeout, DefaultResponseTimeout)
 }
 
-// OpenSocket connects to address without sending a command. When ctx ends it closes the
-// underlying socket, because closing a TLS connection waits for a silent peer.
+// OpenSocket connects to address without sending a command. The end of ctx resets the connection.
 func (d *Dialer) OpenSocket(ctx context.Context, address string) (net.Conn, error) {
 	dialContext, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
@@ -77,11 +76,7 @@ func (d *Dialer) OpenSocket(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	if tcp, ok := transport.(*net.TCPConn); ok {
-		// After a normal close the kernel would still deliver canceled requests, once a partition ends.
-		_ = tcp.SetLinger(0) // It fails only on a closed socket.
-	}
-	socket := &boundSocket{Conn: transport, unbind: context.AfterFunc(ctx, func() { _ = transport.Close() })}
+	socket := &boundSocket{Conn: transport, unbind: context.AfterFunc(ctx, func() { resetConnection(transport) })}
 	if d.TLS == nil {
 		return socket, nil
 	}
@@ -95,6 +90,18 @@ func (d *Dialer) OpenSocket(ctx context.Context, address string) (net.Conn, erro
 		return nil, err
 	}
 	return session, nil
+}
+
+// resetConnection closes the lowest layer first, because closing a TLS connection waits for a silent
+// peer. After a normal close the kernel would still deliver canceled requests, once a partition ends.
+func resetConnection(connection net.Conn) {
+	switch layer := connection.(type) {
+	case *net.TCPConn:
+		_ = layer.SetLinger(0) // It fails only on a closed socket.
+	case interface{ NetConn() net.Conn }:
+		resetConnection(layer.NetConn())
+	}
+	_ = connection.Close()
 }
 
 // connect returns a connection that has identity and that the node does not forward.

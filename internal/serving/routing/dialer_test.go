@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/base/network"
 )
 
 func TestAbandonedSocketDropsUnsentBytes(t *testing.T) {
@@ -16,7 +18,12 @@ func TestAbandonedSocketDropsUnsentBytes(t *testing.T) {
 	defer listener.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	socket, err := new(Dialer).OpenSocket(ctx, listener.Addr().String())
+	// A forwarding node's connections have such layers.
+	dialer := Dialer{Dial: func(_ context.Context, address string) (net.Conn, error) {
+		tcp, err := net.Dial("tcp", address)
+		return network.NewSocket(tcp), err
+	}}
+	socket, err := dialer.OpenSocket(ctx, listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
