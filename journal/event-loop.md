@@ -45,6 +45,9 @@ One run each, on an 8-core primary without TLS, while the host withheld 9 to 17%
 The primary used 6.2 cores, so the client's 4 may have been the limit. System calls are 46% of the profile, two thirds of that the send. The
 rest is flat, and mostly first accesses to memory. Go's scheduler is 3%.
 
+With a generator in C and 800 connections, a primary on 4 cores served 96,000 and 110,000 a second, at 29 and 27 µs each. Batches of 64 jobs gave 111,000 twice.
+300,000 on 8 cores would need 26 µs with no idle time. With 4,000 connections replies took over 40 ms, so the kernel acknowledged each request in a packet of its own, and a payment cost 44 µs.
+
 ## Bursts
 
 With the whole test cluster on 4 cores, the burst test still failed in 1 of 23 runs. A flight recorder then saved 44 heartbeat intervals above 13 ms.

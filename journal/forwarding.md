@@ -47,3 +47,26 @@ connections through `HELLO` in 1.7 and 1.9 s, against 3.2 and 3.4 s before. At 1
 **The longest wait after a kill misses 0.5 s, and the library sets it.** go-redis 9.24 dials the dead address five times, 100 ms apart, before it
 reloads the slots. A request that waited for a free connection meanwhile can start its own five, and so can the reload. At only 5,000 payments/s
 the longest wait was 1.2 s before these changes and 1.3 s after. On separate machines at the full rate it was 1.8 s. The gateway avoids all of this.
+
+## Where the late payments come from
+
+On separate machines, switchovers still left 1.1, 13.4 and 19.3% late. Those runs had 2, 12 and 7 unplanned changes of primary, five of them 5 s after
+a switchover, when the last clients were moving. In the worst run the clients stayed on a forwarding node whose host starved it.
+
+A smaller model has 20 clients at 16,000 payments/s on 3 cores, five voters on 5, and a sleep of 2 ms before each of a client's writes. It leaves out the cost of packets.
+A timeline of its dials showed that moving is not the problem: a client opens about 12 connections, and its payments take at most 30 ms. But its pool allows 40.
+The next delay of 20 to 30 ms, from a garbage collection on either side or from the next switchover, makes all clients open the rest together.
+At 0.55 ms of the client's processor and 0.4 ms of the node's for each, 600 dials saturate both for 200 to 400 ms.
+
+| Three alternating runs, each with four switchovers in 36 s, on a busy host | Late (%) | Median write gap (ms) |
+|---|---|---|
+| Before | 2.3, 1.4, 0.59 | 21 |
+| Standby connections and batched writes for forwarding; waiting handshakes count as a bulk load (not measured apart) | 2.7, 2.0, 0.03 | 12 |
+| and handshakes on one processor of eight, not four (kept) | 0.77, 0.17, 0.59 | 15 |
+
+Slower handshakes help because only the requests that dialed wait for them, while the open connections keep working. They cost nothing after a kill: the longest wait was
+1.4, 1.8 and 1.6 s, against 1.5, 1.6 and 2.0 s. The first payment returned 0.46 s after a kill, of which the library's five dials take 0.4 s.
+None of these nine runs had an unplanned election, so they do not show what the longer timeout during a storm gains.
+
+One `MOVED` every 200 ms made no difference (0.79% against 0.51%, one run each), and would keep clients on a starved node for longer. `ASK` cannot open a pool
+gradually, because go-redis reloads its slots after that too.

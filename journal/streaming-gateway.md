@@ -57,6 +57,21 @@ first touch of each connection. Wake-ups were the first guess, and wrong: they a
 | `GOMAXPROCS=1`; `GOMAXPROCS=2` | 25% less, but saturated at 35,000/s; 12% less, with little reserve |
 | `GOGC=800` | 7% less in one run, although the collector is 1% of the profile |
 
+A later series had one real shard, a generator in C with 1,000 connections at 40,000/s, and one or two runs of each row. None was kept: the gains are small, or cost latency or capacity.
+
+| Design | µs a payment | Median latency (ms) |
+|---|---|---|
+| The C echo, polling every 0.5 ms (the floor) | 10, 11, 11 | |
+| Unchanged, four runs | 31 to 34 | 3.6 to 4.5 |
+| System calls to the nodes bypass Go's scheduler | 31, 31 | 4.1 |
+| and 128 jobs for each wake-up of a worker, not 16 | 31 | 4.1 |
+| or replies written by the goroutine that reads them from the node | 29 | 4.2 |
+| That, and polling every 0.5 ms | 28 | 6.2 |
+| Polling every 0.8 ms in place of pacing the writes | 30 | 5.0 |
+| The same on one thread | 22 | 6.4 |
+
+The reply's `sendto` takes 10 µs, other system calls on sockets 4, and Go's scheduler 7. Only a single thread removed much, probably because a connection's memory then stays in one core's cache.
+
 ## Does the client lengthen a failover?
 
 Runs with gaps under 40 ms had payments that waited 127 ms. The old and the new Go client each sent 20,000 payments a second to the same three

@@ -56,6 +56,13 @@ func (p *Pool) Submit(job Job) {
 	p.queue = append(p.queue, job)
 }
 
+// CountQueued returns the number of jobs that wait for a worker.
+func (p *Pool) CountQueued() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue)
+}
+
 // Resume starts the jobs that PoolOptions.IsPaused has held back.
 func (p *Pool) Resume() {
 	p.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command/commandtest"
+	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -184,7 +185,7 @@ func TestClientsShareOpenConnectionsThroughFailover(t *testing.T) {
 		}
 		clients.Wait()
 		f.Update(func(state *routingtest.State) {
-			if elapsed := time.Since(start); elapsed > 2*writeInterval || state.DialCount != 0 {
+			if elapsed := time.Since(start); elapsed > 2*routing.BatchingInterval || state.DialCount != 0 {
 				f.t.Errorf("the failover took elapsed=%v and dial_count=%d, expected neither", elapsed, state.DialCount)
 			}
 		})

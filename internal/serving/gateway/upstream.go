@@ -4,18 +4,13 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unique"
 
 	"example.com/cascade/internal/serving/routing"
 )
 
-const (
-	// dedicatedStandbyCount bounds, for each shard, the dedicated upstreams that connect to every voter.
-	dedicatedStandbyCount = 16
-	// writeInterval gives a primary about one batch for each of its frames.
-	writeInterval = 800 * time.Microsecond
-)
+// dedicatedStandbyCount bounds, for each shard, the dedicated upstreams that connect to every voter.
+const dedicatedStandbyCount = 16
 
 // trafficClass says which upstream an operation may take. A node answers each connection
 // in order, so slow requests are kept apart from payments. Any higher class will also do.
@@ -81,7 +76,7 @@ func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPoo
 func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	stream := p.cluster.GetShard(key.shard).OpenStream(ctx, routing.StreamOptions{
-		Identity: key.identity.Value(), HasStandby: hasStandby, WriteInterval: writeInterval, Memory: memory,
+		Identity: key.identity.Value(), HasStandby: hasStandby, WriteInterval: routing.BatchingInterval, Memory: memory,
 	})
 	return (&upstream{Stream: stream, upstreamKey: key, hasStandby: hasStandby, close: cancel}).acquire(), ctx
 }

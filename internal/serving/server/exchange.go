@@ -53,6 +53,10 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 	if x.classSize = x.submittedSize; x.IsLargeWrite() {
 		x.classSize = 0 // It waits behind the others in the executor, so it must not keep them out.
 	}
+	if q := x.forwardQueue; q != nil && !q.hasStandby && x.HasPayment() && target.IsServing() {
+		q.hasStandby = true
+		q.forwarder.getStream(streamKey{x.identity, true}) // Forwarding will then wait for no handshake.
+	}
 	class.addPending(x.classSize)
 	x.output.addExchange(x)
 	target.Submit(&x.Group)

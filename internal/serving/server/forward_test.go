@@ -175,3 +175,13 @@ func TestShutdownAnswersForwardedRequests(t *testing.T) {
 		c.expectReplies("1", "-UNCERTAIN")
 	})
 }
+
+func TestForwardedPaymentNeedsNoNewConnection(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connect()
+		c.send("TRANSFER {a}p1 {a}from {a}to 1").expectReplies("-NOACCOUNT")
+		s.isPartitioned.Store(true) // This fails only new connections.
+		s.former.Follow(2, "other")
+		c.send("TRANSFER {a}p2 {a}from {a}to 1").expectReplies("-NOACCOUNT")
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -36,7 +37,7 @@ type forwarder struct {
 	lastRequestAt time.Time
 	// lastTimeoutAt ends forwarding early: clients may reach a successor that this node cannot.
 	lastTimeoutAt time.Time
-	// shard is nil until the first request is forwarded.
+	// shard is nil until the first stream is opened.
 	shard   *routing.Shard
 	streams map[streamKey]*routing.Stream
 }
@@ -80,15 +81,26 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 		go f.followPrimary(f.publishPrimary())
 	}
 	if f.streams[key] == nil {
-		f.streams[key] = f.shard.OpenStream(f.ctx, routing.StreamOptions{Identity: key.identity})
+		options := routing.StreamOptions{Identity: key.identity}
+		if key.hasPayment {
+			options.HasStandby, options.WriteInterval = true, routing.BatchingInterval
+		}
+		f.streams[key] = f.shard.OpenStream(f.ctx, options)
 	}
 	return f.streams[key]
 }
 
 // publishPrimary names this node too, whose re-election may find forwarded requests unanswered.
 func (f *forwarder) publishPrimary() gtid.Epoch {
-	progress := f.options.Executor.Progress()
-	f.shard.PublishPrimary(progress.PrimaryEpoch, f.topology.findShardMember(f.options.Routes(), progress.Primary).ClientAddress)
+	progress, routes := f.options.Executor.Progress(), f.options.Routes()
+	var successors []string
+	for _, node := range routes.Shards[f.options.Shard].Nodes {
+		if node.Role == shard.RoleVoter && node.ID != f.options.NodeID {
+			successors = append(successors, node.ClientAddress)
+		}
+	}
+	f.shard.SetVoters(successors)
+	f.shard.PublishPrimary(progress.PrimaryEpoch, f.topology.findShardMember(routes, progress.Primary).ClientAddress)
 	return progress.PrimaryEpoch
 }
 

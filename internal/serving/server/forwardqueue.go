@@ -15,6 +15,8 @@ const forwardTimeout = 1750 * time.Millisecond
 // forwardQueue holds one connection's forwarded requests in order. It is safe for concurrent use.
 type forwardQueue struct {
 	forwarder *forwarder
+	// hasStandby belongs to the connection's task.
+	hasStandby bool
 
 	mutex sync.Mutex
 	// redirectedAfter identifies the loss of the primary role after which the connection got MOVED.

@@ -20,6 +20,8 @@ const (
 	paymentCredit = 16
 	// A connection with more than minBulkInputSize bytes of requests other than payments waiting is a bulk load.
 	minBulkInputSize = 8 << 10
+	// So are minBulkHandshakeCount waiting handshakes, all of which a change of primary would repeat.
+	minBulkHandshakeCount = 16
 )
 
 // trafficClass is a kind of work. What is too long for the event loop, or may block,
@@ -55,7 +57,8 @@ func (c *trafficClass) addPending(size int) {
 
 // scheduler holds the classes of a server (journal/client-isolation.md).
 type scheduler struct {
-	// handshake is the cryptography of a TLS handshake. A failover brings thousands at once.
+	// handshake is the cryptography of a TLS handshake. Any delay makes pools start thousands at once.
+	// Answering them faster would saturate the clients' processors too (journal/forwarding.md).
 	handshake *trafficClass
 	// local requests read no data, and data requests are the reads and writes other than payments.
 	local, data      *trafficClass
@@ -69,7 +72,7 @@ type scheduler struct {
 func newScheduler() *scheduler {
 	halfCount := max(1, runtime.GOMAXPROCS(0)/2)
 	return &scheduler{
-		handshake:        new(trafficClass).startPool(1, halfCount),
+		handshake:        new(trafficClass).startPool(1, max(1, halfCount/4)),
 		local:            (&trafficClass{maxLoopInputSize: 1 << 10}).startPool(1, maxWorkerCount),
 		data:             (&trafficClass{maxPendingSize: maxPendingDataSize}).startPool(1, maxWorkerCount),
 		pipelinedPayment: (&trafficClass{maxLoopInputSize: 8 << 10, maxPendingSize: maxPendingPaymentSize}).startPool(halfCount, maxWorkerCount),
@@ -79,7 +82,7 @@ func newScheduler() *scheduler {
 
 // PollBulkLoad reports whether the server has worked on a bulk load since the last call.
 func (s *Server) PollBulkLoad() bool {
-	return s.scheduler.hasBulkInput.Swap(false) || s.scheduler.data.isPaused()
+	return s.scheduler.hasBulkInput.Swap(false) || s.scheduler.data.isPaused() || s.scheduler.handshake.pool.CountQueued() >= minBulkHandshakeCount
 }
 
 // permit is one connection's permission to work, which lasts until its pipeline flushes.

@@ -126,7 +126,10 @@ func New(options Options) *Server {
 
 // startHandshake runs between the arrival of hello and the computation of the answer.
 func (s *Server) startHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	hello.Conn.(*eventloop.Socket).MoveTo(s.scheduler.handshake.pool)
+	socket := hello.Conn.(*eventloop.Socket)
+	if socket.MoveTo(s.scheduler.handshake.pool); socket.InputContext().Err() != nil {
+		return nil, net.ErrClosed // The client has timed out in the queue.
+	}
 	return s.options.GetTLSConfig(hello)
 }
 
