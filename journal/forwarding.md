@@ -50,7 +50,7 @@ the longest wait was 1.2 s before these changes and 1.3 s after. On separate mac
 
 ## Where the late payments come from
 
-On separate machines, switchovers still left 1.1, 13.4 and 19.3% late. Those runs had 2, 12 and 7 unplanned changes of primary, five of them 5 s after
+On separate machines, switchovers still left 1.1, 13.4 and 19.3% late. Those runs had 2, 12 and 7 unplanned changes of primary, six of them 5 s after
 a switchover, when the last clients were moving. In the worst run the clients stayed on a forwarding node whose host starved it.
 
 A smaller model has 20 clients at 16,000 payments/s on 3 cores, five voters on 5, and a sleep of 2 ms before each of a client's writes. It leaves out the cost of packets.

@@ -15,6 +15,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 )
@@ -36,6 +37,8 @@ type Poller interface {
 type Descriptor interface {
 	io.ReadWriteCloser
 	CloseWrite() error
+	// GetInputAge returns the time since data last arrived.
+	GetInputAge() time.Duration
 }
 
 // Event is an edge-triggered change of a socket.

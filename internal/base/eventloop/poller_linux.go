@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -142,6 +143,11 @@ func (d *descriptor) Read(buffer []byte) (int, error) {
 func (d *descriptor) Write(data []byte) (int, error) { return network.Descriptor(d.number).Write(data) }
 
 func (d *descriptor) CloseWrite() error { return unix.Shutdown(d.number, unix.SHUT_WR) }
+
+func (d *descriptor) GetInputAge() time.Duration {
+	info, _ := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO) // It cannot fail on an open TCP socket.
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
 
 func (d *descriptor) Close() error {
 	d.poller.mutex.Lock()

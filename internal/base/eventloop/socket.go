@@ -107,6 +107,9 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 // CountBursts tells the task how often it has read input after having read all earlier input.
 func (s *Socket) CountBursts() uint64 { return s.burstCount }
 
+// GetInputAge tells the task how long ago data last reached the kernel. It takes a system call.
+func (s *Socket) GetInputAge() time.Duration { return s.descriptor.GetInputAge() }
+
 // InputContext returns a context that ends when the peer hangs up, or at CloseRead.
 func (s *Socket) InputContext() context.Context { return s.inputContext }
 

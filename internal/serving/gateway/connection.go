@@ -126,6 +126,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if !c.session.IsAuthenticated() && c.unfinishedSize > resp.MaxUnauthenticatedSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
+	if c.hasClosedInput() {
+		c.pipeline.expire(time.Now(), closedInputTimeout)
+	}
 	if !c.tryReserveInput() || !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() {
 		if err := c.waitForCapacity(); err != nil {
 			return 0, err
@@ -133,11 +136,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	count, err := c.transport.Read(buffer)
 	c.unfinishedSize += count
-	c.session.receivedAt = time.Now()
+	if c.session.receivedAt = time.Now(); c.hasClosedInput() {
+		// The client may have left long ago, if the gateway was paused or did not accept it.
+		c.session.receivedAt = c.session.receivedAt.Add(-c.socket.GetInputAge())
+	}
 	if c.unfinishedSize > freeInputSize {
 		c.socket.Detach() // Copying a large request would delay the loop.
 	}
 	return count, err
+}
+
+func (c *connection) hasClosedInput() bool {
+	return c.socket.InputContext().Err() != nil && !c.isShuttingDown.Load()
 }
 
 func (c *connection) tryReserveInput() bool {
@@ -163,7 +173,7 @@ func (c *connection) waitForCapacity() error {
 
 // checkTimeouts may be called on any goroutine.
 func (c *connection) checkTimeouts(now time.Time) {
-	if c.socket.InputContext().Err() != nil && !c.isShuttingDown.Load() {
+	if c.hasClosedInput() {
 		c.pipeline.expire(now, closedInputTimeout)
 	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {
 		c.logWarning("a request timed out", "reply", string(bytes.TrimSpace(reply)))

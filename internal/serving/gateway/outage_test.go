@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"io"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -159,4 +161,33 @@ func TestTransactionFromBeforeActivationIsNotRefusedByFullDisk(t *testing.T) {
 		})
 		client.expectReplies("MULTI;TRANSFER {a}p {a}from a 1;EXEC", "+OK +QUEUED *1 *2 $9 duplicate")
 	})
+}
+
+// halfClosablePipe takes its input from a pipe of its own.
+type halfClosablePipe struct {
+	net.Conn
+	input io.Reader
+}
+
+func (p halfClosablePipe) Read(buffer []byte) (int, error) { return p.input.Read(buffer) }
+
+// A slow AUTH stands for a pause of the gateway, during which INCR waits in the socket.
+func TestOldInputOfDepartedClientNeverExecutes(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{closedInputTimeout / 2: ":2", time.Second: "-CLUSTERDOWN"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			f.connect().expectReplies("INCR a", ":1")
+			f.Update(func(state *routingtest.State) { state.DialDelay = delay })
+			input, requests := io.Pipe()
+			replies, output := net.Pipe()
+			f.sockets <- halfClosablePipe{output, input}
+			for _, request := range []string{"AUTH guess\r\n", "INCR a\r\n"} {
+				_, _ = requests.Write([]byte(request))
+				time.Sleep(time.Millisecond)
+			}
+			requests.Close()
+			if actual, _ := io.ReadAll(replies); !strings.HasPrefix(string(actual), "-WRONGPASS\r\n"+expected) {
+				f.t.Errorf("delay=%v: replies=%q, expected %s for INCR", delay, actual, expected)
+			}
+		})
+	}
 }

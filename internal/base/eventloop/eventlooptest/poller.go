@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"example.com/cascade/internal/base/eventloop"
 )
@@ -64,6 +65,7 @@ type descriptor struct {
 	connection       net.Conn
 	received, unsent chan []byte
 	unread           []byte
+	receivedAt       atomic.Int64
 	isSending        atomic.Bool
 	hasFailed        atomic.Bool
 	isWriteClosed    atomic.Bool
@@ -78,6 +80,7 @@ func (d *descriptor) receive() {
 			d.poller.report(eventloop.Event{Socket: d.socket, IsHungUp: true, IsReset: errors.Is(err, syscall.ECONNRESET)})
 			return
 		}
+		d.receivedAt.Store(time.Now().UnixNano())
 		select {
 		case d.received <- bytes.Clone(buffer[:count]):
 			d.poller.report(eventloop.Event{Socket: d.socket, IsReadable: true})
@@ -132,6 +135,10 @@ func (d *descriptor) Write(data []byte) (int, error) {
 	}
 	d.unsent <- bytes.Clone(data)
 	return len(data), nil
+}
+
+func (d *descriptor) GetInputAge() time.Duration {
+	return time.Since(time.Unix(0, d.receivedAt.Load()))
 }
 
 // CloseWrite closes both directions, once the peer has read the output.
