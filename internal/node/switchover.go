@@ -58,20 +58,19 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	return nodeapi.SwitchoverResult{Primary: after.Primary, Epoch: after.PrimaryEpoch}, err
 }
 
-// transferLeadership gives the primary role, if this node has it, to another voter.
+// transferLeadership gives the primary role, if this node has it, to another voter, and waits for the clients to follow.
 func (i *instance) transferLeadership() {
-	if i.getProgress().LeaderEpoch == 0 {
-		return
+	if i.getProgress().LeaderEpoch != 0 {
+		ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
+		defer cancel()
+		result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
+		if err != nil {
+			i.Logger.Warn("stopping without a successor", "error", err)
+			return
+		}
+		i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
 	}
-	ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
-	defer cancel()
-	result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
-	if err != nil {
-		i.Logger.Warn("stopping without a successor", "error", err)
-		return
-	}
-	i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
-	ctx, cancel = context.WithTimeout(i.ctx, redirectTimeout)
+	ctx, cancel := context.WithTimeout(i.ctx, redirectTimeout)
 	defer cancel()
 	i.server.WaitForRedirects(ctx)
 }

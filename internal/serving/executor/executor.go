@@ -243,6 +243,9 @@ func (e *Executor) Submit(group *Group) {
 // IsServing reports whether the node is the primary and executes requests.
 func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
 
+// HasServed reports whether IsServing has ever been true.
+func (e *Executor) HasServed() bool { return e.inheritedSequence.Load() != 0 }
+
 // ProposeChecksum appends a checksum frame, and returns its GTID once it has
 // committed. The error wraps shard.ErrNotPrimary if this node cannot commit it.
 func (e *Executor) ProposeChecksum(ctx context.Context) (gtid.GTID, error) {

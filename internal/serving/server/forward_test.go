@@ -185,3 +185,14 @@ func TestForwardedPaymentNeedsNoNewConnection(t *testing.T) {
 		c.send("TRANSFER {a}p2 {a}from {a}to 1").expectReplies("-NOACCOUNT")
 	})
 }
+
+func TestShutdownDuringElectionForwardsHeldRequests(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Depose()
+		c := s.former.connect().send("INCR {a}")
+		time.AfterFunc(2*forwardingIdleTime, func() { s.former.Follow(2, "other") })
+		s.former.server.WaitForRedirects(s.former.t.Context())
+		s.former.stop()
+		c.expectReplies("1")
+	})
+}

@@ -20,6 +20,8 @@ const (
 	redirectDelay    = 2 * time.Second
 	redirectInterval = 50 * time.Millisecond
 	forwardingPeriod = time.Minute
+	// electionWait is how long the executor holds requests for a successor.
+	electionWait = time.Second
 	// forwardingIdleTime without a request means that all clients have left.
 	forwardingIdleTime = 200 * time.Millisecond
 )
@@ -113,6 +115,14 @@ func (f *forwarder) followPrimary(epoch gtid.Epoch) {
 // WaitForRedirects blocks a former primary that is about to stop until its
 // clients have moved to the new one, or ctx ends.
 func (s *Server) WaitForRedirects(ctx context.Context) {
+	if !s.executor.HasServed() {
+		return
+	}
+	if progress := s.executor.Progress(); progress.PrimaryLost {
+		election, cancel := context.WithTimeout(ctx, electionWait)
+		defer cancel()
+		s.executor.WaitForPrimary(election, progress.PrimaryEpoch)
+	}
 	for remaining := forwardingIdleTime; remaining > 0 && wakeup.Sleep(ctx, remaining); {
 		s.forwarder.mutex.Lock()
 		remaining = forwardingIdleTime - time.Since(s.forwarder.lastRequestAt)
