@@ -28,7 +28,8 @@ under a new hash tag {check-...}.`
 const checkExamples = `  cascade check --dir D --duration 60s & cascade dev fault --dir D pause s0-voter1
   cascade check --controller 10.0.0.1:10000 --duration 10m --record run.json.gz
   cascade check --dir D --gateway 127.0.0.1:6379 --user maintenance
-  cascade check --from run.json.gz`
+  cascade check --from run.json.gz
+  cascade check --from run.json.gz --read-back --dir restored`
 
 // checkTimeout bounds the creation of the accounts, and the final read of the payments.
 const checkTimeout = 5 * time.Minute
@@ -42,6 +43,7 @@ type checkCommand struct {
 	shards                                         []int
 	duration, convergenceTimeout, reparentInterval time.Duration
 	passwordFile, recordPath, inputPath            string
+	readsBack                                      bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -65,7 +67,7 @@ func newCheckCommand() *cobra.Command {
 	flags.DurationVar(&c.options.PaymentRetention, "payment-retention", 0, "the cluster's payment_retention, less the error of the clocks (default: no payment may expire)")
 	flags.DurationVar(&c.reparentInterval, "reparent-interval", 0, "time between moves of a random relay or reader (default: none)")
 	flags.DurationVar(&c.limits.MaxWriteGap, "max-write-gap", c.limits.MaxWriteGap, "longest time without an acknowledged write (P4), or 0 for no limit")
-	flags.DurationVar(&c.limits.MaxReparentGap, "max-reparent-gap", c.limits.MaxReparentGap, "the same during a re-parent (P5); use 0 if faults overlap them")
+	flags.DurationVar(&c.limits.MaxReparentGap, "max-reparent-gap", c.limits.MaxReparentGap, "the same from the first re-parent on (P5); use 0 if you inject faults")
 	flags.DurationVar(&c.limits.MaxStaleness, "max-staleness", c.limits.MaxStaleness, "oldest write that a replica read may lack, or 0 for no limit")
 	flags.DurationVar(&c.limits.MinGatewayOutage, "min-gateway-outage", c.limits.MinGatewayOutage, "shortest write gap in which a gateway may return errors, or 0 to allow all")
 	flags.DurationVar(&c.convergenceTimeout, "convergence-timeout", 30*time.Second, "time for every node to serve the last write; later ones are listed")
@@ -73,14 +75,18 @@ func newCheckCommand() *cobra.Command {
 	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with the client account's password (default: the one in --dir)")
 	flags.StringVar(&c.recordPath, "record", "check-record.json.gz", "`file` for the record")
 	flags.StringVar(&c.inputPath, "from", "", "check the record in `file` instead of making one")
+	flags.BoolVar(&c.readsBack, "read-back", false, "with --from, read the recorded writes from the cluster again, such as a restored one")
 	return command
 }
 
 func (c *checkCommand) run(command *cobra.Command) (err error) {
 	var records []*checker.Record
-	if c.inputPath != "" {
+	switch {
+	case c.readsBack:
+		records, err = c.readBackShards(command.Context())
+	case c.inputPath != "":
 		records, err = checker.LoadRecords(c.inputPath)
-	} else {
+	default:
 		records, err = c.recordShards(command)
 	}
 	if err != nil {
@@ -103,14 +109,52 @@ func (c *checkCommand) run(command *cobra.Command) (err error) {
 	return err
 }
 
-// recordShards records all shards at once, and saves the records even if one is incomplete.
-func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, error) {
+func (c *checkCommand) connectToCluster(ctx context.Context) (admin *adminapi.Client, status adminapi.Status, err error) {
 	urls, httpClient, err := c.admin.resolveControllers()
 	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.credentials, c.passwordFile)); err != nil {
+		return nil, status, err
+	}
+	admin = adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
+	status, err = admin.GetStatus(ctx)
+	return admin, status, err
+}
+
+func (c *checkCommand) buildOptions(status adminapi.Status, shard int) checker.Options {
+	options := c.options
+	options.Shard, options.ShardCount = shard, len(status.Shards)
+	options.TLS, options.Username, options.Password = c.credentials.TLS, c.credentials.Username, c.credentials.Password
+	for _, node := range status.Shards[shard].Nodes {
+		options.Nodes = append(options.Nodes, checker.Node{ID: node.ID, Address: node.Address})
+	}
+	return options
+}
+
+// readBackShards returns the records of --from with the cluster's present state as their final one.
+func (c *checkCommand) readBackShards(ctx context.Context) ([]*checker.Record, error) {
+	if c.inputPath == "" {
+		return nil, errors.New("--read-back needs --from")
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	records, loadErr := checker.LoadRecords(c.inputPath)
+	_, status, err := c.connectToCluster(ctx)
+	if err := errors.Join(loadErr, err); err != nil {
 		return nil, err
 	}
-	admin := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient})
-	status, err := admin.GetStatus(command.Context())
+	for _, record := range records {
+		if record.Shard < 0 || record.Shard >= len(status.Shards) {
+			return nil, fmt.Errorf("cannot read shard=%d from a cluster with shard_count=%d", record.Shard, len(status.Shards))
+		}
+		if err := checker.ReadBack(ctx, c.buildOptions(status, record.Shard), record); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// recordShards records all shards at once, and saves the records even if one is incomplete.
+func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, error) {
+	admin, status, err := c.connectToCluster(command.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -129,13 +173,9 @@ func (c *checkCommand) recordShards(command *cobra.Command) ([]*checker.Record, 
 	records, errs := make([]*checker.Record, len(c.shards)), make([]error, len(c.shards))
 	var group sync.WaitGroup
 	for index, shard := range c.shards {
-		options := c.options
-		options.Shard, options.ShardCount = shard, len(status.Shards)
-		options.TLS, options.Username, options.Password = c.credentials.TLS, c.credentials.Username, c.credentials.Password
-		for _, node := range status.Shards[shard].Nodes {
-			options.Nodes = append(options.Nodes, checker.Node{ID: node.ID, Address: node.Address})
-		}
-		group.Go(func() { records[index], errs[index] = c.recordShard(command.Context(), admin, options) })
+		group.Go(func() {
+			records[index], errs[index] = c.recordShard(command.Context(), admin, c.buildOptions(status, shard))
+		})
 	}
 	group.Wait()
 	records = slices.DeleteFunc(records, func(record *checker.Record) bool { return record == nil })
@@ -153,11 +193,16 @@ func (c *checkCommand) recordShard(ctx context.Context, admin *adminapi.Client, 
 	defer cancelLoad()
 	var movedNodes []string
 	random := rand.New(rand.NewPCG(options.Seed, 0))
-	for c.reparentInterval > 0 && wakeup.Sleep(loadContext, c.reparentInterval) {
-		// A fault may make a move fail, which breaks no promise.
-		if nodeID, _ := recorder.ReparentRandomNode(loadContext, admin, random); nodeID != "" && !slices.Contains(movedNodes, nodeID) {
-			movedNodes = append(movedNodes, nodeID)
-		}
+	if c.reparentInterval > 0 && wakeup.Sleep(loadContext, c.reparentInterval) {
+		// A stall can outlast its move, so the time between the moves counts too.
+		recorder.MarkReparent(func() {
+			for ; loadContext.Err() == nil; wakeup.Sleep(loadContext, c.reparentInterval) {
+				// A fault may make a move fail, which breaks no promise.
+				if nodeID, _ := recorder.ReparentRandomNode(loadContext, admin, random); nodeID != "" && !slices.Contains(movedNodes, nodeID) {
+					movedNodes = append(movedNodes, nodeID)
+				}
+			}
+		})
 	}
 	<-loadContext.Done()
 	ctx, cancelFinish := context.WithTimeout(context.WithoutCancel(ctx), c.convergenceTimeout+checkTimeout)

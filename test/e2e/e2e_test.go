@@ -29,6 +29,17 @@ func TestPrimaryIsKilled(t *testing.T) {
 	if output := r.RunCommand("check", "--from", path); !strings.Contains(output, "all promises held") {
 		t.Errorf("cascade check --from printed %q", output)
 	}
+	r.RunCommand("check", "--from", path, "--read-back", "--dir", r.Directory)
+
+	record.Keys.Prefix += "absent-"
+	var options checker.Options
+	for _, node := range r.ListNodes() {
+		options.Nodes = append(options.Nodes, checker.Node{ID: node.ID, Address: node.Client.Address})
+	}
+	r.Require(checker.ReadBack(r.NewContext(faulttest.RecoveryTimeout), options, record))
+	if report := checker.Check(record, checker.Limits{}); report.ViolationCounts[checker.PromiseDurability] == 0 {
+		t.Errorf("expected a read-back of absent keys to violate P1:\n%s", report)
+	}
 }
 
 func TestPrimaryIsPausedFor15Seconds(t *testing.T) {

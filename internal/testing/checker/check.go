@@ -37,7 +37,7 @@ const (
 	PromiseFeed Promise = "feed"
 	// PromiseOnce says that no gateway or forwarding node repeats or loses a write that is not idempotent.
 	PromiseOnce Promise = "once"
-	// PromiseOrder says that a connection's writes execute in order, whatever their replies.
+	// PromiseOrder says that a connection's writes execute in order, whatever their replies, and that a gateway's later writes follow its UNCERTAIN ones.
 	PromiseOrder Promise = "order"
 	// PromiseGateway says that a gateway returns errors only in an outage, and drops the requests of a client that has disconnected.
 	PromiseGateway Promise = "gateway"
@@ -120,6 +120,7 @@ func Check(record *Record, limits Limits) *Report {
 	c.checkGaps()
 	c.checkPlainWrites()
 	c.checkPipelineOrder()
+	c.checkUncertainPayments()
 	c.checkAbandonedPayments()
 	c.checkGatewayErrors()
 	c.checkExpiry()

@@ -3,13 +3,18 @@ package checker
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
 )
 
-// maxHoldTime is how long a node may hold a request during an election.
-const maxHoldTime = time.Second
+const (
+	// maxHoldTime is how long a node may hold a request during an election.
+	maxHoldTime = time.Second
+	// A gateway's timeout also fails the connection's requests of the next 250 ms. maxBurstTime adds the gateway's own delays.
+	maxBurstTime = 500 * time.Millisecond
+)
 
 // findSoleExecution returns the GTID of a committed payment that only attempt can have executed.
 func (c *checker) findSoleExecution(attempt *Operation) (id gtid.GTID, isFound bool) {
@@ -34,6 +39,25 @@ func (c *checker) checkPipelineOrder() {
 			c.addViolation(PromiseOrder, "%s executed at gtid=%s, but the previous write of its connection at gtid=%s", write, id, previous)
 		}
 		latest[write.Connection] = id
+	}
+}
+
+// checkUncertainPayments checks that no payment executes after a write that its gateway received after replying UNCERTAIN, on any connection.
+func (c *checker) checkUncertainPayments() {
+	// lowest holds, for each gateway, its acknowledged writes that precede all later-sent ones in the history, latest first.
+	lowest := map[string][]*Operation{}
+	for _, write := range slices.Backward(c.operations) {
+		later := lowest[write.Node]
+		if write.IsAcknowledgement() && (len(later) == 0 || write.GTID.Sequence < later[len(later)-1].GTID.Sequence) {
+			lowest[write.Node] = append(later, write)
+		}
+		id, isFound := c.findSoleExecution(write)
+		if !isFound || write.Route != RouteGateway || write.Error != "UNCERTAIN" {
+			continue
+		}
+		if count := sort.Search(len(later), func(index int) bool { return later[index].Start <= write.End }); count > 0 && later[count-1].GTID.Sequence < id.Sequence {
+			c.addViolation(PromiseOrder, "%s executed at gtid=%s, after %s", write, id, later[count-1])
+		}
 	}
 }
 
@@ -79,7 +103,7 @@ func (c *checker) checkGatewayErrors() {
 	}
 	outages := slices.DeleteFunc(c.record.ListWriteGaps(), func(gap Interval) bool { return gap.Duration() < c.limits.MinGatewayOutage })
 	hadFullDisk := slices.ContainsFunc(c.operations, func(o *Operation) bool { return o.Route == RouteDirect && o.Error == "DISKFULL" })
-	// timeouts holds when each connection last got an error for an outage. That also fails its newer requests in flight.
+	// timeouts holds, for each connection, the end of the last burst of requests that an outage failed.
 	timeouts := map[int]time.Duration{}
 	for _, operation := range c.operations {
 		isOverlapping := func(outage Interval) bool {
@@ -88,7 +112,7 @@ func (c *checker) checkGatewayErrors() {
 		switch {
 		case operation.Route != RouteGateway, operation.Error == "", operation.Error == expiredCode, operation.Error == "DISKFULL" && hadFullDisk:
 		case slices.ContainsFunc(outages, isOverlapping):
-			timeouts[operation.Connection] = operation.End
+			timeouts[operation.Connection] = min(operation.End, operation.Start+maxBurstTime)
 		case operation.Start >= timeouts[operation.Connection]:
 			c.addViolation(PromiseGateway, "%s got error=%s outside any write gap of %v", operation, operation.Error, c.limits.MinGatewayOutage)
 		}

@@ -47,14 +47,31 @@ func newRelayedRecord() *Record {
 	return record
 }
 
-// delayTimeoutPastOutage makes a request that follows the outage fail together with one that began in it.
-func delayTimeoutPastOutage(r *Record) {
-	r.Load.End, r.Operations[uncertainGatewayPayment].End = r.Operations[plainWrite].End, r.Operations[refusedPlainWrite].End
+// delayTimeoutPastOutage makes a request that follows the outage fail together with one that began in it, interval earlier.
+func delayTimeoutPastOutage(r *Record, interval time.Duration) {
+	first, second := &r.Operations[uncertainGatewayPayment], &r.Operations[refusedPlainWrite]
+	r.Load.End, second.Start, first.End = first.Start+time.Millisecond, first.Start+interval, second.End
 }
 
 func TestTimeoutMayFailNewerRequestsOfItsConnection(t *testing.T) {
 	record := newRelayedRecord()
-	delayTimeoutPastOutage(record)
+	delayTimeoutPastOutage(record, maxBurstTime-1)
+	if report := Check(record, DefaultLimits); len(report.Violations) > 0 {
+		t.Errorf("expected no violation:\n%s", report)
+	}
+}
+
+// overtakeOnAnotherConnection acknowledges a payment that is sent after an UNCERTAIN one, and executes before it.
+func overtakeOnAnotherConnection(r *Record) {
+	r.Payments[9].GTID = newGTID(2, 30)
+	r.Operations[uncertainGatewayPayment].Connection++
+	r.Operations[abandonedPayment].Outcome, r.Operations[abandonedPayment].GTID = OutcomeOK, r.Payments[10].GTID
+}
+
+func TestWriteThatPrecedesUncertainReplyMayOvertake(t *testing.T) {
+	record := newRelayedRecord()
+	overtakeOnAnotherConnection(record)
+	record.Operations[uncertainGatewayPayment].End = record.Operations[abandonedPayment].Start
 	if report := Check(record, DefaultLimits); len(report.Violations) > 0 {
 		t.Errorf("expected no violation:\n%s", report)
 	}
@@ -70,6 +87,7 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 		{"refused payment executes", PromiseRefusal, func(r *Record) { r.Operations[uncertainGatewayPayment].Outcome = OutcomeRefused }},
 		{"node forwards despite CLIENT CAPA", PromiseOnePrimary, func(r *Record) { r.Operations[forwardedPayment].Route = RouteDirect }},
 		{"uncertain payment is overtaken", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 30) }},
+		{"uncertain payment is overtaken by another connection", PromiseOrder, overtakeOnAnotherConnection},
 		{"uncertain payment overtakes", PromiseOrder, func(r *Record) { r.Payments[9].GTID = newGTID(2, 12) }},
 		{"unanswered payment is overtaken", PromiseOrder, func(r *Record) {
 			r.Payments[9].GTID, r.Operations[uncertainGatewayPayment].Error = newGTID(2, 30), ""
@@ -82,9 +100,10 @@ func TestDoctoredRelayedRecordIsRejected(t *testing.T) {
 			r.Load.End = r.Operations[refusedPlainWrite].End + time.Millisecond
 		}},
 		{"gateway fails a request during another connection's timeout", PromiseGateway, func(r *Record) {
-			delayTimeoutPastOutage(r)
+			delayTimeoutPastOutage(r, maxBurstTime-1)
 			r.Operations[refusedPlainWrite].Connection++
 		}},
+		{"timeout fails a much newer request", PromiseGateway, func(r *Record) { delayTimeoutPastOutage(r, maxBurstTime) }},
 		{"only the gateway reports a full disk", PromiseGateway, func(r *Record) {
 			r.Load.End, r.Operations[refusedPlainWrite].Error = r.Operations[plainWrite].End, "DISKFULL"
 		}},

@@ -172,7 +172,7 @@ func (w *workload) decodePayment(operation *Operation, reply any) error {
 	}
 	terms := w.getTerms(operation.Payment)
 	if fields["from"] != w.formatKey(accountSpace, terms.From) || fields["to"] != w.formatKey(w.getRecipientSpace(operation.Payment), terms.To) ||
-		fields["amount"] != strconv.FormatInt(terms.Amount-w.getFee(operation.Payment), 10) || fields["memo"] != w.memo {
+		fields["amount"] != strconv.FormatInt(terms.Amount-w.getFee(operation.Payment), 10) || fields["memo"] != string(w.Memo) {
 		return fmt.Errorf("expected terms=%+v and the memo that was sent", terms)
 	}
 	if operation.Outcome = w.decodeStatus(operation.Payment, fields["status"]); operation.Outcome == OutcomeInvalid {

@@ -19,9 +19,9 @@ var declineCodes = map[defect][]string{defectNoAccount: {"NOACCOUNT"}, defectAbo
 // getDefect returns "" for a valid payment.
 func (w *workload) getDefect(payment int) defect {
 	switch {
-	case w.hasDefects && payment%defectInterval == 1:
+	case w.HasDefects && payment%defectInterval == 1:
 		return defectNoAccount
-	case w.hasDefects && payment%defectInterval == 2:
+	case w.HasDefects && payment%defectInterval == 2:
 		return defectAborted
 	}
 	return ""

@@ -25,7 +25,7 @@ func TestPaymentWithDefectMustBeDeclined(t *testing.T) {
 	for _, testCase := range testCases {
 		operation := Operation{Kind: KindTransfer, Payment: testCase.payment}
 		err, _ := testCase.reply.(error)
-		(&workload{hasDefects: true}).decodeReplies(&operation, []any{testCase.reply}, err)
+		(&workload{Keys: Keys{HasDefects: true}}).decodeReplies(&operation, []any{testCase.reply}, err)
 		if operation.Outcome != testCase.expected {
 			t.Errorf("payment=%d reply=%q: outcome=%s, expected %s", testCase.payment, testCase.reply, operation.Outcome, testCase.expected)
 		}

@@ -147,12 +147,12 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 		return change, err
 	}
 	token, err := gtid.ParseToken(decoded.Token)
-	if change.GTID = token.GTID; len(decoded.Payments) == 0 || !strings.HasPrefix(decoded.Payments[0].Key, w.keyPrefix) {
+	if change.GTID = token.GTID; len(decoded.Payments) == 0 || !strings.HasPrefix(decoded.Payments[0].Key, w.Prefix) {
 		return change, err
 	}
 	parseIndex := func(key, space string) int {
 		key, _, _ = strings.Cut(key, ":")
-		index, indexErr := strconv.Atoi(strings.TrimPrefix(key, w.keyPrefix+space))
+		index, indexErr := strconv.Atoi(strings.TrimPrefix(key, w.Prefix+space))
 		err = errors.Join(err, indexErr)
 		return index
 	}
@@ -166,7 +166,7 @@ func (w *workload) decodeChange(line []byte) (change FeedChange, err error) {
 	if change.Outcome == OutcomeInsufficient {
 		change.Amount += w.getFee(change.Index) // A decline has discarded that leg.
 	}
-	if payment.Memo+string(payment.MemoBytes) != w.memo {
+	if payment.Memo+string(payment.MemoBytes) != string(w.Memo) {
 		change.Outcome = OutcomeInvalid
 	}
 	return change, err

@@ -23,14 +23,14 @@ const (
 // selectPaymentForms enables the payments that the shard's format version supports.
 func (w *workload) selectPaymentForms(connection redis.Conn) error {
 	info, err := redis.String(connection.Do("INFO", "server"))
-	w.hasFees = strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r")
-	w.hasDefects = w.hasFees && !strings.Contains(info, "\nformat_version:2\r")
+	w.HasFees = strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r")
+	w.HasDefects = w.HasFees && !strings.Contains(info, "\nformat_version:2\r")
 	return err
 }
 
 // getFee returns the part of a payment's amount that has its own leg.
 func (w *workload) getFee(payment int) int64 {
-	if w.hasFees && payment%feeInterval == 0 {
+	if w.HasFees && payment%feeInterval == 0 {
 		return feeAmount
 	}
 	return 0
@@ -43,7 +43,7 @@ func (w *workload) encodePayment(payment int) []request {
 		return request{"TRANSFER", append([]any{w.formatPaymentKey(space, payment),
 			w.formatKey(accountSpace, terms.From), w.formatKey(w.getRecipientSpace(payment), terms.To), amount}, options...)}
 	}
-	principal := encodeLeg(paymentSpace, terms.Amount-fee, "MEMO", w.memo)
+	principal := encodeLeg(paymentSpace, terms.Amount-fee, "MEMO", w.Memo)
 	if w.getDefect(payment) != "" {
 		return w.encodeDefectivePayment(payment, principal)
 	}

@@ -34,7 +34,7 @@ func TestLegsMustShareOneOutcome(t *testing.T) {
 
 func TestFeedMustShowFeeExactlyIfPaymentSucceeds(t *testing.T) {
 	const amount = 100
-	w := &workload{keyPrefix: "{run}", hasFees: true}
+	w := &workload{Keys: Keys{Prefix: "{run}", HasFees: true}}
 	for _, status := range []Outcome{OutcomeOK, OutcomeInsufficient} {
 		for _, feeLeg := range []string{"", fmt.Sprintf(`{"key":"{run}fee0","amount":%d},`, feeAmount)} {
 			line := fmt.Appendf(nil, `{"token":"0:1:3","payments":[%s{"key":"{run}payment0","from":"{run}account0","to":"{run}account1","amount":%d,"status":%q}]}`,

@@ -40,11 +40,38 @@ func (r *Recorder) Finish(ctx context.Context, convergenceTimeout time.Duration)
 	r.readFromEveryNode(ctx, convergenceTimeout)
 	r.record.Operations, r.record.Payments = r.ListOperations(), r.workload.payments
 	r.record.PlainWriteCounts = make([]int64, r.workload.plainWriteCount)
+	r.record.Keys = r.workload.Keys
+	return &r.record, r.readWrites(ctx)
+}
+
+// ReadBack replaces the final state in record by that of the shard in options, such as a restored one,
+// and adds a read of the counters and of each register. Check then reports whatever that shard lacks.
+func ReadBack(ctx context.Context, options Options, record *Record) error {
+	if record.Keys.Prefix == "" || len(record.Keys.PaymentTimes) != len(record.Payments) {
+		return fmt.Errorf("the record of shard=%d does not name its keys; make a new one", record.Shard)
+	}
+	r := &Recorder{options: options, record: *record, workload: &workload{Keys: record.Keys, shard: record.Shard, payments: record.Payments}}
+	for index, payment := range record.Payments {
+		record.Payments[index] = Payment{Terms: payment.Terms, Outcome: OutcomeAbsent}
+	}
+	reads, isListed := []Operation{{Kind: KindReadCounters}}, map[int]bool{}
+	for _, operation := range record.Operations {
+		r.connectionCount.Store(max(r.connectionCount.Load(), int64(operation.Connection)))
+		if operation.Kind == KindSetRegister && !isListed[operation.Register] {
+			reads, isListed[operation.Register] = append(reads, Operation{Kind: KindGetRegister, Register: operation.Register}), true
+		}
+	}
+	err := errors.Join(r.readWrites(ctx), r.retryOnPrimary(ctx, func(connection *connection) error { return connection.execute(reads) }))
+	record.Operations, record.FinalBalances = append(record.Operations, reads...), r.record.FinalBalances
+	return err
+}
+
+func (r *Recorder) readWrites(ctx context.Context) error {
 	if err := errors.Join(r.retryOnPrimary(ctx, r.readFinalState), r.retryOnPrimary(ctx, r.readPlainWrites)); err != nil {
-		return &r.record, fmt.Errorf("read back the writes of shard=%d: %w", r.options.Shard, err)
+		return fmt.Errorf("read back the writes of shard=%d: %w", r.options.Shard, err)
 	}
 	r.record.restoreExpiredPayments(r.Elapsed())
-	return &r.record, nil
+	return nil
 }
 
 func (r *Recorder) readFromEveryNode(ctx context.Context, timeout time.Duration) {
@@ -105,14 +132,12 @@ func (r *Recorder) readAbsentPayments(connection *connection) error {
 			reads = append(reads, Operation{Kind: KindReadPayment, Payment: index})
 		}
 	}
-	for batch := range slices.Chunk(reads, readBackBatchSize) {
-		if err := connection.execute(batch); err != nil {
-			return err
-		}
-		for _, read := range batch {
-			payment := &r.record.Payments[read.Payment]
-			payment.Outcome, payment.GTID = read.Outcome, read.GTID
-		}
+	if err := connection.execute(reads); err != nil {
+		return err
+	}
+	for _, read := range reads {
+		payment := &r.record.Payments[read.Payment]
+		payment.Outcome, payment.GTID = read.Outcome, read.GTID
 	}
 	return nil
 }
@@ -122,19 +147,26 @@ func (r *Recorder) readPlainWrites(connection *connection) error {
 	for index := range r.record.PlainWriteCounts {
 		reads = append(reads, Operation{Kind: KindReadPlainWrite, PlainWrite: index})
 	}
-	for batch := range slices.Chunk(reads, readBackBatchSize) {
-		if err := connection.execute(batch); err != nil {
-			return err
-		}
-		for _, read := range batch {
-			r.record.PlainWriteCounts[read.PlainWrite] = read.Value
-		}
+	if err := connection.execute(reads); err != nil {
+		return err
+	}
+	for _, read := range reads {
+		r.record.PlainWriteCounts[read.PlainWrite] = read.Value
 	}
 	return nil
 }
 
 // execute pipelines operations. It returns an error unless each one has a result.
 func (c *connection) execute(operations []Operation) error {
+	for batch := range slices.Chunk(operations, readBackBatchSize) {
+		if err := c.executeBatch(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *connection) executeBatch(operations []Operation) error {
 	for index := range operations {
 		c.send(&operations[index])
 	}

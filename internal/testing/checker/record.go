@@ -185,12 +185,23 @@ func (i Interval) intersect(other Interval) Interval {
 	return Interval{max(i.Start, other.Start), min(i.End, other.End)}
 }
 
+// Keys names the data of a run.
+type Keys struct {
+	Prefix string `json:"prefix"`
+	Memo   []byte `json:"memo"`
+	// PaymentTimes holds the Unix time in each payment's id, in milliseconds.
+	PaymentTimes []int64 `json:"payment_times"`
+	HasFees      bool    `json:"has_fees"`
+	HasDefects   bool    `json:"has_defects"`
+}
+
 // Record is everything that the clients of one shard observed.
 type Record struct {
 	Version   int       `json:"version"`
 	Shard     int       `json:"shard"`
 	Seed      uint64    `json:"seed"`
 	StartedAt time.Time `json:"started_at"`
+	Keys      Keys      `json:"keys,omitzero"`
 	// Gateways and PaymentRetention are those of Options.
 	Gateways         []string      `json:"gateways,omitempty"`
 	PaymentRetention time.Duration `json:"payment_retention_ns,omitempty"`

@@ -38,20 +38,16 @@ var (
 
 // workload chooses operations. All keys share one hash tag that is unique to the run.
 type workload struct {
-	shard     int
-	keyPrefix string
-	memo      string
-	startedAt time.Time
-	hasExpiry bool
-	// These are set before the load starts.
-	hasFees, hasDefects bool
-	plainCommand        string
+	// mutex guards Keys.PaymentTimes. The rest of Keys, and plainCommand, are set before the load starts.
+	Keys
+	plainCommand string
+	shard        int
+	startedAt    time.Time
+	hasExpiry    bool
 
-	mutex    sync.Mutex
-	random   *mathrand.Rand
-	payments []Payment
-	// paymentTimes holds the Unix time in each payment's id, in milliseconds.
-	paymentTimes    []int64
+	mutex           sync.Mutex
+	random          *mathrand.Rand
+	payments        []Payment
 	isDeclined      map[int]bool
 	plainWriteCount int
 	// retries holds payments whose last attempt had no final outcome.
@@ -75,24 +71,23 @@ func newWorkload(options Options) *workload {
 		isDeclined:         map[int]bool{},
 		isIncrementUnknown: map[int]bool{},
 	}
-	for w.keyPrefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.keyPrefix)), options.ShardCount) != options.Shard {
-		w.keyPrefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
+	for w.Prefix == "" || hashslot.FindShard(hashslot.Compute([]byte(w.Prefix)), options.ShardCount) != options.Shard {
+		w.Prefix = "{check-" + strings.ToLower(rand.Text()[:10]) + "}"
 	}
-	memo := make([]byte, options.MemoSize)
-	_, _ = rand.Read(memo) // It never fails.
-	w.memo = string(memo)
+	w.Memo = make([]byte, options.MemoSize)
+	_, _ = rand.Read(w.Memo) // It never fails.
 	return w
 }
 
 func (w *workload) formatKey(space string, index int) string {
-	return fmt.Sprintf("%s%s%d", w.keyPrefix, space, index)
+	return fmt.Sprintf("%s%s%d", w.Prefix, space, index)
 }
 
 // formatPaymentKey returns a key that ends in a UUIDv7, which every value of payment_ids accepts.
 func (w *workload) formatPaymentKey(space string, payment int) string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	timeMs := w.paymentTimes[payment]
+	timeMs := w.PaymentTimes[payment]
 	return fmt.Sprintf("%s:%08x-%04x-7000-8000-%012x", w.formatKey(space, payment), timeMs>>16, timeMs&0xffff, payment)
 }
 
@@ -142,7 +137,7 @@ func (w *workload) choosePaymentToSend() int {
 	case choice == 2 && len(w.payments) > 0 && w.hasExpiry:
 		return w.random.IntN(len(w.payments)) / oldPaymentInterval * oldPaymentInterval
 	}
-	w.paymentTimes = append(w.paymentTimes, w.startedAt.Add(time.Since(w.startedAt)).UnixMilli())
+	w.PaymentTimes = append(w.PaymentTimes, w.startedAt.Add(time.Since(w.startedAt)).UnixMilli())
 	from := w.random.IntN(accountCount)
 	to := (from + 1 + w.random.IntN(accountCount-1)) % accountCount
 	w.payments = append(w.payments, Payment{Terms: Terms{from, to, maxAmount - w.random.Int64N(maxAmount-feeAmount)}, Outcome: OutcomeAbsent})
