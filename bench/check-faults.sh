@@ -18,7 +18,7 @@ join_schedule() {
 	6) process_names=(gateway backup) ;;
 	*) fail "--host=$host is not in --hosts" ;;
 	esac
-	(($(df -BG --output=size "$data" | tr -dc 0-9) <= 16)) || fail "--data=$data is on a file system of over 16 GiB, expected a small one of its own"
+	(($(df -BG --output=size "$data" | tail -n 1 | tr -dc 0-9) <= 16)) || fail "--data=$data is on a file system of over 16 GiB, expected a small one of its own"
 	[[ -L $dir/cascade ]] || ln -s "$old_binary" "$dir/cascade"
 	# No process reads this device, so packets that are routed to it are lost without an error.
 	ip link show discard &>/dev/null || ip tuntap add mode tun name discard

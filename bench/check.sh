@@ -7,7 +7,7 @@
 # The first form prepares DIRECTORY. Copy it to every machine, and run the second form there as root. LIST has
 # comma-separated IP addresses: five voters, the distant region, and the application, whose exit status is the result.
 # Paths are absolute. DATA is on a small file system of its own, which the script fills. Logs and records go to DIRECTORY.
-# From 390 s to 440 s after the start, cut servers' power by other means. The same command then resumes the schedule.
+# From 400 s to 440 s after the start, cut servers' power by other means. The same command then resumes the schedule.
 source "$(dirname "$0")/common.sh"
 source "$(dirname "$0")/check-faults.sh"
 hosts=required dir=required data=required binary=required old_binary=required host='' seed=1 start=0 wrong_clocks=false
@@ -41,7 +41,7 @@ list_all_faults() {
 		2 6 move_voter voter3 voter1; 17 14 restart_processes KILL [sc] 15
 		2 6 move_voter voter2 voter4; 6 0123456 drop_packets 03 12456 4
 		5 primary drop_packets 01234 01234 3
-		5 primary drop_packets 01234 6 3
+		17 primary drop_packets 01234 6 15
 		5 6 drop_packets 6 01234 3
 		5 01234 drop_packets 01234 01234 3
 		16 012345 drop_packets 5 01234 15
@@ -121,8 +121,12 @@ check_restore() {
 	sleep 5
 	expect_success "$name" recover-store --dir "$restored" --accept-data-loss
 	for record in "${@:2}"; do
-		for id in 0 1; do expect_success "$name" check --dir "$restored" --from "$dir/$record-$id.json.gz" --read-back --min-gateway-outage 0; done
+		for id in "$record"-{0,1}; do
+			expect_success "restored-$id" check --dir "$restored" --from "$dir/$id.json.gz" --read-back --min-gateway-outage 0 --max-reparent-gap 0 &
+			pids+=($!)
+		done
 	done
+	wait "${pids[@]}"
 	stop_processes KILL "$name"
 }
 
