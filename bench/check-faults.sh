@@ -50,12 +50,14 @@ start_processes() {
 }
 
 # supervise_until SECONDS keeps the processes running until that time of the schedule.
-supervise_until() { while start_processes && (($(get_elapsed_ms) < $1 * 1000)); do sleep 0.1; done; }
+supervise_until() {
+	local remaining_ms
+	while start_processes && (((remaining_ms = $1 * 1000 - $(get_elapsed_ms)) > 0)); do sleep "$((remaining_ms < 500 ? remaining_ms : 500))e-3"; done
+}
 
-# is_primary then sleeps, so that every machine has asked before the fault starts an election.
+# is_primary also holds for the last primary during an election. It then sleeps, so that every machine has decided before the fault starts.
 is_primary() {
-	((machine_index < 5)) && curl -s --noproxy '*' --max-time 1 --cacert "$dir/tls/ca.crt" --user "viewer:$(<"$dir/passwords/viewer")" "https://$host:9000/metrics" |
-		grep '^cascade_node_state.*role="primary"' >/dev/null && sleep 0.3
+	[[ $(grep -soE 'msg=(epoch_established|parent_changed)' "$dir/s0-voter$((machine_index + 1)).log" | tail -n 1) == *established ]] && sleep 0.3
 }
 
 # follow_schedule reads "SECONDS TARGET COMMAND..." lines, and runs this machine's future ones.
