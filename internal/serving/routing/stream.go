@@ -17,7 +17,7 @@ const (
 	maxRetryDelay = 128 * time.Millisecond
 	// replacementGrace lets a replaced primary deliver the replies of requests that are not safe to re-send.
 	replacementGrace = 100 * time.Millisecond
-	// BatchingInterval is the StreamOptions.WriteInterval that gives a primary about one batch for each of its frames.
+	// BatchingInterval is the StreamOptions.WriteInterval of a gateway or forwarding node, which serves many clients on one stream.
 	BatchingInterval = 800 * time.Microsecond
 	// minPacedCount is the number of requests in flight from which StreamOptions.WriteInterval applies.
 	minPacedCount = 8
