@@ -41,6 +41,8 @@ const (
 	DefaultMaxConnections = 10_000
 	// timeoutCheckInterval is the resolution of every timeout of a connection.
 	timeoutCheckInterval = 50 * time.Millisecond
+	// catchUpDuration is how long no timeout is checked after a long pause of the process.
+	catchUpDuration = 500 * time.Millisecond
 	// connectInterval is the delay between attempts to reach the first node.
 	connectInterval = 250 * time.Millisecond
 )
@@ -101,7 +103,7 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
-	go g.checkTimeouts(lifetime)
+	go scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts)
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.
 	firstAttempt, endFirstAttempt := context.WithTimeout(ctx, options.RequestTimeout/2)
@@ -166,11 +168,22 @@ func (l boundedListener) Accept() (net.Conn, error) {
 }
 
 // checkTimeouts spares each request a timer of its own.
-func (g *gateway) checkTimeouts(ctx context.Context) {
-	for wakeup.Sleep(ctx, timeoutCheckInterval) {
+func (g *gateway) checkTimeouts(now time.Time) {
+	for c := range g.connections.Range {
+		c.(*connection).checkTimeouts(now)
+	}
+}
+
+// scheduleTimeoutChecks calls check until ctx ends. If a pause of this process has used up
+// requestTimeout by itself, it first leaves time to read the replies that have arrived meanwhile.
+func scheduleTimeoutChecks(ctx context.Context, requestTimeout time.Duration, check func(now time.Time)) {
+	for previous := time.Now(); wakeup.Sleep(ctx, timeoutCheckInterval); {
 		now := time.Now()
-		for c := range g.connections.Range {
-			c.(*connection).checkTimeouts(now)
+		if now.Sub(previous) > max(requestTimeout, 2*catchUpDuration) {
+			wakeup.Sleep(ctx, catchUpDuration)
+		} else {
+			check(now)
 		}
+		previous = now
 	}
 }

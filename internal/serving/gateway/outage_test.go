@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/cascade/internal/model/shard"
@@ -49,6 +51,30 @@ func TestOutageBelowTheTimeoutIsHidden(t *testing.T) {
 		time.AfterFunc(time.Second, func() { f.injectFaults("") })
 		f.connect().expectReplies("INCR a;INCR a", ":1 :2")
 	})
+}
+
+func TestOwnPauseLeavesTimeToReadReplies(t *testing.T) {
+	for pause, expectedDelay := range map[time.Duration]time.Duration{
+		time.Second:           timeoutCheckInterval,
+		DefaultRequestTimeout: catchUpDuration + 2*timeoutCheckInterval,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var resumedAt time.Time
+			scheduleTimeoutChecks(ctx, DefaultRequestTimeout, func(time.Time) {
+				if resumedAt.IsZero() {
+					time.Sleep(pause)
+					resumedAt = time.Now()
+				} else {
+					cancel()
+				}
+			})
+			if delay := time.Since(resumedAt); delay != expectedDelay {
+				t.Errorf("the first check after pause=%v had delay=%v, expected %v", pause, delay, expectedDelay)
+			}
+		})
+	}
 }
 
 func TestAbandonedWriteNeverExecutes(t *testing.T) {
