@@ -71,6 +71,7 @@ func BenchmarkDatagramStreams(b *testing.B) {
 		{"slow", 1, 1, 50, 0.1, 50, false},
 		{"catch_up", 1, 0, 50, 0.1, 50, false},
 		{"snapshot", 3, 0, 25, 0.1, 50, false},
+		{"snapshot_short_queue", 3, 0, 25, 0.1, 5, false},
 		{"shared_32", 32, 6.4, 8, 0.1, 50, false},
 		{"shared_128", 128, 6.4, 8, 0.1, 50, false},
 		{"tcp_live", 32, 6.4, 8, 0, 5, true},
@@ -95,6 +96,7 @@ func BenchmarkDatagramStreams(b *testing.B) {
 			for index := range scenario.streamCount {
 				transfers.Go(func() {
 					sender, receiver := connectDatagrams(b, link, uint16(7000+index))
+					sender.(*datagram.Conn).SetMinRate(2 * scenario.rate * megabyte / float64(scenario.streamCount))
 					streams.transfer(sender, receiver, batchSize, interval)
 				})
 				time.Sleep(batchInterval + batchInterval/time.Duration(scenario.streamCount))
