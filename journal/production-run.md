@@ -66,7 +66,7 @@ The plain echo between the same machines was itself later than the target allows
 - Fewer goroutine hand-offs were expected to halve a voter's cores. On shared machines they gained nothing measurable: the fsync and the packets of each frame remain.
 - The short run's 0.33% did not hold over 480 s.
 - Relays that lagged by 10 to 80 s looked like a regression. 7024824 lagged by 7 to 72 s on the same machines. Some streams lag by over a second even without re-parents,
-  and each move of a relay starts its window anew. Not fixed.
+  and each move of a relay starts its window anew. The cause was [another one](relay-lag.md).
 - The comparison ran 14 groups with 1,000 cores at once, which probably added to the hosts' load. One group had to be dropped, so the gray run has two runs.
 - The time allowed for 7024824's final checks was too short. Its second production run wrote no report, and six of its eight runs on 29 nodes were not fully checked. Nor were the two runs of 100 s in group 1.
 - The cold hour gave a node with a budget of 1,344 MiB a machine with 1,650. The cache now uses the budget that filters leave, so the node reached 1,450 MiB, and the machines thrashed.
