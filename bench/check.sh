@@ -115,6 +115,7 @@ check_restore() {
 	local restored=$data/$name
 	mapfile -t targets < <(jq -r '.steps[] | "--gtid=\(.shard):\(.verification.gtid | "\(.epoch):\(.sequence)")"' "$dir/${*: -1}-verify.txt")
 	expect_success "$name" init --dir "$restored" --restore-of "$dir" --shards 2 --base-port "$1"
+	wait_until "$binary" restore --dir "$restored" --from "$data/backup" "${targets[@]}" --dry-run
 	expect_success "$name" restore --dir "$restored" --from "$data/backup" "${targets[@]}"
 	for id in c{1..3}; do start_server "$name-$id" "$binary" controller --config "$restored/cluster.yaml" --id "$id"; done
 	for id in s{0,1}-voter{1..5}; do start_server "$name-$id" "$binary" node --config "$restored/cluster.yaml" --id "$id"; done
@@ -139,8 +140,8 @@ run_checks() {
 	# The faults of 15 s must not stop writes. The retention allows for the 10 s in which all clocks are wrong.
 	run_phase faults 140 450 15 --payment-retention 58s --max-write-gap 14s
 	check_restore 11000 upgrade reparents &
-	check_restore 11100 faults &
-	wait
+	(check_restore 11100 faults)
+	wait $!
 }
 
 prepare_directory() {

@@ -2,6 +2,58 @@
 
 Each release was checked by a model that had written none of it. No person took part.
 
+## Format version 3, repeated
+
+The gateway, the election, expiry and prefetching changed after [the first check](#format-version-3). Another model listed the promises again, and wrote the schedule as
+[bench/check.sh](../docs/fault-tests.md#on-separate-machines). It also wrote the fix for a paused gateway's timeouts.
+
+### Promises
+
+The checker covered those of the first check. These were added or tightened, and none was loosened:
+
+| promise | check |
+|---|---|
+| An `UNCERTAIN` write precedes whatever its gateway receives later, on any connection | `order`, for payments |
+| A timeout fails only its connection's requests of the next 250 ms | `gateway`, which allows 500 ms; it had allowed all in flight |
+| P5, also for voters | P5 covers the whole phase. It had counted only the part of a gap inside a move, and most moves end within 100 ms. |
+| A shard survives a lost zone after a voter's move, and replaces a primary that is paused, full, or cut off from its clients | P4 with a limit of 14 s and faults of 15 s |
+| A restored cluster holds what clients were told | `--read-back`. A cluster that was started empty by mistake gave 176,374 violations. |
+
+Not checked: libraries other than go-redis; the Go client; a gateway with TLS, two gateways, or one that starts before the cluster; a connection to several shards; the order of a departed client's write;
+large requests, limits and permissions; slow disks; forced failovers; `rolling-restart` itself; S3; and that only archived payments expire.
+By the second read-back every payment may have expired, so it tests balances, registers, counters and plain writes, but not that payment records are present. The first tests those too.
+
+### Results
+
+*Machines* are seven virtual ones with 1,500-byte packets: 2 cores for each server, 5 for the application, and 70 ms with 0.1% loss to the distant one. They also lost power, with their unsynced writes:
+zone a inside a partition, all voters, and all servers. *Local* runs use network namespaces of one busy machine, with right clocks and with kills in place of power loss.
+
+| commit | seed | where | acknowledged writes | longest gap | result |
+|---|---|---|---|---|---|
+| 8a2c7cc | 98001 | local | 625,118 | 5.4 s | **a paused gateway executed a departed client's payment** |
+| e2cd7d6 | 98101 | machines | 487,686 | 5.5 s | **15 gaps of 101 to 165 ms against P5; 6 `UNCERTAIN` from a paused gateway** |
+| a399a0c | 98002 | local | 629,340 | 6.2 s | **1 such `UNCERTAIN`**; 14 reports of late payments that had executed in time |
+| 99f556b | 98101 | local | 643,961 | 4.7 s | held; the second restore was not checked |
+
+No run lost, repeated or reordered a write, and `verify` found no difference.
+
+**P5 did not hold on the machines.** With no fault but moves, the two shards had 44 elections in 30 s, and the gaps coincide with them. The first eight seconds had no move of a voter, and five elections.
+The voters' cores were about 60% busy, their hosts withheld some of the time, and the median write took 11 to 65 ms, so the likely cause is the 20 ms election timeout. Local runs had gaps of at most 54 ms.
+
+**A paused gateway executed a payment 4 s after its client had left.** It dated a request by the time of the read. It now asks the kernel (80fef18), which leaves a
+[smaller exception](../docs/guarantees.md#exceptions-of-the-gateway).
+
+**A paused gateway took its own pause for an outage,** and answered `UNCERTAIN` before it had read the replies in its sockets. It now checks no timeout for 500 ms after such a pause (99f556b).
+Twenty pauses of 2.5 s gave five errors before, and none after.
+
+**The `gateway` check can report a payment that executed in time.** A voter won an election in the instant before three voters were paused. It logged 14 abandoned payments at once, and could commit them only 3 s later.
+The check dates an epoch by its first acknowledgement. Clients cannot tell this case from a late delivery, so the check stays as it is; the nodes' logs decide.
+
+A primary that only its clients cannot reach was replaced after 4.7 and 6.2 s. Before activation, a moved voter still leaves the ack set, and a partition of a zone then stopped one shard for 3.9 s.
+
+The script's own mistakes: it counted the clients' first connections as a stall, skipped two faults that fell into an election in the first run on machines, and once restored before the backup had the target.
+The distant nodes of seed 98002 ran out of their 1 GiB, and exited.
+
 ## Format version 3
 
 The model listed the promises of the manual, added those that were missing to `cascade check`, and ran it during faults. It also wrote the fixes below.
