@@ -67,7 +67,7 @@ A third model that wrote none of them read these commits whole. It undid none. W
 | 5808a2c | The recorder attaches one more client to each node, which sends only `SET` | Kept, although it followed a failure and changes the workload. The measure was wrong: a decline counted as no answer. More probes cannot make a gap shorter than the time in which the shard acknowledged nothing, and the limits are the same. |
 | abf4fbb | The simulated disk keeps a list of dirty extents, for one range | Kept. A power loss draws the same numbers and tears the same sectors. |
 | 3418d47 | Fuzzing runs 300,000 inputs for each target, in place of 10 s | Kept, as a trade. In 10 s on a busy machine the 15 targets ran 3.8 million inputs, and now run 4.5. Seven cheap parsers get fewer, down from at most 655,000. The log's recovery got 834. |
-| cdbd02c | The link model runs without the race detector, and gives live streams a minimum rate | Kept. It has one goroutine, feeds set that rate, and no limit changed. But the tests of TCP's share beside a bulk stream now describe only snapshots. No test bounds what catch-up takes, which the manual says can be nearly all. |
+| cdbd02c | The link model runs without the race detector, and gives live streams a minimum rate | Kept. It has one goroutine, feeds set that rate, and no limit changed. But the tests of TCP's share beside a bulk stream now describe only snapshots. No test bounds what catch-up takes from TCP. |
 | 0809f32 | `TestSlowReadsOverlap` checks that the reads have ended after 25 ms, in place of timing the call | Kept. The limit is the same. |
 | 536055f | `TestAbandonedSocketDropsUnsentBytes` dials through a wrapped socket | Kept. The wrapped case ends in the plain one. |
 | e76f35e, b3909f7 | More handshakes in `TestHandshakesQueueApartFromPayments`; the checker's `order`, `gateway` and P5 | Stricter. |
