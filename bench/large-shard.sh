@@ -9,7 +9,7 @@
 source "$(dirname "$0")/common.sh"
 scratch=required dir=required binary=cascade millions=200
 parse_options "$@"
-seed=$scratch/seed
+seed=$scratch/seed data=$scratch
 
 send_commands() {
 	local address
@@ -25,19 +25,22 @@ send_million() {
 	}' | send_commands
 }
 
+stop_cluster() {
+	((${#pids[@]} == 0)) || kill "${pids[@]}"
+	wait
+	pids=()
+}
+
 load_payments() {
-	data=$scratch
 	mkdir -p "$scratch"
 	start_process dev "$all_cores" "$binary" dev --dir "$seed" --secure --memory-budget 4GiB
-	trap 'kill "${pids[@]}" 2>/dev/null || true' EXIT
 	wait_until grep -q '^ready' "$scratch/dev.log"
 	for id in s0-reader{1,2} s0-relay1 s0-voter{2,4}; do "$binary" dev fault --dir "$seed" stop "$id"; done
 	awk 'BEGIN { for (i = 0; i < 65536; i++) printf "SET {o}%x 1000000000 NX\r\n", i }' | send_commands
-	export -f send_commands send_million
+	export -f send_commands send_million wait_until
 	export binary seed
-	seq 0 $((millions - 1)) | xargs -P 4 -I INDEX bash -c 'send_million INDEX'
-	kill "${pids[@]}"
-	wait
+	seq 0 $((millions - 1)) | xargs -P 4 -I INDEX bash -c 'wait_until send_million INDEX' # A failover only causes duplicates.
+	stop_cluster
 	mv "$seed/data/s0-voter1/storage" "$scratch/storage"
 	rm -r "$seed"/data/s0-*/storage
 }
@@ -48,6 +51,9 @@ link_storage() {
 	find "$1" -type f \( -name '*.run' -o -name '*.records' \) -exec ln -t "$2" {} + -o -type f -exec cp -t "$2" {} +
 }
 
+are_all_nodes_connecting() { "$binary" status --dir "$dir" --json | jq -e 'all(.shards[0].nodes[]; .state == "connecting")'; }
+
+trap stop_cluster EXIT
 [[ -e $scratch/storage ]] || load_payments
 create_data_directory "$dir"
 cp -a "$seed/." "$dir"
@@ -59,5 +65,11 @@ for id in s0-relay1 s0-reader{1,2}; do
 	ln -s "$distant/$id" "$dir/data"
 	link_storage "$scratch/storage" "$distant/$id/storage"
 done
+# Voters on copied directories elect nobody by themselves.
+start_process dev "$all_cores" "$binary" dev --dir "$dir"
+wait_until are_all_nodes_connecting
+"$binary" force-failover 0 --dir "$dir" --accept-data-loss
+wait_until grep -q '^ready' "$scratch/dev.log"
+stop_cluster
 # The copy must not stay in a page cache that no voter's limit covers.
 find "$dir/data/s0-voter1/storage" -type f -exec dd of={} oflag=nocache conv=notrunc,fdatasync count=0 status=none \;
