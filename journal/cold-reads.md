@@ -76,3 +76,26 @@ A wrong guess was that the page cache would then hold the balances cheaply. Tier
 
 The conversion writes each new value to both families until the old ones are copied. Reading both during the conversion was the first design, but a deletion in one family must
 then hide an entry in the other. Its test found that a compaction which had to keep its deletions was scheduled again for ever.
+
+## Slow reads on the primary
+
+Reads of 10 ms made 72 to 94% of the gray run's late payments, and the primary stayed. The first guess was a missing step-down. But a connection waited for each group's reads before it
+parsed the next group, and with random ids nearly every group has a false positive. So eight connections could not carry 40,000/s, although the disk could.
+
+Late payments in one fault of 10 s at 40,000/s, on five voters with eight cores and data in a tmpfs; one run each:
+
+| build | reads of 10 ms | 18 ms | 30 ms |
+|---|---|---|---|
+| Groups read in turn | 393,884 | | |
+| A group is queued while its reads run | 28 | 7,469 | 84,518 |
+| Also, the primary's latency counts two reads in a row | 71, and it stays | 0, after a step-down | 44, after a step-down |
+
+The age of one read in progress is below the limit for most of that read, so even 30 ms caused no step-down. The host withheld up to 15% of the time around that run, which may have contributed.
+
+| rejected | why |
+|---|---|
+| Count the clients' whole wait for the disk | A replay of old payments queues on any primary, and would move the role in circles. |
+| Queue every group at once | The executor refuses what waits for 1 s. With at most 512 keys being read, the rest of a burst stays in its sockets. |
+| Refuse a group whose own reads take 1 s | Built by accident; a test caught it. The retry would repeat the reads. |
+
+An overload of 150,000/s for 45 s, on 12 million accounts with 700 MiB of memory, was 58% late, and had no change of primary and no failed payment.
