@@ -156,12 +156,15 @@ func TestCacheRegainsWhatItEvictedWhileItsGrowthLagged(t *testing.T) {
 		options, load := Options{FS: vfs.NewMem(), Directory: "storage", MemoryBudget: 8 << 20}, newWorkload(0, 10_000)
 		engine := openEngine(t, options)
 		load.applyTimedPayments(t, engine, 0, 0, 0)
-		load.applyToKeys(t, engine, writeset.Put, 0, 100, []byte("balance"))
-		requireNoError(t, engine.Close())
-
-		engine, unblock := openWithBlockedMaintenance(t, options)
-		load.applyToKeys(t, engine, writeset.Put, 100, load.keyCount, []byte("balance"))
-		unblock()
+		waitUntilCompacted(t, engine)
+		synctest.Wait()
+		var builder writeset.Builder // The cache cannot grow within one frame.
+		for index := range load.keyCount {
+			builder.Add(writeset.Write{Kind: writeset.Put, Key: formatKey(index), Value: []byte("balance")})
+			builder.EndTransaction()
+		}
+		requireNoError(t, engine.Apply([]frame.Frame{load.appendTransactions(&builder)}))
+		synctest.Wait()
 		load.requireCached(t, engine, []byte("balance"))
 		requireNoError(t, engine.Close())
 	})
