@@ -71,6 +71,7 @@ A third model that wrote none of them read these commits whole. It undid none. W
 | 0809f32 | `TestSlowReadsOverlap` checks that the reads have ended after 25 ms, in place of timing the call | Kept. The limit is the same. |
 | 536055f | `TestAbandonedSocketDropsUnsentBytes` dials through a wrapped socket | Kept. The wrapped case ends in the plain one. |
 | e76f35e, b3909f7 | More handshakes in `TestHandshakesQueueApartFromPayments`; the checker's `order`, `gateway` and P5 | Stricter. |
+| e444e1d | `TestCacheRegainsWhatItEvictedWhileItsGrowthLagged` writes one large frame, and no longer restarts | Stricter. It now catches a cache that is not refilled after its growth. |
 | 8a2c7cc | `TestSlowCommitsSpaceBatchesFurther` | Deleted with its code. |
 
 Reading the changes to the product found one wrong answer. A transaction of payments that had executed before its shard had sessions was numbered at its retry.
