@@ -34,11 +34,21 @@ zone a inside a partition, all voters, and all servers. *Local* runs use network
 | e2cd7d6 | 98101 | machines | 487,686 | 5.5 s | **15 gaps of 101 to 165 ms against P5; 6 `UNCERTAIN` from a paused gateway** |
 | a399a0c | 98002 | local | 629,340 | 6.2 s | **1 such `UNCERTAIN`**; 14 reports of late payments that had executed in time |
 | 99f556b | 98101 | local | 643,961 | 4.7 s | held; the second restore was not checked |
+| b6ff181 | 98003 | local | 628,140 | 6.5 s | held |
+| e444e1d, the final code | 98207 | machines | 519,104 | 5.0 s | **12 gaps of 101 to 148 ms against P5**; all else held |
 
 No run lost, repeated or reordered a write, and `verify` found no difference.
 
-**P5 did not hold on the machines.** With no fault but moves, the two shards had 44 elections in 30 s, and the gaps coincide with them. The first eight seconds had no move of a voter, and five elections.
-The voters' cores were about 60% busy, their hosts withheld some of the time, and the median write took 11 to 65 ms, so the likely cause is the 20 ms election timeout. Local runs had gaps of at most 54 ms.
+**The check of P5 failed in both runs on machines, and is not fixed.** The voters' cores were about 70% busy in the final one, and their hosts withheld 3 to 9% of the time.
+Its cluster afterwards took the same load without any move, and stalled as long. These machines therefore can neither confirm P5 nor show that moves break it. No local run had a gap of over 54 ms during moves.
+
+| 30 s on two shards | changes of primary | gaps over 100 ms | longest |
+|---|---|---|---|
+| Seed 98101, with moves | 44 | 15 | 165 ms |
+| Seed 98207, with moves | 30 | 12 | 148 ms |
+| The same cluster, without moves | 21 | 9 | 162 ms |
+
+The first guess was that those needless elections made the gaps. But only five of the twelve span a change of primary, and none of the nine, of which six hit both shards at once. The rest were not traced.
 
 **A paused gateway executed a payment 4 s after its client had left.** It dated a request by the time of the read. It now asks the kernel (80fef18), which leaves a
 [smaller exception](../docs/guarantees.md#exceptions-of-the-gateway).
