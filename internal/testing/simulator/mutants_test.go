@@ -119,7 +119,7 @@ func (m *mutant) findFailure(t *testing.T) string {
 		arguments = []string{"-test.run=" + m.testName}
 	}
 	run := exec.CommandContext(t.Context(), binary, append(arguments, "-test.failfast")...)
-	run.Dir = directory
+	run.Dir, run.Env = directory, append(os.Environ(), "RAPID_NOFAILFILE=true")
 	output, err := run.CombinedOutput()
 	if err == nil {
 		return ""
