@@ -50,6 +50,9 @@ Its cluster afterwards took the same load without any move, and stalled as long.
 
 The first guess was that those needless elections made the gaps. But only five of the twelve span a change of primary, and none of the nine, of which six hit both shards at once. The rest were not traced.
 
+One of the system's authors then ran `cascade check --reparent-interval 300ms` once, for 30 s with seed 98301, on the same code. It had one shard of five voters on otherwise idle 4-core machines,
+with 9,000-byte packets and no relay. Its longest gap was 17 ms, without an election. That is an easier test, and does not replace the failed one.
+
 **A paused gateway executed a payment 4 s after its client had left.** It dated a request by the time of the read. It now asks the kernel (80fef18), which leaves a
 [smaller exception](../docs/guarantees.md#exceptions-of-the-gateway).
 

@@ -37,7 +37,7 @@ Runs of 30 s without faults at feef958 compared two settings. Their late fractio
 | `frame_interval: 3ms` | 2 | 1.10; 0.57 |
 | `GOMAXPROCS=2` | 5 | 1.13; 0.60 |
 
-## The final runs
+## Three groups of machines
 
 Three groups of machines ran these in turn, within 50 minutes. Each cell is the late fraction in percent.
 
@@ -53,7 +53,23 @@ The third row is much worse than the second in two groups, and better in one. Th
 The builds differ by two fixes, db57fba and 5bdaf81. A short run of 7ff40df was meant to rule those out, but missed its start time, so a regression is not excluded.
 
 In the gap of 9 s, a voter had restarted 6 s before a zone was lost. It was not yet back in the ack set, so two of four members were gone. The slower catch-up of this
-release widens that window. The gaps of 3.5 and 2.1 s were not traced.
+release widens that window.
+
+## After tracing those runs
+
+The logs explained the outliers without either of the two commits:
+
+| symptom | cause | fix |
+|---|---|---|
+| Gaps of 3.5 and 2.1 s | A voter that was 82,000 or 181,000 transactions behind was elected, since it alone had not stalled lately. | 484876f |
+| The gap of 9 s | Removing zone c's voter had left two zones of two. | 6e93161 |
+| 15 snapshots, and lags of minutes | A relay's stream from a starved parent never regained its rate ([relay-lag.md](relay-lag.md)). | cdbd02c |
+
+One run of b6ff181 was then 0.48% late, without an error or a snapshot. Its longest gap was 193 ms, and its largest reader lag 4.5 s. Its hosts withheld at most 4% of the voters' and
+applications' time, so it does not show what the fixes gain on starved machines. The machine budget allowed no second run, and none of 7024824 beside it. One of 1,454 re-parents was superseded by a later change.
+
+The same clients and faults on one idle machine, with one shard, two gateways and data on tmpfs, had no late payment in three runs of 80 s at f8614b5. Failures stopped writes for 25 to 30 ms,
+and switchovers for 6 to 8. The rest of the distance to the target therefore comes with shared machines and real links. One suspect was not measured: a new primary's connections start with TCP's initial window.
 
 ## Why the target is missed
 
