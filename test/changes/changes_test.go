@@ -114,6 +114,20 @@ func TestFeedDescribesEachWrite(t *testing.T) {
 	}
 }
 
+func TestFeedOmitsSessionRecords(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	relayed, err := redis.Dial("tcp", devtest.StartGateway(t, f.ListClientAddresses()))
+	requireNoError(t, err)
+	defer relayed.Close()
+	_, deleteErr := relayed.Do("DEL", "absent")
+	_, setErr := relayed.Do("SET", "key", "value")
+	requireNoError(t, errors.Join(deleteErr, setErr))
+	if changes, err := f.readChanges(&f.opened); err != nil || len(changes) != 1 || len(changes[0].Writes) != 1 {
+		t.Errorf("changes=%+v error=%v, expected only the SET", changes, err)
+	}
+}
+
 func TestPaymentsAndTokensWithAccounts(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{IsSecure: true})

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/serving/command"
 )
 
 // readSize is the size of the frames that are read from the log at once.
@@ -158,8 +159,11 @@ func (r *reader) addFrame(f frame.Frame) (err error) {
 			continue
 		}
 		if token.Sequence > r.batch.Last.Sequence {
-			r.batch.Lines, err = r.encoder.appendLine(r.batch.Lines, token, r.writes)
-			r.batch.Last, r.batch.Count = token.GTID, r.batch.Count+1
+			r.batch.Last = token.GTID
+			if !command.IsSessionOnly(r.writes) {
+				r.batch.Lines, err = r.encoder.appendLine(r.batch.Lines, token, r.writes)
+				r.batch.Count++
+			}
 		}
 		r.writes = r.writes[:0]
 		token.Sequence++

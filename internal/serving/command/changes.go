@@ -46,6 +46,17 @@ type Changes struct {
 	collections map[[collectionIDSize]byte]*collection
 }
 
+// IsSessionOnly reports whether a transaction writes nothing but the records of numbered sessions and fences.
+func IsSessionOnly(writes []writeset.Write) bool {
+	for _, write := range writes {
+		isElement := write.Kind == writeset.PutElement || write.Kind == writeset.DeleteElementRange
+		if !isElement || len(write.Key) == 0 || write.Key[0] < prefixSession || write.Key[0] > prefixFence {
+			return false
+		}
+	}
+	return len(writes) > 0
+}
+
 // Decode replaces c with the effects of writes, to whose bytes it then refers.
 func (c *Changes) Decode(writes []writeset.Write) (err error) {
 	c.Payments, c.Writes, c.collections = c.Payments[:0], c.Writes[:0], nil
