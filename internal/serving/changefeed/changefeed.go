@@ -73,12 +73,17 @@ func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
 	return r.batch, nil
 }
 
+// maxOmittedCount bounds the work of a request that finds only session records.
+const maxOmittedCount = 10_000
+
 type reader struct {
 	log     *wal.Log
 	request Request
 	batch   Batch
 	encoder encoder
 	writes  []writeset.Write
+	// omittedCount counts the transactions that had only session records.
+	omittedCount int
 }
 
 func (r *reader) checkStart(history gtid.Set) error {
@@ -132,7 +137,7 @@ func (r *reader) readLog() error {
 }
 
 func (r *reader) isFull() bool {
-	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize
+	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize || r.omittedCount >= maxOmittedCount
 }
 
 // addFrame adds the frame's transactions after Last until the batch is full.
@@ -160,7 +165,9 @@ func (r *reader) addFrame(f frame.Frame) (err error) {
 		}
 		if token.Sequence > r.batch.Last.Sequence {
 			r.batch.Last = token.GTID
-			if !command.IsSessionOnly(r.writes) {
+			if command.IsSessionOnly(r.writes) {
+				r.omittedCount++
+			} else {
 				r.batch.Lines, err = r.encoder.appendLine(r.batch.Lines, token, r.writes)
 				r.batch.Count++
 			}

@@ -77,3 +77,19 @@ func TestRead(t *testing.T) {
 		}
 	}
 }
+
+func TestReadOmitsABoundedNumberOfSessionRecords(t *testing.T) {
+	const count = maxOmittedCount + 1
+	var builder writeset.Builder
+	for range count {
+		builder.PutElement([]byte("\x10id"), []byte("session record"))
+		builder.EndTransaction()
+	}
+	log := newLog(t)
+	after := log.Last().GTID
+	appendErr := log.Append(frame.Build(log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: after.Epoch, Count: count}, builder.Bytes()))
+	batch, err := Read(log, log.Last().Sequence, Request{After: &after, MaxCount: 9, MaxSize: 999})
+	if err = errors.Join(appendErr, err); err != nil || batch.Count != 0 || batch.Last.Sequence != after.Sequence+maxOmittedCount {
+		t.Errorf("count=%d last=%s error=%v, expected no change up to sequence=%d", batch.Count, batch.Last, err, after.Sequence+maxOmittedCount)
+	}
+}
