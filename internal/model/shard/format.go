@@ -13,6 +13,8 @@ const (
 	FormatVersion2 FormatVersion = 2
 	// FormatVersion3 adds numbered sessions and time-ordered payment ids.
 	FormatVersion3 FormatVersion = 3
+	// FormatVersion4 adds the records, messages and results that docs/formats.md lists for it.
+	FormatVersion4 FormatVersion = 4
 	// MaxFormatVersion is the highest version that this build supports.
-	MaxFormatVersion = FormatVersion3
+	MaxFormatVersion = FormatVersion4
 )
