@@ -81,7 +81,17 @@ func (b *backgroundRequest) stop() {
 	*b = backgroundRequest{generation: b.generation}
 }
 
-func (p *pipeline) startBackground(group *Group) {
+// needsBackground is the only predicate that sends a group to the background.
+func (p *pipeline) needsBackground(group *Group) bool {
+	return group.needsPrecomputation || group.precomputation != nil && p.shouldStage(group.argumentSize)
+}
+
+// requestBackground makes group the background request, unless there is one: only stop
+// releases key locks. The group is large from now on, so isDeferredReady waits for that.
+func (p *pipeline) requestBackground(group *Group) {
+	if group.needsPrecomputation = true; p.background.isActive() {
+		return
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result, last := make(chan error, 1), p.last
 	p.background = backgroundRequest{

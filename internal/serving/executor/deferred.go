@@ -145,9 +145,8 @@ func (p *pipeline) executeDeferred() bool {
 		return false
 	case isPrecomputed && p.hasPartToStage():
 		p.stagePart()
-	case !isPrecomputed && (group.needsPrecomputation || group.precomputation != nil && p.shouldStage(group.argumentSize)):
-		group.needsPrecomputation = true
-		p.startBackground(group)
+	case !isPrecomputed && p.needsBackground(group):
+		p.requestBackground(group)
 	default:
 		p.executeDeferredGroup(index)
 	}
