@@ -102,6 +102,7 @@ func (n *node) runInstance(ctx context.Context) error {
 
 func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	settings := n.Cluster.Settings
+	n.startShardClock(d.engine, false)
 	i := &instance{
 		node: n, disk: d, registry: prometheus.NewRegistry(),
 		urgentSync: wakeup.New(), lazySync: wakeup.New(), committed: wakeup.New(), viewChanged: wakeup.New(),
@@ -117,6 +118,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Log:             d.log,
 		Effects:         effects{i.transport, i},
 		ReadClock:       func() time.Duration { return time.Since(n.startedAt) },
+		ShardClock:      n.shardClock,
 		GetService:      i.getService,
 		GetApplied:      d.engine.AppliedSequence,
 		State:           n.directory.State(),
@@ -159,6 +161,7 @@ func (i *instance) startReplication(peerListener net.Listener) {
 
 func (i *instance) startServing(clientListener net.Listener) {
 	i.spawn(i.watchClientHealth)
+	i.spawn(i.awaitShardClock)
 	i.spawn(i.executor.Run)
 	i.spawn(func(ctx context.Context) error { return i.server.Serve(ctx, clientListener) })
 }
@@ -239,6 +242,7 @@ func (i *instance) getProgress() shard.Progress {
 
 // Propose implements executor.Replicator.
 func (i *instance) Propose(epoch gtid.Epoch, first gtid.Sequence, count int, payload []byte) error {
+	i.startShardClock(i.engine, true) // The time of a new record must not start it.
 	return i.propose(frame.Header{Kind: frame.KindTransactions, Epoch: epoch, Count: count, Time: i.shardClock.Now().Latest}, first, payload)
 }
 

@@ -35,7 +35,7 @@ func (i *instance) runRetention(ctx context.Context) error {
 
 // findSequenceHorizon returns 0 if no further record has expired.
 func (i *instance) findSequenceHorizon(cutoff time.Time) gtid.Sequence {
-	horizon, err := i.engine.FindHorizon(cutoff)
+	horizon, err := i.engine.FindHorizon(cutoff, i.shardClock.Now().Latest)
 	if err != nil {
 		i.Logger.Warn("expire payments", "error", err)
 	}

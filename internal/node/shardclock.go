@@ -11,46 +11,110 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 )
 
-// The interval between exchanges of clock readings doubles within these bounds
-// after a start, so that a new shard knows the time before its first payment.
+// The interval between exchanges of clock readings doubles within these bounds after a start.
+// A voter whose steady clock has yet to start asks at least every clockStartInterval.
 const (
 	minClockSyncInterval = 20 * time.Millisecond
+	clockStartInterval   = 100 * time.Millisecond
 	maxClockSyncInterval = 5 * time.Second
 )
 
+// loadShardClock resumes the saved steady clock. Without one, the wall clock alone
+// may not start it, since a clock that is ahead would age the stored records.
 func (n *node) loadShardClock() *shardclock.Clock {
 	var saved shardclock.Reading
 	if err := n.directory.ReadMetadata(datadir.ClockFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.Logger.Warn("cannot read the steady clock; taking the time from the other voters", "error", err)
+		n.Logger.Warn("cannot read the steady clock; taking the time from the stored records or the voters", "error", err)
+	}
+	if saved.Steady.IsZero() {
+		return shardclock.NewUnstarted(time.Now)
 	}
 	return shardclock.New(time.Now, saved.Steady)
 }
 
-func (n *node) serveClock(*http.Request) (shardclock.Reading, error) { return n.shardClock.Read(), nil }
+// startShardClock starts the steady clock, unless it runs, at the last time that engine's records
+// show the shard to have reached. If they show none, only a primary knows that there is nothing to age.
+func (n *node) startShardClock(engine *storage.Engine, isPrimary bool) {
+	if n.shardClock.IsStarted() {
+		return
+	}
+	recordTime, err := engine.FindLastRecordTime()
+	if err != nil {
+		n.Logger.Warn("cannot start the steady clock", "error", err)
+		return
+	}
+	times := []time.Time{recordTime}
+	if newest := engine.NewestKeyTime(); newest > 0 {
+		times = append(times, time.UnixMilli(int64(newest)))
+	}
+	if horizon := engine.TimeHorizon(); horizon > 0 {
+		times = append(times, time.UnixMilli(int64(horizon)).Add(time.Duration(n.Cluster.Settings.PaymentRetention)))
+	}
+	if reached := slices.MaxFunc(times, time.Time.Compare); !reached.IsZero() {
+		n.shardClock.Start(reached)
+	} else if isPrimary {
+		n.shardClock.Start()
+	}
+}
 
-// synchronizeShardClock compares a voter's clocks with the other voters', and saves them for its next start.
+// serveClock returns a zero Reading until the steady clock has started.
+func (n *node) serveClock(*http.Request) (shardclock.Reading, error) {
+	if !n.shardClock.IsStarted() {
+		return shardclock.Reading{}, nil
+	}
+	return n.shardClock.Read(), nil
+}
+
+// synchronizeShardClock compares a voter's clocks with the other voters'. Every node
+// saves its clocks for its next start, since a forced failover can make it a voter.
 func (n *node) synchronizeShardClock(ctx context.Context) {
 	client := n.newMemberClient()
 	for interval := minClockSyncInterval; wakeup.Sleep(ctx, interval); {
 		own, isMember := n.getMembers()[n.NodeID]
-		if isMember {
-			interval = min(2*interval, maxClockSyncInterval)
-		}
-		if own.Role != shard.RoleVoter {
+		if !isMember {
 			continue
 		}
-		readings := queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) shardclock.Reading {
-			reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
-			return reading
-		})
-		voterCount := len(readings) + 1
-		n.shardClock.Synchronize(slices.DeleteFunc(readings, func(r shardclock.Reading) bool { return r.Steady.IsZero() }), voterCount)
-		if err := n.directory.WriteMetadata(datadir.ClockFile, n.shardClock.Read()); err != nil {
-			n.Logger.Warn("cannot save the steady clock", "error", err)
+		interval = min(2*interval, maxClockSyncInterval)
+		isVoter := own.Role == shard.RoleVoter
+		if isVoter || !n.shardClock.IsStarted() {
+			n.applyClockReadings(queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) shardclock.Reading {
+				reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
+				return reading
+			}), isVoter)
+		}
+		if n.shardClock.IsStarted() {
+			if err := n.directory.WriteMetadata(datadir.ClockFile, n.shardClock.Read()); err != nil {
+				n.Logger.Warn("cannot save the steady clock", "error", err)
+			}
+		} else if isVoter {
+			interval = min(interval, clockStartInterval)
 		}
 	}
+}
+
+// applyClockReadings takes one reading, which may be zero, for each other voter.
+func (n *node) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
+	voterCount := len(readings) + 1
+	readings = slices.DeleteFunc(readings, func(r shardclock.Reading) bool { return r.Steady.IsZero() })
+	if len(readings) > 0 {
+		n.shardClock.Start(slices.MinFunc(readings, func(a, b shardclock.Reading) int { return a.Steady.Compare(b.Steady) }).Steady)
+	}
+	if isVoter {
+		n.shardClock.Synchronize(readings, voterCount)
+	}
+}
+
+// awaitShardClock starts the steady clock of a primary that has found no other to follow.
+func (i *instance) awaitShardClock(ctx context.Context) error {
+	for !i.shardClock.IsStarted() && wakeup.Sleep(ctx, minClockSyncInterval) {
+		if i.executor.IsServing() {
+			i.startShardClock(i.engine, true)
+		}
+	}
+	return nil
 }

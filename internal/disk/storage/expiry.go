@@ -103,9 +103,28 @@ func (e *Engine) NewestKeyTime() writeset.KeyTime {
 	return max(current.active.newestKeyTime, current.frozen.newestKeyTime, current.disk.trees[timedFamily].keys.LastTime)
 }
 
-// FindHorizon returns a sequence above Horizon up to which every record is
-// older than cutoff, or 0. It trails the exact answer by at most one flush.
-func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error) {
+// FindLastRecordTime returns the time of the last records that expire by their frames' times, or the zero time.
+func (e *Engine) FindLastRecordTime() (lastTime time.Time, err error) {
+	current, err := e.acquireView()
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer current.release()
+	visit := func(mark flushMark) bool {
+		if mark.Sequence > 0 {
+			lastTime = time.Unix(0, mark.Time)
+		}
+		return mark.Sequence == 0
+	}
+	if visit(current.active.mark) && visit(current.frozen.mark) {
+		err = visitRecords(current.disk.elements, getPrefixRange(markPrefix), true, visit)
+	}
+	return lastTime, err
+}
+
+// FindHorizon returns a sequence above Horizon up to which every record is older than
+// cutoff, or 0. It trails the exact answer by at most one flush. No correct clock is ahead of latest.
+func (e *Engine) FindHorizon(cutoff, latest time.Time) (horizon gtid.Sequence, err error) {
 	// maxMarkCount bounds the work of one call. The next call continues.
 	const maxMarkCount = 10_000
 	current, err := e.acquireView()
@@ -113,10 +132,10 @@ func (e *Engine) FindHorizon(cutoff time.Time) (horizon gtid.Sequence, err error
 		return 0, err
 	}
 	defer current.release()
-	now, markCount, isDone := time.Now(), 0, false
+	markCount, isDone := 0, false
 	visit := func(mark flushMark) bool {
 		// A time in the future is a wrong clock's. A later mark bounds its age.
-		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizons.Sequence && !markTime.After(now) {
+		if markTime := time.Unix(0, mark.Time); !isDone && mark.Sequence > current.horizons.Sequence && !markTime.After(latest) {
 			if isDone = markTime.After(cutoff) || markCount == maxMarkCount; !isDone {
 				horizon = mark.Sequence
 				markCount++

@@ -137,12 +137,12 @@ func TestFindHorizonNeverPassesAYoungRecord(t *testing.T) {
 		load.applyPayments(t, engine, 10*index, 10*index+10, now.Add(-time.Duration(ageHours)*time.Hour))
 	}
 	for retentionHours, expected := range map[int]gtid.Sequence{10: 0, 8: 10, 6: 30, 4: 50, 2: 60} {
-		if actual, err := engine.FindHorizon(now.Add(-time.Duration(retentionHours) * time.Hour)); actual != expected || err != nil {
+		if actual, err := engine.FindHorizon(now.Add(-time.Duration(retentionHours)*time.Hour), now); actual != expected || err != nil {
 			t.Errorf("FindHorizon(%d hours ago) = %d, %v; expected %d", retentionHours, actual, err, expected)
 		}
 	}
 	load.applyHorizon(t, engine, 60)
-	if actual, err := engine.FindHorizon(time.Now()); actual != 0 || err != nil || engine.Horizon() != 60 {
+	if actual, err := engine.FindHorizon(time.Now(), time.Now()); actual != 0 || err != nil || engine.Horizon() != 60 {
 		t.Errorf("FindHorizon() = %d, %v at horizon=%d; expected nothing more to expire at 60", actual, err, engine.Horizon())
 	}
 	requireNoError(t, engine.Close())

@@ -5,6 +5,10 @@
 // runs on monotonic time, and only slews towards the wall clock. Voters exchange
 // their readings, and trust only what a majority supports. Neither a minority of
 // wrong clocks nor a jump of all of them therefore makes anything look older.
+//
+// Data is stamped with a time that a majority of the steady clocks has not passed, and
+// aged by one that a majority has reached. Two majorities share a clock, so data
+// is never taken for older than that clock has measured.
 package shardclock
 
 import (
@@ -36,7 +40,10 @@ type Clock struct {
 	// updatedAt is used only for its monotonic reading. The other times have none, and are as of then.
 	updatedAt time.Time
 	own       Reading
-	earliest  time.Time
+	// earliest and latest are the bounds that other voters' readings have given, or zero.
+	earliest, latest time.Time
+	// Until isStarted, the steady clock shows the wall clock and supports no bound.
+	isStarted bool
 }
 
 // New returns a Clock whose steady clock resumes at saved, the Reading.Steady of an
@@ -45,7 +52,41 @@ func New(readWall func() time.Time, saved time.Time) *Clock {
 	if saved.IsZero() {
 		saved = readWall()
 	}
-	return &Clock{readWall: readWall, updatedAt: time.Now(), own: Reading{Steady: saved.Round(0)}}
+	return &Clock{readWall: readWall, updatedAt: time.Now(), own: Reading{Steady: saved.Round(0)}, isStarted: true}
+}
+
+// NewUnstarted returns a Clock whose steady clock waits for Start.
+func NewUnstarted(readWall func() time.Time) *Clock {
+	return &Clock{readWall: readWall, updatedAt: time.Now()}
+}
+
+// Start sets the steady clock to the earliest of the wall clock and limits, unless it has started.
+func (c *Clock) Start(limits ...time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStarted {
+		return
+	}
+	c.advance()
+	c.isStarted = true
+	for _, limit := range limits {
+		c.own.Steady = chooseEarlier(c.own.Steady, limit.Round(0))
+	}
+}
+
+// IsStarted reports whether the steady clock may be saved, or shown to other voters.
+func (c *Clock) IsStarted() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isStarted
+}
+
+// RaiseLatest keeps Interval.Latest at or after another voter's steady clock, until the next Synchronize with a majority.
+func (c *Clock) RaiseLatest(steady time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advance()
+	c.latest = chooseLater(c.latest, steady)
 }
 
 // Read returns this voter's clocks.
@@ -61,11 +102,11 @@ func (c *Clock) Now() Interval {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	return Interval{Earliest: c.earliest, Latest: chooseLater(c.own.Wall, c.own.Steady)}
+	return Interval{Earliest: c.earliest, Latest: chooseLater(chooseLater(c.own.Wall, c.own.Steady), c.latest)}
 }
 
 // Synchronize takes fresh readings of the other voters that have answered, out of
-// voterCount with this one. Without a majority it changes nothing.
+// voterCount with this one. Without a majority, or before Start, it changes nothing.
 func (c *Clock) Synchronize(others []Reading, voterCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -75,12 +116,12 @@ func (c *Clock) Synchronize(others []Reading, voterCount int) {
 		wallTimes, steadyTimes = append(wallTimes, other.Wall), append(steadyTimes, other.Steady)
 	}
 	majority := voterCount/2 + 1
-	if len(wallTimes) < majority {
+	if len(wallTimes) < majority || !c.isStarted {
 		return
 	}
 	minWall, _ := findMajorityRange(wallTimes, majority)
 	minSteady, maxSteady := findMajorityRange(steadyTimes, majority)
-	c.earliest = chooseEarlier(minWall, minSteady)
+	c.earliest, c.latest = chooseEarlier(minWall, minSteady), maxSteady
 	// This corrects a voter that was down, or that started with a wrong clock.
 	c.own.Steady = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady)
 }
@@ -92,6 +133,12 @@ func (c *Clock) advance() {
 	c.updatedAt, c.own = now, Reading{Wall: wall, Steady: steady.Add(min(max(wall.Sub(steady), -maxSlew), maxSlew))}
 	if !c.earliest.IsZero() {
 		c.earliest = c.earliest.Add(elapsed)
+	}
+	if !c.latest.IsZero() {
+		c.latest = c.latest.Add(elapsed)
+	}
+	if !c.isStarted {
+		c.own.Steady = wall
 	}
 }
 

@@ -112,3 +112,11 @@ func TestStoppedShardCatchesUp(t *testing.T) {
 		v.expectInterval(0, 0)
 	})
 }
+
+func TestSlowClockStampsNothingAsOldWithBareMajority(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{-100 * day}, func(v *voters) {
+		v.exchangeReadings(time.Second, 3)
+		time.Sleep(time.Minute)
+		v.expectInterval(-100*day, 0)
+	})
+}

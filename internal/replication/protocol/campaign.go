@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
@@ -49,6 +50,9 @@ func (r *Replica) handleVote(from string, vote Vote) {
 	if ballot, isValid := r.readBallot(from, vote.Ballot); isValid && ballot.Log.History.Last().Epoch < vote.Epoch {
 		r.elector.campaign.Votes.Add(ballot)
 		r.elector.campaign.frames[from] = vote.Frames
+		if clock := r.options.ShardClock; clock != nil && vote.SteadyUnixNano != 0 {
+			clock.RaiseLatest(time.Unix(0, vote.SteadyUnixNano))
+		}
 		// The candidate's own vote is marked only if it wins. The mark of an epoch that
 		// no voter knows could outlive this disk, and would then disprove its replacement (E12).
 		if from != r.options.ID {

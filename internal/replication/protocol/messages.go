@@ -71,6 +71,8 @@ type Vote struct {
 	Candidate string
 	// Frames holds the rest of the log after the candidate's, if that is small.
 	Frames []frame.Frame `cbor:",omitempty"`
+	// SteadyUnixNano is the voter's steady clock, so that a winner with a slow clock stamps not even its first record as old.
+	SteadyUnixNano int64 `cbor:",omitempty"`
 }
 
 // TakeOver asks a voter to run for election at once, in place of the primary of Epoch.

@@ -19,6 +19,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/replication/election"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	GetService func() election.Service
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
+	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
+	ShardClock *shardclock.Clock
 	// State is the durable state found at start.
 	State shard.DurableState
 	// OwnsIncarnation is true if State is that of an earlier Replica in this process, which has since installed a snapshot.

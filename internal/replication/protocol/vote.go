@@ -31,7 +31,9 @@ func (r *Replica) advanceVote() {
 		return
 	}
 	v.isPending = false
-	r.send(v.candidate, Message{Vote: &Vote{
-		Ballot: r.buildBallot(), Candidate: v.request.Incarnation, Frames: r.log.ListFramesAfter(v.request.Last, maxVoteFramesSize),
-	}})
+	reply := Vote{Ballot: r.buildBallot(), Candidate: v.request.Incarnation, Frames: r.log.ListFramesAfter(v.request.Last, maxVoteFramesSize)}
+	if clock := r.options.ShardClock; clock != nil {
+		reply.SteadyUnixNano = clock.Read().Steady.UnixNano()
+	}
+	r.send(v.candidate, Message{Vote: &reply})
 }

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/writeset"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+func applyRecord(t *testing.T, i *instance, key string, frameTime time.Time) {
+	t.Helper()
+	var builder writeset.Builder
+	builder.PutRecord([]byte(key), []byte("record"))
+	builder.EndTransaction()
+	f := frame.Build(i.log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1, Time: frameTime}, builder.Bytes())
+	requireNoError(t, i.log.Append(f))
+	requireNoError(t, i.log.Sync())
+	requireNoError(t, i.engine.Apply([]frame.Frame{f}))
+}
+
+func TestSteadyClockWithoutSavedReadingStartsAtLastRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, recordTime := vfs.NewMem(), time.Now().Add(-100*24*time.Hour)
+		first := openInstance(t, sizedFS{disk}, "/", "voter", nil)
+		applyRecord(t, first, "payment", recordTime)
+		first.stop(nil)
+		requireNoError(t, first.close())
+		requireNoError(t, first.directory.Close())
+
+		if steady := startDiskTasks(t, disk, "voter").shardClock.Read().Steady; steady.Sub(recordTime).Abs() > time.Minute {
+			t.Errorf("steady=%v, expected the record's time=%v and not the wall clock", steady, recordTime)
+		}
+	})
+}
+
+func TestEmptyVoterShowsNoSteadyClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if reading, _ := startDiskTasks(t, vfs.NewMem(), "voter").serveClock(nil); !reading.Steady.IsZero() {
+			t.Errorf("reading=%+v, expected none: a majority of empty voters would outvote the one with the records", reading)
+		}
+	})
+}
+
+// advanceSteadyClock makes the wall clock of i slow by offset, as the other voters' readings would.
+func advanceSteadyClock(i *instance, offset time.Duration) {
+	reading := shardclock.Reading{Wall: time.Now().Add(offset), Steady: time.Now().Add(offset)}
+	i.applyClockReadings([]shardclock.Reading{reading, reading}, true)
+}
+
+func TestSlowWallClockSkipsNoYoungRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offset = 2 * time.Hour
+		disk := vfs.NewMem()
+		first := openInstance(t, sizedFS{disk}, "/", "voter", nil)
+		applyRecord(t, first, "young", time.Now().Add(offset))
+		first.stop(nil)
+		requireNoError(t, first.close())
+		requireNoError(t, first.directory.Close())
+
+		i := startDiskTasks(t, disk, "voter")
+		applyRecord(t, i, "stamped by a slow clock", time.Now())
+		advanceSteadyClock(i, offset)
+		if horizon := i.findSequenceHorizon(i.shardClock.Now().Earliest.Add(-time.Hour)); horizon != 0 {
+			t.Errorf("horizon=%d, expected that no record expires", horizon)
+		}
+	})
+}
+
+func TestWinnerStampsRecordsWithItsVotersTime(t *testing.T) {
+	runShardTest(t, func(s *testShard, primary *testVoter, others []*testVoter) {
+		const offset = 2 * time.Hour
+		slow := others[0]
+		for _, v := range append(others[1:], primary) {
+			advanceSteadyClock(v.instance, offset)
+		}
+		s.waitUntil("the switchover", func() bool {
+			primary.step(func(replica *protocol.Replica) { _, _ = replica.StartSwitchover(slow.NodeID) }) // It is refused until the target is caught up.
+			return slow.getProgress().Accepting
+		})
+		if lead := time.Until(slow.shardClock.Now().Latest); lead < offset-time.Minute {
+			t.Errorf("the new primary stamps records lead=%v ahead of its slow clock, expected %v", lead, offset)
+		}
+	})
+}
