@@ -173,8 +173,8 @@ func (c *Call) parse() error {
 	}
 	c.keys = c.spec.appendKeys(c.keys, c.operands)
 	for _, key := range c.keys {
-		if len(key) > MaxKeySize {
-			return newReplyError("ERR key_size=%d exceeds the limit of %d bytes", len(key), MaxKeySize)
+		if err := checkKeySize(key); err != nil {
+			return err
 		}
 		if err := c.addSlot(hashslot.Compute(key)); err != nil {
 			return err
@@ -182,6 +182,13 @@ func (c *Call) parse() error {
 	}
 	if c.spec.parse != nil {
 		return c.spec.parse(c)
+	}
+	return nil
+}
+
+func checkKeySize(key []byte) error {
+	if len(key) > MaxKeySize {
+		return newReplyError("ERR key_size=%d exceeds the limit of %d bytes", len(key), MaxKeySize)
 	}
 	return nil
 }

@@ -21,6 +21,9 @@ type execution struct {
 	precomputation *Precomputation
 	modifiedKeys   [][]byte
 
+	// earlyTokens locates the tokens in reply.Buffer that precede the transaction's first write.
+	earlyTokens []byteRange
+
 	hasWritten        bool
 	isRestricted      bool   // See Call.RestrictToPayments.
 	mayCreateKeys     bool   // Of the running command.
@@ -35,7 +38,7 @@ type execution struct {
 }
 
 func (e *execution) begin(reader Reader, reply *resp.Writer) {
-	e.reader, e.reply = reader, reply
+	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
 	if reply != nil {
 		e.replyOffset = len(reply.Buffer)

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 )
@@ -14,6 +16,9 @@ func isWrapper(spec *Spec) bool {
 
 // unwrap moves the wrapper from spec to wrapper and resolves the wrapped command.
 func (c *Call) unwrap() error {
+	if err := checkKeySize(c.operands[0]); err != nil {
+		return err
+	}
 	c.wrapper = c.spec
 	c.slot = hashslot.Compute(c.operands[0])
 	// The shortest valid call ends with the name of the wrapped command.
@@ -47,6 +52,27 @@ func runWithGTID(e *execution, call *Call) error {
 	if err := e.runCommand(call); err != nil {
 		return err
 	}
-	e.writeToken(e.getLatestGTID())
+	start := len(e.reply.Buffer)
+	if e.writeToken(e.getLatestGTID()); !e.hasWritten {
+		e.earlyTokens = append(e.earlyTokens, byteRange{start, len(e.reply.Buffer)})
+	}
 	return nil
+}
+
+type byteRange struct{ start, end int }
+
+// updateEarlyTokens follows the last command of a transaction, and makes each token cover its later writes.
+func (e *execution) updateEarlyTokens() {
+	if !e.hasWritten || len(e.earlyTokens) == 0 {
+		return
+	}
+	base := e.earlyTokens[0].start
+	tail, copiedSize := slices.Clone(e.reply.Buffer[base:]), 0
+	e.reply.Buffer = e.reply.Buffer[:base]
+	for _, token := range e.earlyTokens {
+		e.reply.Buffer = append(e.reply.Buffer, tail[copiedSize:token.start-base]...)
+		e.writeToken(e.gtid)
+		copiedSize = token.end - base
+	}
+	e.reply.Buffer = append(e.reply.Buffer, tail[copiedSize:]...)
 }

@@ -116,6 +116,7 @@ func (g *Group) clearPrefetched() {
 		clear(g.prefetched)
 	}
 	g.prefetched, g.valueChunk, g.valueSize, g.diskReads = g.prefetched[:0], g.valueChunk[:0], 0, nil
+	g.deferred = g.deferred[:0]
 }
 
 func readValue(reader storage.Reader, key, buffer []byte, isElement bool) ([]byte, bool, error) {
