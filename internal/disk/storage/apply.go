@@ -96,7 +96,7 @@ func (a *activeMemtable) applyPayload(payload []byte, frameTime time.Time, next 
 			if write.Kind == writeset.PutRecord {
 				mark.RecordCount++
 			}
-			err = a.addKeyWrite(&write, payload[:size], next)
+			a.addKeyWrite(&write, payload[:size], next)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", writeset.ErrCorrupt, err)
@@ -131,18 +131,17 @@ func getFormatVersion(kind writeset.Kind) shard.FormatVersion {
 	}
 }
 
-func (a *activeMemtable) addKeyWrite(write *writeset.Write, encoded []byte, next *view) error {
+func (a *activeMemtable) addKeyWrite(write *writeset.Write, encoded []byte, next *view) {
 	if getFamily(write.Kind) == timedFamily {
 		keyTime := getKeyTime(write.Key)
 		if keyTime == noKeyTime {
-			return fmt.Errorf("the key of kind=%s has no time", write.Kind)
+			return // See writeset.PutTimedRecord. The frame is committed, so an error would stop every replica for good.
 		}
 		next.active.newestKeyTime = max(next.active.newestKeyTime, keyTime)
 	}
 	if a.pending = append(a.pending, pendingWrite{entry{next.hasher.hashKey(write.Key), encoded}, *write}); len(a.pending) == prefetchBatchSize {
 		a.insertPending(next.cache, next.sequence)
 	}
-	return nil
 }
 
 func (a *activeMemtable) ensureElements() *elementOverlay {

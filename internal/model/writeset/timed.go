@@ -63,3 +63,12 @@ func (w *Write) TimeHorizon() (KeyTime, error) {
 	horizon, err := strconv.ParseUint(string(w.Key), 10, 63)
 	return KeyTime(horizon), err
 }
+
+// IsVoid reports whether w is a PutTimedRecord that has no effect.
+func (w *Write) IsVoid() bool {
+	if w.Kind != PutTimedRecord {
+		return false
+	}
+	_, hasTime := ParseKeyTime(w.Key)
+	return !hasTime
+}

@@ -54,6 +54,7 @@ const (
 	AdvanceHorizon
 	// PutTimedRecord is a PutRecord whose Key has a KeyTime that is not before the
 	// time horizon. AdvanceHorizon does not affect it. It needs format version 3.
+	// If Key has no KeyTime, as a fault of 8207e64 allowed, the write has no effect.
 	PutTimedRecord
 	// ExpireTimedRecord sets the timed record at Key to ExpiredValue, until the time
 	// horizon passes it. It needs format version 3.

@@ -63,7 +63,9 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 	for _, write := range writes {
 		switch write.Kind {
 		case writeset.Put, writeset.PutRecord, writeset.PutTimedRecord:
-			err = c.addValue(write.Key, write.Value)
+			if !write.IsVoid() {
+				err = c.addValue(write.Key, write.Value)
+			}
 		case writeset.Delete, writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			c.Writes = append(c.Writes, WriteChange{Operation: ChangeDelete, Key: write.Key})
 		case writeset.AdvanceHorizon:

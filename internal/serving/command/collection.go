@@ -13,6 +13,8 @@ const (
 	prefixCollection byte = iota + 1
 	prefixIdempotencyRecord
 	prefixIdempotencyHorizon
+	prefixOccupiedKey
+	prefixOccupiedKeyFilter
 
 	prefixSession      byte = 0x10
 	prefixSessionReply byte = 0x11

@@ -11,7 +11,7 @@ import (
 // data is stored as a decline, because a delayed attempt could find other data.
 type paymentStatus uint64
 
-// Records hold these values. Those after paymentInsufficient need format version 3.
+// Records hold these values.
 const (
 	paymentOK paymentStatus = iota
 	paymentInsufficient
@@ -21,6 +21,7 @@ const (
 	paymentWrongType
 	paymentNotInteger
 	paymentAborted
+	paymentFutureID
 )
 
 var paymentStatuses = [...]struct {
@@ -35,6 +36,7 @@ var paymentStatuses = [...]struct {
 	paymentWrongType:    {"wrongtype", errWrongType + errorcode.FinalSuffix},
 	paymentNotInteger:   {"wrongtype", errNotInteger + errorcode.FinalSuffix},
 	paymentAborted:      {"aborted", "ABORTED another command of the payment's transaction failed" + errorcode.FinalSuffix},
+	paymentFutureID:     {"futureid", "ERR the UUIDv7 of payment_key is more than 10 minutes in the future of the shard's time" + errorcode.FinalSuffix},
 }
 
 func (s paymentStatus) String() string { return paymentStatuses[s].name }
@@ -44,19 +46,53 @@ func (s paymentStatus) getReply() replyError { return paymentStatuses[s].reply }
 
 func findDeclineStatus(reply replyError) (status paymentStatus, found bool) {
 	for status := paymentInsufficient; int(status) < len(paymentStatuses); status++ {
-		if status.getReply() == reply {
+		if status.getReply().trimFinalSuffix() == reply.trimFinalSuffix() {
 			return status, true
 		}
 	}
 	return paymentOK, false
 }
 
-// declinePayment stores status for the new payment of call, and returns its reply.
-func (e *execution) declinePayment(call *Call, status paymentStatus) replyError {
-	// A build of format version 2 would read any other status as a success.
-	if status != paymentInsufficient && e.transaction.FormatVersion() < shard.FormatVersion3 {
-		return replyError(strings.TrimSuffix(string(status.getReply()), errorcode.FinalSuffix))
+// getFormatVersion returns the first version whose builds can read a record with this status.
+func (s paymentStatus) getFormatVersion() shard.FormatVersion {
+	switch {
+	case s >= paymentFutureID:
+		return shard.FormatVersion4
+	case s > paymentInsufficient:
+		return shard.FormatVersion3
+	default:
+		return 0
 	}
-	e.putPayment(call, status)
+}
+
+// declinePayment makes every later attempt of the payment of call fail, and returns the reply
+// for status. state is from findPayment, and not paid.
+func (e *execution) declinePayment(call *Call, state paymentKeyState, status paymentStatus) replyError {
+	switch key := call.operands[paymentKeyIndex]; {
+	case state.obstacle == paymentWrongType:
+		e.putOccupiedKey(key)
+		return e.getOccupiedKeyReply(status)
+	case e.transaction.FormatVersion() < status.getFormatVersion():
+		// Every build refuses a key with a digest, although as EXPIRED and not with this reply.
+		e.markModified(key)
+		e.transaction.ExpireRecord(key)
+		return status.getReply().trimFinalSuffix()
+	default:
+		e.putPayment(call, state, status)
+		return status.getReply()
+	}
+}
+
+// getOccupiedKeyReply claims finality only once no build that ignores putOccupiedKey can become the primary.
+func (e *execution) getOccupiedKeyReply(status paymentStatus) replyError {
+	if e.transaction.FormatVersion() < shard.FormatVersion4 {
+		return status.getReply().trimFinalSuffix()
+	}
 	return status.getReply()
+}
+
+func (e replyError) isFinal() bool { return strings.HasSuffix(string(e), errorcode.FinalSuffix) }
+
+func (e replyError) trimFinalSuffix() replyError {
+	return replyError(strings.TrimSuffix(string(e), errorcode.FinalSuffix))
 }

@@ -2,8 +2,8 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -41,63 +41,83 @@ func runExec(e *execution, exec *Call) error {
 		}
 	}
 	if failure.reply == "" {
+		e.updateEarlyTokens()
 		return nil
 	}
 	e.rollBack()
-	if exec.queued[failure.index].HasPayment() {
-		return e.abortAtPayment(exec.queued, failure)
-	}
-	return e.abortAtOtherCommand(exec.queued, failure)
+	return e.abortPayments(exec.queued, failure)
 }
 
-// abortAtPayment stores the decline of the TRANSFER that has failed, and returns the error of EXEC.
-func (e *execution) abortAtPayment(queued []*Call, failure commandFailure) error {
-	status, isDecline := findDeclineStatus(failure.reply)
-	if !isDecline {
-		return failure.formatAbort()
-	}
-	declined := queued[failure.index]
-	if _, found, err := e.reader.Get(declined.operands[paymentKeyIndex], e.readBuffer[:0]); found || err != nil {
-		return cmp.Or(err, failure.formatAbort())
-	}
-	// A later leg's stored decline or digest takes precedence. Otherwise the retry of a
-	// declined transaction would store another decline whenever a balance had fallen.
-	for index := failure.index; index < len(queued); index++ {
-		if !queued[index].HasPayment() {
-			continue
-		}
-		_, _, err := e.findPayment(queued[index])
-		stored, isReply := errors.AsType[replyError](err)
-		if _, isDecline := findDeclineStatus(stored); isDecline || stored == errPaymentExpired {
-			return commandFailure{index, stored}.formatAbort()
-		}
-		if err != nil && !isReply {
-			return err
-		}
-	}
-	return commandFailure{failure.index, e.declinePayment(declined, status)}.formatAbort()
+// paymentLeg is the result of findPayment for the command of a transaction at index.
+type paymentLeg struct {
+	index   int
+	state   paymentKeyState
+	refusal replyError
 }
 
-// abortAtOtherCommand declines the last new payment, so that no delayed attempt of the
-// transaction can succeed, and returns the error of EXEC.
-func (e *execution) abortAtOtherCommand(queued []*Call, failure commandFailure) error {
-	var lastNew *Call
-	for _, call := range queued {
+func (e *execution) findUnpaidLegs(queued []*Call) (legs []paymentLeg, err error) {
+	for index, call := range queued {
 		if !call.HasPayment() {
 			continue
 		}
-		switch _, isDuplicate, err := e.findPayment(call); {
-		case errors.As(err, new(replyError)): // That payment fails every attempt already.
-			return failure.formatAbort()
-		case err != nil:
-			return err
-		case !isDuplicate:
-			lastNew = call
+		state, err := e.findPayment(call)
+		refusal, isRefusal := errors.AsType[replyError](err)
+		if err != nil && !isRefusal {
+			return nil, err
+		}
+		if !state.isPaid {
+			legs = append(legs, paymentLeg{index, state, refusal})
 		}
 	}
-	if lastNew == nil {
+	return legs, nil
+}
+
+// abortPayments ensures that some payment of a discarded transaction fails every later attempt,
+// and returns the error of EXEC. Only the stored state says which keys may take a decline:
+// failure may rest on discarded writes, or have been replayed by IDEMPOTENT.
+func (e *execution) abortPayments(queued []*Call, failure commandFailure) error {
+	if failure.reply == errPaymentExpired {
+		return failure.formatAbort() // Even if the transaction itself deleted the record, each attempt will.
+	}
+	legs, err := e.findUnpaidLegs(queued)
+	if err != nil {
+		return err
+	}
+	failedIndex := slices.IndexFunc(legs, func(leg paymentLeg) bool { return leg.index == failure.index })
+	if failedIndex < 0 {
+		return e.abortLegs(queued, legs, failure)
+	}
+	failed := legs[failedIndex]
+	status, isDecline := findDeclineStatus(failure.reply)
+	switch {
+	case failed.refusal == failure.reply:
+		return failure.formatAbort()
+	case failed.refusal != "" || !isDecline:
+		return e.abortLegs(queued, legs, failure)
+	}
+	// A later leg's stored decline or digest takes precedence. Otherwise the retry of a
+	// declined transaction would store another decline whenever a balance had fallen.
+	for _, leg := range legs[failedIndex:] {
+		if leg.refusal.isFinal() || leg.refusal == errPaymentExpired {
+			return commandFailure{leg.index, leg.refusal}.formatAbort()
+		}
+	}
+	return commandFailure{failed.index, e.declinePayment(queued[failed.index], failed.state, status)}.formatAbort()
+}
+
+// abortLegs handles a failure that is no decline. It declines the last of legs, unless one is refused already.
+func (e *execution) abortLegs(queued []*Call, legs []paymentLeg, failure commandFailure) error {
+	if failure.reply = failure.reply.trimFinalSuffix(); len(legs) == 0 {
 		failure.reply = "EXECUTED an earlier attempt has made every payment, and this one did nothing after " + failure.reply
-	} else if e.declinePayment(lastNew, paymentAborted) == paymentAborted.getReply() {
+		return failure.formatAbort()
+	}
+	if errorcode.Parse(string(failure.reply)) == errorcode.Executed {
+		failure.reply = "ERR " + failure.reply // As the code of EXECABORT, it would report the payments as made.
+	}
+	if last := &legs[len(legs)-1]; !slices.ContainsFunc(legs, func(leg paymentLeg) bool { return leg.refusal != "" }) {
+		last.refusal = e.declinePayment(queued[last.index], last.state, paymentAborted)
+	}
+	if slices.ContainsFunc(legs, func(leg paymentLeg) bool { return leg.refusal.isFinal() }) {
 		failure.reply += errorcode.FinalSuffix
 	}
 	return failure.formatAbort()

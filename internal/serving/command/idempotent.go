@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
 )
 
 // IDEMPOTENT stores each request's reply in an element, in the same transaction
@@ -18,7 +21,9 @@ import (
 // refusal, but never a second execution.
 //
 //	record key:   prefixIdempotencyRecord, issued_at_ms (8 bytes), request_id
-//	record value: fingerprint, protocol version, epoch, sequence (uvarints), reply
+//	record value: fingerprint, protocol version, epoch, sequence (uvarints), digest, reply
+//
+// The digest is present if the protocol version has digestFlag.
 
 const (
 	// IdempotencyRetention is the minimum time for which a request is remembered.
@@ -28,6 +33,10 @@ const (
 
 	maxRequestIDSize   = 128
 	maxStoredReplySize = 64 << 10
+
+	// Fingerprints can be made to collide, so from format version 4 on a record also has the start of a SHA-256.
+	requestDigestSize = 16
+	digestFlag        = 0x40
 )
 
 var horizonKey = []byte{prefixIdempotencyHorizon}
@@ -37,6 +46,7 @@ type idempotencyKey struct {
 	issuedAtMs  int64
 	requestID   []byte
 	fingerprint uint64
+	digest      [requestDigestSize]byte
 }
 
 func parseIdempotencyKey(issuedAt, requestID []byte, spec *Spec, operands [][]byte) (idempotencyKey, error) {
@@ -47,11 +57,14 @@ func parseIdempotencyKey(issuedAt, requestID []byte, spec *Spec, operands [][]by
 	if len(requestID) == 0 || len(requestID) > maxRequestIDSize {
 		return idempotencyKey{}, newReplyError("ERR request_id must have 1 to %d bytes, got %d", maxRequestIDSize, len(requestID))
 	}
-	fingerprint := xxh3.HashString(spec.Name)
+	fingerprint, hasher, buffer := xxh3.HashString(spec.Name), sha256.New(), make([]byte, 0, sha256.Size)
+	hasher.Write(append(buffer, spec.Name...))
 	for _, operand := range operands {
 		fingerprint = xxh3.HashSeed(operand, fingerprint)
+		hasher.Write(binary.BigEndian.AppendUint32(buffer, uint32(len(operand))))
+		hasher.Write(operand)
 	}
-	return idempotencyKey{issuedAtMs: issuedAtMs, requestID: requestID, fingerprint: fingerprint}, nil
+	return idempotencyKey{issuedAtMs, requestID, fingerprint, [requestDigestSize]byte(hasher.Sum(buffer))}, nil
 }
 
 func (k idempotencyKey) appendRecordKey(buffer []byte) []byte {
@@ -74,7 +87,7 @@ func runIdempotent(e *execution, call *Call) error {
 		return err
 	}
 	if found {
-		return e.replayRequest(record, key.fingerprint)
+		return e.replayRequest(record, key)
 	}
 	clock := e.transaction.Clock()
 	if nowMs := clock.Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
@@ -101,21 +114,29 @@ func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
 		reply = nil
 	}
 	record := binary.AppendUvarint(e.writeBuffer[:0], key.fingerprint)
-	record = binary.AppendUvarint(record, uint64(max(e.reply.Version, resp.Version2)))
-	record = append(appendGTID(record, e.gtid), reply...)
+	if version := uint64(max(e.reply.Version, resp.Version2)); e.transaction.FormatVersion() < shard.FormatVersion4 {
+		record = appendGTID(binary.AppendUvarint(record, version), e.gtid)
+	} else {
+		record = append(appendGTID(binary.AppendUvarint(record, version|digestFlag), e.gtid), key.digest[:]...)
+	}
+	record = append(record, reply...)
 	e.hasWritten = true
 	e.transaction.PutElement(key.appendRecordKey(e.elementKeyBuffer[:0]), record)
 }
 
-func (e *execution) replayRequest(record []byte, fingerprint uint64) error {
+func (e *execution) replayRequest(record []byte, key idempotencyKey) error {
 	input := decoder{remaining: record}
 	storedFingerprint, version, id := input.readUvarint(), input.readUvarint(), input.readGTID()
+	hasSameDigest := true
+	if version&digestFlag != 0 {
+		input.remaining, hasSameDigest = bytes.CutPrefix(input.remaining, key.digest[:])
+	}
 	switch {
 	case input.err != nil:
 		return input.err
-	case storedFingerprint != fingerprint:
+	case storedFingerprint != key.fingerprint || !hasSameDigest:
 		return replyError("CONFLICT request_id was already used for another command")
-	case len(input.remaining) == 0 || version != uint64(max(e.reply.Version, resp.Version2)):
+	case len(input.remaining) == 0 || version&^digestFlag != uint64(max(e.reply.Version, resp.Version2)):
 		return newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store "+
 			"or is in another protocol version", id)
 	}

@@ -12,6 +12,7 @@
 package command
 
 import (
+	"math/big"
 	"sync"
 
 	"example.com/cascade/internal/model/gtid"
@@ -89,6 +90,8 @@ type primaryState struct {
 	idempotencyHorizon int64
 	// fences caches the stored fences by index.
 	fences map[uint16]uint64
+	// occupiedKeyFilter has every bit of the stored filter; nil means not loaded.
+	occupiedKeyFilter *big.Int
 }
 
 // NewInterpreter returns an Interpreter that has executed nothing.

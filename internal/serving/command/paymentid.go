@@ -14,22 +14,28 @@ import (
 // maxClockLead is how far a time that a client states may be ahead of the shard's.
 const maxClockLead = 10 * time.Minute
 
-// checkNewPaymentKey returns a replyError unless the absent payment key of call may be used.
-func (e *execution) checkNewPaymentKey(call *Call) error {
-	switch operands := &call.transfer; {
-	case operands.hasKeyTime && operands.keyTime < e.transaction.Horizons().Time:
-		return errPaymentExpired
-	case !e.primary.RequiresTimedKeys:
-		return nil
-	case !operands.hasKeyTime:
-		return newReplyError("ERR payment_key '%s' does not end in a UUIDv7 such as 017f22e2-79b0-7cc3-98c4-dc0c0c07398f, "+
-			"as the setting payment_ids=uuidv7 requires", truncateForError(call.operands[paymentKeyIndex]))
+// checkNewPaymentKey is findPayment for a key without a record. It returns the key's obstacle.
+func (e *execution) checkNewPaymentKey(call *Call, isOccupied bool) (paymentStatus, error) {
+	key, operands := call.operands[paymentKeyIndex], &call.transfer
+	if operands.hasKeyTime && operands.keyTime < e.transaction.Horizons().Time {
+		return paymentOK, errPaymentExpired
 	}
-	if keyTime, now := time.UnixMilli(int64(call.transfer.keyTime)), e.transaction.Clock().Latest; keyTime.Sub(now) > maxClockLead {
-		return newReplyError("ERR the UUIDv7 of payment_key has time=%s, which is more than %v in the future of server_time=%s",
-			keyTime.UTC().Format(time.RFC3339), maxClockLead, now.UTC().Format(time.RFC3339))
+	if e.primary.RequiresTimedKeys && !operands.hasKeyTime && !isOccupied {
+		return paymentOK, newReplyError("ERR payment_key '%s' does not end in a UUIDv7 such as 017f22e2-79b0-7cc3-98c4-dc0c0c07398f, "+
+			"as the setting payment_ids=uuidv7 requires", truncateForError(key))
 	}
-	return nil
+	switch wasDeclined, err := e.wasDeclinedAsOccupied(key); {
+	case err != nil:
+		return paymentOK, err
+	case wasDeclined:
+		return paymentOK, e.getOccupiedKeyReply(paymentWrongType)
+	case isOccupied:
+		return paymentWrongType, nil
+	case e.primary.RequiresTimedKeys && time.UnixMilli(int64(operands.keyTime)).Sub(e.transaction.Clock().Latest) > maxClockLead:
+		return paymentFutureID, nil
+	default:
+		return paymentOK, nil
+	}
 }
 
 func (e *execution) writesTimedRecords() bool {

@@ -76,22 +76,24 @@ func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err erro
 
 // runTransfer is the hot path of the executor goroutine. It does not allocate.
 func runTransfer(e *execution, call *Call) error {
-	original, isDuplicate, err := e.findPayment(call)
+	key, err := e.findPayment(call)
 	if err != nil {
 		return err
 	}
-	if isDuplicate {
-		e.writePaymentReply("duplicate", original)
+	if key.isPaid {
+		e.writePaymentReply("duplicate", key.paidAt)
 		return nil
 	}
-	status, err := e.moveAmount(call)
-	if err != nil {
-		return err
+	status := key.obstacle
+	if status == paymentOK {
+		if status, err = e.moveAmount(call); err != nil {
+			return err
+		}
 	}
 	if status != paymentOK {
-		return e.declinePayment(call, status)
+		return e.declinePayment(call, key, status)
 	}
-	e.putPayment(call, paymentOK)
+	e.putPayment(call, key, paymentOK)
 	e.writePaymentReply("ok", e.gtid)
 	return nil
 }
@@ -123,30 +125,36 @@ func (e *execution) writePaymentReply(status string, id gtid.GTID) {
 	e.writeToken(id)
 }
 
-// findPayment returns the GTID at which the TRANSFER of call has succeeded
-// before. Any other reason not to use its payment_key is a replyError.
-func (e *execution) findPayment(call *Call) (original gtid.GTID, found bool, err error) {
+// paymentKeyState describes a payment key that has paid, or whose outcome is not stored yet.
+type paymentKeyState struct {
+	isPaid bool
+	paidAt gtid.GTID
+	// obstacle is paymentWrongType or paymentFutureID if the key itself causes a decline.
+	obstacle paymentStatus
+}
+
+// findPayment returns a replyError if the payment_key of call fails every attempt, now and later.
+func (e *execution) findPayment(call *Call) (state paymentKeyState, err error) {
 	existing, err := e.readValue(call.operands[paymentKeyIndex])
 	switch {
 	case existing.isDigest:
-		return original, false, errPaymentExpired
+		return state, errPaymentExpired
 	case err != nil:
-		return original, false, err
-	case existing.kind == kindAbsent:
-		return original, false, e.checkNewPaymentKey(call)
+		return state, err
 	case existing.kind != kindPayment:
-		return original, false, errWrongType
+		state.obstacle, err = e.checkNewPaymentKey(call, existing.kind != kindAbsent)
+		return state, err
 	}
 	record, err := decodePaymentRecord(existing)
 	switch {
 	case err != nil:
-		return original, false, err
+		return state, err
 	case !bytes.Equal(record.terms, call.transfer.terms):
-		return original, false, errPaymentConflict
+		return state, errPaymentConflict
 	case record.status != paymentOK:
-		return original, false, record.status.getReply()
+		return state, record.status.getReply()
 	}
-	return record.gtid, true, nil
+	return paymentKeyState{isPaid: true, paidAt: record.gtid}, nil
 }
 
 func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64, paymentStatus, error) {
@@ -163,11 +171,12 @@ func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64,
 	return 0, paymentNotInteger, nil
 }
 
-func (e *execution) putPayment(call *Call, status paymentStatus) {
+// putPayment takes the state that findPayment has returned. A timed record of the future would pin its file until then.
+func (e *execution) putPayment(call *Call, state paymentKeyState, status paymentStatus) {
 	key := call.operands[paymentKeyIndex]
 	record := paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
 	e.markModified(key)
-	if e.writesTimedRecords() {
+	if e.writesTimedRecords() && call.transfer.hasKeyTime && state.obstacle != paymentFutureID {
 		e.transaction.PutTimedRecord(key, record.append(e.startValue(kindTimedPayment)))
 	} else {
 		e.transaction.PutRecord(key, record.append(e.startValue(kindPayment)))

@@ -110,3 +110,5 @@ func BenchmarkExecuteTransferWhileKeysAreWatched(b *testing.B) {
 		fixture.execute(b)
 	}
 }
+
+func (*paymentFixture) GetElement(_, buffer []byte) ([]byte, bool, error) { return buffer, false, nil }

@@ -53,7 +53,11 @@ func (k modelKey) String() string {
 func (k modelKey) formatAccount() string { return fmt.Sprint("{a}to:", k.index) }
 
 // modelEntry remembers every payment for ever, unlike the product.
-type modelEntry struct{ isPaid, isTimed, isDigest, isString bool }
+type modelEntry struct {
+	isPaid, isTimed, isDigest, isString bool
+	// A payment that was refused because its key held a string, or was in the future, never pays.
+	wasOccupied, wasInFuture bool
+}
 
 // ledgerModel states docs/commands.md. It shares no code with the product, and reads nothing from it.
 type ledgerModel struct {
@@ -159,16 +163,19 @@ func (s *modelShard) prefetchPayment(t *rapid.T, key modelKey) *Group {
 func (s *modelShard) expectPayment(t *rapid.T, key modelKey, group *Group) {
 	expected := "[ok"
 	switch entry := s.model.entries[key]; {
-	case entry.isString:
-		expected = "-WRONGTYPE"
+	case entry.isString && !s.model.isBeforeHorizon(key):
+		entry.wasOccupied, expected = true, "-WRONGTYPE"
+		s.model.entries[key] = entry
 	case s.model.isStored(key) && !entry.isDigest:
 		expected = "[duplicate"
-	case entry.isPaid || s.model.isBeforeHorizon(key):
+	case entry.isPaid || entry.wasInFuture || s.model.isBeforeHorizon(key):
 		expected = "-EXPIRED"
 	case s.requiresTimedKeys && key.timeStep == 0:
 		expected = "-ERR payment_key"
+	case entry.wasOccupied:
+		expected = "-WRONGTYPE"
 	case s.requiresTimedKeys && key.timeStep > s.clockStep+2:
-		expected = "-ERR the UUIDv7"
+		s.model.entries[key], expected = modelEntry{wasInFuture: true}, "-ERR the UUIDv7"
 	default:
 		s.model.entries[key] = modelEntry{isPaid: true, isTimed: s.requiresTimedKeys && s.progress.FormatVersion >= shard.FormatVersion3}
 	}
@@ -192,7 +199,7 @@ func (s *modelShard) deleteKey(t *rapid.T) {
 
 func (s *modelShard) setKey(t *rapid.T) {
 	key, expected := drawKey(t), "-IMMUTABLE"
-	if entry := s.model.entries[key]; !s.model.isStored(key) {
+	if entry := s.model.entries[key]; !s.model.isStored(key) && !entry.wasInFuture {
 		if entry.isDigest {
 			t.Skip("a deleted payment's key may stay immutable until storage has dropped its digest")
 		}

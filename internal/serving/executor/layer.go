@@ -56,8 +56,10 @@ func (l *layer) add(encoded []byte) {
 		case writeset.Put, writeset.PutRecord, writeset.Delete:
 			l.keys.put(writes.Key, entry{writes.Value, writes.Kind != writeset.Delete})
 		case writeset.PutTimedRecord:
-			l.keys.put(writes.Key, entry{writes.Value, true})
-			l.pendingHorizon.excludeRecord(writes.Key)
+			if !writes.IsVoid() {
+				l.keys.put(writes.Key, entry{writes.Value, true})
+				l.pendingHorizon.excludeRecord(writes.Key)
+			}
 		case writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
 		case writeset.AdvanceHorizon, writeset.AdvanceTimeHorizon:

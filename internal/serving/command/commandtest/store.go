@@ -55,6 +55,11 @@ func NewStore() *Store {
 	return store
 }
 
+// Configure replaces the interpreter, as a restart with other settings does.
+func (s *Store) Configure(settings command.Settings) {
+	s.interpreter = command.NewInterpreter(settings)
+}
+
 // Connection is one client of a Store.
 type Connection struct {
 	Store           *Store

@@ -1,0 +1,99 @@
+package command_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/command/commandtest"
+)
+
+func expectTransactionReply(t *testing.T, connection *commandtest.Connection, expected string, requests ...string) {
+	t.Helper()
+	expectReply(t, connection, "MULTI", "+OK")
+	for _, request := range requests {
+		expectReply(t, connection, request, "+QUEUED")
+	}
+	expectReply(t, connection, "EXEC", expected)
+}
+
+func formatTimedKey(keyTime time.Time) string {
+	return fmt.Sprintf("{s}%08x-%04x-7000-8000-000000000000", keyTime.UnixMilli()>>16, keyTime.UnixMilli()&0xffff)
+}
+
+func TestReplayedDeclineStoresNothingUnderAnInvalidKey(t *testing.T) {
+	for version, expected := range map[shard.FormatVersion]string{shard.FormatVersion3: "INSUFFICIENT", shard.FormatVersion4: "CONFLICT"} {
+		connection := newConnection()
+		connection.Store.Version = version
+		connection.Store.Configure(command.Settings{RequiresTimedKeys: true})
+		expectReply(t, connection, "MSET {s}a 0 {s}b 0", "+OK")
+		expectReply(t, connection, "IDEMPOTENT {s} 1 id TRANSFER "+formatTimedKey(connection.Store.Now.Latest)+" {s}a {s}b 1", "-INSUFFICIENT ...")
+
+		// The record takes the fingerprint of the next request, as if the two collided.
+		const invalid, recordKey = "transfer {s}invalid {s}a {s}b 1", "\x02\x00\x00\x00\x00\x00\x00\x00\x01id"
+		var fingerprint uint64
+		for argument := range strings.FieldsSeq(invalid) {
+			fingerprint = xxh3.HashStringSeed(argument, fingerprint)
+		}
+		_, size := binary.Uvarint(connection.Store.Elements[recordKey])
+		connection.Store.Elements[recordKey] = append(binary.AppendUvarint(nil, fingerprint), connection.Store.Elements[recordKey][size:]...)
+
+		expectTransactionReply(t, connection, "-EXECABORT index=0 code="+expected+"...", "IDEMPOTENT {s} 1 id "+invalid)
+		expectReply(t, connection, "EXISTS {s}invalid", ":0")
+	}
+}
+
+func TestIdempotencyRecordOutlastsFormatActivation(t *testing.T) {
+	connection := newConnection()
+	for _, version := range []shard.FormatVersion{shard.FormatVersion3, shard.FormatVersion4} {
+		connection.Store.Version = version
+		expectReply(t, connection, "IDEMPOTENT a 1 id INCR a", "*2 :1 0:1:2")
+	}
+}
+
+func TestReplyLimitAtPaymentIsFinal(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0 {s}large "+strings.Repeat("x", 7<<20), "+OK")
+	const read, payment = "GET {s}large", "TRANSFER {s}p {s}a {s}b 1"
+	expectTransactionReply(t, connection, "-EXECABORT index=5 code=ERR ...", read, read, read, read, read, payment)
+	expectReply(t, connection, payment, "-ABORTED ...")
+}
+
+func TestAbortedPaymentIsNotReportedAsExecuted(t *testing.T) {
+	connection := newConnection()
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0 {s}large "+strings.Repeat("x", 100_000), "+OK")
+	const removal = "IDEMPOTENT {s} 1 id GETDEL {s}large"
+	expectReply(t, connection, removal, "*2 xxx...")
+	for range 2 {
+		expectTransactionReply(t, connection, "-EXECABORT index=1 code=ERR ...", "TRANSFER {s}p {s}a {s}b 1", removal)
+	}
+}
+
+func TestFuturePaymentIDIsDeclinedForGood(t *testing.T) {
+	for version, expected := range map[shard.FormatVersion]string{shard.FormatVersion3: "-EXPIRED ...", shard.FormatVersion4: "-ERR the UUIDv7 of payment_key ..."} {
+		connection := newConnection()
+		connection.Store.Version = version
+		connection.Store.Configure(command.Settings{RequiresTimedKeys: true})
+		expectReply(t, connection, "MSET {s}a 10 {s}b 0", "+OK")
+		keyTime := connection.Store.Now.Latest.Add(11 * time.Minute)
+		payment := "TRANSFER " + formatTimedKey(keyTime) + " {s}a {s}b 1"
+		expectReply(t, connection, payment, "-ERR the UUIDv7 of payment_key ...")
+		connection.Store.SetTime(keyTime)
+		expectReply(t, connection, payment, expected)
+	}
+}
+
+func TestFailedPaymentNeverPaysAtFormatVersion2(t *testing.T) {
+	connection := newConnection()
+	connection.Store.Version = shard.FormatVersion2
+	expectReply(t, connection, "SET {s}a 10", "+OK")
+	expectReply(t, connection, "TRANSFER {s}p {s}a {s}b 1", "-NOACCOUNT ...")
+	expectReply(t, connection, "SET {s}b 0", "+OK")
+	expectReply(t, connection, "TRANSFER {s}p {s}a {s}b 1", "-EXPIRED ...")
+}
