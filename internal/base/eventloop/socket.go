@@ -113,6 +113,9 @@ func (s *Socket) GetInputAge() time.Duration { return s.descriptor.GetInputAge()
 // InputContext returns a context that ends when the peer hangs up, or at CloseRead.
 func (s *Socket) InputContext() context.Context { return s.inputContext }
 
+// IsReset reports whether the peer has given up on what it sent. A reset sets it before it ends InputContext.
+func (s *Socket) IsReset() bool { return s.isReset.Load() }
+
 // Write sends what the kernel takes, and keeps a copy of the rest for Flush.
 func (s *Socket) Write(data []byte) (int, error) {
 	s.writeMutex.Lock()

@@ -36,6 +36,8 @@ type Call struct {
 	fence       fencingToken   // The connection's last CASCADE.FENCE
 	queued      []*Call        // EXEC
 	watches     []*watchedKey  // WATCH and EXEC
+	// earlierWatches describes the WATCH calls that precede this call.
+	earlierWatches WatchCalls
 }
 
 // Name returns the name of the innermost command, in lower case.

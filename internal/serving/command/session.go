@@ -20,6 +20,7 @@ type Session struct {
 	watches map[uint64]*watchedKey
 	// watchedSlot is that of the first watched key.
 	watchedSlot int
+	watchCalls  WatchCalls
 	fence       fencingToken
 }
 
@@ -31,6 +32,14 @@ func (s *Session) IsQueueing() bool { return s.isInTransaction && !s.isAborted }
 
 // IsWatching reports whether the next EXEC depends on watched keys.
 func (s *Session) IsWatching() bool { return len(s.watches) > 0 }
+
+// GetWatchCalls returns a copy that any goroutine may use, or nil without a watch.
+func (s *Session) GetWatchCalls() *WatchCalls {
+	if !s.IsWatching() {
+		return nil
+	}
+	return new(s.watchCalls)
+}
 
 // WatchCount returns the number of distinct watched keys.
 func (s *Session) WatchCount() int { return len(s.watches) }
@@ -53,7 +62,7 @@ func (s *Session) Abort() {
 // returns true if the call must be routed and executed. Otherwise it has
 // appended the reply. It keeps no reference to call.
 func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) {
-	call.fence = s.fence
+	call.fence, call.earlierWatches = s.fence, s.watchCalls
 	err := call.parse()
 	status := ""
 	if err != nil {
@@ -90,7 +99,7 @@ func (s *Session) applyCall(call *Call) (status string, err error) {
 	case watchSpec:
 		return "", s.addWatches(call)
 	case unwatchSpec:
-		s.watches = nil
+		s.unwatch()
 		return "OK", nil
 	case fenceSpec:
 		s.fence = call.fence
@@ -175,10 +184,21 @@ func (s *Session) addWatches(call *Call) error {
 	}
 	count := len(s.watches)
 	if count <= MaxWatchedKeyCount {
+		call.earlierWatches = s.watchCalls.add()
 		return nil
 	}
 	for _, watch := range call.watches {
 		delete(s.watches, watch.hash)
 	}
 	return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, MaxWatchedKeyCount)
+}
+
+func (s *Session) unwatch() { s.watches, s.watchCalls = nil, WatchCalls{} }
+
+// DropRefusedWatches ends the watch if every WATCH was refused. Call it before a request that the
+// client may have sent after it saw those refusals. An EXEC that it sent earlier must still abort.
+func (s *Session) DropRefusedWatches() {
+	if !s.isInTransaction && !s.watchCalls.IsAnyAccepted() {
+		s.unwatch()
+	}
 }

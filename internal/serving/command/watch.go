@@ -1,6 +1,8 @@
 package command
 
 import (
+	"sync/atomic"
+
 	"github.com/zeebo/xxh3"
 
 	"example.com/cascade/internal/model/gtid"
@@ -15,6 +17,38 @@ type watchedKey struct {
 	// version is the key's entry in the watchTable when WATCH executed, and zero
 	// before that. Only the executor goroutine accesses it.
 	version gtid.GTID
+}
+
+// WatchCalls describes the first count WATCH calls before one transaction.
+type WatchCalls struct {
+	count int64
+	// refusedCount is the number of leading calls that were refused. It is nil before the first call.
+	refusedCount *atomic.Int64
+}
+
+// add counts a WATCH call, and returns those before it.
+func (w *WatchCalls) add() WatchCalls {
+	if w.refusedCount == nil {
+		w.refusedCount = new(atomic.Int64)
+	}
+	earlier := *w
+	w.count++
+	return earlier
+}
+
+// IsAnyAccepted reports whether some of the calls have not been refused. The receiver may be nil.
+func (w *WatchCalls) IsAnyAccepted() bool {
+	return w != nil && w.count > 0 && w.refusedCount.Load() < w.count
+}
+
+// FollowsWatch reports whether the client sent the call while it relied on a WATCH that has not been refused.
+func (c *Call) FollowsWatch() bool { return c.earlierWatches.IsAnyAccepted() }
+
+// RecordRefusal must precede an error reply that says that the call was not executed. Any goroutine may call it.
+func (c *Call) RecordRefusal() {
+	if c.spec == watchSpec {
+		c.earlierWatches.refusedCount.CompareAndSwap(c.earlierWatches.count, c.earlierWatches.count+1)
+	}
 }
 
 // watchTable maps the hash of a watched key to a GTID since which the key has

@@ -83,7 +83,9 @@ func (p *pipeline) executeGroup(group *Group) bool {
 		if p.transaction.Size() > maxPayloadBeforeTransaction && !p.sealWithin(group, index) {
 			return true
 		}
-		if !p.executeRequest(group, &group.requests[index]) {
+		if !group.requests[index].isUncertain && group.precedesProposedWrite(index) {
+			p.writeUnexecuted(group, index, refusalPrecedesWrite, "")
+		} else if !p.executeRequest(group, &group.requests[index]) {
 			p.open.groups = slices.Delete(p.open.groups, len(p.open.groups)-1, len(p.open.groups))
 			return false
 		}
@@ -99,7 +101,7 @@ func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
 		return false
 	}
 	// These writes must not run again if the rest of the group has to.
-	markUncertain(group.requests[:executedCount])
+	group.markUncertain(executedCount)
 	sealed.groups = slices.Delete(sealed.groups, len(sealed.groups)-1, len(sealed.groups))
 	p.open.first, p.open.groups = p.last+1, append(p.open.groups, group)
 	return true
@@ -129,6 +131,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		p.writeRefusal(group, refusalOrder)
 	default:
 		group.Stream.RecordRejection()
+		request.call.RecordRefusal()
 		p.WriteFailure(&group.Replies, err)
 	}
 	return true

@@ -101,7 +101,8 @@ type limits struct {
 	holdTimeout time.Duration
 	// deferredTimeout replaces holdTimeout for a group in the deferredQueue.
 	deferredTimeout time.Duration
-	// commitTimeout is how long an executed request waits for its commit or confirmation.
+	// commitTimeout is how long an executed request waits for its commit or confirmation. Together
+	// with holdTimeout it is below the 5 s after which stock clients send the request again.
 	commitTimeout time.Duration
 	// resolveTimeout is how long a deposed primary waits to learn whether its last frames survived.
 	resolveTimeout time.Duration
@@ -117,7 +118,7 @@ type limits struct {
 var defaultLimits = limits{
 	holdTimeout:     time.Second,
 	deferredTimeout: 10 * time.Second,
-	commitTimeout:   5 * time.Second,
+	commitTimeout:   3 * time.Second,
 	resolveTimeout:  100 * time.Millisecond,
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
@@ -221,6 +222,8 @@ func (e *Executor) Run(ctx context.Context) error {
 // called, possibly before Submit returns.
 func (e *Executor) Submit(group *Group) {
 	group.burst, group.submittedAt = group.Stream.burst.Load(), time.Now()
+	group.firstIndex = group.Stream.submittedCount
+	group.Stream.submittedCount += int64(group.Len())
 	// The rest of a refused pipeline takes no room in the queue, so that its client can soon try again.
 	if group.followsRefusal() {
 		e.refuse(group, e.Progress(), refusalOrder)

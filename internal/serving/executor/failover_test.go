@@ -28,7 +28,7 @@ func TestDeposedPrimaryAcknowledgesNothing(t *testing.T) {
 		// The successor's commit passes the same sequences, in what may be another history.
 		f.Follow(2, "other")
 		f.Confirm()
-		mixed.expectReplies(movedToOther, "-UNCERTAIN", "-UNCERTAIN")
+		mixed.expectReplies("-UNAVAILABLE", "-UNCERTAIN", "-UNCERTAIN")
 		read.expectReplies(movedToOther)
 	})
 }
@@ -188,10 +188,10 @@ func TestBlockedPrimaryRefusesRequests(t *testing.T) {
 		f.advanceClock(defaultLimits.holdTimeout)
 		late := f.newClient().submit("INCR {a}")
 		f.advanceClock(defaultLimits.holdTimeout)
-		late.expectReplies("-CLUSTERDOWN")
+		late.expectReplies("-TRYAGAIN The shard has no primary")
 		inFlight.expectNoReply()
 		f.advanceClock(defaultLimits.commitTimeout)
-		inFlight.expectReplies("-UNCERTAIN", "-CLUSTERDOWN")
+		inFlight.expectReplies("-UNCERTAIN", "-TRYAGAIN The shard has no primary")
 
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 		f.newClient().submit("GET {a}").expectReplies("1")
@@ -207,7 +207,7 @@ func TestRefusalExtendsToRequestsAlreadySent(t *testing.T) {
 		f.advanceClock(defaultLimits.holdTimeout / 2)
 		second, unrelated := c.submit("SET {a} second"), f.newClient().submit("SET {a}other 1")
 		f.advanceClock(defaultLimits.holdTimeout / 2)
-		first.expectReplies("-CLUSTERDOWN")
+		first.expectReplies("-TRYAGAIN The shard has no primary")
 
 		// Had the second write run now, the client's retry of the first would overwrite it.
 		f.Promote(2)
@@ -257,8 +257,8 @@ func TestStopCompletesEveryGroup(t *testing.T) {
 			f.t.Fatal(err)
 		}
 		write.expectReplies("-UNCERTAIN")
-		read.expectReplies("-CLUSTERDOWN")
-		f.newClient().submit("SET {a} 2").expectReplies("-CLUSTERDOWN")
+		read.expectReplies("-TRYAGAIN The shard has no primary")
+		f.newClient().submit("SET {a} 2").expectReplies("-TRYAGAIN The shard has no primary")
 	})
 }
 

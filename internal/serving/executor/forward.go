@@ -19,7 +19,7 @@ func (p *pipeline) forwardOrRefuse(group *Group, reason refusal) {
 
 // canForward excludes large groups, which would delay the others on their connection to the primary.
 func (g *Group) canForward() bool {
-	return g.Forward != nil && !g.followsRefusal() && !g.isLarge() &&
+	return g.Forward != nil && !g.followsRefusal() && !g.isLarge() && !g.precedesProposedWrite(0) && g.burst >= g.Stream.firstWritableBurst.Load() &&
 		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesWatch() || r.call.UsesSession() })
 }
 
@@ -34,8 +34,17 @@ func (g *Group) Calls() iter.Seq[*command.Call] {
 	}
 }
 
+// FollowsRefusal reports whether the client sent the group before it could see an earlier refusal.
+func (g *Group) FollowsRefusal() bool { return g.followsRefusal() }
+
 // HasPayment reports whether some request is a TRANSFER, or a transaction with one.
 func (g *Group) HasPayment() bool { return g.hasPayment }
+
+// WriteUnforwarded appends the reply of the request at index of a group that Forward has taken. Neither that
+// request nor a later one of its stream may have been executed, and the caller must have called Stream.RefuseBurst.
+func (e *Executor) WriteUnforwarded(group *Group, index int) {
+	e.writeUnexecuted(group, index, refusalNoPrimary, group.Stream.FindAddress(e.Progress().Primary))
+}
 
 // FinishForwarding completes a group that Forward has taken, once Replies is filled.
 func (g *Group) FinishForwarding() {

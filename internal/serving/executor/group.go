@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/memorybudget"
@@ -29,53 +28,6 @@ const (
 	maxRetainedBufferSize = 64 << 10
 )
 
-// Stream is the executor's view of one client connection.
-//
-// Requests of a stream take effect in the order of submission. To keep that
-// order across a retry, a refusal extends to every later request that the
-// client is known to have sent before it could see the refusal.
-type Stream struct {
-	// FindAddress returns the client address of another node of the shard, or "".
-	FindAddress func(nodeID string) string
-
-	burst, firstAcceptedBurst, firstWritableBurst atomic.Uint64
-	forwardedCount                                atomic.Int32
-	// isResumable is set by Resume.
-	isResumable atomic.Bool
-	// The rest belongs to the executor's goroutine.
-	deferredCount int
-	lastScan      uint64
-}
-
-// BeginBurst records that the next requests arrived after a pause in the
-// stream, so that they may be the client's reaction to an earlier refusal.
-func (s *Stream) BeginBurst() {
-	if !s.isResumable.Load() {
-		s.burst.Add(1)
-	}
-}
-
-// Resume records that the client has seen every earlier refusal. From then on a pause
-// begins no burst, so a refusal or UNCERTAIN extends to every request before the next Resume.
-func (s *Stream) Resume() {
-	s.isResumable.Store(true)
-	s.burst.Add(1)
-}
-
-// RefuseBurst extends a refusal to the requests that the stream has received so far.
-func (s *Stream) RefuseBurst() { s.firstAcceptedBurst.Store(s.burst.Load() + 1) }
-
-// RecordRejection keeps the rest of a resumable stream's burst from writing, after a request has failed
-// for a transient cause. If that reply is lost, the client's retry must still precede the later requests.
-func (s *Stream) RecordRejection() {
-	if s.isResumable.Load() {
-		s.firstWritableBurst.Store(s.burst.Load() + 1)
-	}
-}
-
-// IsRefusing reports whether the next request will be refused because an earlier one was.
-func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurst.Load() }
-
 // Group is consecutive requests of one stream: the unit of every hand-off
 // between a connection and the executor. From Submit until OnComplete it
 // belongs to the executor.
@@ -97,6 +49,8 @@ type Group struct {
 	requestSize int
 	burst       uint64
 	submittedAt time.Time
+	// firstIndex is the number of requests that Stream submitted before the group.
+	firstIndex int64
 
 	argumentCount, argumentSize int
 	hasPayment                  bool

@@ -12,18 +12,21 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// refusal is an error reply in place of a result. Clients retry CLUSTERDOWN and
-// TRYAGAIN by themselves, so these are only for requests that had no effect.
+// refusal is an error reply in place of a result.
 type refusal struct {
 	// reason labels the metric.
-	reason, message string
+	reason string
+	code   errorcode.Code
+	text   string
 }
 
 var (
-	refusalNoPrimary = refusal{"no_primary", errorcode.ClusterDown.Sprintf("The shard has no primary that can commit; the request was not executed")}
-	refusalOverload  = refusal{"overload", errorcode.TryAgain.Sprintf("The primary is overloaded; the request was not executed")}
-	refusalOrder     = refusal{"order", errorcode.TryAgain.Sprintf("An earlier request of the pipeline was refused; the request was not executed")}
-	refusalUncertain = refusal{"uncertain", errorcode.Uncertain.Sprintf("The write was sent to replicas and its outcome is unknown; it may have been committed")}
+	refusalNoPrimary     = refusal{"no_primary", errorcode.ClusterDown, "The shard has no primary that can commit; the request was not executed"}
+	refusalOverload      = refusal{"overload", errorcode.TryAgain, "The primary is overloaded; the request was not executed"}
+	refusalOrder         = refusal{"order", errorcode.TryAgain, "An earlier request of the pipeline was refused; the request was not executed"}
+	refusalPrecedesWrite = refusal{"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"}
+	refusalWatching      = refusal{"watch", errorcode.Unavailable, "The connection watches keys on a node that cannot serve it; the request was not executed; send UNWATCH and repeat the transaction"}
+	refusalUncertain     = refusal{"uncertain", errorcode.Uncertain, "The write was sent to replicas and its outcome is unknown; it may have been committed"}
 )
 
 // refuseQueued redirects the queue if another node is the primary, and otherwise
@@ -55,6 +58,9 @@ func (p *pipeline) refuseQueued() {
 func (p *pipeline) refuseInOrder(group *Group, reason refusal) {
 	if !group.followsRefusal() {
 		group.Stream.RefuseBurst()
+		if reason == refusalNoPrimary {
+			group.Stream.outageCount.Add(1)
+		}
 	}
 	p.refuse(group, p.progress, reason)
 }
@@ -67,6 +73,11 @@ func (p *pipeline) expireSealed() {
 	}
 	if count > 0 {
 		p.dropOverlay()
+		for _, pending := range p.sealed[count:] {
+			for _, group := range pending.groups {
+				group.recordProposedWrites(group.Len())
+			}
+		}
 		for _, group := range p.abandonSealed(count) {
 			p.refuseInOrder(group, refusalNoPrimary)
 		}
@@ -95,7 +106,7 @@ func (b *batch) refuseChecksum() {
 // answerUncertain marks the writes of groups, completes the groups that have no read, and returns the others.
 func (p *pipeline) answerUncertain(groups []*Group) (unanswered []*Group) {
 	for _, group := range groups {
-		markUncertain(group.requests)
+		group.markUncertain(group.Len())
 		if slices.ContainsFunc(group.requests, func(r request) bool { return !r.isUncertain }) {
 			unanswered = append(unanswered, group)
 		} else {
@@ -105,13 +116,29 @@ func (p *pipeline) answerUncertain(groups []*Group) (unanswered []*Group) {
 	return unanswered
 }
 
-// markUncertain marks the write commands among requests, which are in or before a
-// proposed frame. That includes those that wrote nothing: executed again, they
+// markUncertain marks the write commands among the first count requests, which are in or
+// before a proposed frame. That includes those that wrote nothing: executed again, they
 // could take effect after a later write of their stream.
-func markUncertain(requests []request) {
-	for index := range requests {
-		requests[index].isUncertain = requests[index].call.IsWrite()
+func (g *Group) markUncertain(count int) {
+	g.recordProposedWrites(count)
+	for index := range count {
+		g.requests[index].isUncertain = g.requests[index].call.IsWrite()
 	}
+}
+
+// recordProposedWrites records that the writes among the first count requests may commit.
+func (g *Group) recordProposedWrites(count int) {
+	for index, request := range g.requests[:count] {
+		if request.call.IsWrite() {
+			g.Stream.lastProposedIndex.Store(max(g.Stream.lastProposedIndex.Load(), g.firstIndex+int64(index)))
+		}
+	}
+}
+
+// precedesProposedWrite reports whether a new attempt of the request at index could see a later write of its
+// stream. The client of a resumable stream prevents that itself, by numbering the request or waiting for its reply.
+func (g *Group) precedesProposedWrite(index int) bool {
+	return g.firstIndex+int64(index) < g.Stream.lastProposedIndex.Load() && !g.Stream.IsResumable()
 }
 
 // stop completes every group, and makes Submit refuse from now on.
@@ -127,32 +154,63 @@ func (p *pipeline) stop() {
 	}
 }
 
-// refuse completes group with an error for each request: UNCERTAIN where that
-// applies, else MOVED if progress names another primary, else reason.
+// refuse completes group with UNCERTAIN where that applies, and otherwise as writeUnexecuted does.
 func (e *Executor) refuse(group *Group, progress shard.Progress, reason refusal) {
 	address := ""
 	if progress.LeaderEpoch == 0 {
 		address = group.Stream.FindAddress(progress.Primary)
 	}
 	group.Replies.Buffer = group.Replies.Buffer[:0]
-	for _, request := range group.requests {
-		switch {
-		case request.isUncertain:
+	for index, request := range group.requests {
+		if request.isUncertain {
 			e.writeRefusal(group, refusalUncertain)
-		case address != "" && request.call.Slot() >= 0:
-			e.WriteRedirect(&group.Replies, request.call.Slot(), address)
-		default:
-			e.writeRefusal(group, reason)
+		} else {
+			e.writeUnexecuted(group, index, reason, address)
 		}
 	}
 	group.OnComplete()
+}
+
+// writeUnexecuted answers the request at index, which had no effect, with MOVED if address names
+// the primary, and otherwise with reason. A stock library reacts to these replies without telling
+// its application, so it gets only one whose reaction is harmless (docs/serving.md, Refusals).
+func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, address string) {
+	call, stream := group.requests[index].call, group.Stream
+	switch {
+	case stream.IsResumable():
+	case call.Name() == "exec" && call.UsesWatch():
+		e.metrics.refusals.WithLabelValues(refusalWatching.reason).Inc()
+		group.Replies.WriteNullArray()
+		return
+	case call.Name() == "watch" && call.FollowsWatch():
+		group.Replies.WriteSimpleString("OK") // Its keys are not registered, so the transaction aborts.
+		return
+	case call.FollowsWatch():
+		reason, address = refusalWatching, ""
+	case group.precedesProposedWrite(index):
+		reason, address = refusalPrecedesWrite, ""
+	case stream.isRefusalPartial.Load():
+		reason.code = errorcode.Unavailable
+	case reason == refusalNoPrimary:
+		// TRYAGAIN makes no library look for another primary, but any MOVED does.
+		if address == "" && stream.shouldRedirectToSelf() && call.Name() != "exec" {
+			address = stream.GetOwnAddress()
+		}
+		reason.code = errorcode.TryAgain
+	}
+	call.RecordRefusal()
+	if address != "" && call.Slot() >= 0 {
+		e.WriteRedirect(&group.Replies, call.Slot(), address)
+	} else {
+		e.writeRefusal(group, reason)
+	}
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {
 	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() && !group.followsRefusal() {
 		stream.firstAcceptedBurst.Store(group.burst + 1)
 	}
-	e.WriteRefusal(&group.Replies, reason.reason, reason.message)
+	e.WriteRefusal(&group.Replies, reason.reason, reason.code.Sprintf("%s", reason.text))
 }
 
 // WriteRefusal writes message as an error reply, and counts it under reason.

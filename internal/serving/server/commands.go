@@ -76,6 +76,9 @@ func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 func runResume(c *connection, _ [][]byte) {
 	c.pipeline.flush()
 	c.pipeline.stream.Resume()
+	if c.ctx.Err() != nil {
+		c.pipeline.stream.RefuseBurst() // The rest of an aborted connection's input must not execute.
+	}
 	writeOK(&c.replies)
 }
 

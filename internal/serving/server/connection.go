@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command"
 )
 
 const authenticationTimeout = 30 * time.Second
@@ -39,6 +41,8 @@ type connection struct {
 	unfinishedSize int
 	// replies holds the replies that the task has written since the last flush.
 	replies resp.Writer
+	// watchCalls is that of session at the last read.
+	watchCalls atomic.Pointer[command.WatchCalls]
 
 	session  session
 	router   router
@@ -71,6 +75,12 @@ func (c *connection) run() {
 		c.socket.CloseRead()
 		time.AfterFunc(closeTimeout, c.abort)
 	})()
+	// The task notices a reset only when it reads, which it does not while it waits for earlier replies.
+	defer context.AfterFunc(c.socket.InputContext(), func() {
+		if c.socket.IsReset() {
+			c.abort()
+		}
+	})()
 	var err error
 	if c.server.connections.add(c) {
 		defer c.server.connections.remove(c)
@@ -97,8 +107,14 @@ func (c *connection) run() {
 // abort closes the connection without executing its held requests or sending its outstanding replies.
 func (c *connection) abort() {
 	c.pipeline.stream.RefuseBurst()
+	c.pipeline.forwardQueue.abort()
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
+}
+
+// isWatching reports whether a stock client relies on a WATCH. Any goroutine may call it.
+func (c *connection) isWatching() bool {
+	return c.watchCalls.Load().IsAnyAccepted() && !c.pipeline.stream.IsResumable()
 }
 
 // refuse tells the client that the limit on connections is reached.
@@ -161,17 +177,22 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if !c.session.IsAuthenticated() && c.unfinishedSize > freeInputSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
+	c.watchCalls.Store(c.session.GetWatchCalls())
 	c.quota.reserveInput(c.unfinishedSize, c.session.Size())
 	if err := c.pipeline.waitForCapacity(); err != nil {
 		return 0, err
 	}
 	c.quota.startInputWait()
+	c.pipeline.stream.SetAwaitingInput(true)
 	count, err := c.transport.Read(buffer)
+	c.pipeline.stream.SetAwaitingInput(false)
 	c.quota.stopInputWait()
 	c.receivedAt = time.Now()
 	if burstCount := c.socket.CountBursts(); burstCount != c.burstCount {
 		c.burstCount = burstCount
-		c.pipeline.stream.BeginBurst()
+		if c.pipeline.stream.BeginBurst(); !c.pipeline.stream.IsResumable() {
+			c.session.DropRefusedWatches()
+		}
 	}
 	// The parser copies a large request whenever it grows its buffer.
 	if c.unfinishedSize += count; c.unfinishedSize > freeInputSize {

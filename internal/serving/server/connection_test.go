@@ -93,7 +93,7 @@ func TestSlotChecks(t *testing.T) {
 		routes = newTestRoutes()
 		routes.Shards[0].Primary = ""
 		f.routes.Store(routes)
-		c.send("GET {b}").expectReplies("-CLUSTERDOWN")
+		c.send("GET {b}").expectReplies("-UNAVAILABLE")
 		f.routes.Store(nil)
 		c.send("GET {a}", "CLUSTER SLOTS", "CASCADE.ROUTE 0", "PING").expectReplies("-LOADING", "-LOADING", "-LOADING", "PONG")
 	})
@@ -189,7 +189,7 @@ func TestShutdownAnswersOutstandingRequests(t *testing.T) {
 		c := f.connect().send("SET {a} 1", "GET {a}")
 		f.connectWithoutReading().send("PING")
 		f.stop()
-		c.expectReplies("-UNCERTAIN", "-CLUSTERDOWN")
+		c.expectReplies("-UNCERTAIN", "-TRYAGAIN The shard has no primary")
 		c.expectClosed(true)
 	})
 }

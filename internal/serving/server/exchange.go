@@ -62,6 +62,15 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 	target.Submit(&x.Group)
 }
 
+func (x *exchange) followsWatch() bool {
+	for call := range x.Calls() {
+		if call.FollowsWatch() {
+			return true
+		}
+	}
+	return false
+}
+
 func (x *exchange) complete() {
 	x.class.addPending(-x.classSize)
 	output := x.output // Once it is complete, x can be recycled at any time.

@@ -86,7 +86,7 @@ func TestSomeRequestsAreRedirectedAtOnce(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
 		watcher := s.former.connect().send("WATCH {a}")
 		s.former.Follow(2, "other")
-		watcher.send("MULTI", "INCR {a}", "EXEC").send("WATCH {a}").expectReplies("OK", "OK", "QUEUED", movedToOther, movedToOther)
+		watcher.send("MULTI", "INCR {a}", "EXEC").send("WATCH {a}").expectReplies("OK", "OK", "QUEUED", "nil", movedToOther)
 		s.former.connect().send("INCR {a}", "CLIENT CAPA redirect", "INCR {a}").expectReplies("1", "OK", movedToOther)
 		s.former.connect().send("SET {a} " + strings.Repeat("x", 2<<20)).expectReplies(movedToOther)
 	})
@@ -124,7 +124,7 @@ func TestForwardingTimeoutStatesOutcome(t *testing.T) {
 		time.Sleep(forwardTimeout / 2)
 		c.send("INCR {a}").expectNoReply()
 		time.Sleep(forwardTimeout / 2)
-		c.expectReplies("-CLUSTERDOWN", "-CLUSTERDOWN")
+		c.expectReplies(movedToOther, movedToOther)
 		s.former.connect().send("INCR {a}").expectReplies(movedToOther)
 		s.isPartitioned.Store(false)
 		time.Sleep(forwardTimeout)
@@ -136,7 +136,7 @@ func TestForwardingTimeoutStatesOutcome(t *testing.T) {
 		s.successor.pauseReplication()
 		c.send("INCR {a}", "GET {a}", "INCR {a}")
 		time.Sleep(forwardTimeout)
-		c.expectReplies("1", "-UNCERTAIN", "-CLUSTERDOWN", "-CLUSTERDOWN")
+		c.expectReplies("1", "-UNCERTAIN", movedToOther, movedToOther)
 	})
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,9 +35,11 @@ type forwarder struct {
 	topology *topology
 	metrics  *metrics
 
-	mutex         sync.Mutex
-	redirects     *rate.Limiter
-	lastRequestAt time.Time
+	mutex     sync.Mutex
+	redirects *rate.Limiter
+	// lastRequestAt is when a request last arrived or was answered. unansweredCount counts groups.
+	lastRequestAt   time.Time
+	unansweredCount int
 	// lastTimeoutAt ends forwarding early: clients may reach a successor that this node cannot.
 	lastTimeoutAt time.Time
 	// shard is nil until the first stream is opened.
@@ -65,6 +68,23 @@ func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
 	elapsed := f.lastRequestAt.Sub(deposedAt)
 	return elapsed >= forwardingPeriod || f.lastTimeoutAt.After(deposedAt) ||
 		elapsed >= redirectDelay && f.redirects.AllowN(f.lastRequestAt, 1)
+}
+
+func (f *forwarder) addUnanswered(count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unansweredCount += count
+	f.lastRequestAt = time.Now()
+}
+
+// getIdleDuration returns for how long no request has arrived or been unanswered.
+func (f *forwarder) getIdleDuration() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.unansweredCount > 0 {
+		return 0
+	}
+	return time.Since(f.lastRequestAt)
 }
 
 func (f *forwarder) recordTimeout() {
@@ -124,8 +144,9 @@ func (s *Server) WaitForRedirects(ctx context.Context) {
 		s.executor.WaitForPrimary(election, progress.PrimaryEpoch)
 	}
 	for remaining := forwardingIdleTime; remaining > 0 && wakeup.Sleep(ctx, remaining); {
-		s.forwarder.mutex.Lock()
-		remaining = forwardingIdleTime - time.Since(s.forwarder.lastRequestAt)
-		s.forwarder.mutex.Unlock()
+		remaining = forwardingIdleTime - s.forwarder.getIdleDuration()
+		if slices.ContainsFunc(s.connections.list(), (*connection).isWatching) {
+			remaining = forwardingIdleTime // After a close, some libraries send the transaction without its watch.
+		}
 	}
 }

@@ -9,8 +9,13 @@ import (
 	"example.com/cascade/internal/serving/routing"
 )
 
-// forwardTimeout ends the wait for the new primary before a client library would re-send the request.
-const forwardTimeout = 1750 * time.Millisecond
+const (
+	// forwardTimeout ends the wait for the new primary before a client library would re-send the request.
+	forwardTimeout = 1750 * time.Millisecond
+	// A request that has waited for earlier ones for maxForwardDelay is redirected, so that
+	// a slow pipeline does not run into forwardTimeout while the new primary answers.
+	maxForwardDelay = 500 * time.Millisecond
+)
 
 // forwardQueue holds one connection's forwarded requests in order. It is safe for concurrent use.
 type forwardQueue struct {
@@ -24,12 +29,19 @@ type forwardQueue struct {
 	// The first sentCount requests have been submitted to their stream.
 	requests  []*forwardedRequest
 	sentCount int
+	// lastReplyAt is when the new primary last answered a request.
+	lastReplyAt time.Time
+	isAborted   bool
 }
 
 type forwardedRequest struct {
 	routing.Request
-	exchange   *exchange
-	stream     *routing.Stream
+	// index is the request's position in exchange.
+	exchange *exchange
+	index    int
+	stream   *routing.Stream
+	queuedAt time.Time
+	// A request that isAnswered without a Reply is refused by this node.
 	isAnswered bool
 	// timer is set on the last request of exchange.
 	timer *time.Timer
@@ -39,15 +51,21 @@ type forwardedRequest struct {
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt) {
+	if q.isAborted || x.FollowsRefusal() {
+		return false
+	}
+	// MOVED would make a library continue on another connection, without its watch.
+	if !x.followsWatch() && (q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
 		q.redirectedAfter = deposedAt
 		return false
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))
 	x.Replies.Buffer = x.Replies.Buffer[:0] // It may have been executed in a frame that was discarded.
 	stream := q.forwarder.getStream(streamKey{x.identity, x.HasPayment()})
+	now, firstIndex := time.Now(), len(q.requests)
+	q.forwarder.addUnanswered(1)
 	for call := range x.Calls() {
-		request := &forwardedRequest{exchange: x, stream: stream}
+		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
 		request.OnComplete = func() { q.handleReply(request) }
 		call.VisitCommands(request.AppendCommand)
@@ -64,6 +82,10 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 func (q *forwardQueue) sendRequests() {
 	for ; q.sentCount < len(q.requests); q.sentCount++ {
 		next := q.requests[q.sentCount]
+		if q.sentCount == 0 && time.Since(next.queuedAt) >= maxForwardDelay {
+			q.cancelRequests("it waited too long for earlier requests")
+			return
+		}
 		if q.sentCount > 0 {
 			if previous := q.requests[q.sentCount-1]; next.stream != previous.stream || next.IsWrite && !previous.IsWrite {
 				return
@@ -76,12 +98,11 @@ func (q *forwardQueue) sendRequests() {
 func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	request.isAnswered = true
+	request.isAnswered, q.lastReplyAt = true, time.Now()
 	q.deliverReplies()
 	q.sendRequests()
 }
 
-// handleTimeout cancels the later requests too, and first, so that none overtakes a refused one.
 func (q *forwardQueue) handleTimeout(expired *forwardedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -89,13 +110,36 @@ func (q *forwardQueue) handleTimeout(expired *forwardedRequest) {
 		return
 	}
 	q.forwarder.recordTimeout()
-	expired.exchange.Stream.RefuseBurst()
-	const reason = "the new primary did not answer in time"
+	q.cancelRequests("the new primary did not answer in time")
+}
+
+// abort withdraws the requests of a connection that was reset.
+func (q *forwardQueue) abort() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isAborted = true; len(q.requests) > 0 {
+		q.cancelRequests("the connection was closed")
+	}
+}
+
+func (q *forwardQueue) getLastReplyTime() time.Time {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.lastReplyAt
+}
+
+// cancelRequests cancels the later requests first, so that none overtakes a refused one.
+// It redirects those after the last that may have been executed. The queue must not be empty.
+func (q *forwardQueue) cancelRequests(reason string) {
+	q.requests[0].exchange.Stream.RefuseBurst()
+	canRedirect := true
 	for index, request := range slices.Backward(q.requests) {
-		if index >= q.sentCount {
-			request.Abandon(errorcode.ClusterDown, reason)
-		} else if !request.stream.Cancel(&request.Request, errorcode.ClusterDown, reason) {
+		if request.isAnswered || index < q.sentCount && !request.stream.Cancel(&request.Request, errorcode.Unavailable, reason) {
+			canRedirect = false
 			continue
+		}
+		if canRedirect = canRedirect && routing.ParseErrorCode(request.Reply) != errorcode.Uncertain; canRedirect {
+			request.Reply = nil
 		}
 		request.isAnswered = true
 	}
@@ -105,17 +149,27 @@ func (q *forwardQueue) handleTimeout(expired *forwardedRequest) {
 
 func (q *forwardQueue) deliverReplies() {
 	for ; len(q.requests) > 0 && q.requests[0].isAnswered; q.sentCount-- {
-		request, x := q.requests[0], q.requests[0].exchange
+		request := q.requests[0]
 		q.requests[0], q.requests = nil, q.requests[1:]
-		// Nothing has predicted the size of the reply, and the stream cannot wait for one client.
-		if err := x.Memory.Grow(len(x.Replies.Buffer)+len(request.Reply), false); err != nil {
-			dropped := routing.Request{IsWrite: request.IsWrite, MayHaveExecuted: true}
-			dropped.Abandon(errorcode.OutOfMemory, err.Error())
-			request.Reply = dropped.Reply
-		}
-		if x.Replies.Buffer = append(x.Replies.Buffer, request.Reply...); request.timer != nil {
+		if q.writeReply(request); request.timer != nil {
 			request.timer.Stop()
-			x.FinishForwarding()
+			request.exchange.FinishForwarding()
+			q.forwarder.addUnanswered(-1)
 		}
 	}
+}
+
+func (q *forwardQueue) writeReply(request *forwardedRequest) {
+	x := request.exchange
+	if request.Reply == nil {
+		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
+		return
+	}
+	// Nothing has predicted the size of the reply, and the stream cannot wait for one client.
+	if err := x.Memory.Grow(len(x.Replies.Buffer)+len(request.Reply), false); err != nil {
+		dropped := routing.Request{IsWrite: request.IsWrite, MayHaveExecuted: true}
+		dropped.Abandon(errorcode.OutOfMemory, err.Error())
+		request.Reply = dropped.Reply
+	}
+	x.Replies.Buffer = append(x.Replies.Buffer, request.Reply...)
 }

@@ -43,6 +43,8 @@ type pipeline struct {
 	requestCount int
 	// flushCount tells others whether the task may have waited.
 	flushCount uint64
+	// hasSubmitted is set by each group, and cleared once the engine holds all that its replies showed.
+	hasSubmitted bool
 }
 
 func (p *pipeline) initialize(c *connection) {
@@ -51,6 +53,7 @@ func (p *pipeline) initialize(c *connection) {
 	p.session, p.replies, p.output, p.quota = &c.session, &c.replies, &c.output, &c.quota
 	p.call, p.permit = new(command.Call), permit{scheduler: c.server.scheduler, socket: c.socket}
 	p.replyMemory.Account, p.stream.FindAddress = c.quota.account, c.server.topology.findPeerAddress
+	p.stream.GetOwnAddress = c.server.topology.getOwnAddress
 }
 
 // beginRequest follows the parsing of call, behind which bufferedSize bytes of input are buffered.
@@ -91,6 +94,7 @@ func (p *pipeline) flush() {
 		if group.Len() == 0 {
 			group.recycle()
 		} else {
+			p.hasSubmitted = true
 			p.startPrefetch(&group.Group)
 			group.submit(p.executor, p.permit.class)
 		}

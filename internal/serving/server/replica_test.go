@@ -19,8 +19,8 @@ func runReplica(t *testing.T, test func(f *fixture)) {
 func TestReplicaServesOnlyReadsThatAllowIt(t *testing.T) {
 	runReplica(t, func(f *fixture) {
 		c := f.connect()
-		c.send("GET {a}", "SCAN 0").expectReplies(movedToOther, "[0 [{a}]]")
-		c.send("READONLY", "GET {a}", "SET {a} 2", "GET {b}", "MULTI", "GET {a}", "EXEC", "WATCH {a}").
+		c.send("GET {a}").send("SCAN 0").expectReplies(movedToOther, "[0 [{a}]]")
+		c.send("READONLY", "GET {a}", "SET {a} 2", "GET {b}").send("MULTI", "GET {a}", "EXEC", "WATCH {a}").
 			expectReplies("OK", "1", movedToOther, movedToForeign, "OK", "QUEUED", "[1]", movedToOther)
 		c.send("READWRITE", "GET {a}").expectReplies("OK", movedToOther)
 	})

@@ -73,6 +73,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
 	token, hasToken := call.ReadAfter()
 	if !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
+		call.RecordRefusal()
 		return
 	}
 	var err error
@@ -82,6 +83,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		err = r.pipeline.readCommitted()
 	}
 	if err != nil {
+		call.RecordRefusal()
 		r.pipeline.stream.RecordRejection()
 		r.server.executor.WriteFailure(r.replies, err)
 	}
@@ -121,7 +123,7 @@ func (r *router) checkSlot(slot int) bool {
 	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
 		r.server.executor.WriteRedirect(r.replies, slot, primary.ClientAddress)
 	} else {
-		r.refuse("no_primary", errorcode.ClusterDown, "shard=%d has no published primary", shard)
+		r.refuse("no_primary", errorcode.Unavailable, "shard=%d has no published primary", shard)
 	}
 	return false
 }
@@ -143,10 +145,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return !history.MayReach(token.GTID)
 	}
 	if !isDecided() {
-		r.pipeline.detach()
-		ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(tokenTimeout))
-		r.server.executor.WaitUntilApplied(ctx, token.Sequence)
-		cancel()
+		r.waitUntilApplied(token.Sequence, receivedAt)
 		if !isDecided() {
 			r.refuse("stale", errorcode.Stale, "token=%s was not applied within timeout=%v; applied_gtid=%s",
 				token, tokenTimeout, history.Last())
@@ -161,24 +160,31 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 	return true
 }
 
-// shouldReadOnReplica reports whether this node is a replica that may answer the
-// call. A drained one leaves it to the executor, which redirects it.
+// shouldReadOnReplica reports whether this node is a replica that may answer the call. Otherwise
+// the executor forwards or redirects it: on a drained replica, for a client that asks only
+// primaries, and wherever a local read would not follow the connection's earlier requests.
 func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
-	hasKeys := call.Slot() != command.NoSlot
-	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || r.getProgress().LeaderEpoch != 0 {
+	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
+	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
 		return false
 	}
 	// The node may be promoted, and execute the connection's held writes, meanwhile.
 	r.pipeline.drain()
-	return r.getProgress().LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained)
+	progress := r.getProgress()
+	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained) &&
+		!stream.IsRefusing() && !progress.CurrentAt.Before(r.pipeline.forwardQueue.getLastReplyTime())
 }
 
 // checkReadable reports whether this replica's committed prefix is recent enough
 // for a read that arrived at receivedAt, and otherwise replies (D4, P3).
 func (r *router) checkReadable(receivedAt time.Time) bool {
+	if r.pipeline.hasSubmitted && !r.waitForCommitted(receivedAt) {
+		return false
+	}
 	options, progress := &r.server.options, r.getProgress()
 	if !progress.Readable || options.Engine.AppliedSequence() < progress.ReadableFrom {
 		r.refuse("loading", errorcode.Loading, "The replica has not caught up with the shard's history")
+		r.pipeline.stream.RefuseWrites() // A library repeats the whole pipeline after LOADING.
 		return false
 	}
 	if age := receivedAt.Sub(progress.CurrentAt); age > options.MaxStaleness {
@@ -187,4 +193,23 @@ func (r *router) checkReadable(receivedAt time.Time) bool {
 		return false
 	}
 	return true
+}
+
+// waitForCommitted reports whether the engine holds all that this node has answered
+// as the primary within tokenTimeout of receivedAt, and otherwise replies.
+func (r *router) waitForCommitted(receivedAt time.Time) bool {
+	commit := r.server.executor.Progress().Commit
+	if r.server.options.Engine.AppliedSequence() < commit && !r.waitUntilApplied(commit, receivedAt) {
+		r.refuse("stale", errorcode.Stale, "sequence=%d, which the connection may have seen, was not applied within timeout=%v", commit, tokenTimeout)
+		return false
+	}
+	r.pipeline.hasSubmitted = false
+	return true
+}
+
+func (r *router) waitUntilApplied(sequence gtid.Sequence, receivedAt time.Time) bool {
+	r.pipeline.detach()
+	ctx, cancel := context.WithDeadline(r.ctx, receivedAt.Add(tokenTimeout))
+	defer cancel()
+	return r.server.executor.WaitUntilApplied(ctx, sequence)
 }

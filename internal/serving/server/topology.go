@@ -65,6 +65,9 @@ func (t *topology) findPeerAddress(nodeID string) string {
 	return t.findShardMember(t.options.Routes(), nodeID).ClientAddress
 }
 
+// getOwnAddress implements executor.Stream.GetOwnAddress.
+func (t *topology) getOwnAddress() string { return t.findSelf(t.options.Routes()).ClientAddress }
+
 // shardView is one shard as a client is told about it.
 type shardView struct {
 	metadata.ShardRoute
