@@ -23,11 +23,14 @@ import (
 const (
 	// releaseDirectoryVariable names a directory with cascade-COMMIT for each release. `.ci/run upgrade` sets it.
 	releaseDirectoryVariable = "CASCADE_RELEASE_DIRECTORY"
-	// A running cluster upgrades from previousRelease, and a stopped one also from firstRelease.
+	// A stopped cluster upgrades from each release, and a running one from those of rollingFormatVersions.
 	firstRelease    = "cdf668b"
-	previousRelease = "7024824"
+	secondRelease   = "7024824"
+	previousRelease = "8207e64"
 	scenarioTimeout = 8 * time.Minute
 )
+
+var rollingFormatVersions = map[string]shard.FormatVersion{secondRelease: shard.FormatVersion2, previousRelease: shard.FormatVersion3}
 
 // mixedCluster is a dev cluster with TLS and accounts that an earlier release
 // created. Each process runs the binary that a symbolic link with its ID names.
@@ -36,6 +39,7 @@ type mixedCluster struct {
 	t                        *testing.T
 	ctx                      context.Context
 	release, current         string
+	releaseFormatVersion     shard.FormatVersion
 	directory, linkDirectory string
 }
 
@@ -52,7 +56,7 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 	c := &mixedCluster{t: t, release: findRelease(t, commit), current: devtest.BuildBinary(t), directory: t.TempDir(), linkDirectory: t.TempDir()}
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
-	c.ctx = ctx
+	c.ctx, c.releaseFormatVersion = ctx, rollingFormatVersions[commit]
 	c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", reservePorts(t))
 	file, err := config.Load(filepath.Join(c.directory, config.FileName))
 	requireNoError(t, err)
@@ -63,6 +67,18 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 		return []string{"sh", "-c", `shift; exec "$0" "$@"`, filepath.Join(c.linkDirectory, process.ID)}
 	}})
 	return c
+}
+
+// runOnRollingReleases runs test on a cluster of each release that upgrades without a stop.
+func runOnRollingReleases(t *testing.T, test func(t *testing.T, c *mixedCluster)) {
+	t.Parallel()
+	for commit := range rollingFormatVersions {
+		t.Run(commit, func(t *testing.T) { test(t, startReleaseCluster(t, commit)) })
+	}
+}
+
+func (c *mixedCluster) formatVersionConflict() string {
+	return fmt.Sprintf("which supports format_version=%d but not format_version=%d", c.releaseFormatVersion, shard.MaxFormatVersion)
 }
 
 // reservePorts returns the base port for a cluster of an earlier release, which ignores the reservations of other clusters.
@@ -139,7 +155,7 @@ func (c *mixedCluster) waitForShard(isExpected func(adminapi.ShardStatus) bool) 
 func (c *mixedCluster) waitForDelay(reason string) adminapi.ShardStatus {
 	c.t.Helper()
 	return c.waitForShard(func(status adminapi.ShardStatus) bool {
-		return status.Healthy && status.FormatVersion == shard.MaxFormatVersion-1 && strings.Contains(status.FormatDetail, reason)
+		return status.Healthy && status.FormatVersion == c.releaseFormatVersion && strings.Contains(status.FormatDetail, reason)
 	})
 }
 

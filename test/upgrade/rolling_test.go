@@ -17,117 +17,119 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-const versionConflict = "which supports format_version=2 but not format_version=3"
-
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	c := startReleaseCluster(t, previousRelease)
-	load := c.startPayments()
-	c.moveVoter(c.release)
-	c.rollOut(c.current)
-	c.waitForActivation()
-	for range 2 {
-		load.waitForProgress()
-		c.failOver()
-	}
-	c.rollOut(c.current)
-	load.stop()
-	load.verifyCluster(c.Cluster)
-	c.runCommand(c.release, "switchover", "0") // Operators' installed commands still work.
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		load := c.startPayments()
+		c.moveVoter(c.release)
+		c.rollOut(c.current)
+		c.waitForActivation()
+		for range 2 {
+			load.waitForProgress()
+			c.failOver()
+		}
+		c.rollOut(c.current)
+		load.stop()
+		load.verifyCluster(c.Cluster)
+		c.runCommand(c.release, "switchover", "0") // Operators' installed commands still work.
+	})
 }
 
 func TestRollbackWhileFormatIsHeld(t *testing.T) {
-	c := startReleaseCluster(t, previousRelease)
-	load := c.startPayments()
-	c.runCommand(c.current, "hold-format")
-	c.rollOut(c.current)
-	c.writeSampleData("upgraded")
-	c.failOver()
-	c.waitForDelay("on hold")
-	t.Log(c.runCommand(c.current, "status"))
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		load := c.startPayments()
+		c.runCommand(c.current, "hold-format")
+		c.rollOut(c.current)
+		c.writeSampleData("upgraded")
+		c.failOver()
+		c.waitForDelay("on hold")
+		t.Log(c.runCommand(c.current, "status"))
 
-	expected := c.readKeys("{upgraded}*")
-	c.rollOut(c.release)
-	c.failOver()
-	c.expectKeys("{upgraded}*", expected)
-	c.runCommand(c.release, "verify")
+		expected := c.readKeys("{upgraded}*")
+		c.rollOut(c.release)
+		c.failOver()
+		c.expectKeys("{upgraded}*", expected)
+		c.runCommand(c.release, "verify")
 
-	// The hold outlasts the rollback, and nodes may also go first.
-	c.rollOut(c.current, "--only", "node")
-	c.rollOut(c.current, "--only", "controller")
-	c.waitForDelay("on hold")
-	c.runCommand(c.current, "release-format")
-	c.waitForActivation()
-	c.failOver()
-	load.stop()
-	load.verifyCluster(c.Cluster)
+		// The hold outlasts the rollback, and nodes may also go first.
+		c.rollOut(c.current, "--only", "node")
+		c.rollOut(c.current, "--only", "controller")
+		c.waitForDelay("on hold")
+		c.runCommand(c.current, "release-format")
+		c.waitForActivation()
+		c.failOver()
+		load.stop()
+		load.verifyCluster(c.Cluster)
+	})
 }
 
 func TestMixedVersionsFailOverAndRebuild(t *testing.T) {
-	c := startReleaseCluster(t, previousRelease)
-	load := c.startPayments()
-	c.rollOut(c.current, "--only", "controller")
-	for _, id := range []string{"s0-voter1", "s0-voter3", "s0-relay1", "s0-voter5", "s0-voter2"} {
-		requireNoError(t, c.Stop(id))
-		c.eraseData(id)
-		c.restartProcess(c.current, id)
-		c.failOver()
-		c.moveVoter(c.current)
-	}
-	requireNoError(t, c.Stop("s0-voter4"))
-	c.eraseData("s0-voter4")
-	c.restartProcess(c.release, "s0-voter4")
-	status := c.waitForDelay(versionConflict)
-	c.waitForDelay("node=s0-reader1 runs version=")
-	for id, expected := range map[string]shard.FormatVersion{"s0-voter1": shard.MaxFormatVersion, "s0-voter4": shard.MaxFormatVersion - 1} {
-		if node, _ := status.FindNode(id); node.MaxFormatVersion != expected {
-			t.Errorf("node=%s has max_format_version=%d, expected %d", id, node.MaxFormatVersion, expected)
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		load := c.startPayments()
+		c.rollOut(c.current, "--only", "controller")
+		for _, id := range []string{"s0-voter1", "s0-voter3", "s0-relay1", "s0-voter5", "s0-voter2"} {
+			requireNoError(t, c.Stop(id))
+			c.eraseData(id)
+			c.restartProcess(c.current, id)
+			c.failOver()
+			c.moveVoter(c.current)
 		}
-	}
-	load.stop()
-	load.verifyCluster(c.Cluster)
+		requireNoError(t, c.Stop("s0-voter4"))
+		c.eraseData("s0-voter4")
+		c.restartProcess(c.release, "s0-voter4")
+		status := c.waitForDelay(c.formatVersionConflict())
+		c.waitForDelay("node=s0-reader1 runs version=")
+		for id, expected := range map[string]shard.FormatVersion{"s0-voter1": shard.MaxFormatVersion, "s0-voter4": c.releaseFormatVersion} {
+			if node, _ := status.FindNode(id); node.MaxFormatVersion != expected {
+				t.Errorf("node=%s has max_format_version=%d, expected %d", id, node.MaxFormatVersion, expected)
+			}
+		}
+		load.stop()
+		load.verifyCluster(c.Cluster)
+	})
 }
 
 func TestReleaseIsRefusedAfterActivation(t *testing.T) {
-	c := startReleaseCluster(t, previousRelease)
-	load := c.startPayments()
-	backup := c.buildCommand(c.release, "backup", "--to", t.TempDir(), "--follow")
-	requireNoError(t, backup.Start())
-	c.rollOut(c.current, "--only", "node")
-	c.rollOut(c.current, "--only", "controller")
-	c.waitForDelay("a backup")
-	requireNoError(t, backup.Process.Kill())
-	_ = backup.Wait() // It reports the signal.
-	c.waitForActivation()
-	load.waitForProgress()
-	c.expectFailure(versionConflict, c.release, "backup", "--to", t.TempDir())
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		load := c.startPayments()
+		backup := c.buildCommand(c.release, "backup", "--to", t.TempDir(), "--follow")
+		requireNoError(t, backup.Start())
+		c.rollOut(c.current, "--only", "node")
+		c.rollOut(c.current, "--only", "controller")
+		c.waitForDelay("a backup")
+		requireNoError(t, backup.Process.Kill())
+		_ = backup.Wait() // It reports the signal.
+		c.waitForActivation()
+		load.waitForProgress()
+		c.expectFailure(c.formatVersionConflict(), c.release, "backup", "--to", t.TempDir())
 
-	requireNoError(t, c.Stop(nodeID))
-	process, err := c.GetProcess(nodeID)
-	requireNoError(t, err)
-	before := hashFiles(t, process.DataDirectory)
-	output, err := exec.CommandContext(c.ctx, c.release, "node", "--id", nodeID, "--config", filepath.Join(c.directory, "cluster.yaml")).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), versionConflict) {
-		t.Errorf("the release opened an activated directory with error %v:\n%s", err, output)
-	}
-	if !maps.Equal(before, hashFiles(t, process.DataDirectory)) {
-		t.Error("the release changed the directory that it refused")
-	}
+		requireNoError(t, c.Stop(nodeID))
+		process, err := c.GetProcess(nodeID)
+		requireNoError(t, err)
+		before := hashFiles(t, process.DataDirectory)
+		output, err := exec.CommandContext(c.ctx, c.release, "node", "--id", nodeID, "--config", filepath.Join(c.directory, "cluster.yaml")).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), c.formatVersionConflict()) {
+			t.Errorf("the release opened an activated directory with error %v:\n%s", err, output)
+		}
+		if !maps.Equal(before, hashFiles(t, process.DataDirectory)) {
+			t.Error("the release changed the directory that it refused")
+		}
 
-	c.eraseData(nodeID)
-	c.restartProcess(c.release, nodeID)
-	c.waitForShard(func(status adminapi.ShardStatus) bool {
-		node, _ := status.FindNode(nodeID)
-		hasWarning := slices.ContainsFunc(status.Warnings, func(warning string) bool {
-			return strings.Contains(warning, "node="+nodeID) && strings.Contains(warning, versionConflict)
+		c.eraseData(nodeID)
+		c.restartProcess(c.release, nodeID)
+		c.waitForShard(func(status adminapi.ShardStatus) bool {
+			node, _ := status.FindNode(nodeID)
+			hasWarning := slices.ContainsFunc(status.Warnings, func(warning string) bool {
+				return strings.Contains(warning, "node="+nodeID) && strings.Contains(warning, c.formatVersionConflict())
+			})
+			return hasWarning && strings.Contains(process.ReadLogTail(100), c.formatVersionConflict()) &&
+				node.GTIDSet.Last().Sequence == 0 && !slices.Contains(status.AckSet, nodeID)
 		})
-		return hasWarning && strings.Contains(process.ReadLogTail(100), versionConflict) &&
-			node.GTIDSet.Last().Sequence == 0 && !slices.Contains(status.AckSet, nodeID)
+		t.Log(c.runCommand(c.current, "status"))
+		c.restartProcess(c.current, nodeID)
+		c.waitForActivation()
+		load.stop()
+		load.verifyCluster(c.Cluster)
 	})
-	t.Log(c.runCommand(c.current, "status"))
-	c.restartProcess(c.current, nodeID)
-	c.waitForActivation()
-	load.stop()
-	load.verifyCluster(c.Cluster)
 }
 
 // moveVoter puts the last voter other than the primary under the first, and every other under the primary.

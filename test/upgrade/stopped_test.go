@@ -16,7 +16,7 @@ import (
 
 func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{firstRelease, previousRelease} {
+	for _, commit := range []string{firstRelease, secondRelease, previousRelease} {
 		t.Run(commit+"/stopped", func(t *testing.T) {
 			startReleaseCluster(t, commit).upgradeStopped(devcluster.ActionStop, false)
 		})
@@ -75,7 +75,7 @@ func (c *mixedCluster) hasRebuilt(id string) bool {
 
 func TestBackupOfReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{firstRelease, previousRelease} {
+	for _, commit := range []string{firstRelease, secondRelease, previousRelease} {
 		t.Run(commit, func(t *testing.T) {
 			c, location := startReleaseCluster(t, commit), t.TempDir()
 			c.backUpSampleData(c.release, location, "snapshot")
@@ -87,12 +87,14 @@ func TestBackupOfReleaseIsRestored(t *testing.T) {
 }
 
 func TestBackupOfReleaseIsContinued(t *testing.T) {
-	c, location := startReleaseCluster(t, previousRelease), t.TempDir()
-	c.backUpSampleData(c.release, location, "snapshot")
-	c.rollOut(c.current)
-	c.waitForActivation()
-	c.backUpSampleData(c.current, location, "log")
-	c.restoreAndCompare(location)
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		location := t.TempDir()
+		c.backUpSampleData(c.release, location, "snapshot")
+		c.rollOut(c.current)
+		c.waitForActivation()
+		c.backUpSampleData(c.current, location, "log")
+		c.restoreAndCompare(location)
+	})
 }
 
 func (c *mixedCluster) backUpSampleData(binary, location, tag string) {
