@@ -84,9 +84,10 @@ type credentialStore struct {
 	files  Files
 	logger *slog.Logger
 
-	mutex    sync.Mutex
-	versions [3]fileVersion
-	current  *credentials
+	mutex sync.Mutex
+	// versions are those of current, and failedVersions those of the last logged failure.
+	versions, failedVersions [3]fileVersion
+	current                  *credentials
 }
 
 func newCredentialStore(files Files, logger *slog.Logger) (*credentialStore, error) {
@@ -108,13 +109,16 @@ func (s *credentialStore) load() *credentials {
 	if versions == s.versions {
 		return s.current
 	}
-	s.versions = versions
+	// A failure is retried, because its cause, such as a permission, can end without a new version.
 	reloaded, err := s.files.parse()
 	if err != nil {
-		s.logger.Warn("keeping the previous certificate", "error", err)
+		if versions != s.failedVersions {
+			s.logger.Warn("keeping the previous certificate", "error", err)
+		}
+		s.failedVersions = versions
 		return s.current
 	}
-	s.current = reloaded
+	s.versions, s.current = versions, reloaded
 	s.logger.Info("reloaded certificate", "path", s.files.Certificate, "not_after", reloaded.certificate.Leaf.NotAfter)
 	return s.current
 }

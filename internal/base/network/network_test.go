@@ -165,3 +165,23 @@ func BenchmarkTLS(b *testing.B) {
 		})
 	}
 }
+
+func TestFailedCertificateReloadIsRetried(t *testing.T) {
+	authority := createAuthority(t)
+	files, _ := createNetwork(t, authority, "server", loopbackHosts).TLSFiles()
+	store, err := newCredentialStore(files, nil)
+	requireNoError(t, err)
+	requireNoError(t, authority.Issue("server", []string{"renewed.test"}))
+	key, err := os.ReadFile(files.Key)
+	requireNoError(t, err)
+	info, err := os.Stat(files.Key)
+	requireNoError(t, err)
+	// Like a change of permissions, the second write changes neither the size nor the time.
+	for expectedCount, contents := range [][]byte{make([]byte, len(key)), key} {
+		requireNoError(t, os.WriteFile(files.Key, contents, 0o600))
+		requireNoError(t, os.Chtimes(files.Key, info.ModTime(), info.ModTime()))
+		if hosts := store.load().certificate.Leaf.DNSNames; len(hosts) != expectedCount {
+			t.Errorf("hosts=%v, expected host_count=%d", hosts, expectedCount)
+		}
+	}
+}
