@@ -102,3 +102,6 @@ func runWatch(e *execution, call *Call) error {
 	e.writeOK()
 	return nil
 }
+
+// InvalidateWatches frees the watched keys. The next EXEC aborts, because it depends on a key that was never registered.
+func (s *Session) InvalidateWatches() { s.watches = map[uint64]*watchedKey{0: {}} }

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +18,8 @@ import (
 )
 
 const authenticationTimeout = 30 * time.Second
+
+var errConnectionLimit = errors.New("max number of clients reached")
 
 // connection is one client. A request passes through its parts in this order:
 //
@@ -43,6 +47,9 @@ type connection struct {
 	replies resp.Writer
 	// watchCalls is that of session at the last read.
 	watchCalls atomic.Pointer[command.WatchCalls]
+	// idleSince is the uptime from which the task has waited for a request outside any transaction or watch, or 0, or idleEvicted.
+	idleSince  atomic.Int64
+	isAdmitted bool
 
 	session  session
 	router   router
@@ -81,12 +88,17 @@ func (c *connection) run() {
 			c.abort()
 		}
 	})()
+	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)
+	defer authenticationTimer.Stop()
 	var err error
 	if c.server.connections.add(c) {
 		defer c.server.connections.remove(c)
-		err = c.readRequests()
+		err = c.readRequests(authenticationTimer)
 	} else {
 		err = c.refuse()
+	}
+	if errors.Is(err, errConnectionLimit) {
+		writeErrorf(&c.replies, "%v", err)
 	}
 	if protocolErr, ok := errors.AsType[*resp.ProtocolError](err); ok {
 		c.server.metrics.closedConnections.WithLabelValues("protocol_error").Inc()
@@ -121,11 +133,16 @@ func (c *connection) isWatching() bool {
 func (c *connection) refuse() error {
 	c.server.metrics.countRefusedConnection()
 	defer time.AfterFunc(closeTimeout, c.abort).Stop()
-	err := c.runHandshake()
-	if err == nil {
-		writeErrorf(&c.replies, "max number of clients reached")
+	return cmp.Or(c.runHandshake(), errConnectionLimit)
+}
+
+// admit counts an authenticated connection towards the limit, and reports false if it has no room.
+func (c *connection) admit() bool {
+	if !c.isAdmitted && c.session.IsAuthenticated() {
+		c.isAdmitted = c.server.connections.admit(c)
+		return c.isAdmitted
 	}
-	return err
+	return true
 }
 
 // discardInput lets the client read the last replies. Closing a socket that has
@@ -144,9 +161,7 @@ func (c *connection) runHandshake() error {
 	return nil
 }
 
-func (c *connection) readRequests() error {
-	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)
-	defer authenticationTimer.Stop()
+func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 	if err := c.runHandshake(); err != nil {
 		return err
 	}
@@ -159,8 +174,13 @@ func (c *connection) readRequests() error {
 		if err := reader.ReadRequest(&c.pipeline.call.Request); err != nil {
 			return err
 		}
+		if !c.admit() {
+			c.server.metrics.countRefusedConnection()
+			return errConnectionLimit
+		}
 		c.pipeline.beginRequest(reader.Buffered())
 		c.handleRequest()
+		c.admit() // The request may have authenticated. Without room, the next one gets the error.
 		c.releaseInput()
 		if c.pipeline.isFull() {
 			if err := c.pipeline.waitForCapacity(); err != nil {
@@ -178,13 +198,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	c.watchCalls.Store(c.session.GetWatchCalls())
-	c.quota.reserveInput(c.unfinishedSize, c.session.Size())
+	c.quota.reserveInput(c.unfinishedSize, c.session.getQueuedSize())
 	if err := c.pipeline.waitForCapacity(); err != nil {
 		return 0, err
 	}
 	c.quota.startInputWait()
 	c.pipeline.stream.SetAwaitingInput(true)
-	count, err := c.transport.Read(buffer)
+	count, err := c.readTransport(buffer)
 	c.pipeline.stream.SetAwaitingInput(false)
 	c.quota.stopInputWait()
 	c.receivedAt = time.Now()
@@ -197,6 +217,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	// The parser copies a large request whenever it grows its buffer.
 	if c.unfinishedSize += count; c.unfinishedSize > freeInputSize {
 		c.socket.MoveTo(c.server.scheduler.local.pool)
+	}
+	return count, err
+}
+
+// readTransport lets the registry evict an idle connection while it waits.
+func (c *connection) readTransport(buffer []byte) (int, error) {
+	if c.unfinishedSize == 0 && !c.session.InTransaction() && !c.session.IsWatching() {
+		c.idleSince.Store(int64(c.server.clock.getUptime()))
+	}
+	count, err := c.transport.Read(buffer)
+	if c.idleSince.Swap(0) == idleEvicted {
+		return 0, net.ErrClosed
 	}
 	return count, err
 }
@@ -222,8 +254,10 @@ func (c *connection) handleRequest() {
 
 // releaseInput follows each request, whose memory is now charged to its group.
 func (c *connection) releaseInput() {
-	c.unfinishedSize = 0
-	if c.quota.releaseInput(c.session.Size()) {
+	if c.unfinishedSize = 0; !c.session.IsWatching() {
+		c.quota.releaseWatches()
+	}
+	if c.quota.releaseInput(c.session.getQueuedSize()) {
 		c.pipeline.drain()
 		c.quota.releaseOvercommit()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type memoryPool struct {
 	clock clock
 	// isOvercommitted is set while one quota may exceed the budget.
 	isOvercommitted atomic.Bool
+	// watchSize is the memory of all watched keys. They are held for any time, so they have a limit beside the budget.
+	watchSize atomic.Int64
 	// evict frees memory by disconnecting clients.
 	evict           func()
 	evictionLimiter rate.Sometimes
@@ -65,6 +68,7 @@ type quota struct {
 	// stalledSince is when the client began to delay that input, on the pool's clock, or 0.
 	stalledSince  atomic.Int64
 	hasOvercommit bool
+	watchSize     int
 }
 
 func (q *quota) initialize(pool *memoryPool, socket *eventloop.Socket) {
@@ -88,6 +92,24 @@ func (q *quota) releaseInput(queuedSize int) (hasOvercommit bool) {
 	q.input.Resize(0)
 	q.inputWait = 0
 	return q.hasOvercommit
+}
+
+// reserveWatches charges for watched keys of size bytes. Above the limit it releases the charge, and fails.
+func (q *quota) reserveWatches(size int) error {
+	size = max(0, size-freeInputSize)
+	total, limit := q.pool.watchSize.Add(int64(size-q.watchSize)), q.pool.AccountLimit()
+	if q.watchSize = size; size > 0 && total > int64(limit) {
+		q.releaseWatches()
+		return fmt.Errorf("%w: the watched keys of all connections exceed limit=%d bytes, and the next EXEC will abort", memorybudget.ErrExhausted, limit)
+	}
+	return nil
+}
+
+func (q *quota) releaseWatches() {
+	if q.watchSize > 0 {
+		q.pool.watchSize.Add(int64(-q.watchSize))
+		q.watchSize = 0
+	}
 }
 
 func (q *quota) releaseOvercommit() {

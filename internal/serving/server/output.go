@@ -118,8 +118,16 @@ func (o *output) waitForPendingSize(size int) {
 
 // waitUntilIdle blocks until every request is answered and every reply is written or dropped.
 func (o *output) waitUntilIdle() {
-	o.waitUntil(func() bool { return o.head == nil && o.ready.IsEmpty() })
+	o.waitUntil(o.isIdleLocked)
 }
+
+func (o *output) isIdle() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isIdleLocked()
+}
+
+func (o *output) isIdleLocked() bool { return o.head == nil && o.ready.IsEmpty() }
 
 // waitUntil detaches the connection's task only if it has to wait.
 func (o *output) waitUntil(isSatisfied func() bool) {

@@ -72,7 +72,7 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
 	token, hasToken := call.ReadAfter()
-	if !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
+	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
 		call.RecordRefusal()
 		return
 	}
@@ -87,6 +87,19 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		r.pipeline.stream.RecordRejection()
 		r.server.executor.WriteFailure(r.replies, err)
 	}
+}
+
+// checkWatchSize reports whether there is memory for the keys that call watches, and otherwise replies.
+func (r *router) checkWatchSize(call *command.Call) bool {
+	if call.Name() != "watch" {
+		return true
+	}
+	err := r.pipeline.quota.reserveWatches(r.session.Size())
+	if err != nil {
+		r.session.InvalidateWatches()
+		r.server.executor.WriteFailure(r.replies, err)
+	}
+	return err == nil
 }
 
 // checkPermission reports whether the connection's role may run call, and otherwise replies.

@@ -8,6 +8,7 @@ package server
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
@@ -111,8 +113,9 @@ func New(options Options) *Server {
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
 		newPoller:   eventloop.NewPoller,
-		connections: registry{members: make(map[*connection]struct{})},
+		connections: registry{members: make(map[*connection]*list.Element), socketReleased: wakeup.New()},
 	}
+	s.connections.clock = s.clock
 	s.connections.limit.Store(int64(options.MaxConnections))
 	s.topology = &topology{&s.options}
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
@@ -147,11 +150,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}
 	return network.Serve(ctx, bounded, s.options.Logger, func(ctx context.Context, accepted net.Conn) {
 		err := loop.Add(accepted, func(socket *eventloop.Socket) {
-			defer s.connections.socketCount.Add(-1)
+			defer s.connections.releaseSocket()
 			newConnection(ctx, s, loop, socket).run()
 		})
 		if err != nil {
-			s.connections.socketCount.Add(-1)
+			s.connections.releaseSocket()
 			s.options.Logger.Warn("cannot serve a connection", "error", err)
 		}
 	})
@@ -170,3 +173,6 @@ func (s *Server) LimitSockets(count int) (connectionLimit int) {
 	s.connections.limit.Store(int64(connectionLimit))
 	return connectionLimit
 }
+
+// IsFull reports whether connections that are in use leave no room for a new one.
+func (s *Server) IsFull() bool { return s.connections.isFull() }
