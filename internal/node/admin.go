@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
@@ -26,7 +27,7 @@ const (
 	adminIdleTimeout = 2 * time.Minute
 )
 
-var errOpening = errors.New("the node is opening its data directory")
+var errOpening = errors.New(nodeapi.OpeningDetail)
 
 func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
@@ -87,6 +88,8 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
+	n.viewFilter.describeViews(&status)
+	status.IsSyncStalled = n.syncStall.isStalled.Load()
 	status.OutdatedReader = n.outdatedReader.getBuild()
 	status.Disk, status.Clock = n.diskReport.get(), n.shardClock.Read()
 	if err := n.store.GetWatchError(); err != nil {
@@ -98,12 +101,21 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
 		status.Disk.IsWarming = !i.engine.IsWarm()
+		if ledAt := n.ledAt.Load(); ledAt != nil && time.Since(*ledAt) < redirectTimeout {
+			status.IsRedirecting = i.server.IsRedirecting()
+		}
 		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {
 			status.Status = replica.GetStatus()
 			status.AppliedGTID = i.engine.Applied().History.Last()
 			i.describeLag(&status)
+			if membership, err := durability.ParseMembership(i.log.Checkpoint().Configuration); err == nil {
+				status.LoggedRule = membership.Current.Rule
+			}
 		})
+	}
+	if epoch := status.Durable.GetSupersedingEpoch(); epoch != 0 {
+		status.Detail = fmt.Sprintf("fenced: the shard has continued in epoch=%d after a forced failover", epoch)
 	}
 	if currentAt := n.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
 		status.CurrentAt = *currentAt
@@ -141,19 +153,17 @@ func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi
 // AdoptStore implements nodeapi.Node. A restart ends any primary role (C6),
 // and the new replica takes part in nothing until it has booted from that store.
 func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
-	i := n.instance.Load()
-	if i == nil {
+	if n.instance.Load() == nil {
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	storeID := request.StoreID
-	if request.NeedsRestart(n.directory.State()) {
-		n.currentAtFence.Store(new(n.GetStatus().CurrentAt))
-		i.stop(lifecycle.RestartWithStore(storeID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
-	} else {
-		i.step(func(replica *protocol.Replica) { replica.AdoptStore(storeID) })
-		i.viewChanged.Notify() // The replica has ignored that store's record until now.
-	}
+	var asked *instance
 	for ticker := time.Tick(pollInterval); ; {
+		// An instance that is already stopping for another reason ignores the request.
+		if i := n.instance.Load(); i != asked {
+			asked = i
+			i.startAdoption(request)
+		}
 		if status := n.GetStatus(); status.Durable.StoreID == storeID {
 			return status, nil
 		}
@@ -162,5 +172,15 @@ func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 		case <-ctx.Done():
 			return nodeapi.NodeStatus{}, fmt.Errorf("adopt store_id=%s: %w", storeID, ctx.Err())
 		}
+	}
+}
+
+func (i *instance) startAdoption(request nodeapi.AdoptStoreRequest) {
+	if request.NeedsRestart(i.directory.State()) {
+		i.currentAtFence.Store(new(i.GetStatus().CurrentAt))
+		i.stop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, rand.Uint64())))
+	} else {
+		i.step(func(replica *protocol.Replica) { replica.AdoptStore(request.StoreID) })
+		i.viewChanged.Notify() // The replica has ignored that store's record until now.
 	}
 }

@@ -42,13 +42,18 @@ func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
 
 // queryOtherVoters returns the result of query for each, from concurrent calls.
 func queryOtherVoters[Result any](ctx context.Context, n *node, query func(context.Context, metadata.NodeSpec) Result) []Result {
+	voters := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return member.Role != shard.RoleVoter })
+	return queryMembers(ctx, voters, query)
+}
+
+// queryMembers returns the result of query for each of members, from concurrent calls.
+func queryMembers[Result any](ctx context.Context, members []metadata.NodeSpec, query func(context.Context, metadata.NodeSpec) Result) []Result {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	voters := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return member.Role != shard.RoleVoter })
-	results := make([]Result, len(voters))
+	results := make([]Result, len(members))
 	var requests sync.WaitGroup
-	for index, voter := range voters {
-		requests.Go(func() { results[index] = query(ctx, voter) })
+	for index, member := range members {
+		requests.Go(func() { results[index] = query(ctx, member) })
 	}
 	requests.Wait()
 	return results

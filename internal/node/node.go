@@ -54,6 +54,11 @@ type node struct {
 	instance atomic.Pointer[instance] // the latest, possibly stopped
 	view     atomic.Pointer[metadata.ShardView]
 	routes   *discovery.Table
+	// viewFilter decides which of the store's views become view.
+	viewFilter viewFilter
+	syncStall  syncStall
+	// ledAt is about when the node last was the primary.
+	ledAt atomic.Pointer[time.Time]
 	// routesKnown is closed once routes is set.
 	routesKnown chan struct{}
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
@@ -130,6 +135,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	goroutines.Go(func() { n.synchronizeShardClock(background) })
 	goroutines.Go(func() { n.routes.Run(background) })
 	goroutines.Go(func() { n.watchContact(background) })
+	goroutines.Go(func() { n.watchGeneration(background) })
 	return n.runInstances(ctx)
 }
 

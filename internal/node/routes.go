@@ -17,13 +17,20 @@ const (
 	contactTimeout = 700 * time.Millisecond
 )
 
-// watchContact keeps isContactOverdue current until ctx ends.
+// watchContact keeps isContactOverdue, syncStall and ledAt current until ctx ends.
 func (n *node) watchContact(ctx context.Context) {
 	for contactAt := time.Now(); wakeup.Sleep(ctx, contactCheckInterval); {
 		if n.hasContact() {
 			contactAt = time.Now()
 		}
 		n.isContactOverdue.Store(time.Since(contactAt) > contactTimeout)
+		if i := n.instance.Load(); i != nil {
+			progress := i.getProgress()
+			n.syncStall.observeProgress(progress, time.Now())
+			if progress.LeaderEpoch != 0 {
+				n.ledAt.Store(new(time.Now()))
+			}
+		}
 	}
 }
 

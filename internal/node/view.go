@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
@@ -20,6 +21,8 @@ const (
 type savedView struct {
 	metadata.ShardView
 	RecordRevision int64
+	// RestoredStoreID is that of viewFilter.
+	RestoredStoreID string `json:",omitempty"`
 }
 
 // followStore keeps n.view and n.routes current until ctx ends. Until the store
@@ -32,6 +35,7 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	if saved := viewFile.load(); saved != nil {
 		saved.Record.Revision = saved.RecordRevision
 		n.view.Store(&saved.ShardView)
+		n.viewFilter.accepted, n.viewFilter.restoredStoreID = &saved.ShardView, saved.RestoredStoreID
 	}
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
@@ -41,13 +45,30 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 			routesFile.save(routes)
 		})
 	})
+	views := make(chan *metadata.ShardView)
+	goroutines.Go(func() { n.filterViews(views, viewFile) })
 	goroutines.Go(func() {
-		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
-			n.view.Store(&view)
-			n.notifyViewChange()
-			viewFile.save(&savedView{view, view.Record.Revision})
-		})
+		defer close(views)
+		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) { views <- &view })
 	})
+}
+
+// filterViews publishes and saves what n.viewFilter accepts, until views is closed.
+func (n *node) filterViews(views <-chan *metadata.ShardView, file *cacheFile[savedView]) {
+	for view := <-views; view != nil; {
+		var retry <-chan time.Time
+		if saved := n.viewFilter.offerView(view, n.directory.State()); saved != nil {
+			n.view.Store(&saved.ShardView)
+			n.notifyViewChange()
+			file.save(saved)
+		} else {
+			retry = time.After(adoptionCheckInterval)
+		}
+		select {
+		case view = <-views:
+		case <-retry:
+		}
+	}
 }
 
 func (n *node) setRoutes(routes *metadata.Routes) {

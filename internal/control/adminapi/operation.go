@@ -89,6 +89,9 @@ const (
 
 // Operation is an accepted request and its progress.
 type Operation struct {
+	// Sequence orders operations as the store accepted them. Only controllers know it.
+	Sequence int64 `json:"-"`
+
 	// Revision grows with every change to the operation.
 	Revision int64   `json:"revision"`
 	Request  Request `json:"request"`

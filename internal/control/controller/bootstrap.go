@@ -3,6 +3,9 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/planner"
@@ -41,5 +44,15 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 // allocateStoreID returns a store identity that is new, and the same for every
 // leader that runs this operation.
 func (t *task) allocateStoreID(ctx context.Context) (string, error) {
-	return t.store.InitializeCluster(ctx, t.Cluster.ShardCount, fmt.Sprintf("%x", t.startedAt.UnixNano()))
+	return t.store.InitializeCluster(ctx, t.Cluster.ShardCount, formatStoreNonce(t.startedAt))
+}
+
+func formatStoreNonce(startedAt time.Time) string { return fmt.Sprintf("%x", startedAt.UnixNano()) }
+
+// isBeingRecovered reports whether a running recovery has allocated storeID.
+func (c *controller) isBeingRecovered(storeID string) bool {
+	running, _ := c.operations.listRunning()
+	return slices.ContainsFunc(running, func(operation adminapi.Operation) bool {
+		return isRecovery(operation.Request) && strings.HasSuffix(storeID, formatStoreNonce(operation.StartedAt))
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,9 @@ type Options struct {
 
 type controller struct {
 	Options
+	// attempts maps each task that is within an attempt to a runningAttempt.
+	attempts sync.Map
+
 	self       config.Controller
 	store      *metadata.Store
 	member     *etcdmember.Member // nil with an external store

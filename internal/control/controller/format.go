@@ -43,20 +43,32 @@ func (c *controller) handleFormatHold(request *http.Request) (adminapi.FormatHol
 	if err != nil {
 		return hold, err
 	}
+	return hold, c.writeFormatHold(request.Context(), hold, getIdentity(request).Name)
+}
+
+// restoreFormatHold holds activation, which is irreversible, in a store that may have lost an operator's hold.
+func (c *controller) restoreFormatHold(ctx context.Context) error {
+	if stored, err := c.store.ReadDocument(ctx, formatHoldKey); err != nil || len(stored.Value) > 0 {
+		return err
+	}
+	return c.writeFormatHold(ctx, adminapi.FormatHold{Held: true}, c.self.ID)
+}
+
+func (c *controller) writeFormatHold(ctx context.Context, hold adminapi.FormatHold, actor string) error {
 	document := metadata.Document{Key: formatHoldKey}
 	event := adminapi.Event{
-		Time: time.Now(), Kind: adminapi.EventFormatReleased, Shards: []int{}, Actor: getIdentity(request).Name, Detail: "shards may activate a new format version",
+		Time: time.Now(), Kind: adminapi.EventFormatReleased, Shards: []int{}, Actor: actor, Detail: "shards may activate a new format version",
 	}
 	if hold.Held {
 		document.Value, event.Kind, event.Detail = mustEncode(hold), adminapi.EventFormatHeld, "shards keep their format version"
 	}
 	// A delayed repetition of an unconditional write could undo a later request.
-	stored, err := c.store.ReadDocument(request.Context(), formatHoldKey)
+	stored, err := c.store.ReadDocument(ctx, formatHoldKey)
 	if err == nil {
 		document.Revision = stored.Revision
-		_, err = c.store.SwapDocument(request.Context(), document, encodeEvent(event))
+		_, err = c.store.SwapDocument(ctx, document, encodeEvent(event))
 	}
-	return hold, err
+	return err
 }
 
 // describeProcess lets a probe see this controller's build and start time.

@@ -131,6 +131,9 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 		group.Go(func() error {
 			c.auditEvents(shard, memory)
 			c.auditReachability(shard, memory.isReportedDown)
+			if shard.IsLayoutOutdated() {
+				return nil
+			}
 			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.activateFormat(ctx, shard))
 		})
 	}
@@ -180,7 +183,7 @@ func (c *controller) repairTree(ctx context.Context, shard planner.Shard) error 
 func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shard) error {
 	var errs error
 	for _, node := range shard.Layout.ListNodes() {
-		if !planner.MissedRecovery(shard, node.ID) {
+		if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
 			continue
 		}
 		status, err := c.adoptStore(ctx, node, newAdoption(shard))

@@ -200,6 +200,7 @@ func (o *observer) assess(id int, stored metadata.Shard) planner.Shard {
 	for _, spec := range stored.Layout.Nodes {
 		shard.Health[spec.ID] = o.getNode(spec).health
 	}
+	shard.Restored = shard.Restored || shard.IsStoreRefused()
 	if reported := shard.ApplyReports(); reported.IsWritable() && reported.Record.PrimaryEpoch > shard.Record.PrimaryEpoch {
 		shard = reported // The new primary has not told the store yet.
 	}

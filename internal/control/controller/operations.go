@@ -29,7 +29,7 @@ type operationStore struct {
 	store *metadata.Store
 
 	mutex sync.Mutex
-	// index lacks the steps of finished operations.
+	// index lacks the steps of finished operations other than recoveries.
 	index map[string]adminapi.Operation
 	// changed is closed, and replaced, after each change of index.
 	changed chan struct{}
@@ -44,7 +44,7 @@ func decodeOperation(document metadata.Document) (adminapi.Operation, error) {
 	if err := json.Unmarshal(document.Value, &operation); err != nil {
 		return operation, fmt.Errorf("decode store key=%s: %w", document.Key, err)
 	}
-	operation.Revision = document.Revision
+	operation.Revision, operation.Sequence = document.Revision, document.CreateRevision
 	return operation, nil
 }
 
@@ -65,7 +65,7 @@ func (s *operationStore) watch(ctx context.Context) {
 			if err != nil {
 				return err
 			}
-			if operation.State != adminapi.StateRunning {
+			if operation.State != adminapi.StateRunning && !isRecovery(operation.Request) {
 				operation.Steps = nil
 			}
 			s.index[document.Key] = operation

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -66,6 +67,11 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 	if err != nil {
 		return describeError(err), nil
 	}
+	if shard.MayHaveLostFormatHold() {
+		if err := t.restoreFormatHold(ctx); err != nil {
+			return describeError(err), nil
+		}
+	}
 	_, isElected := shard.FindElectedPrimary()
 	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && !hasRecordOf(shard, storeID) {
 		return t.rebuildRecord(ctx, shard, storeID)
@@ -117,17 +123,39 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if hasRecordOf(shard, storeID) {
 		return t.awaitFailover(ctx, shard), nil
 	}
-	// Fencing stops a working primary, so check first that the recovery can succeed.
-	if _, err := t.buildRecovery(ctx, t.request, &t.step, shard); err != nil {
-		return "", err
+	if primary, isElected := shard.FindElectedPrimary(); isElected {
+		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
 	}
-	plan, err := t.buildRecovery(ctx, t.request, &t.step, t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID}))
+	// Fencing stops a working primary, so check first that the recovery can succeed.
+	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || err != nil {
+		return pending, err
+	}
+	const fencedNotice = "the other nodes are fenced, and stay so until a recovery succeeds"
+	plan, pending, err := t.reviseRecovery(ctx, t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID}))
 	if err != nil {
-		return "", fmt.Errorf("the other nodes are fenced, and stay so until a recovery succeeds: %w", err)
+		return "", fmt.Errorf("%s: %w", fencedNotice, err)
+	}
+	if pending != "" {
+		return pending + "; " + fencedNotice, nil
 	}
 	plan.Record.Epoch += gtid.DrawOriginOffset()
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	return t.storePlan(ctx, plan, storeID), nil
+}
+
+// reviseRecovery plans the step's recovery again. It leaves the step unchanged, and says
+// what it waits for, while the result would keep less than the step has promised.
+func (t *task) reviseRecovery(ctx context.Context, shard planner.Shard) (plan planner.RecoveryPlan, pending string, err error) {
+	revised := t.step
+	if plan, err = t.buildRecovery(ctx, t.request, &revised, shard); errors.Is(err, planner.ErrLogUnknown) {
+		return plan, err.Error(), nil
+	} else if err != nil {
+		return plan, "", err
+	}
+	if pending = planner.DescribeShortfall(*t.step.Recovery, plan.Report); pending == "" {
+		t.step = revised
+	}
+	return plan, pending, nil
 }
 
 // awaitFailover returns what keeps a recovered shard from having a working primary.

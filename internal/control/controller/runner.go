@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,6 +57,7 @@ type execution struct {
 	*controller
 	request   adminapi.Request
 	startedAt time.Time
+	sequence  int64
 
 	mutex sync.Mutex
 	steps []adminapi.Step
@@ -74,7 +76,7 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 	if operation.State != adminapi.StateRunning {
 		return
 	}
-	e := &execution{controller: c, request: operation.Request, startedAt: operation.StartedAt, steps: operation.Steps}
+	e := &execution{controller: c, request: operation.Request, startedAt: operation.StartedAt, sequence: operation.Sequence, steps: operation.Steps}
 	stepsDone := make(chan struct{})
 	go func() {
 		defer close(stepsDone)
@@ -89,8 +91,11 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 		}
 	}
 	var failure error
-	if e.request.Kind == adminapi.KindDrain { // A controller may have failed meanwhile.
+	if e.request.Kind == adminapi.KindDrain { // A controller may have failed meanwhile, or a finished step been undone.
 		failure = c.checkStoreQuorum(ctx, e.request.Target)
+		for _, step := range e.steps {
+			failure = cmp.Or(failure, e.checkSuperseded(step.Shard, c.fleet.getLatest()[step.Shard].Layout))
+		}
 	}
 	for ctx.Err() == nil {
 		// The final write must not be cut short by the cancellation that it causes.

@@ -37,6 +37,7 @@ type task struct {
 }
 
 func (t *task) run(ctx context.Context) error {
+	t.waitForSuperseded(ctx)
 	var err error
 	switch t.request.Kind {
 	case adminapi.KindBootstrap:
@@ -80,7 +81,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 		pending := describeError(err)
 		var refusal error
 		if err == nil {
-			pending, refusal = try(ctx, shard)
+			pending, refusal = t.runAttempt(ctx, shard, try)
 		}
 		switch {
 		case refusal == nil && pending == "":
@@ -120,6 +121,12 @@ func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
 func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 	t.phase = phaseApplying
 	err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
+		if err := shard.CheckRecord(); err != nil {
+			return "", err
+		}
+		if shard.IsLayoutOutdated() {
+			return "the nodes follow a later layout than the store's; if this lasts, run `cascade recover-store`", nil
+		}
 		layout, err := stage.Apply(shard)
 		if err != nil || layout.Equal(shard.Layout) {
 			return "", err

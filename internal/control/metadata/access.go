@@ -29,6 +29,7 @@ func MayVote(node NodeSpec, record shard.Record) bool {
 // keys, write its boot record and, as a voter, write what an election decides.
 type Grant struct {
 	readablePrefixes, writablePrefixes, writableKeys []string
+	recordKey, routeKey                              string
 }
 
 // CheckRead returns an error unless the range from key to rangeEnd is readable.
@@ -72,6 +73,19 @@ func (g Grant) checkOperation(operation *etcdserverpb.RequestOp) error {
 	key := string(put.Key)
 	if !slices.Contains(g.writableKeys, key) && !slices.ContainsFunc(g.writablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 		return fmt.Errorf("may not write key=%.256q", key)
+	}
+	return checkValue(&mvccpb.KeyValue{Key: put.Key, Value: put.Value}, g.recordKey, g.routeKey)
+}
+
+// checkValue refuses a record or a route that its readers could not decode.
+func checkValue(entry *mvccpb.KeyValue, recordKey, routeKey string) error {
+	switch string(entry.Key) {
+	case recordKey:
+		if _, err := decodeShardRecord(entry, &etcdserverpb.ResponseHeader{}); !errors.Is(err, ErrRestoredStore) {
+			return err
+		}
+	case routeKey:
+		return decode(entry, &primaryRoute{})
 	}
 	return nil
 }
@@ -160,7 +174,8 @@ func (p *AccessPolicy) buildGrant(ctx context.Context, node NodeSpec) (Grant, er
 	}
 	if MayVote(node, record.Record) {
 		grant.writablePrefixes = []string{formatKey(watermarksPrefix, "")}
-		grant.writableKeys = append(grant.writableKeys, formatKey(shardsPrefix, recordName), formatKey(routesPrefix, primaryName))
+		grant.recordKey, grant.routeKey = formatKey(shardsPrefix, recordName), formatKey(routesPrefix, primaryName)
+		grant.writableKeys = append(grant.writableKeys, grant.recordKey, grant.routeKey)
 	}
 	return grant, nil
 }

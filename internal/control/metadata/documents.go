@@ -16,6 +16,8 @@ type Document struct {
 	Revision int64
 	// Value is nil if the document is absent.
 	Value []byte
+	// CreateRevision is that of the first write. It is ignored in a write.
+	CreateRevision int64
 }
 
 func (s *Store) formatDocumentKey(key string) string { return s.prefix + controlPrefix + key }
@@ -23,7 +25,7 @@ func (s *Store) formatDocumentKey(key string) string { return s.prefix + control
 func (s *Store) convertEntries(entries []*mvccpb.KeyValue) []Document {
 	documents := make([]Document, len(entries))
 	for index, entry := range entries {
-		documents[index] = Document{string(entry.Key[len(s.formatDocumentKey("")):]), entry.ModRevision, entry.Value}
+		documents[index] = Document{string(entry.Key[len(s.formatDocumentKey("")):]), entry.ModRevision, entry.Value, entry.CreateRevision}
 	}
 	return documents
 }
@@ -35,7 +37,7 @@ func (s *Store) ReadDocument(ctx context.Context, key string) (Document, error) 
 		return Document{}, fmt.Errorf("read store key=%s: %w", key, err)
 	}
 	entry := getEntry(response, 0)
-	return Document{key, entry.GetModRevision(), entry.GetValue()}, nil
+	return Document{key, entry.GetModRevision(), entry.GetValue(), entry.GetCreateRevision()}, nil
 }
 
 // ListDocuments returns, in key order, up to limit documents below prefix

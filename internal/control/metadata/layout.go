@@ -45,6 +45,8 @@ type NodeSpec struct {
 	AdminAddress  string `json:"admin_address"`
 	// Promotable allows a voter to become the primary.
 	Promotable bool `json:"promotable,omitempty"`
+	// NeverPrimary marks a former voter that was not promotable, and will not be as a voter again.
+	NeverPrimary bool `json:"never_primary,omitempty"`
 	// Drained keeps the primary role, the ack set, children and clients away.
 	Drained bool `json:"drained,omitempty"`
 }
@@ -122,7 +124,7 @@ func (l Layout) ListNodes() []NodeSpec {
 
 // BuildPlan returns the part of the layout that the protocol acts on.
 func (l Layout) BuildPlan() shard.Plan {
-	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused, FormatVersion: l.FormatVersion}
+	plan := shard.Plan{Rule: l.Rule, PreferredPrimary: l.PreferredPrimary, FailoverPaused: l.Paused, FormatVersion: l.FormatVersion, LayoutRevision: l.Revision}
 	for _, node := range l.ListNodes() {
 		plan.Peers = append(plan.Peers, shard.Peer{
 			ID: node.ID, Role: node.Role, Zone: node.Zone, Region: node.Region,

@@ -18,6 +18,8 @@ import (
 var (
 	// ErrNoShardRecord reports that no operator has created the shard (S4).
 	ErrNoShardRecord = errors.New("the store has no shard record: run `cascade bootstrap` for a new cluster, or `cascade recover-store` if the store was lost")
+	// ErrDamagedRecord reports a shard record that does not decode.
+	ErrDamagedRecord = errors.New("the shard record in the store is damaged: run `cascade recover-store`")
 	// ErrRestoredStore reports a shard record that was written to another etcd
 	// cluster, and so may be out of date (S3).
 	ErrRestoredStore = errors.New("the store was restored from a backup: run `cascade recover-store`")

@@ -23,6 +23,8 @@ type Shard struct {
 	Layout Layout
 	// Restored is true if nodes refuse Record with ErrRestoredStore.
 	Restored bool
+	// IsDamaged is true if the stored record does not decode. Record then has only its Revision.
+	IsDamaged bool
 }
 
 // Exists reports whether an operator has created the shard.
@@ -33,6 +35,8 @@ func (s Shard) CheckRecord() error {
 	switch {
 	case !s.Exists():
 		return ErrNoShardRecord
+	case s.IsDamaged:
+		return ErrDamagedRecord
 	case s.Restored:
 		return ErrRestoredStore
 	}
@@ -79,9 +83,12 @@ func (s *Shard) update(name string, entry *mvccpb.KeyValue, header *etcdserverpb
 	switch name {
 	case recordName:
 		s.Record, err = decodeShardRecord(entry, header)
-		if s.Restored = errors.Is(err, ErrRestoredStore); s.Restored {
-			return nil
+		s.Restored = errors.Is(err, ErrRestoredStore)
+		// Voters write this key, and one of them must not disable the other shards.
+		if s.IsDamaged = err != nil && !s.Restored; s.IsDamaged {
+			s.Record.Revision = entry.ModRevision
 		}
+		return nil
 	case layoutName:
 		s.Layout = Layout{Revision: entry.ModRevision}
 		err = decode(entry, &s.Layout)

@@ -13,6 +13,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
@@ -57,6 +58,17 @@ type NodeStatus struct {
 	ClientError string `json:"client_error,omitempty"`
 	// StoreError says why the node cannot read the store, if it cannot.
 	StoreError string `json:"store_error,omitempty"`
+	// LayoutStoreID and LayoutRevision identify the layout that the node follows.
+	LayoutStoreID  string `json:"layout_store_id,omitempty"`
+	LayoutRevision int64  `json:"layout_revision,omitempty"`
+	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
+	RestoredStoreID string `json:"restored_store_id,omitempty"`
+	// LoggedRule is the rule of the last configuration frame in the node's log, if it has one.
+	LoggedRule durability.Rule `json:"logged_rule,omitempty"`
+	// IsSyncStalled is true while the node's log has frames that its disk does not sync.
+	IsSyncStalled bool `json:"sync_stalled,omitempty"`
+	// IsRedirecting is true while a former primary still carries its clients' requests.
+	IsRedirecting bool `json:"redirecting,omitempty"`
 	// PID and DataDirectory locate the node on its host.
 	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_directory"`
@@ -70,6 +82,9 @@ type NodeStatus struct {
 	// every node each second, so a node keeps at most MaxEventCount.
 	Events []shard.Event `json:"events,omitempty"`
 }
+
+// OpeningDetail is the Detail of a status that lacks the node's log and durable state.
+const OpeningDetail = "the node is opening its data directory"
 
 // MaxEventCount is the limit on NodeStatus.Events.
 const MaxEventCount = 32

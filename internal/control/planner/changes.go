@@ -56,6 +56,9 @@ func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
 	recovered.Layout = plan.Layout
 	recovered.Layout.Parents = shard.Layout.Parents
 	lines := DescribeChanges(shard, recovered)
+	if shard.MayHaveLostFormatHold() {
+		lines = append(lines, fmt.Sprintf("hold format_version=%d until `cascade release-format`", shard.GetFormatVersion()))
+	}
 	if ids := shard.listUnconfirmedMembers(); len(ids) > 0 && NeedsRecovery(shard) {
 		lines = append(lines, "warning: no stream or ack set confirms the membership of "+strings.Join(ids, ", ")+
 			"; each becomes a member, so repeat `cascade remove-node` for any that had been removed")
@@ -80,6 +83,9 @@ func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	lines := []string{fmt.Sprintf("fence the reachable nodes and continue from %s, which has %s",
 		report.Source, cmp.Or(report.History.String(), "no transactions"))}
 	lines = append(lines, describeLayoutChanges(shard, plan)...)
+	if plan.AbandonedRule != "" {
+		lines = append(lines, fmt.Sprintf("warning: the survivors cannot meet the shard's rule=%s, so it changes to rule=%s", plan.AbandonedRule, plan.Layout.Rule))
+	}
 	if len(report.MissingVoters) > 0 {
 		lines = append(lines, shard.describeRevocation())
 	}

@@ -3,10 +3,16 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
 )
+
+// backupDetectionDelay is how long a node remembers a read by an older build. A restart clears that memory.
+const backupDetectionDelay = 20 * time.Second
 
 // ErrFormatHeld reports that only an operator's hold delays an activation.
 var ErrFormatHeld = errors.New("activation is on hold; run `cascade release-format` when no rollback is needed")
@@ -44,9 +50,16 @@ func (s Shard) checkSupport(controllers []adminapi.ControllerStatus, version sha
 			return fmt.Errorf("the version of controller=%s is unknown: %s", controller.ID, controller.Error)
 		}
 	}
+	isBackedUp := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+		backup := s.Health[node.ID].Status.Backup
+		return backup != nil && !backup.IsZero()
+	})
 	for _, node := range s.Layout.ListNodes() {
 		if !s.Health[node.ID].Reachable {
 			return fmt.Errorf("the version of node=%s is unknown until it answers or is removed", node.ID)
+		}
+		if status := s.Health[node.ID].Status; isBackedUp && status.Clock.Wall.Sub(status.StartedAt).Abs() < backupDetectionDelay {
+			return fmt.Errorf("node=%s has just started, and has yet to learn the version of the shard's backup", node.ID)
 		}
 		if reader := s.Health[node.ID].Status.OutdatedReader; reader != nil && reader.MaxFormatVersion < version {
 			return reader.CheckFormat("a backup or node that reads from node="+node.ID, version)

@@ -82,6 +82,8 @@ func findOutcome(shardView Shard, id string) Condition {
 	switch storeID := health.Status.Durable.StoreID; {
 	case shardView.Exists() && storeID != "" && storeID != shardView.Record.StoreID:
 		return Down // It missed a recovery, or belongs to another cluster.
+	case health.Status.IsSyncStalled:
+		return Suspect
 	case !isFarBehind(health):
 		return Stable
 	case shardView.IsWritable() && !health.Status.IsLinkLimited && !isFarBehind(shardView.Health[health.Status.Parent]):

@@ -70,8 +70,9 @@ func editMembers(members []metadata.NodeSpec, change func(shard *Shard, member m
 	}
 }
 
+// buildAddition is complete when every member is current, even one that has been drained meanwhile.
 func buildAddition(members []metadata.NodeSpec) Stage {
-	return editMembers(members, func(shard *Shard, added metadata.NodeSpec) error {
+	stage := editMembers(members, func(shard *Shard, added metadata.NodeSpec) error {
 		existing, isMember := shard.Layout.Nodes[added.ID]
 		switch existing.Drained = added.Drained; {
 		case !isMember:
@@ -81,6 +82,25 @@ func buildAddition(members []metadata.NodeSpec) Stage {
 		}
 		return nil
 	})
+	stage.describePending = waitForNodes(matchMembers(members), Shard.describePendingNode)
+	return stage
+}
+
+func matchMembers(members []metadata.NodeSpec) selector {
+	return func(node metadata.NodeSpec) bool { return slices.ContainsFunc(members, matchNode(node.ID)) }
+}
+
+// buildReplacement is buildAddition that also waits until no member is drained,
+// since the nodes that they replace are removed next.
+func buildReplacement(members []metadata.NodeSpec) Stage {
+	stage := buildAddition(members)
+	stage.describePending = waitForNodes(matchMembers(members), func(shard Shard, node metadata.NodeSpec) string {
+		if node.Drained {
+			return node.ID + " is drained, and replaces no node until `cascade undrain`"
+		}
+		return shard.describePendingNode(node)
+	})
+	return stage
 }
 
 // buildReaddress gives nodes the addresses and host of members, and keeps their

@@ -16,6 +16,10 @@ func ListWarnings(shard Shard) []string {
 		return []string{err.Error()}
 	}
 	var warnings []string
+	if ids := listIDs(shard.selectNodes(shard.hasUnrecordedHistory)); len(ids) > 0 {
+		warnings = append(warnings, "the store does not know the history on "+strings.Join(ids, ", ")+
+			": it lacks a forced failover, or the shard was bootstrapped twice; run `cascade recover-store`")
+	}
 	if !shard.IsWritable() {
 		warnings = append(warnings, shard.describeOutageWithRemedy())
 	} else if pending := shard.describePendingRule(); pending != "" {
@@ -46,6 +50,8 @@ func (s Shard) describeState(id string) string {
 	switch {
 	case !health.Reachable:
 		return id + " is unreachable"
+	case health.Status.IsSyncStalled:
+		return id + " cannot sync its log: its disk does not answer"
 	case health.Status.Detail != "" && isFarBehind(health):
 		return fmt.Sprintf("%s is %s (%s) with lag_ms=%.0f", id, health.Status.State, health.Status.Detail, health.Status.LagMs)
 	case health.Status.Detail != "":
@@ -70,7 +76,7 @@ func (s Shard) describePendingNode(node metadata.NodeSpec) string {
 	if node.ID == s.Record.Primary {
 		return ""
 	}
-	if !health.Reachable || health.Status.State != shard.StateStreaming || isFarBehind(health) {
+	if !health.Reachable || health.Status.State != shard.StateStreaming || isFarBehind(health) || health.Status.IsSyncStalled {
 		return s.describeState(node.ID)
 	}
 	if health.Status.Role != node.Role {
@@ -114,6 +120,10 @@ func (s Shard) DescribePendingDrain(node metadata.NodeSpec) string {
 		return node.ID + " has not left the ack set"
 	case s.isInQuorum(node.ID):
 		return node.ID + " still counts in an election's quorum"
+	case node.Role == shard.RoleVoter && s.IsStateUnknown():
+		return "no working primary confirms that the shard can spare " + node.ID
+	case s.Health[node.ID].Reachable && s.Health[node.ID].Status.IsRedirecting:
+		return node.ID + " still carries requests of its clients"
 	case len(children) > 0:
 		return node.ID + " still feeds " + strings.Join(listIDs(children), ", ")
 	}

@@ -25,7 +25,7 @@ func (s Shard) FindElectedPrimary() (id string, found bool) {
 		}
 	}
 	for _, health := range s.Health {
-		if health.Status.Durable.PromisedEpoch.Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
+		if seen := health.Status.Durable; max(seen.PromisedEpoch, seen.GetSupersedingEpoch()).Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
 			return "", false // It has missed a forced failover.
 		}
 	}
@@ -41,6 +41,9 @@ func (s Shard) IsChangingAckSet(primaryID string) bool {
 // working shard have decided (E13). Nothing stops, and no log changes. The plan
 // has no Report. It must not be stored while IsChangingAckSet, and the nodes adopt the store afterwards.
 func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
+	if err := shardView.checkSingleHistory(); err != nil {
+		return RecoveryPlan{}, err
+	}
 	primary := shardView.Health[primaryID].Status
 	// The store's layout is what permits a node to take part.
 	for _, id := range slices.Concat(durability.ListIDs(primary.Membership.Current.AckSet), primary.Children) {
@@ -70,6 +73,8 @@ func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
 	switch health := s.Health[node.ID]; {
 	case s.isInAckSet(node.ID):
 		return shard.RoleVoter
+	case node.Role == shard.RoleVoter && health.Status.Durable.PromisedEpoch != 0 && health.Status.Durable.PromisedEpoch.Generation() < s.Record.Epoch.Generation():
+		return shard.RoleReader // The forced failover that it missed has replaced it.
 	case health.Reachable && health.Status.State == shard.StateStreaming:
 		return health.Status.Role
 	}
@@ -96,6 +101,10 @@ func getRebuildNumber(storeID string) int {
 // another than the working primary. A lost store that returns matches neither.
 func (s Shard) missedRebuild(id string) bool {
 	seen, origin := s.Health[id].Status.Durable, s.Record.Origin
+	if s.Layout.RecoveryEpoch == 0 && getRebuildNumber(s.Record.StoreID) == 0 && seen.Election == nil && s.Health[id].Status.History.Last().Sequence > 0 &&
+		s.Health[id].Status.History.MaxCommonPrefix(s.Health[s.Record.Primary].Status.History) == 0 {
+		return false // Its data precedes the bootstrap of this store.
+	}
 	if primary, found := s.FindElectedPrimary(); found && s.Health[primary].Status.Durable.StoreID == s.Record.StoreID {
 		return getRebuildNumber(seen.StoreID) <= getRebuildNumber(s.Record.StoreID)
 	}

@@ -34,13 +34,16 @@ type RecoveryPlan struct {
 	IsRebuild bool
 	Marks     shard.Marks
 	Report    adminapi.Recovery
+	// AbandonedRule is the rule in the source's log, if the survivors cannot meet it.
+	AbandonedRule durability.Rule
 }
 
 // NeedsRecovery reports whether the shard has no usable record, a voter has seen
 // a later one, or the last recovery has not produced a primary.
 func NeedsRecovery(shard Shard) bool {
 	isUnfinished := shard.Record.PrimaryEpoch > 0 && shard.Record.Primary == ""
-	return shard.CheckRecord() != nil || isUnfinished || slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord)
+	return shard.CheckRecord() != nil || isUnfinished || shard.IsLayoutOutdated() ||
+		slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord) || slices.ContainsFunc(shard.Layout.ListNodes(), shard.hasUnrecordedHistory)
 }
 
 // contradictsRecord reports whether node is a voter that knows another store,
@@ -77,6 +80,7 @@ func MissedRecovery(shard Shard, id string) bool {
 	health := shard.Health[id]
 	seen := health.Status.Durable
 	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
+		!shard.hasUnrecordedHistory(shard.Layout.Nodes[id]) && seen.GetSupersedingEpoch().Generation() <= shard.Record.Epoch.Generation() &&
 		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.missedRebuild(id))
 }
 
@@ -97,6 +101,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	if err := shardView.checkRestoreTargets(); err != nil {
 		return RecoveryPlan{}, err
 	}
+	if err := cmp.Or(shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
+		return RecoveryPlan{}, err
+	}
 	source, found := shardView.findMostAdvanced()
 	if !found {
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
@@ -105,7 +112,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, marks)}
 	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
-		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch)
+		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch, health.Status.Durable.GetSupersedingEpoch())
 		format = max(format, health.Status.Durable.FormatVersion)
 	}
 	if risk := describeRisk(plan.Report); risk != "" {
@@ -118,6 +125,19 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		epoch = epoch.NextGeneration()
 	}
 
+	if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {
+		trial := shardView
+		trial.Layout = shardView.Layout.Clone()
+		trial.Layout.Rule = rule
+		switch err := trial.replaceVoters(source, request.To); {
+		case err == nil:
+			shardView.Layout.Rule = rule
+		case request.AcceptDataLoss || request.DryRun:
+			plan.AbandonedRule = rule
+		default:
+			return plan, fmt.Errorf("%w; to change to rule=%s, pass --accept-data-loss", err, shardView.Layout.Rule)
+		}
+	}
 	plan.Record = shard.Record{
 		Revision: shardView.Record.Revision, Epoch: epoch, PrimaryEpoch: epoch,
 		Configuration:  durability.Configuration{Rule: shardView.Layout.Rule},
@@ -174,6 +194,9 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 	for _, node := range []metadata.NodeSpec{source, anchor} {
 		if !belongsInAckSet(node) || node.ID == target {
 			node.Drained = false
+			if node.ID == target { // The operator's choice overrides never_primary.
+				node.Promotable, node.NeverPrimary = true, false
+			}
 			setRole(s.Layout, node, shard.RoleVoter)
 		}
 	}

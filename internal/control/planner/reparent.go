@@ -89,7 +89,8 @@ func checkMove(before, after Shard, node metadata.NodeSpec, to string) error {
 		return fmt.Errorf("node %s", before.describeState(node.ID))
 	case pin == "":
 		return nil
-	case !before.Health[pin].Reachable || findOutcome(before, pin) == Down:
+	case !before.Health[pin].Reachable || findOutcome(before, pin) == Down,
+		before.IsFarBehind(pin) && !before.IsFarBehind(node.ID): // The node could not move until pin overtook it.
 		return fmt.Errorf("parent %s", before.describeState(pin))
 	}
 	return nil

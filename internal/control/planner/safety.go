@@ -37,6 +37,13 @@ func (s Shard) listAvailableVoters() []metadata.NodeSpec {
 // changes the rule, and leaves voters that cannot commit. Other changes are
 // allowed even on a shard that is already blocked.
 func checkAvailability(before, after Shard) error {
+	if !before.IsWritable() && after.Layout.Rule != before.Layout.Rule {
+		// Without commits every voter lags, and the ack set cannot follow the voters' health.
+		voters := before.selectNodes(func(node metadata.NodeSpec) bool { return belongsInAckSet(node) && before.hasUsableLog(node.ID) })
+		if after.canMeetRule(voters) || !before.IsStateUnknown() && !before.canMeetRule(voters) && after.canRecover() {
+			return nil
+		}
+	}
 	remaining := after.listAvailableVoters()
 	if len(remaining) >= len(before.listAvailableVoters()) && after.Layout.Rule == before.Layout.Rule || after.canMeetRule(remaining) {
 		return nil
@@ -47,4 +54,34 @@ func checkAvailability(before, after Shard) error {
 	}
 	return fmt.Errorf("writes would stop: the working voters=%v cannot meet rule=%s with min_ack_set_size=%d and a promotable primary",
 		locations, after.Layout.Rule, after.MinAckSetSize)
+}
+
+// canRecover reports whether a forced failover would find voters for the layout's rule.
+func (s Shard) canRecover() bool {
+	source, found := s.findMostAdvanced()
+	s.Layout = s.Layout.Clone()
+	return found && s.replaceVoters(source, "") == nil
+}
+
+// checkCopies refuses to release a node whose data no working primary is known to hold.
+func checkCopies(before, after Shard) error {
+	if before.IsWritable() {
+		return nil
+	}
+	isRecovering := before.Record.PrimaryEpoch > 0 && before.Record.Primary == ""
+	sourceIDs := durability.ListIDs(before.Record.GetMembership().ListMembers())
+	for _, node := range before.Layout.ListNodes() {
+		changed, last := after.Layout.Nodes[node.ID], before.Health[node.ID].Status.History.Last()
+		hasData := before.hasUsableLog(node.ID) && last.Sequence > 0
+		if isRecovering && belongsInAckSet(node) && !belongsInAckSet(changed) && (hasData || slices.Contains(sourceIDs, node.ID)) {
+			return fmt.Errorf("voter=%s holds the data of a recovery that has no primary yet; let that recovery finish", node.ID)
+		}
+		isReleased := changed.ID == "" || changed.Drained && !node.Drained
+		if hasData && isReleased && !slices.ContainsFunc(after.Layout.ListNodes(), func(other metadata.NodeSpec) bool {
+			return !other.Drained && before.hasUsableLog(other.ID) && before.Health[other.ID].Status.History.Last().Compare(last) >= 0
+		}) {
+			return fmt.Errorf("the shard has no working primary, and no remaining node is known to hold gtid=%s of node=%s", last, node.ID)
+		}
+	}
+	return nil
 }

@@ -72,7 +72,8 @@ func belongsInAckSet(node metadata.NodeSpec) bool {
 // primary and so about to be added, as a slower voter is just after a switchover.
 func (s Shard) isAcknowledging(id string) bool {
 	status := s.Health[id].Status
-	return s.isInAckSet(id) || status.State == shard.StateStreaming && (status.Parent == s.Record.Primary || status.Parent == s.Layout.Parents[id])
+	return s.isInAckSet(id) ||
+		s.Health[id].Reachable && status.State == shard.StateStreaming && (status.Parent == s.Record.Primary || status.Parent == s.Layout.Parents[id])
 }
 
 // isUsable reports whether id serves now.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/cascade/internal/control/metadata"
@@ -34,7 +35,7 @@ type Progress struct {
 func (s Stage) Apply(shard Shard) (metadata.Layout, error) {
 	edited, err := s.editCopy(shard)
 	if err == nil {
-		err = checkAvailability(shard, edited)
+		err = cmp.Or(checkAvailability(shard, edited), checkCopies(shard, edited))
 	}
 	if err != nil || edited.Layout.Equal(shard.Layout) {
 		return shard.Layout, err

@@ -43,7 +43,7 @@ func buildStages(request adminapi.Request, step adminapi.Step, getCost successor
 	case adminapi.KindRemoveNode, adminapi.KindRemoveHost:
 		return []Stage{buildDrain(isNamed, getCost), buildRemoval(isNamed)}
 	case adminapi.KindReplaceNode, adminapi.KindReplaceHost:
-		return []Stage{buildAddition(request.ListMembers()), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
+		return []Stage{buildReplacement(request.ListMembers()), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
 	case adminapi.KindReaddress:
 		return buildReaddress(request.Members)
 	case adminapi.KindSetRole:
@@ -150,7 +150,8 @@ func buildRoleChange(isSelected selector, role shard.Role) Stage {
 
 // setRole changes node's role, and returns the choice of its parent to the planner.
 func setRole(layout metadata.Layout, node metadata.NodeSpec, role shard.Role) {
-	node.Role, node.Promotable = role, role == shard.RoleVoter
+	isExcluded, isVoter := node.NeverPrimary || node.Role == shard.RoleVoter && !node.Promotable, role == shard.RoleVoter
+	node.Role, node.Promotable, node.NeverPrimary = role, isVoter && !isExcluded, !isVoter && isExcluded
 	layout.Nodes[node.ID] = node
 	delete(layout.Pins, node.ID)
 	delete(layout.Parents, node.ID)

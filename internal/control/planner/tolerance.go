@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -49,6 +50,9 @@ func survivesFailures[T any](members []T, firstIndex, failureCount int, canConti
 // GetTolerance returns the further failures after which the shard commits again without
 // an operator. Drained voters count as failed, since they may be switched off at any time.
 func (s Shard) GetTolerance() adminapi.Tolerance {
+	// A voter without a stream may answer the controller and yet be cut off from the other voters.
+	s.Health = maps.Clone(s.Health)
+	maps.DeleteFunc(s.Health, func(_ string, health Health) bool { return health.Status.State == shard.StateConnecting })
 	if report, found := s.findNewestReport(); found {
 		return s.measureTolerance(report.Membership)
 	}
@@ -64,7 +68,7 @@ func (s Shard) predictTolerance() adminapi.Tolerance {
 
 func (s Shard) measureTolerance(membership durability.Membership) adminapi.Tolerance {
 	working := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return node.Role == shard.RoleVoter && !node.Drained && s.Health[node.ID].Reachable && findOutcome(s, node.ID) != Down
+		return belongsInAckSet(node) && s.Health[node.ID].Reachable && !s.Health[node.ID].Status.IsSyncStalled && findOutcome(s, node.ID) != Down
 	})
 	getLocation := func(voter metadata.NodeSpec) (string, string) { return voter.ID, voter.Zone }
 	return MeasureTolerance(working, getLocation, func(survivors []metadata.NodeSpec) bool {

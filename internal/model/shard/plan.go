@@ -43,4 +43,6 @@ type Plan struct {
 	FailoverPaused bool
 	// FormatVersion is the version that every node of the shard supports.
 	FormatVersion FormatVersion
+	// LayoutRevision is the store's revision of the layout.
+	LayoutRevision int64
 }

@@ -48,7 +48,9 @@ func (r *Replica) chooseOrigin() (configuration durability.Configuration, isRead
 		return election.ChooseOrigin(r.record, introduced)
 	}
 	configuration = r.newConfiguration(r.options.ID, introduced)
-	isReady = r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.boot.doneAt >= firstElectionWait)
+	// Voters that hold an earlier history never introduce themselves to a new record (S4).
+	isMajority := 2*len(introduced) > len(r.listVoters())
+	isReady = isMajority && r.isViable(configuration) && (len(introduced) == len(r.listVoters()) || r.now-r.boot.doneAt >= firstElectionWait)
 	configuration.Primary = ""
 	return configuration, isReady
 }

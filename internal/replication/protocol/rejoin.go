@@ -95,7 +95,7 @@ func (r *Replica) HandleTruncated() {
 // subscribed log. Only a leader of the promised epoch or later can tell which
 // side is wrong (F6, T4).
 func (r *Replica) handleConflict(s *stream, refusal Refusal) {
-	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch {
+	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch || refusal.Epoch.IsForeignTo(r.state.PromisedEpoch) {
 		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", s.parent, s.start)
 		r.upstream.recordConflict()
 		return

@@ -38,6 +38,8 @@ type Step struct {
 	IDs  []string `json:"ids"`
 	// SkippedIDs did not answer when the step was planned. The step does not wait for them.
 	SkippedIDs []string `json:"skipped_ids,omitempty"`
+	// isStoreExposed is true if a controller is down, so that the store may not spare all of Host.
+	isStoreExposed bool
 }
 
 // GetName returns what selects the step in Rollout.From.
@@ -50,7 +52,7 @@ func (s Step) GetName() string {
 
 // listDrainTargets leaves out the skipped nodes, for which an undrain would wait.
 func (s Step) listDrainTargets() []string {
-	if len(s.SkippedIDs) > 0 {
+	if len(s.SkippedIDs) > 0 || s.isStoreExposed {
 		return s.IDs
 	}
 	return []string{s.Host}
@@ -136,11 +138,13 @@ func (r Rollout) listSteps(current observation) (steps []Step) {
 		steps = append(steps, Step{Kind: KindController, Host: controller.Host, IDs: []string{}})
 		addToLastStep(controller.ID)
 	}
+	isControllerDown := slices.ContainsFunc(steps, func(step Step) bool { return len(step.SkippedIDs) > 0 })
 	nodes := current.listNodes()
 	slices.SortStableFunc(nodes, func(a, b adminapi.NodeStatus) int { return strings.Compare(a.Host, b.Host) })
 	for index, node := range nodes {
 		if index == 0 || node.Host != nodes[index-1].Host {
-			steps = append(steps, Step{Kind: KindNode, Host: node.Host, IDs: []string{}})
+			hasController := slices.ContainsFunc(r.Controllers, func(controller Controller) bool { return controller.Host == node.Host })
+			steps = append(steps, Step{Kind: KindNode, Host: node.Host, IDs: []string{}, isStoreExposed: isControllerDown && hasController})
 		}
 		addToLastStep(node.ID)
 	}

@@ -1,0 +1,36 @@
+package metadata
+
+import (
+	"context"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestUndecodableRecordFailsOnlyItsShard(t *testing.T) {
+	var stored Shard
+	err := stored.update(recordName, &mvccpb.KeyValue{Value: []byte("x"), ModRevision: 7}, &etcdserverpb.ResponseHeader{})
+	if err != nil || stored.CheckRecord() == nil || stored.Record.Revision != 7 {
+		t.Errorf("update() = %v with shard=%+v; expected an unusable record that a recovery can replace", err, stored)
+	}
+}
+
+func TestVoterMayWriteOnlyDecodableValues(t *testing.T) {
+	policy := NewAccessPolicy(&config.Cluster{ID: "test"}, func(context.Context, string) (*mvccpb.KeyValue, error) { return &mvccpb.KeyValue{}, nil })
+	grant, err := policy.buildGrant(t.Context(), NodeSpec{ID: "v1", Role: shard.RoleVoter})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{policy.formatKey(shardsPrefix, 0, recordName), policy.formatKey(routesPrefix, 0, primaryName)} {
+		for value, isAllowed := range map[string]bool{"x": false, `{"epoch":"x"}`: false, `{"epoch":1}`: true} {
+			put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value)}}
+			if err := grant.checkOperation(&etcdserverpb.RequestOp{Request: put}); (err == nil) != isAllowed {
+				t.Errorf("a write of value=%s to key=%s returned %v", value, key, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// ErrLogUnknown reports a node that runs, but cannot say yet what its log holds.
+var ErrLogUnknown = errors.New("its log is unknown; wait for it, or stop it to continue without its log")
+
+// IsStoreRefused reports whether a node has seen the store of the shard's record go back in time.
+// Only a voter's report counts, or those of two other nodes, so that a reader cannot prevent its own removal.
+func (s Shard) IsStoreRefused() bool {
+	witnesses := s.selectNodes(func(node metadata.NodeSpec) bool {
+		return s.Record.StoreID != "" && s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID
+	})
+	return isCredible(witnesses)
+}
+
+// IsLayoutOutdated reports whether nodes follow a later layout of the same store. Either the
+// layout has changed since it was read, or the store is an old copy. It must not be the base of another.
+func (s Shard) IsLayoutOutdated() bool {
+	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool {
+		status := s.Health[node.ID].Status
+		return status.LayoutStoreID == s.Record.StoreID && status.LayoutRevision > s.Layout.Revision
+	}))
+}
+
+func isCredible(witnesses []metadata.NodeSpec) bool {
+	return len(witnesses) > 1 || len(witnesses) == 1 && witnesses[0].Role == shard.RoleVoter
+}
+
+// getDataOrigin returns the origin of the log of node id, or nil if that is empty or unknown.
+func (s Shard) getDataOrigin(id string) *shard.Origin {
+	health := s.Health[id]
+	if election := health.Status.Durable.Election; health.Reachable && election != nil && health.Status.History.Last().Sequence > 0 {
+		return &election.Origin
+	}
+	return nil
+}
+
+// hasUnrecordedHistory reports whether node holds data of a history that the record
+// neither describes nor has replaced by a recovery.
+func (s Shard) hasUnrecordedHistory(node metadata.NodeSpec) bool {
+	origin := s.getDataOrigin(node.ID)
+	return origin != nil && origin.StoreID != s.Record.StoreID && !origin.IsSame(s.Record.Origin) && origin.Epoch.Generation() >= s.Record.Epoch.Generation()
+}
+
+// checkSingleHistory refuses nodes whose latest generation has two origins. Nothing
+// orders those, and a recovery would discard one of them.
+func (s Shard) checkSingleHistory() error {
+	var latest gtid.Epoch
+	idsByEpoch := make(map[gtid.Epoch][]string)
+	for _, node := range s.Layout.ListNodes() {
+		if origin := s.getDataOrigin(node.ID); origin != nil {
+			latest, idsByEpoch[origin.Epoch] = max(latest, origin.Epoch), append(idsByEpoch[origin.Epoch], node.ID)
+		}
+	}
+	for epoch, ids := range idsByEpoch {
+		if others := idsByEpoch[latest]; epoch != latest && epoch.Generation() == latest.Generation() {
+			return fmt.Errorf("nodes=%v with gtid_set=%s and nodes=%v with gtid_set=%s hold different histories; "+
+				"stop those with the wrong one, and move their data directories away", ids, s.Health[ids[0]].Status.History, others, s.Health[others[0]].Status.History)
+		}
+	}
+	return nil
+}
+
+// checkLogsKnown keeps a node that is opening its data directory from counting as empty.
+func (s Shard) checkLogsKnown() error {
+	for _, node := range s.Layout.ListNodes() {
+		if health := s.Health[node.ID]; health.Reachable && health.Status.Detail == nodeapi.OpeningDetail {
+			return fmt.Errorf("node=%s is opening its data directory: %w", node.ID, ErrLogUnknown)
+		}
+	}
+	return nil
+}
+
+// DescribeShortfall says what report would lose that the accepted one keeps, or returns "".
+func DescribeShortfall(accepted, report adminapi.Recovery) string {
+	if describeRisk(report) == "" || report.History.Last().Compare(accepted.History.Last()) >= 0 {
+		return ""
+	}
+	return fmt.Sprintf("waiting for %s, which has gtid=%s; to continue from %s at gtid=%s instead, stop %[1]s and repeat the command",
+		accepted.Source, accepted.History.Last(), report.Source, report.History.Last())
+}
+
+// getLoggedRule returns the rule in the log of sourceID if the layout's may be older, or else "".
+// A restored backup takes the rule of its new cluster.
+func (s Shard) getLoggedRule(sourceID string) durability.Rule {
+	status := s.Health[sourceID].Status
+	isLayoutCurrent := s.CheckRecord() == nil && !s.IsLayoutOutdated() && status.History.Last().Epoch.Generation() <= s.Record.Epoch.Generation()
+	if isLayoutCurrent || status.Durable.IsUnusedRestore() {
+		return ""
+	}
+	return cmp.Or(status.LoggedRule, status.Membership.Current.Rule)
+}
+
+// MayHaveLostFormatHold reports whether the store has lost its contents during an upgrade of the shard.
+func (s Shard) MayHaveLostFormatHold() bool {
+	isRestored := func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.Durable.IsUnusedRestore() }
+	return (s.CheckRecord() != nil || s.IsLayoutOutdated()) && s.GetFormatVersion() < shard.MaxFormatVersion && !slices.ContainsFunc(s.Layout.ListNodes(), isRestored)
+}

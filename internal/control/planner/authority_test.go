@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+func setOrigin(shardView Shard, id string, origin shard.Origin) Shard {
+	return changeHealth(shardView, id, func(health *Health) {
+		durable := &health.Status.Durable
+		durable.StoreID, durable.PromisedEpoch, durable.Election = origin.StoreID, origin.Epoch, &shard.ElectionState{Origin: origin}
+	})
+}
+
+func TestNodeOfAnotherHistoryIsNeverOverwritten(t *testing.T) {
+	shardView := setOrigin(newElectingShard(), "v3", shard.Origin{StoreID: "lost", Epoch: 1 << 30})
+	if MissedRecovery(shardView, "v3") {
+		t.Error("a bootstrapped store would fence a node that holds an earlier history")
+	}
+	_, rebuildError := PlanRebuild(shardView, "v1")
+	_, recoveryError := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if rebuildError == nil || recoveryError == nil {
+		t.Errorf("PlanRebuild() = %v and PlanRecovery() = %v; expected refusals to choose a history", rebuildError, recoveryError)
+	}
+}
+
+func TestReaderOfLaterGenerationContradictsTheStore(t *testing.T) {
+	shardView := setOrigin(newElectingShard(), "east-reader0", shard.Origin{StoreID: "forced", Epoch: gtid.Epoch(1).NextGeneration()})
+	if warnings := strings.Join(ListWarnings(shardView), ";"); !NeedsRecovery(shardView) || !strings.Contains(warnings, "recover-store") {
+		t.Errorf("NeedsRecovery() = %t with warnings=%q; expected a call for a recovery", NeedsRecovery(shardView), warnings)
+	}
+}
+
+func TestRecoveryWaitsForNodeThatOpensItsData(t *testing.T) {
+	shardView := changeHealth(setCondition(newShard(0), Down, voterIDs...), "east-relay1", func(health *Health) {
+		health.Status.Status = shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail}
+	})
+	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); !errors.Is(err, ErrLogUnknown) {
+		t.Errorf("PlanRecovery() = %v; expected ErrLogUnknown", err)
+	}
+}
+
+func TestStoreRecoveryKeepsLoggedRuleAndFormat(t *testing.T) {
+	shardView := loseStore(setCondition(newElectingShard(), Down, voterIDs...))
+	shardView.Layout.FormatVersion = 0
+	for id := range shardView.Health {
+		shardView = changeHealth(shardView, id, func(health *Health) { health.Status.LoggedRule = durability.CrossRegion })
+	}
+	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if err != nil || plan.Layout.Rule != durability.CrossRegion || plan.Record.Rule != durability.CrossRegion {
+		t.Errorf("PlanRecovery() has rule=%s, %v; expected the rule of the survivors' logs", plan.Layout.Rule, err)
+	}
+	if text := strings.Join(DescribeRecovery(shardView, plan), ";"); !strings.Contains(text, "hold format_version=2") {
+		t.Errorf("text=%q; expected a format hold", text)
+	}
+	shardView = setCondition(shardView, Down, listIDs(shardView.selectNodes(matchTarget("west")))...)
+	plan, err = PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if text := strings.Join(DescribeRecovery(shardView, plan), ";"); err != nil || !strings.Contains(text, "cannot meet the shard's rule=cross_region") {
+		t.Errorf("with one region left, text=%q, %v; expected a warning about the rule", text, err)
+	}
+}
+
+func TestActivationWaitsUntilRestartedNodesKnowTheBackup(t *testing.T) {
+	for uptime, expected := range map[time.Duration]shard.FormatVersion{time.Second: shard.FormatVersion2, time.Minute: shard.MaxFormatVersion} {
+		shardView, now := newShard(0), time.Now()
+		shardView.Layout.FormatVersion = shard.FormatVersion2
+		for id := range shardView.Health {
+			shardView = changeHealth(shardView, id, func(health *Health) {
+				health.Status.Backup, health.Status.Clock.Wall, health.Status.StartedAt = &nodeapi.BackupProgress{CurrentAt: now}, now, now.Add(-uptime)
+			})
+		}
+		if version, delay := PlanFormat(shardView, nil, false); version != expected {
+			t.Errorf("with uptime=%v, PlanFormat() = %d, %v; expected %d", uptime, version, delay, expected)
+		}
+	}
+}

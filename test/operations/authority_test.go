@@ -1,0 +1,156 @@
+//go:build faults
+
+package operations
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
+)
+
+var homeVoterIDs = []string{"s0-voter1", "s0-voter2", "s0-voter3"}
+
+func startTwoRegions(t *testing.T, isSecure bool) *harness {
+	return startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml"), IsSecure: isSecure})
+}
+
+// waitForNode asks the node itself, which the store may not list.
+func (h *harness) waitForNode(id, description string, isExpected func(nodeapi.NodeStatus) bool) {
+	h.Helper()
+	node, err := h.Config.FindNode(id)
+	h.check(err)
+	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
+	defer cancel()
+	for nodes := nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL); ; {
+		status, err := nodes.GetStatus(ctx, node.Admin.Address)
+		if err == nil && isExpected(status) {
+			return
+		}
+		if !wakeup.Sleep(ctx, 50*time.Millisecond) {
+			h.Fatalf("node=%s has state=%s, detail=%q and error=%v; expected that it %s", id, status.State, status.Detail, err, description)
+		}
+	}
+}
+
+// copyStore returns a function that replaces the store by its present contents.
+func (h *harness) copyStore() (restore func()) {
+	h.Helper()
+	directory := h.TempDir()
+	h.check(h.Stop(controllerIDs...))
+	for _, controller := range h.Config.Controllers {
+		h.check(os.CopyFS(filepath.Join(directory, controller.ID), os.DirFS(controller.DataDirectory)))
+	}
+	h.startControllers()
+	return func() {
+		h.destroy(controllerIDs...)
+		for _, controller := range h.Config.Controllers {
+			h.check(os.CopyFS(controller.DataDirectory, os.DirFS(filepath.Join(directory, controller.ID))))
+		}
+		h.startControllers()
+	}
+}
+
+func (h *harness) writeKey(key string) {
+	h.Helper()
+	reply, _ := h.connect().Write(h.ctx, "SET", key, "value")
+	h.check(reply.Error())
+}
+
+func (h *harness) expectKey(key string) {
+	h.Helper()
+	if value, err := h.connect().Read(h.ctx, "GET", key).ToString(); value != "value" || err != nil {
+		h.Errorf("GET %s = %q, %v; expected the acknowledged value", key, value, err)
+	}
+}
+
+func (h *harness) forceFailoverFromHome() {
+	h.Helper()
+	h.run("verify")
+	h.check(h.Partition([]string{"home"}, nil))
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
+	h.run("force-failover 0 --accept-data-loss")
+}
+
+func (h *harness) expectHomeFenced() {
+	h.Helper()
+	for _, id := range homeVoterIDs {
+		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {
+			return status.State == shard.StateStarting && status.Durable.StoreID != ""
+		})
+	}
+}
+
+func TestRemovedVotersOfEarlierGenerationAreFenced(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, true)
+	h.forceFailoverFromHome()
+	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
+	h.check(h.Heal())
+	h.expectHomeFenced()
+}
+
+func TestStoreWithoutForcedFailoverLeavesOnePrimary(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	restoreStore := h.copyStore()
+	h.forceFailoverFromHome()
+	h.check(h.Pause(homeVoterIDs...))
+	h.writeKey("later")
+	restoreStore()
+	h.check(h.Resume(homeVoterIDs...))
+	h.check(h.Heal())
+	h.expectHomeFenced()
+	h.run("recover-store", "stays the primary")
+	h.check(h.WaitUntilHealthy(h.ctx))
+	h.expectKey("later")
+	h.run("verify", "all 7 replicas match")
+}
+
+func TestRestoredStoreDoesNotRevertTheRule(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	restoreStore := h.copyStore()
+	h.run("set-role s0-relay1 voter")
+	h.run("set-rule 0 cross_region")
+	restoreStore()
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		return status.Writable && (status.Rule != durability.CrossRegion || strings.Contains(strings.Join(status.Warnings, ";"), "recover-store"))
+	})
+	h.run("recover-store")
+	if status := h.waitForShard(0, func(status adminapi.ShardStatus) bool { return status.Converged }); status.Rule != durability.CrossRegion {
+		t.Errorf("rule=%s; expected cross_region", status.Rule)
+	}
+}
+
+func TestRepeatedBootstrapDiscardsNoHistory(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	h.writeKey("first")
+	h.run("verify")
+	h.check(h.Stop(devcluster.TargetAll))
+	h.destroy(slices.Concat(controllerIDs, homeVoterIDs)...)
+	h.startControllers()
+	h.check(h.StartProcesses(homeVoterIDs...))
+	h.run("bootstrap")
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return status.Writable })
+	h.check(h.StartProcesses(devcluster.TargetAll))
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		return status.Converged || strings.Contains(strings.Join(status.Warnings, ";"), "history on s0-reader1, s0-reader2, s0-reader3, s0-relay1")
+	})
+	h.expectRefusal("recover-store", "hold different histories")
+	h.destroy(homeVoterIDs...)
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
+	h.run("force-failover 0 --accept-data-loss")
+	h.expectKey("first")
+}
