@@ -122,8 +122,8 @@ func (c *catalog) checkVersion(ctx context.Context) (shard.FormatVersion, error)
 	}
 	if found {
 		version, _ := strconv.Atoi(string(text))
-		if version < int(shard.FormatVersion1) || version > int(shard.MaxFormatVersion) {
-			return 0, fmt.Errorf("format_version=%q is not supported, expected at most %d", text, shard.MaxFormatVersion)
+		if version < int(shard.FormatVersion1) || version > int(maxDirectoryVersion) {
+			return 0, fmt.Errorf("format_version=%q is not supported, expected at most %d", text, maxDirectoryVersion)
 		}
 		return shard.FormatVersion(version), nil
 	}
@@ -254,3 +254,6 @@ func (c *catalog) flush(ctx context.Context) error {
 	}
 	return context.Cause(ctx)
 }
+
+// maxDirectoryVersion is the last format version that changed the storage directory.
+const maxDirectoryVersion = shard.FormatVersion3

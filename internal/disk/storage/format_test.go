@@ -17,7 +17,7 @@ var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the 
 // takes a new version and a new fixture, and leaves the old fixtures in place.
 func TestOpenEveryFormatVersion(t *testing.T) {
 	t.Parallel()
-	for version := shard.FormatVersion1; version <= shard.MaxFormatVersion; version++ {
+	for version := shard.FormatVersion1; version <= maxDirectoryVersion; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { testFixture(t, version) })
 	}
 }
@@ -35,7 +35,7 @@ func testFixture(t *testing.T, version shard.FormatVersion) {
 		}
 		expected.applyFrame(load.generateFrame())
 	}
-	if *writeFixture && version == shard.MaxFormatVersion {
+	if *writeFixture && version == maxDirectoryVersion {
 		engine := openEngine(t, options)
 		requireNoError(t, engine.Apply(load.log))
 		waitUntilCompacted(t, engine)
