@@ -57,7 +57,12 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	c.ctx, c.releaseFormatVersion = ctx, rollingFormatVersions[commit]
-	c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", reservePorts(t))
+	if commit == previousRelease {
+		// It would refuse ports that this process has reserved.
+		devtest.Prepare(t, devcluster.Options{Directory: c.directory, IsSecure: true, HasNoDelay: true})
+	} else {
+		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", reservePorts(t))
+	}
 	file, err := config.Load(filepath.Join(c.directory, config.FileName))
 	requireNoError(t, err)
 	for _, process := range file.ListProcesses() {
