@@ -52,7 +52,7 @@ func (c *Client) openConnection(address string, scale int) *connection {
 			DisableCache:        true,
 			DisableRetry:        true,
 			DialCtxFn: func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
-				return c.dialer.OpenSocket(lifetime, address)
+				return c.dialer.OpenVerifiedSocket(lifetime, address, c.identity)
 			},
 		})
 		close(n.opened)

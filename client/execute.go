@@ -9,6 +9,8 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/resp"
+	commands "example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -19,11 +21,21 @@ type request struct {
 	shard  *shard
 	stream *routing.Stream
 	reply  Reply
+	// sizeErr is set if a node would close the connection, which other calls share, at one of the commands.
+	sizeErr error
 }
 
 // addCommand appends command, and routes the request by its key, which is command[1].
 func (r *request) addCommand(c *Client, isWrite bool, command []string) {
-	if !lacksKey(command) {
+	size := 0
+	for _, argument := range command {
+		size += len(argument)
+	}
+	if size > resp.MaxRequestSize || len(command) > resp.MaxArgumentCount {
+		r.sizeErr = fmt.Errorf("a command of size=%d and argument_count=%d exceeds the limit of %d bytes or %d arguments",
+			size, len(command), resp.MaxRequestSize, resp.MaxArgumentCount)
+	} else if !lacksKey(command) {
+		r.VerifiesFraming = commands.IteratesElements(command[0])
 		r.IsWrite, r.IsIdempotent, r.shard = isWrite, true, c.shards[c.ShardIndex(command[1])]
 		r.AppendStrings(command...)
 	}
@@ -39,10 +51,15 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 			close(finished)
 		}
 	}
+	deadline := time.Now().Add(c.options.RetryTimeout)
+	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
+		deadline = callerDeadline
+	}
+	getDeadline := func() time.Time { return deadline }
 	streams := map[*shard]*routing.Stream{}
 	for index := range requests {
 		request := &requests[index]
-		if request.shard == nil || ctx.Err() != nil {
+		if request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
 			countFinished()
 			continue
 		}
@@ -51,12 +68,12 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 			defer release()
 			streams[request.shard] = stream
 		}
-		request.stream, request.OnComplete = streams[request.shard], countFinished
+		request.stream, request.OnComplete, request.GetDeadline = streams[request.shard], countFinished, getDeadline
 		request.stream.Submit(&request.Request)
 	}
 	countFinished()
 
-	cause := c.waitForReplies(ctx, finished)
+	cause := c.waitForReplies(ctx, deadline, finished)
 	// Canceling the last request first leaves no gap among those that execute.
 	for index := len(requests) - 1; cause != nil && index >= 0; index-- {
 		request := &requests[index]
@@ -71,29 +88,36 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 }
 
 // waitForReplies returns the reason to give up on unanswered requests, or nil.
-func (c *Client) waitForReplies(ctx context.Context, finished <-chan struct{}) error {
-	timer := time.NewTimer(c.options.RetryTimeout)
+func (c *Client) waitForReplies(ctx context.Context, deadline time.Time, finished <-chan struct{}) error {
+	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
 	case <-finished:
 	case <-ctx.Done():
 	case <-timer.C:
+	}
+	switch callerDeadline, _ := ctx.Deadline(); {
+	case c.lifetime.Err() != nil:
+		return ErrClosed
+	case ctx.Err() != nil, time.Now().Before(deadline):
+		return ctx.Err()
+	case deadline.Equal(callerDeadline):
+		return context.DeadlineExceeded
+	default:
 		return fmt.Errorf("RetryTimeout=%s expired", c.options.RetryTimeout)
 	}
-	if c.lifetime.Err() != nil {
-		return ErrClosed
-	}
-	return ctx.Err()
 }
 
 // decodeReply sets reply. If the request has no result of its own, that is because of cause.
 func (r *request) decodeReply(cause error) {
 	switch code := routing.ParseErrorCode(r.Reply); {
+	case r.sizeErr != nil:
+		r.reply = valkey.NewErrorResult(r.sizeErr)
 	case r.shard == nil:
 		r.reply = valkey.NewErrorResult(errNoKey)
 	case r.stream == nil:
 		r.reply = valkey.NewErrorResult(cause)
-	case cause != nil && (code == errorcode.ClusterDown || code == errorcode.Uncertain):
+	case cause != nil && (code == errorcode.ClusterDown || code == errorcode.Unavailable || code == errorcode.Uncertain):
 		r.reply = valkey.NewErrorResult(fmt.Errorf("%w: %w", cause, wrapError(routing.DecodeReply(r.Reply)).Error()))
 	default:
 		r.reply = wrapError(routing.DecodeReply(r.Reply))

@@ -17,7 +17,7 @@ func connectToFake(t *testing.T, options Options, handle routingtest.Handler) (*
 			switch command[0] {
 			case "HELLO":
 				return "%1\r\n+proto\r\n:3\r\n"
-			case "CASCADE.RESUME", "CASCADE.FENCE":
+			case "CASCADE.RESUME", "CASCADE.FENCE", "CASCADE.DEADLINE":
 				return "-ERR unknown command, as in the previous release\r\n"
 			case "EXISTS":
 				return ":0\r\n"

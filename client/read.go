@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/valkey-io/valkey-go"
@@ -53,17 +55,20 @@ func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]s
 	}
 	shard := c.shards[c.ShardIndex(commands[0][1])]
 	members, err := shard.listMembers(ctx)
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return repeatError(err, len(commands))
 	}
 	for attempt := 1; ; attempt++ {
 		address := shard.chooseReplica(members)
 		replies, shouldRetry := c.readOnNode(ctx, address, token, commands)
-		if !shouldRetry || ctx.Err() != nil {
+		if !shouldRetry {
+			shard.recordSuccess(address)
+		}
+		if !shouldRetry || errors.Is(ctx.Err(), context.Canceled) {
 			return replies
 		}
 		shard.recordFailure(address)
-		if attempt == replicaAttemptCount {
+		if attempt == replicaAttemptCount || ctx.Err() != nil {
 			return replies
 		}
 	}

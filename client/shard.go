@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// failurePenalty is how long a replica is avoided after a failed request.
-	failurePenalty = 3 * time.Second
+	// failurePenalty is how long a replica is avoided after a failed request. It doubles, up to
+	// maxFailurePenalty, each time that the replica fails again afterwards.
+	failurePenalty    = 3 * time.Second
+	maxFailurePenalty = time.Minute
 	// maxStandbyCount bounds the streams of a shard that connect to every voter.
 	maxStandbyCount = 8
 )
@@ -27,12 +29,20 @@ type shard struct {
 	getStreams  func() []*routing.Stream
 	idleStreams chan *routing.Stream
 
-	mutex    sync.Mutex
-	failedAt map[string]time.Time // By address.
+	mutex     sync.Mutex
+	penalties map[string]penalty // By address.
 }
 
+// penalty describes a replica whose last request has failed.
+type penalty struct {
+	failedAt time.Time
+	duration time.Duration
+}
+
+func (p penalty) isActive() bool { return time.Since(p.failedAt) < p.duration }
+
 func newShard(client *Client, index int) *shard {
-	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), failedAt: map[string]time.Time{}}
+	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), penalties: map[string]penalty{}}
 	s.getStreams = sync.OnceValue(s.openStreams)
 	return s
 }
@@ -72,8 +82,28 @@ func (s *shard) listMembers(ctx context.Context) ([]routing.Member, error) {
 func (s *shard) recordFailure(address string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.failedAt[address] = time.Now()
+	failed := s.penalties[address]
+	if !failed.isActive() {
+		failed.duration = min(max(2*failed.duration, failurePenalty), maxFailurePenalty)
+	}
+	// A silent replica can take longer to fail than another's penalty lasts. Those that
+	// may have been active when this request began restart, so that its retry tries a third.
+	now := time.Now()
+	for other, earlier := range s.penalties {
+		if !earlier.isActive() && now.Sub(earlier.failedAt) < earlier.duration+s.client.options.ResponseTimeout {
+			s.penalties[other] = penalty{now, earlier.duration}
+		}
+	}
+	s.penalties[address] = penalty{now, failed.duration}
 	s.getRouting().RequestRefresh()
+}
+
+func (s *shard) recordSuccess(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.penalties[address].isActive() {
+		delete(s.penalties, address)
+	}
 }
 
 // chooseReplica prefers, in this order, a member that has not failed recently, that is not the
@@ -85,9 +115,8 @@ func (s *shard) chooseReplica(members []routing.Member) string {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
 	getCost := func(candidate routing.Member) (cost int) {
-		hasFailed := now.Sub(s.failedAt[candidate.Address]) < failurePenalty
+		hasFailed := s.penalties[candidate.Address].isActive()
 		for _, isWorse := range []bool{hasFailed, candidate.Address == primary, candidate.Region != region, candidate.Role != "reader"} {
 			if cost *= 2; isWorse {
 				cost++

@@ -29,10 +29,21 @@ const (
 	retainedArgumentCount = 1 << 10
 )
 
-// ProtocolError reports malformed or oversized input. The stream cannot be
-// resynchronized afterwards: send the error and close the connection.
+// A request that starts with numberedName may exceed the limits by that wrapper's own arguments.
+const (
+	numberedName          = "CASCADE.NUMBERED"
+	numberedArgumentCount = 4
+	numberedSize          = 80
+)
+
+// ProtocolError reports malformed or oversized input. Unless Reader.DiscardRequest
+// resynchronizes the stream, send the error and close the connection.
 type ProtocolError struct {
 	Reason string
+	// IsOversized marks a request that is well-formed so far. Its rest is a bulk
+	// string of bulkLength, unless that is 0, and argumentCount further arguments.
+	IsOversized               bool
+	bulkLength, argumentCount int64
 }
 
 // Error returns the text of the error reply, with its ERR prefix.
@@ -152,32 +163,69 @@ func (r *Reader) readArguments(request *Request, countText []byte) error {
 	if !ok {
 		return newProtocolError("invalid multibulk length")
 	}
-	if count > MaxArgumentCount {
-		return newProtocolError("argument_count=%d exceeds the limit of %d", count, MaxArgumentCount)
+	if count > MaxArgumentCount+numberedArgumentCount {
+		return newArgumentCountError(count, count)
 	}
-	for range count {
-		if err := r.readArgument(request); err != nil {
+	sizeLimit := MaxRequestSize
+	for index := range count {
+		err := r.readArgument(request, sizeLimit, count-index-1)
+		switch {
+		case index > 0:
+		case err == nil && string(request.Arguments[0]) == numberedName:
+			sizeLimit += numberedSize
+		case count > MaxArgumentCount && !errors.As(err, new(*ProtocolError)):
+			return newArgumentCountError(count, count-1)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Reader) readArgument(request *Request) error {
+func newArgumentCountError(count, unreadCount int64) error {
+	reason := fmt.Sprintf("argument_count=%d exceeds the limit of %d", count, MaxArgumentCount)
+	return &ProtocolError{Reason: reason, IsOversized: true, argumentCount: unreadCount}
+}
+
+// DiscardRequest reads the rest of the request for which ReadRequest has just returned oversized.
+func (r *Reader) DiscardRequest(oversized *ProtocolError) (err error) {
+	if oversized.bulkLength > 0 {
+		err = r.readBulk(int(oversized.bulkLength), func([]byte) {})
+	}
+	for count := oversized.argumentCount; count > 0 && err == nil; count-- {
+		var length int64
+		if length, err = r.readBulkLength(); err == nil {
+			err = r.readBulk(int(length), func([]byte) {})
+		}
+	}
+	return err
+}
+
+func (r *Reader) readBulkLength() (int64, error) {
 	line, err := r.readLine()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if len(line) == 0 || line[0] != '$' {
-		return newProtocolError("expected '$', got %q", line[:min(len(line), 1)])
+		return 0, newProtocolError("expected '$', got %q", line[:min(len(line), 1)])
 	}
 	length, ok := ParseInteger(line[1:])
 	if !ok || length < 0 {
-		return newProtocolError("invalid bulk length")
+		return 0, newProtocolError("invalid bulk length")
+	}
+	return length, nil
+}
+
+func (r *Reader) readArgument(request *Request, sizeLimit int, laterCount int64) error {
+	length, err := r.readBulkLength()
+	if err != nil {
+		return err
 	}
 	start := len(request.buffer)
-	if length > int64(MaxRequestSize-start) {
-		return newProtocolError("bulk_length=%d exceeds the limit of %d bytes per request", length, MaxRequestSize)
+	if length > int64(sizeLimit-start) {
+		reason := fmt.Sprintf("bulk_length=%d exceeds the limit of %d bytes per request", length, MaxRequestSize)
+		return &ProtocolError{Reason: reason, IsOversized: true, bulkLength: length, argumentCount: laterCount}
 	}
 	err = r.readBulk(int(length), func(chunk []byte) { request.appendChunk(chunk, start+int(length)) })
 	if err != nil {

@@ -18,12 +18,16 @@ import (
 //	value: token (uvarint)
 
 // ErrFenced is the error of a write that its sender has given up on.
-var ErrFenced = errors.New("the connection's fence was raised")
+var ErrFenced = errors.New("the connection's fence was raised, or its deadline has passed")
 
-// fencingToken holds the parameters of CASCADE.FENCE. It is zero on a connection that has sent none.
+// maxFenceStep bounds the rise of a fence in one call, so that no client can exhaust another's tokens.
+const maxFenceStep = 1 << 16
+
+// fencingToken holds the parameters of CASCADE.FENCE and CASCADE.DEADLINE. It is zero on a connection that has sent neither.
 type fencingToken struct {
-	index uint16
-	value uint64
+	index    uint16
+	value    uint64
+	deadline int64
 }
 
 func parseFence(call *Call) error {
@@ -32,7 +36,7 @@ func parseFence(call *Call) error {
 	if !isIndex || !isValue || index < 1 || index > math.MaxUint16 || value < 0 {
 		return newReplyError("ERR fence_index must be from 1 to %d, and token a non-negative integer", math.MaxUint16)
 	}
-	call.fence = fencingToken{uint16(index), uint64(value)}
+	call.fence.index, call.fence.value = uint16(index), uint64(value)
 	return nil
 }
 
@@ -47,7 +51,7 @@ func runFence(e *execution, call *Call) error {
 	}
 	stored, err := e.getFence(call.fence.index)
 	if err == nil && call.fence.value > stored {
-		stored, e.hasWritten = call.fence.value, true
+		stored, e.hasWritten = min(call.fence.value, stored+maxFenceStep), true
 		e.transaction.PutElement(appendFenceKey(e.elementKeyBuffer[:0], call.fence.index), binary.AppendUvarint(e.writeBuffer[:0], stored))
 		delete(e.primary.fences, call.fence.index) // The write may still be discarded.
 	}
@@ -55,8 +59,11 @@ func runFence(e *execution, call *Call) error {
 	return err
 }
 
-// checkFence returns ErrFenced if call is a write whose fence has risen above its token.
+// checkFence returns ErrFenced if call is a write whose fence has risen above its token, or whose deadline has passed.
 func (e *execution) checkFence(call *Call) error {
+	if call.IsPastDeadline() {
+		return ErrFenced
+	}
 	if call.fence.index == 0 || !call.IsWrite() || call.spec == fenceSpec {
 		return nil
 	}

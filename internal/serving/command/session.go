@@ -101,10 +101,8 @@ func (s *Session) applyCall(call *Call) (status string, err error) {
 	case unwatchSpec:
 		s.unwatch()
 		return "OK", nil
-	case fenceSpec:
-		s.fence = call.fence
-		return "", nil
 	default:
+		s.fence = call.fence // CASCADE.FENCE and CASCADE.DEADLINE change it.
 		return "", nil
 	}
 }

@@ -33,6 +33,7 @@ var specs = []*Spec{
 	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec, fenceSpec,
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
+	{Name: "cascade.deadline", Arity: 2, Flags: flagStateless | flagSession, parse: parseDeadline, run: runDeadline},
 	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
 
 	newMultiKeySpec("del", -2, FlagWrite|flagRemoves, 1, runDelete),

@@ -9,10 +9,12 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 	"unique"
 
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -42,6 +44,7 @@ var localCommands = []localCommand{
 	// Every read goes to a primary, which satisfies READONLY too.
 	{name: "readonly", arity: 1, run: (*session).answerOK},
 	{name: "readwrite", arity: 1, run: (*session).answerOK},
+	{name: "reset", arity: 1, run: (*session).runReset, isAllowedBeforeAuthentication: true},
 	{name: "select", arity: 2, run: (*session).RunSelect},
 }
 
@@ -74,6 +77,14 @@ func (s *session) answerOK([][]byte) { s.Replies.WriteSimpleString("OK") }
 func (s *session) runQuit([][]byte) {
 	s.isQuitting = true
 	s.answerOK(nil)
+}
+
+func (s *session) runReset([][]byte) {
+	s.Session, s.transaction, s.watch, s.Name, s.replies.Version = command.Session{}, nil, nil, "", resp.Version2
+	s.setIdentity("", "")
+	s.resetAt.Store(new(time.Now()))
+	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
+	s.Replies.WriteSimpleString("RESET")
 }
 
 func (s *session) runHello(operands [][]byte) {

@@ -46,12 +46,13 @@ type connection struct {
 
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
-	acceptedAt     time.Time
+	// isDiscarding is set while the rest of an oversized request is read.
+	isDiscarding   bool
 	isShuttingDown atomic.Bool
 }
 
 func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
-	c := &connection{gateway: g, socket: socket, transport: socket, acceptedAt: time.Now()}
+	c := &connection{gateway: g, socket: socket, transport: socket}
 	if g.TLS != nil {
 		c.transport = tls.Server(socket, g.TLS)
 	}
@@ -62,7 +63,7 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
 	}
 	socket.OnWritable = &c.output
-	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, progressed: wakeup.New()}
+	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
 	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
 	c.session.initialize()
 	return c
@@ -113,7 +114,15 @@ func (c *connection) readRequests() error {
 		if err := reader.WaitForInput(); err != nil {
 			return err
 		}
-		if err := c.session.serveRequest(reader); err != nil {
+		err := c.session.serveRequest(reader)
+		// After a closed connection a library would repeat the executed requests of the same pipeline.
+		if oversized, ok := errors.AsType[*resp.ProtocolError](err); ok && oversized.IsOversized && c.session.IsAuthenticated() {
+			c.session.Abort()
+			c.pipeline.addReply(routing.EncodeError(err.Error()))
+			c.isDiscarding, c.unfinishedSize = true, 0
+			err, c.isDiscarding = reader.DiscardRequest(oversized), false
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -135,7 +144,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	count, err := c.transport.Read(buffer)
-	c.unfinishedSize += count
+	if !c.isDiscarding {
+		c.unfinishedSize += count
+	}
 	if c.session.receivedAt = time.Now(); c.hasClosedInput() {
 		// The client may have left long ago, if the gateway was paused or did not accept it.
 		c.session.receivedAt = c.session.receivedAt.Add(-c.socket.GetInputAge())
@@ -151,7 +162,9 @@ func (c *connection) hasClosedInput() bool {
 }
 
 func (c *connection) tryReserveInput() bool {
-	return c.quota.tryReserveInput(c.unfinishedSize + c.session.Size())
+	size := c.unfinishedSize + c.session.Size()
+	isLarge := c.unfinishedSize > freeInputSize || c.session.transaction != nil && c.session.transaction.Size() > freeInputSize
+	return c.quota.tryReserveInput(size, isLarge)
 }
 
 // waitForCapacity applies back-pressure. The client's own backlog may delay it for any time, but other clients may not.
@@ -180,7 +193,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 	}
 	switch {
 	case c.ctx.Err() != nil:
-	case !c.session.IsAuthenticated() && now.Sub(c.acceptedAt) >= authenticationTimeout:
+	case !c.session.IsAuthenticated() && now.Sub(*c.session.resetAt.Load()) >= authenticationTimeout:
 		c.abort()
 	case c.quota.causesPressure() && max(c.output.getStallDuration(), c.quota.getInputDuration()) >= stallTimeout:
 		c.logWarning("disconnected a stalled client under memory pressure", "buffer_bytes", c.quota.account.Used())

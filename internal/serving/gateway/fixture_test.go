@@ -155,7 +155,7 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 		inner = command[4:]
 	}
 	selected := faultNone
-	if isLocal := inner[0] == "MULTI" || inner[0] == "UNWATCH" || c.InTransaction() && inner[0] != "EXEC"; !isLocal {
+	if isLocal := inner[0] == "MULTI" || inner[0] == "UNWATCH" || inner[0] == "ECHO" || inner[0] == "CASCADE.DEADLINE" || c.InTransaction() && inner[0] != "EXEC"; !isLocal {
 		if selected = faultRefuse; !c.isRefusing {
 			selected = f.selectFault(inner)
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -25,10 +26,13 @@ type shardState struct {
 	current        *upstream
 	submittedCount int
 	// unrecordedReadCount counts those that a retry would move after any later write.
-	unrecordedReadCount int
+	unrecordedReadCount, unrecordedPaymentCount int
+	// isRepeatingReads is set from a read's move to dedicated until submittedCount is 0.
+	isRepeatingReads bool
 	// dedicated is nil until it is needed.
 	dedicated *upstream
-	repliedAt time.Time
+	// repliedAt is nil before the first reply. Streams read it without the mutex.
+	repliedAt atomic.Pointer[time.Time]
 	isProbed  bool
 }
 
@@ -38,7 +42,8 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	}
 	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
 	switch current := state.current; {
-	case next.hasFixedPosition() && state.unrecordedReadCount > 0:
+	case next.hasFixedPosition() && state.unrecordedReadCount > 0, state.isRepeatingReads,
+		next.IsWrite && !next.isPayment && state.unrecordedPaymentCount > 0:
 		return false
 	case current == nil && key.class == classDedicated:
 		state.current = p.getDedicatedLocked(next).acquire()
@@ -50,6 +55,9 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	state.submittedCount++
 	if next.mayExecuteAgain() {
 		state.unrecordedReadCount++
+	}
+	if next.isUnrecordedPayment() {
+		state.unrecordedPaymentCount++
 	}
 	next.upstream = state.current
 	next.upstream.Submit(next.Request)
@@ -89,13 +97,16 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 		p.hasSlowReads = true
 		p.upstreams.retire(answered.upstream)
 	}
+	state := &p.shards[answered.shard]
+	// A reply from before the repetition of an earlier read would be older than that read's.
+	isOutdated := state.isRepeatingReads && answered.mayExecuteAgain()
 	switch {
-	case len(answered.Reply) <= answered.size, p.quota.canHold(len(answered.Reply)):
+	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.canHold(len(answered.Reply))):
 	case answered.IsWrite || answered.RecordsReply:
 		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
 			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
 	default:
-		p.hasSlowReads, answered.Request = true, answered.CloneRead()
+		p.hasSlowReads, state.isRepeatingReads, answered.Request = true, true, answered.CloneRead()
 		answered.upstream = p.getDedicatedLocked(answered)
 		answered.upstream.Submit(answered.Request)
 		return false
@@ -121,7 +132,7 @@ func (m replyMemory) hasCapacity() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.output.isEmpty() {
-		p.throttledAt = time.Now()
+		p.throttledAt.Store(new(time.Now()))
 		return false
 	}
 	// Replies of other shards hold the memory, and wait for the first one.

@@ -19,7 +19,9 @@ type operation struct {
 	isDataRead, isRecordable bool
 
 	receivedAt time.Time
-	// isPipelined is set if another request of the client was unanswered at the same time.
+	// isPayment marks a TRANSFER outside a transaction, and followsWatch a request that relies on a WATCH.
+	isPayment, followsWatch bool
+	// isPipelined is set if the client may have written the request together with another.
 	isPipelined bool
 	// size is what the client's account holds for the operation.
 	size int
@@ -35,3 +37,9 @@ func (o *operation) hasFixedPosition() bool { return o.IsWrite || o.RecordsReply
 
 // mayExecuteAgain reports whether a retry reads later data.
 func (o *operation) mayExecuteAgain() bool { return o.isDataRead && !o.RecordsReply }
+
+// isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
+func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.RecordsReply }
+
+// forbidsLibraryRetry reports whether a library's own retry would repeat other requests, or omit a WATCH.
+func (o *operation) forbidsLibraryRetry() bool { return o.isPipelined || o.followsWatch }

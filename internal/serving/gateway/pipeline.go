@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
@@ -27,9 +28,10 @@ const (
 // pipeline submits one client's operations to upstreams, and passes their replies to the
 // output in the order of the requests. It never blocks, and is safe for concurrent use.
 type pipeline struct {
-	upstreams *upstreamPool
-	quota     *quota
-	output    *output
+	upstreams      *upstreamPool
+	quota          *quota
+	output         *output
+	requestTimeout time.Duration
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
 	// hasPausedInput is set if back-pressure has left requests unread since operations was last empty.
@@ -49,7 +51,7 @@ type pipeline struct {
 	// hasSlowReads is set once a read has delayed a shared upstream.
 	hasSlowReads bool
 	// throttledAt is when a reply last waited for the client to read earlier ones.
-	throttledAt time.Time
+	throttledAt atomic.Pointer[time.Time]
 	// Requests that are read before backlogRefusedUntil fail at once.
 	backlogRefusedUntil time.Time
 }
@@ -81,7 +83,11 @@ func (p *pipeline) add(added *operation) {
 		p.hasPausedInput.Store(false)
 	}
 	if added.IsWrite {
+		added.GetDeadline = func() time.Time { return p.getWaitingSince(added).Add(p.requestTimeout) }
 		p.recordUnsentReadsLocked(added.shard)
+		if !added.isPayment {
+			p.recordUnsentPaymentsLocked(added.shard)
+		}
 	}
 	p.operations = append(p.operations, added)
 	p.chargeLocked(added, operationOverhead+added.Size())
@@ -103,6 +109,30 @@ func (p *pipeline) recordUnsentReadsLocked(shard int) {
 			earlier.RecordsReply = true
 		}
 	}
+}
+
+// recordUnsentPaymentsLocked is the same for the payments before a new write of another kind.
+func (p *pipeline) recordUnsentPaymentsLocked(shard int) {
+	for _, earlier := range slices.Backward(p.operations[p.dispatchedCount:]) {
+		switch {
+		case earlier.shard != shard:
+		case earlier.isPayment:
+			earlier.RecordsReply = true
+		case earlier.IsWrite:
+			return
+		}
+	}
+}
+
+// getWaitingSince returns when the timeout of an operation began. It needs no mutex.
+func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
+	since := waiting.receivedAt
+	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), p.shards[waiting.shard].repliedAt.Load()} {
+		if renewedAt != nil && renewedAt.After(since) {
+			since = *renewedAt
+		}
+	}
+	return since
 }
 
 func (p *pipeline) chargeLocked(charged *operation, size int) {
@@ -142,7 +172,16 @@ func (p *pipeline) advanceLocked() {
 func (p *pipeline) handleReply(answered *operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.shards[answered.shard].repliedAt = time.Now()
+	switch routing.ParseErrorCode(answered.Reply) {
+	case errorcode.Uncertain, errorcode.Unavailable: // The stream has given up, so the shard may be silent.
+	case errorcode.WrongPassword, errorcode.NoAuth:
+		if answered.forbidsLibraryRetry() { // redis-py takes these codes for a lost connection.
+			answered.Reply = routing.EncodeError(errorcode.NoPermission.Sprintf(
+				"the primary of shard=%d refused the account: %s", answered.shard, bytes.TrimSpace(answered.Reply[1:])))
+		}
+	default:
+		p.shards[answered.shard].repliedAt.Store(new(time.Now()))
+	}
 	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
 		p.finishLocked(answered)
 		p.advanceLocked()
@@ -157,9 +196,12 @@ func (p *pipeline) finishLocked(finished *operation) {
 		if finished.mayExecuteAgain() {
 			state.unrecordedReadCount--
 		}
+		if finished.isUnrecordedPayment() {
+			state.unrecordedPaymentCount--
+		}
 		if state.submittedCount--; state.submittedCount == 0 {
 			state.current.release()
-			state.current = nil
+			state.current, state.isRepeatingReads = nil, false
 		}
 	}
 	if p.isAwaited {
@@ -171,7 +213,7 @@ func (p *pipeline) finishLocked(finished *operation) {
 func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	// Libraries retry CLUSTERDOWN, and go-redis then repeats the executed requests of the same pipeline too.
 	code := errorcode.ClusterDown
-	if canceled.isPipelined || canceled.receivedAt.Before(p.backlogRefusedUntil) {
+	if canceled.forbidsLibraryRetry() || canceled.receivedAt.Before(p.backlogRefusedUntil) {
 		code = errorcode.Unavailable
 	}
 	if canceled.upstream == nil {
@@ -223,10 +265,10 @@ func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
 // listSilentShardsLocked returns the shards that have owed the client a reply, and sent none, since threshold.
 func (p *pipeline) listSilentShardsLocked(threshold time.Time) (shards []int) {
 	for _, waiting := range p.operations {
-		if waiting.receivedAt.After(threshold) || p.throttledAt.After(threshold) {
+		if waiting.receivedAt.After(threshold) {
 			break
 		}
-		if !waiting.isFinished && !p.shards[waiting.shard].repliedAt.After(threshold) && !slices.Contains(shards, waiting.shard) {
+		if !waiting.isFinished && !p.getWaitingSince(waiting).After(threshold) && !slices.Contains(shards, waiting.shard) {
 			shards = append(shards, waiting.shard)
 		}
 	}
@@ -257,8 +299,8 @@ func (p *pipeline) tryClose(isAborted bool) bool {
 	if p.advanceLocked(); len(p.operations) > 0 {
 		return false
 	}
-	for _, state := range p.shards {
-		if state.dedicated != nil {
+	for index := range p.shards {
+		if state := &p.shards[index]; state.dedicated != nil {
 			state.dedicated.release()
 		}
 	}

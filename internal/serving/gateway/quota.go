@@ -38,18 +38,22 @@ func (q *quota) initialize(budget *memorybudget.Budget) {
 
 // tryReserveInput reports whether the other clients leave memory to continue after size bytes
 // of unfinished input. Such input frees its memory only by finishing, so it waits at most once.
-func (q *quota) tryReserveInput(size int) bool {
+// Input that isLarge reserves a whole request. Watched keys and short transactions count at their size.
+func (q *quota) tryReserveInput(size int, isLarge bool) bool {
 	if size <= freeInputSize {
 		q.releaseInput()
 		return true
 	}
-	if q.input.Size() == 0 {
+	if isLarge {
+		size = max(size, resp.MaxRequestSize)
+	}
+	if q.input.Size() < min(size, resp.MaxRequestSize) {
 		if q.budget.IsUnderPressure() {
 			return false
 		}
 		q.inputSince.Store(new(time.Now()))
 	}
-	q.input.Resize(max(size, resp.MaxRequestSize))
+	q.input.Resize(size)
 	return true
 }
 

@@ -30,12 +30,16 @@ type session struct {
 	// call is the request being handled, which arrived at receivedAt.
 	call       *command.Call
 	receivedAt time.Time
+	// isPipelined is set if call began to arrive together with an earlier operation.
+	isPipelined bool
 
 	handshake.Client
 	replies         resp.Writer
 	identity        identity
 	isAuthenticated atomic.Bool
-	isQuitting      bool
+	// resetAt is the time of the connection's start or last RESET.
+	resetAt    atomic.Pointer[time.Time]
+	isQuitting bool
 	// shardCount is 0 until the gateway has reached a node. homeShard answers the commands that have no key.
 	shardCount, homeShard int
 
@@ -55,6 +59,7 @@ func (s *session) initialize() {
 	s.Client = handshake.Client{Server: s, Replies: &s.replies, ID: s.gateway.acceptedCount.Add(1)}
 	s.replies.Version = resp.Version2
 	s.setIdentity("", "")
+	s.resetAt.Store(new(time.Now()))
 	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
 }
 
@@ -65,6 +70,7 @@ func (s *session) serveRequest(reader *resp.Reader) error {
 		return err
 	}
 	s.handleRequest()
+	s.isPipelined = s.isPipelined && reader.Buffered() > 0
 	s.call.Reset()
 	s.call.Request.Reset()
 	callPool.Put(s.call)
@@ -79,7 +85,7 @@ func (s *session) handleRequest() {
 	switch local := findLocalCommand(s.call.Arguments[0]); {
 	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
-	case local != nil && (local.name == "quit" || !s.InTransaction()):
+	case local != nil && (local.name == "quit" || local.name == "reset" || !s.InTransaction()):
 		s.runLocalCommand(local)
 	default:
 		s.handleDataCommand()
@@ -164,6 +170,7 @@ func (s *session) addCall(added *operation) {
 	default:
 		added.class = classSharedWrite
 	}
+	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
 	added.isDataRead = !added.IsWrite && added.StartsWatch == nil
 	added.isRecordable = added.isDataRead && added.class != classDedicated && !hasToken
@@ -177,5 +184,6 @@ func (s *session) addOperation(added *operation) {
 		return
 	}
 	added.identity, added.receivedAt = s.identity, s.receivedAt
+	added.isPipelined, added.followsWatch, s.isPipelined = s.isPipelined, s.watch != nil, true
 	s.pipeline.add(added)
 }

@@ -24,8 +24,10 @@ type Cluster struct {
 	// identity serves only for discovery.
 	identity      Identity
 	seedAddresses []string
-	ctx           context.Context
-	cancel        context.CancelFunc
+	// firstMembers holds the nodes that Connect learned of, which can describe any shard.
+	firstMembers []Member
+	ctx          context.Context
+	cancel       context.CancelFunc
 	// discoveries is indexed by shard. Each starts on first use.
 	discoveries []func() *discovery
 	shardCount  atomic.Int32
@@ -46,6 +48,7 @@ func (c *Cluster) Connect(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("connect: %w", err)
 	}
+	c.firstMembers = first.members
 	for index := range first.shardCount {
 		shard := NewShard(c.dialer, index, first.shardCount)
 		c.discoveries = append(c.discoveries, sync.OnceValue(func() *discovery { return startDiscovery(c, shard) }))

@@ -107,24 +107,42 @@ func resetConnection(connection net.Conn) {
 // connect returns a connection that has identity and that the node does not forward.
 // Only the end of ctx closes it, also after an error.
 func (d *Dialer) connect(ctx context.Context, address string, identity Identity) (net.Conn, error) {
+	socket, _, err := d.connectWithClock(ctx, address, identity)
+	return socket, err
+}
+
+// OpenVerifiedSocket is OpenSocket for a node that must accept identity and belong to the Dialer's cluster.
+func (d *Dialer) OpenVerifiedSocket(ctx context.Context, address string, identity Identity) (net.Conn, error) {
+	socket, err := d.connect(ctx, address, identity)
+	if err != nil && socket != nil {
+		resetConnection(socket)
+		return nil, err
+	}
+	return socket, err
+}
+
+func (d *Dialer) connectWithClock(ctx context.Context, address string, identity Identity) (net.Conn, nodeClock, error) {
+	var clock nodeClock
 	socket, err := d.OpenSocket(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, clock, err
 	}
 	hello := []string{"HELLO", fmt.Sprint(max(identity.Version, resp.Version2))}
 	if identity.User != "" || identity.Password != "" {
 		hello = append(hello, "AUTH", cmp.Or(identity.User, "default"), identity.Password)
 	}
-	// A node without room for a client closes the connection, so only a rejection leaves all three
+	// A node without room for a client closes the connection, so only a rejection leaves all
 	// replies. A node that refuses CLIENT CAPA predates forwarding.
-	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, []string{"CLIENT", "CAPA", "redirect"}, []string{"INFO", "cluster"})
+	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, []string{"CLIENT", "CAPA", "redirect"}, []string{"INFO", "cluster"}, formatDeadline(0))
 	switch {
 	case err != nil:
-		return nil, err
 	case ParseErrorCode(replies[0]) != "":
-		return nil, &RejectionError{Reply: replies[0]}
+		err = &RejectionError{Reply: replies[0]}
+	default:
+		clock.recordReply(replies[3])
+		err = d.checkClusterID(replies[2])
 	}
-	return socket, d.checkClusterID(replies[2])
+	return socket, clock, err
 }
 
 // checkClusterID refuses a node of another cluster, which may have taken over a member's address.

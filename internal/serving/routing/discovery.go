@@ -50,6 +50,8 @@ type discovery struct {
 	described chan struct{}
 	// watchers stops the watchVoter of each address. It belongs to refreshMembers.
 	watchers map[string]context.CancelFunc
+	// describedEpoch is that of members, and belongs to refreshMembers too.
+	describedEpoch gtid.Epoch
 }
 
 func startDiscovery(cluster *Cluster, shard *Shard) *discovery {
@@ -65,14 +67,28 @@ func (d *discovery) getMembers() []Member {
 	return nil
 }
 
-// listKnownAddresses returns the voters' addresses, followed by the configured ones.
+// listKnownAddresses returns the voters' addresses, followed by the configured ones. Until
+// the shard is described, the nodes that Connect learned of stand in for its voters.
 func (d *discovery) listKnownAddresses() []string {
+	if d.getMembers() == nil {
+		return slices.Concat(listAddresses(d.cluster.firstMembers), d.cluster.seedAddresses)
+	}
 	return slices.Concat(d.shard.listVoters(), d.cluster.seedAddresses)
+}
+
+func listAddresses(members []Member) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
 }
 
 func (d *discovery) refreshMembers(ctx context.Context) {
 	for ctx.Err() == nil {
 		description, err := d.cluster.describeShard(ctx, d.shard.index, d.listKnownAddresses())
+		if err != nil && d.getMembers() != nil { // A forced failover may have made relays or readers the voters.
+			description, err = d.cluster.describeShard(ctx, d.shard.index, listAddresses(d.getMembers()))
+		}
 		if err == nil {
 			d.applyDescription(ctx, description)
 		}
@@ -87,6 +103,10 @@ func (d *discovery) refreshMembers(ctx context.Context) {
 }
 
 func (d *discovery) applyDescription(ctx context.Context, description shardDescription) {
+	if d.getMembers() != nil && description.epoch < d.describedEpoch {
+		return
+	}
+	d.describedEpoch = description.epoch
 	var voters []string
 	for _, member := range description.members {
 		if member.IsVoter() {

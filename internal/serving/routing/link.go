@@ -34,6 +34,8 @@ type link struct {
 	// opened is closed once socket is set.
 	opened chan struct{}
 	socket net.Conn
+	// The queue's mutex guards clock once opened is closed.
+	clock nodeClock
 
 	// The rest belongs to the goroutine that reads.
 	queue           *queue
@@ -102,7 +104,7 @@ func (s *linkSet) getLink(address string) *link {
 	s.byAddress[address] = l
 	go func() {
 		var err error
-		if l.socket, err = s.shard.dialer.connect(l.ctx, address, s.options.Identity); err == nil {
+		if l.socket, l.clock, err = s.shard.dialer.connectWithClock(l.ctx, address, s.options.Identity); err == nil {
 			close(l.opened)
 			err = l.readReplies()
 		}

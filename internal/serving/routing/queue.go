@@ -2,8 +2,10 @@ package routing
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -25,6 +27,13 @@ const (
 	recallTimeout = 750 * time.Millisecond
 )
 
+// framingMarker is the argument of the ECHO of Request.VerifiesFraming. No stored value equals it.
+var (
+	framingMarker  = rand.Text()
+	framingReply   = fmt.Sprintf("$%d\r\n%s\r\n", len(framingMarker), framingMarker)
+	framingCommand = "*2\r\n$4\r\nECHO\r\n" + framingReply
+)
+
 // attempt is the progress of one pass over a queue's requests.
 type attempt struct {
 	link *link
@@ -41,6 +50,8 @@ type attempt struct {
 	// fenceRequest is the last CASCADE.FENCE. isFenced is set once the shard has accepted one.
 	fenceRequest *Request
 	isFenced     bool
+	// deadline is the local time of the last CASCADE.DEADLINE.
+	deadline time.Time
 	// stopCause ends the attempt once every sent request is answered.
 	stopCause    error
 	hasSucceeded bool
@@ -87,7 +98,7 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 	q.fenceIfUnansweredLocked(request)
 	request.Abandon(notExecuted, reason)
 	q.advanceLocked()
-	return true
+	return !request.deferCompletionLocked()
 }
 
 func (q *queue) recall(canceled *Request, holder *link) {
@@ -102,7 +113,10 @@ func (q *queue) recall(canceled *Request, holder *link) {
 func (q *queue) fenceIfUnansweredLocked(request *Request) {
 	if request.pendingReplyCount > 0 && request.IsWrite {
 		request.MayHaveExecuted = true
-		q.fence.raiseTo(request.fencingToken + 1)
+		// Raising the fence makes the other streams of the shard repeat their writes in flight.
+		if request.leaseEnd.IsZero() || time.Now().Before(request.leaseEnd) {
+			q.fence.raiseTo(request.fencingToken + 1)
+		}
 	}
 }
 
@@ -113,7 +127,7 @@ func (q *queue) finishEach(finish func(*Request)) {
 	for _, request := range q.requests {
 		if !request.isFinished {
 			q.fenceIfUnansweredLocked(request)
-			if finish(request); request.isFinished {
+			if finish(request); request.isFinished && !request.deferCompletionLocked() {
 				finished = append(finished, request)
 			}
 		}
@@ -205,7 +219,10 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
 		if request.pendingReplyCount > 0 && !request.isFinished {
 			q.fenceIfUnansweredLocked(request)
-			if request.recordUnknownOutcome(); request.isFinished {
+			if request.leaseEnd.After(request.lostLeaseEnd) {
+				request.lostLeaseEnd = request.leaseEnd
+			}
+			if request.recordUnknownOutcome(); request.isFinished && !request.deferCompletionLocked() {
 				finished = append(finished, request)
 			}
 		}
@@ -229,13 +246,20 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	}
 	for a.measureSilence(now); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
+		leaseEnd := request.computeLeaseEnd(now)
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
+		case !leaseEnd.IsZero() && !now.Before(leaseEnd):
+			if request.Abandon(errorcode.Unavailable, "its timeout expired before a primary could take it"); !request.deferCompletionLocked() {
+				aborted = append(aborted, request)
+			}
 		case !request.isInternal && (a.fenceRequest == nil || a.fenceRequest.fencingToken < fencingToken):
 			a.fenceRequest = q.insertInternalLocked("CASCADE.FENCE", strconv.Itoa(q.fence.index), strconv.FormatInt(fencingToken, 10))
 			batch = q.appendRequestLocked(batch, a.fenceRequest, now)
+		case a.needsDeadline(now, leaseEnd):
+			batch = q.appendDeadlineLocked(batch, now, leaseEnd)
 		case hasLostWatch && request.number.session != nil:
-			batch, request.pendingReplyCount = request.number.appendNumbered(batch, nil), 1
+			batch, request.pendingReplyCount, request.VerifiesFraming = request.number.appendNumbered(batch, nil), 1, false
 		case hasLostWatch:
 			reply := resp.Writer{Version: q.version}
 			reply.WriteNullArray()
@@ -247,7 +271,8 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		default:
 			batch = q.appendRequestLocked(batch, request, now)
 		}
-		q.requests[a.sentCount].sentAt, q.requests[a.sentCount].fencingToken = now, fencingToken
+		sent := q.requests[a.sentCount]
+		sent.sentAt, sent.fencingToken, sent.leaseEnd = now, fencingToken, a.deadline
 	}
 	q.advanceLocked()
 	return batch, nil
@@ -272,9 +297,15 @@ func (q *queue) appendRequestLocked(batch []byte, request *Request, now time.Tim
 		request.number = q.session.allocateNumber(now)
 	}
 	if request.pendingReplyCount = request.commandCount; request.number.session == nil {
-		return append(batch, request.commands...)
+		batch = append(batch, request.commands...)
+	} else {
+		batch = request.number.appendNumbered(append(batch, request.commands[:request.lastOffset]...), request.commands[request.lastOffset:])
 	}
-	return request.number.appendNumbered(append(batch, request.commands[:request.lastOffset]...), request.commands[request.lastOffset:])
+	if request.VerifiesFraming {
+		request.pendingReplyCount++
+		batch = append(batch, framingCommand...)
+	}
+	return batch
 }
 
 // handleReply takes the next reply of source. An error means that source must be closed.
@@ -287,10 +318,17 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	if !a.isWaitingFor(source) {
 		return fmt.Errorf("unexpected reply=%.64q", reply)
 	}
-	if ParseErrorCode(a.reply) == "" {
+	request := q.requests[a.answeredCount]
+	switch isMarker := request.VerifiesFraming && request.pendingReplyCount == 1; {
+	case isMarker && string(reply) != framingReply:
+		if !request.isFinished {
+			request.MayHaveExecuted, finished = true, request
+			request.Abandon(errorcode.IOError, errMalformedReply.Error())
+		}
+		return errMalformedReply
+	case !isMarker && ParseErrorCode(a.reply) == "":
 		a.reply = reply
 	}
-	request := q.requests[a.answeredCount]
 	if request.isFinished && len(reply) >= largeReplySize {
 		return errors.New("large replies to canceled requests delay the others")
 	}
@@ -300,14 +338,16 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	reply, a.reply, a.hasReplied = a.reply, nil, true
 	q.updateAttemptLocked(request, reply)
 	if !request.isFinished {
-		// Only a write that has not executed needs space, and the fence stops its earlier attempts.
-		if a.isFenced && ParseErrorCode(reply) == errorcode.DiskFull {
+		// The fence stops earlier attempts. Had one executed, this one would need no space,
+		// and an idempotent write would get the stored reply, so a failure is its only result.
+		if a.isFenced && (ParseErrorCode(reply) == errorcode.DiskFull || request.IsIdempotent && classifyReply(reply) == errorcode.OutcomeFailed) {
 			request.MayHaveExecuted = false
 		}
-		if request.recordReply(reply); request.isFinished {
+		if request.recordReply(reply); request.isFinished && !request.deferCompletionLocked() {
 			finished = request
 		}
 	}
+	request.endLeaseLocked()
 	q.advanceLocked()
 	return nil
 }
@@ -322,8 +362,12 @@ func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 		}
 	case request == a.fenceRequest:
 		if stored, err := DecodeReply(reply).AsInt64(); err == nil {
-			a.isFenced = true
+			a.isFenced = request.fencingToken <= stored && stored < math.MaxInt64
 			q.fence.raiseTo(stored)
+		}
+	case request.readsClock:
+		if a.link.clock.recordReply(reply); request == a.prerequisite {
+			q.changed.Notify()
 		}
 	case request == a.prerequisite:
 		if a.opensSession {

@@ -20,7 +20,13 @@ type Request struct {
 	RecordsReply bool
 	// StartsWatch is set on each WATCH, and RequiresWatch on the transaction that follows them.
 	StartsWatch, RequiresWatch *Watch
-	// OnComplete is called when the stream has set Reply, unless Stream.Cancel did. It must not block.
+	// VerifiesFraming marks a reply whose announced length comes from stored data. An ECHO follows
+	// the request, so that a wrong length cannot shift the replies of other callers.
+	VerifiesFraming bool
+	// GetDeadline, unless nil, returns when the caller will give up. A write does not execute
+	// later, so canceling it then takes no wait. It must not block.
+	GetDeadline func() time.Time
+	// OnComplete is called when the stream has set Reply, unless Stream.Cancel returned true. It must not block.
 	OnComplete func()
 
 	// Reply is the encoded reply of the first command that failed, or else of the last.
@@ -36,6 +42,13 @@ type Request struct {
 	// sentAt and fencingToken are those of the last attempt.
 	sentAt       time.Time
 	fencingToken int64
+	// The last attempt may execute until leaseEnd, and earlier, unanswered ones until lostLeaseEnd.
+	// leaseEnd is zero if the node has no deadlines.
+	lease                  time.Duration
+	leaseEnd, lostLeaseEnd time.Time
+	// completion is set if OnComplete waits for the end of a lease.
+	completion              *time.Timer
+	isAbandoned, readsClock bool
 	// isInternal marks the stream's own requests, which are never retried.
 	isInternal, isFinished bool
 }
@@ -79,7 +92,7 @@ func (r *Request) Size() int { return len(r.commands) }
 
 // CloneRead returns a request that repeats a read that the stream has answered.
 func (r *Request) CloneRead() *Request {
-	return &Request{OnComplete: r.OnComplete, commands: r.commands, commandCount: r.commandCount}
+	return &Request{OnComplete: r.OnComplete, VerifiesFraming: r.VerifiesFraming, commands: r.commands, commandCount: r.commandCount}
 }
 
 // needsNumber excludes a write that may have executed without one. Storing the number would make
@@ -132,7 +145,7 @@ func (r *Request) Abandon(notExecuted errorcode.Code, reason string) {
 		message = errorcode.Uncertain.Sprintf("the request may have been executed: %s", reason)
 	}
 	r.finish(EncodeError(message))
-	r.commands = nil
+	r.commands, r.isAbandoned = nil, true
 }
 
 func (r *Request) finish(reply []byte) {

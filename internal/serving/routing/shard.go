@@ -52,11 +52,14 @@ func NewShard(dialer *Dialer, shardIndex, shardCount int) *Shard {
 	return s
 }
 
-// PublishPrimary moves every stream to the primary at address, if epoch is new. It never blocks.
+// PublishPrimary moves every stream to the primary at address, if epoch is new, or if the
+// primary of the known epoch has moved to that address. It never blocks.
 func (s *Shard) PublishPrimary(epoch gtid.Epoch, address string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if address != "" && epoch > s.route.Load().epoch {
+	knownEpoch := s.route.Load().epoch
+	hasMoved := epoch == knownEpoch && slices.Contains(s.voters, address) && !slices.Contains(s.voters, s.elected)
+	if address != "" && epoch > knownEpoch || hasMoved {
 		s.elected = address
 		s.replaceRoute(epoch, address)
 	}

@@ -24,9 +24,10 @@ const (
 )
 
 var (
-	errNoPrimary = errors.New("no primary is known")
-	errRecalled  = errors.New("a canceled request stayed unanswered")
-	errReplaced  = errors.New("the primary was replaced")
+	errNoPrimary      = errors.New("no primary is known")
+	errMalformedReply = errors.New("the length of the node's reply differs from its header")
+	errRecalled       = errors.New("a canceled request stayed unanswered")
+	errReplaced       = errors.New("the primary was replaced")
 )
 
 // StreamOptions configures a Stream.
@@ -48,7 +49,8 @@ type StreamOptions struct {
 // starts with CASCADE.RESUME, after which a node that refuses one request refuses all later
 // ones. A failover keeps a prefix of the log. The executed requests are therefore always a prefix
 // of the stream, and sending them again has no effect because they are idempotent or numbered.
-// CASCADE.FENCE keeps a write that an attempt has left unanswered from executing after a later one.
+// CASCADE.FENCE keeps a write that an attempt has left unanswered from executing after a later one,
+// and CASCADE.DEADLINE from executing after its caller has been told that the outcome is unknown.
 type Stream struct {
 	ctx           context.Context
 	shard         *Shard
@@ -78,8 +80,9 @@ func (s *Stream) Submit(requests ...*Request) {
 }
 
 // Cancel finishes request with notExecuted if it certainly has no effect, and otherwise with
-// UNCERTAIN. It is not sent afterwards, and does not execute after a later write of any stream of
-// the Shard. Cancel returns false if it was already finished.
+// UNCERTAIN. It is not sent afterwards. Cancel returns false if OnComplete reports the end instead:
+// the request was already finished, or is a write that is unanswered and whose lease has not ended.
+// Once its end is reported, a write does not execute after a later write of any sender.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
 	return s.queue.cancel(request, notExecuted, reason)
 }

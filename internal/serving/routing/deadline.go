@@ -1,0 +1,116 @@
+package routing
+
+import (
+	"strconv"
+	"time"
+)
+
+// This file is the sender's side of CASCADE.DEADLINE, which package command describes.
+
+const (
+	// An attempt of a write may execute until its lease ends. A large one may wait for its turn on the node.
+	smallWriteLease = 500 * time.Millisecond
+	largeWriteLease = DefaultResponseTimeout
+	// A lease doubles, up to maxWriteLease, whenever the node refuses the write after its end.
+	maxWriteLease = 2 * largeWriteLease
+	// A node's clock may be slower than this one by one part in driftDivisor.
+	driftDivisor = 1000
+	// maxClockAge bounds the part of a lease that the allowance for drift takes.
+	maxClockAge = time.Minute
+	// Writes share one CASCADE.DEADLINE if it shortens their leases by at most one part in leaseSlackDivisor.
+	leaseSlackDivisor = 8
+)
+
+// nodeClock is a lower bound on a node's clock. It is zero if the node's build has no deadlines.
+type nodeClock struct {
+	// The node's clock was at least reading microseconds at receivedAt.
+	reading    int64
+	receivedAt time.Time
+}
+
+func (c *nodeClock) isKnown() bool { return !c.receivedAt.IsZero() }
+
+// recordReply takes a reply to CASCADE.DEADLINE.
+func (c *nodeClock) recordReply(reply []byte) {
+	reading, err := DecodeReply(reply).AsInt64()
+	if err != nil {
+		return
+	}
+	now := time.Now()
+	if c.isKnown() {
+		reading = max(reading, c.translateTime(now)) // The reply may have waited behind others.
+	}
+	c.reading, c.receivedAt = reading, now
+}
+
+// translateTime returns a reading that the node's clock has reached at instant.
+func (c *nodeClock) translateTime(instant time.Time) int64 {
+	elapsed := instant.Sub(c.receivedAt)
+	return c.reading + (elapsed - elapsed/driftDivisor).Microseconds()
+}
+
+func formatDeadline(reading int64) []string {
+	return []string{"CASCADE.DEADLINE", strconv.FormatInt(reading, 10)}
+}
+
+// computeLeaseEnd returns until when an attempt that is sent at now may execute, or zero if the node runs it as a read.
+func (r *Request) computeLeaseEnd(now time.Time) time.Time {
+	switch {
+	case r.isFinished || !r.IsWrite && !r.RecordsReply:
+		return time.Time{}
+	case r.lease > 0:
+	case len(r.commands) > maxBatchSize:
+		r.lease = largeWriteLease
+	default:
+		r.lease = smallWriteLease
+	}
+	if r.GetDeadline == nil {
+		return now.Add(r.lease)
+	}
+	return now.Add(min(r.lease, r.GetDeadline().Sub(now)))
+}
+
+// needsDeadline reports whether the link's deadline does not suit a write that may execute until leaseEnd.
+func (a *attempt) needsDeadline(now, leaseEnd time.Time) bool {
+	if leaseEnd.IsZero() || !a.link.clock.isKnown() {
+		return false
+	}
+	return a.deadline.IsZero() || a.deadline.After(leaseEnd) || leaseEnd.Sub(a.deadline) > leaseEnd.Sub(now)/leaseSlackDivisor
+}
+
+// appendDeadlineLocked sets the link's deadline to leaseEnd, or first reads the node's clock again.
+func (q *queue) appendDeadlineLocked(batch []byte, now, leaseEnd time.Time) []byte {
+	a := q.attempt
+	request := q.insertInternalLocked(formatDeadline(a.link.clock.translateTime(leaseEnd))...)
+	request.readsClock, a.deadline = true, leaseEnd
+	if now.Sub(a.link.clock.receivedAt) > min(maxClockAge, leaseEnd.Sub(now)*driftDivisor/leaseSlackDivisor) {
+		a.prerequisite, a.deadline = request, time.Time{}
+	}
+	return q.appendRequestLocked(batch, request, now)
+}
+
+// deferCompletionLocked reports whether a request that has just finished is a write without a
+// result that may still execute. If so, it calls OnComplete once that is impossible.
+func (r *Request) deferCompletionLocked() bool {
+	if !r.isAbandoned || !r.IsWrite {
+		return false
+	}
+	delay := time.Until(r.lostLeaseEnd)
+	if r.pendingReplyCount > 0 {
+		delay = max(delay, time.Until(r.leaseEnd))
+	}
+	if delay > 0 {
+		r.completion = time.AfterFunc(delay, r.OnComplete)
+	}
+	return delay > 0
+}
+
+// endLeaseLocked follows the reply to the last attempt.
+func (r *Request) endLeaseLocked() {
+	if r.completion != nil && r.completion.Stop() {
+		r.completion.Reset(time.Until(r.lostLeaseEnd))
+	}
+	if !r.isFinished && !r.leaseEnd.IsZero() && time.Until(r.leaseEnd) < r.lease/leaseSlackDivisor {
+		r.lease = min(2*r.lease, maxWriteLease)
+	}
+}
