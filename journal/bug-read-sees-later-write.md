@@ -1,0 +1,8 @@
+# A read saw a later write of its pipeline
+
+A tester, which is a model, showed this on real processes.
+
+- **Cause:** A deposed primary repeated reads that preceded an uncertain write.
+- **Fix:** They get `UNAVAILABLE`.
+- **Test:** `TestReadDoesNotSeeLaterUncertainWrite`. The original reproduction has not been run again.
+- **Cost:** Those reads fail. Speed was not measured.
