@@ -1,0 +1,9 @@
+# The Go client read from another cluster
+
+Found by a tester (a model). A reused address gave another cluster's balance.
+
+**Cause.** Replica connections skipped the check of `cluster_id`.
+
+**Fix.** They make the same handshake as others, for one more round trip.
+
+**Test.** `TestReplicaOfAnotherClusterIsRefused`: passed with the fix, not yet run without it. The tester's case now holds on real processes.

@@ -1,0 +1,9 @@
+# RESET left a gateway connection authenticated
+
+Found by a tester (a model). It was answered as an unknown command.
+
+**Cause.** The gateway lacked it.
+
+**Fix.** It now restores the state of a new connection.
+
+**Test.** `TestResetEndsAuthentication`: passed with the fix, not yet run without it. The case was not rerun on real processes.

@@ -1,0 +1,9 @@
+# The gateway refused requests within the limits
+
+Found by a tester (a model). A write of 65,536 arguments got a protocol error.
+
+**Cause.** `CASCADE.NUMBERED` adds four.
+
+**Fix.** The parser allows for that wrapper.
+
+**Test.** `TestRequestAtTheLimitIsAccepted`: passed with the fix, not yet run without it. The tester's case now holds on real processes.

@@ -1,0 +1,9 @@
+# The Go client re-sent an oversized transaction
+
+Found by a tester (a model). Other payments were blocked for 60 s.
+
+**Cause.** The node closed the connection before `EXEC`, which looked like a lost reply.
+
+**Fix.** The client checks each command's size first.
+
+**Test.** `TestOversizedLegIsNeverSent`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
