@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -64,4 +66,25 @@ func TestRecoveredShardWaitsForItsSource(t *testing.T) {
 		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
 		s.expectRecovery()
 	}, useOnlyVoters)
+}
+
+// A majority of the voters could start a new shard, but none of them has the last write.
+func TestRecoveredShardIgnoresMajorityWithoutItsSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		holder := s.others[slices.IndexFunc(s.others, func(n *node) bool { return n.getMember().Zone != s.primary.getMember().Zone })]
+		lagging := removeNodes(s.others, holder)
+		for _, voter := range lagging {
+			s.separate(voter, s.nodes...)
+		}
+		s.extendLog(s.primary, 1)
+		s.expectWrites()
+		s.store.restore(s.store.takeBackup())
+		s.store.startFencing()
+		s.waitUntil("the recovery has a source", func() bool { return s.store.record.RecoverySource != nil })
+		s.primary.powerOffIndefinitely()
+		holder.powerOffIndefinitely()
+		s.network.heal()
+		s.expectNoEvent(shard.EventEstablished, func() { s.runFor(10 * time.Second) })
+		s.expectRecovery()
+	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
 }
