@@ -191,15 +191,15 @@ func (f *restoreFlags) plan(ctx context.Context, logger *slog.Logger) (report re
 		if plan.Generation.ShardCount != cluster.ShardCount {
 			return report, fmt.Errorf("the backup has shard_count=%d, but the new cluster has shard_count=%d", plan.Generation.ShardCount, cluster.ShardCount)
 		}
-		if err := plan.CheckDestination(datadir.Layout{FS: vfs.Default, Path: node.DataDirectory}); err != nil {
+		options := datadir.Options{
+			FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID, Logger: logger.With("node", node.ID),
+		}
+		if err := plan.CheckDestination(options); err != nil {
 			return report, err
 		}
 		report.Nodes = append(report.Nodes, &restoredNode{
-			ID: node.ID, Shard: node.Shard, plan: plan,
+			ID: node.ID, Shard: node.Shard, plan: plan, options: options,
 			SnapshotGTID: plan.Snapshots[0].Checkpoint.Position().GTID, ArchivedGTID: plan.Generation.End.Position().GTID,
-			options: datadir.Options{
-				FS: vfs.Default, Path: node.DataDirectory, ClusterID: cluster.ID, Shard: node.Shard, NodeID: node.ID, Logger: logger.With("node", node.ID),
-			},
 		})
 	}
 	return report, nil

@@ -30,7 +30,9 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerOther, callerMember}
 	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
-	case path == "/v1/log", path == nodeapi.BackupPath, strings.HasPrefix(path, "/v1/snapshot/"):
+	case path == nodeapi.BackupPath: // A report lets payments expire.
+		return []callerRole{callerBackup, callerAdmin}
+	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):
 		return []callerRole{callerMember, callerBackup, callerAdmin}
 	case path == nodeapi.ExcludedPath, path == "/metrics", strings.HasPrefix(path, "/debug/"):
 		return []callerRole{callerAdmin}

@@ -30,7 +30,8 @@ type backupState struct {
 	progress atomic.Pointer[nodeapi.BackupProgress]
 	// mutex serializes changes, and guards saved.
 	mutex sync.Mutex
-	saved nodeapi.BackupProgress
+	// saved is what this process last wrote, or nil before its first write.
+	saved *nodeapi.BackupProgress
 }
 
 // getArchivedSequence returns the last sequence that needs no further backup:
@@ -64,13 +65,13 @@ func (n *node) saveBackupProgress() error {
 	n.backup.mutex.Lock()
 	defer n.backup.mutex.Unlock()
 	progress, saved := *n.backup.progress.Load(), n.backup.saved
-	if progress.CurrentAt.Sub(saved.CurrentAt).Abs() < backupSaveInterval && progress.SnapshotAt.Equal(saved.SnapshotAt) &&
+	if saved != nil && progress.CurrentAt.Sub(saved.CurrentAt).Abs() < backupSaveInterval && progress.SnapshotAt.Equal(saved.SnapshotAt) &&
 		progress.Archived.Sequence >= saved.Archived.Sequence {
 		return nil
 	}
 	err := n.directory.WriteMetadata(datadir.BackupFile, nodeapi.BackupReport{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Progress: progress})
 	if err == nil {
-		n.backup.saved = progress
+		n.backup.saved = &progress
 	}
 	return err
 }

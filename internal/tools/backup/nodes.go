@@ -13,11 +13,15 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
 // nodeTimeout bounds the wait for a node or a controller that does not answer.
 const nodeTimeout = 2 * time.Second
+
+// maxCurrentLag is the lag above which a replica is the last choice of donor: a default archive interval.
+const maxCurrentLag = 5 * time.Second
 
 // Donor is a node to back up from.
 type Donor struct {
@@ -70,7 +74,10 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 	err = callEach(ctx, members, func(ctx context.Context, index int) error {
 		member := &members[index]
 		status, err := n.client.PollStatus(ctx, member.AdminAddress, requestedAt)
-		member.Role, member.State = status.Role, status.State
+		member.Role, member.State, member.LagMs = status.Role, status.State, status.LagMs
+		if err == nil { // Otherwise the controllers' report may still show a forced failover.
+			member.GTIDSet = status.History
+		}
 		donorsByID.Store(member.ID, Donor{
 			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-time.Duration(status.LagMs * float64(time.Millisecond))),
 			FormatVersion: status.Durable.FormatVersion,
@@ -105,12 +112,21 @@ func (n *Nodes) Report(ctx context.Context, report nodeapi.BackupReport) error {
 
 // RankDonors returns the current ones of a shard's nodes, best first. Replicas
 // in the primary's region come first, voters last among equals, and the primary
-// last of all. The order is stable, because successive snapshots of one node
-// share most of their files.
+// after all but the lagging replicas. The order is stable, because successive snapshots of one node
+// share most of their files. A node whose history a forced failover has replaced is not current.
 func RankDonors(nodes []adminapi.NodeStatus) []adminapi.NodeStatus {
 	var primaryRegion string
 	var ranked []adminapi.NodeStatus
+	var highestEpoch gtid.Epoch
 	for _, node := range nodes {
+		if node.State != shard.StateErrant {
+			highestEpoch = max(highestEpoch, node.GTIDSet.Last().Epoch)
+		}
+	}
+	for _, node := range nodes {
+		if node.GTIDSet.Last().Epoch.Generation() < highestEpoch.Generation() {
+			continue
+		}
 		if node.State == shard.StateLeading {
 			primaryRegion = node.Region
 		}
@@ -119,7 +135,8 @@ func RankDonors(nodes []adminapi.NodeStatus) []adminapi.NodeStatus {
 		}
 	}
 	computeCost := func(node adminapi.NodeStatus) (cost int) {
-		for _, isCostly := range []bool{node.State == shard.StateLeading, node.Region != primaryRegion, node.Role == shard.RoleVoter} {
+		isLagging := node.LagMs > float64(maxCurrentLag.Milliseconds())
+		for _, isCostly := range []bool{isLagging, node.State == shard.StateLeading, node.Region != primaryRegion, node.Role == shard.RoleVoter} {
 			if cost *= 2; isCostly {
 				cost++
 			}

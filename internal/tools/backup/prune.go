@@ -47,7 +47,8 @@ func (r Repository) prune(ctx context.Context, catalog *Catalog, retention, snap
 }
 
 // findOldestNeeded returns the newest verified one of snapshots that is at least retention older
-// than the last, or else the first. The time between two snapshots is the lesser of what the donors'
+// than the last, or else zero, which precedes every snapshot, incomplete ones too.
+// The time between two snapshots is the lesser of what the donors'
 // and the store's clocks show, so no single clock can age them. It counts for at most two snapshot
 // intervals, which bounds what a jump of all clocks together can delete.
 func findOldestNeeded(snapshots []Snapshot, retention, snapshotInterval time.Duration) Snapshot {
@@ -56,6 +57,9 @@ func findOldestNeeded(snapshots []Snapshot, retention, snapshotInterval time.Dur
 	for ; index > 0 && (age < retention || !snapshots[index].IsVerified); index-- {
 		newer, older := snapshots[index], snapshots[index-1]
 		age += max(min(newer.Time.Sub(older.Time), newer.storedAt.Sub(older.storedAt), 2*snapshotInterval), 0)
+	}
+	if age < retention || !snapshots[index].IsVerified {
+		return Snapshot{}
 	}
 	return snapshots[index]
 }

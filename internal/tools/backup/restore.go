@@ -37,14 +37,15 @@ type restoreProgress struct {
 	Result *Result `json:"result,omitempty"`
 }
 
-// CheckDestination returns an error if the data directory at layout has any
-// data but the unused result of this plan.
-func (p Plan) CheckDestination(layout datadir.Layout) error {
-	_, _, err := p.readProgress(layout)
+// CheckDestination returns an error if the data directory of options has any
+// data but the unused result of this plan, for the same cluster and shard.
+func (p Plan) CheckDestination(options datadir.Options) error {
+	_, _, err := p.readProgress(options)
 	return err
 }
 
-func (p Plan) readProgress(layout datadir.Layout) (progress restoreProgress, isInstalled bool, err error) {
+func (p Plan) readProgress(options datadir.Options) (progress restoreProgress, isInstalled bool, err error) {
+	layout := datadir.Layout{FS: options.FS, Path: options.Path}
 	// Progress that is unreadable or of another plan only costs work.
 	if err := layout.ReadMetadata(datadir.RestoreFile, &progress); err != nil || progress.SourceCluster != p.Repository.ClusterID || progress.Last != p.Last {
 		progress = restoreProgress{SourceCluster: p.Repository.ClusterID, Last: p.Last}
@@ -57,6 +58,14 @@ func (p Plan) readProgress(layout datadir.Layout) (progress restoreProgress, isI
 	if state, err := layout.ReadState(); err != nil || state.StoreID != "" || progress.Result == nil {
 		return progress, false, fmt.Errorf("data_directory=%s already has data, and a restore never overwrites any", layout.Path)
 	}
+	identity, err := layout.ReadIdentity()
+	if err != nil {
+		return progress, false, fmt.Errorf("data_directory=%s already has data, whose identity is unreadable: %w", layout.Path, err)
+	}
+	if identity.ClusterID != options.ClusterID || identity.Shard != options.Shard {
+		return progress, false, fmt.Errorf("data_directory=%s already has data, restored for cluster_id=%s shard=%d; empty it to restore for cluster_id=%s shard=%d",
+			layout.Path, identity.ClusterID, identity.Shard, options.ClusterID, options.Shard)
+	}
 	return progress, true, nil
 }
 
@@ -65,7 +74,7 @@ func (p Plan) readProgress(layout datadir.Layout) (progress restoreProgress, isI
 // snapshot in place of a damaged one. After a failure the directory has no data
 // that a node would use, and the same call resumes the work.
 func (p Plan) Restore(ctx context.Context, options datadir.Options, memoryBudget int64) (result Result, err error) {
-	progress, isInstalled, err := p.readProgress(datadir.Layout{FS: options.FS, Path: options.Path})
+	progress, isInstalled, err := p.readProgress(options)
 	if err != nil {
 		return Result{}, err
 	}
