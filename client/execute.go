@@ -26,7 +26,7 @@ type request struct {
 }
 
 // addCommand appends command, and routes the request by its key, which is command[1].
-func (r *request) addCommand(c *Client, isWrite bool, command []string) {
+func (r *request) addCommand(c *Client, command []string) {
 	size := 0
 	for _, argument := range command {
 		size += len(argument)
@@ -36,7 +36,7 @@ func (r *request) addCommand(c *Client, isWrite bool, command []string) {
 			size, len(command), resp.MaxRequestSize, resp.MaxArgumentCount)
 	} else if !lacksKey(command) {
 		r.VerifiesFraming = commands.IteratesElements(command[0])
-		r.IsWrite, r.IsIdempotent, r.shard = isWrite, true, c.shards[c.ShardIndex(command[1])]
+		r.IsWrite, r.IsIdempotent, r.shard = r.IsWrite || commands.IsWrite(command[0]), true, c.shards[c.ShardIndex(command[1])]
 		r.AppendStrings(command...)
 	}
 }

@@ -63,7 +63,7 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
 	requests := make([]request, len(payments))
 	for index, payment := range payments {
-		requests[index].addCommand(c, true, payment.buildCommand())
+		requests[index].addCommand(c, payment.buildCommand())
 	}
 	c.execute(ctx, requests)
 	results := make([]TransferResult, len(payments))
@@ -82,7 +82,7 @@ func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt
 	requests := make([]request, 1)
 	requests[0].AppendStrings("MULTI")
 	for _, leg := range legs {
-		requests[0].addCommand(c, true, leg.buildCommand())
+		requests[0].addCommand(c, leg.buildCommand())
 	}
 	requests[0].AppendStrings("EXEC")
 	c.execute(ctx, requests)

@@ -29,7 +29,7 @@ func (c *Client) Read(ctx context.Context, command ...string) Reply {
 func (c *Client) ReadBatch(ctx context.Context, commands [][]string) []Reply {
 	requests := make([]request, len(commands))
 	for index, command := range commands {
-		requests[index].addCommand(c, false, command)
+		requests[index].addCommand(c, command)
 	}
 	c.execute(ctx, requests)
 	replies := make([]Reply, len(commands))

@@ -40,3 +40,9 @@ func IteratesElements(name string) bool {
 	spec := findSpec([]byte(name))
 	return spec != nil && spec.Flags&flagElementRange != 0
 }
+
+// IsWrite reports whether a node treats the named command as a write, so that it needs a deadline.
+func IsWrite(name string) bool {
+	spec := findSpec([]byte(name))
+	return spec != nil && spec.Flags&FlagWrite != 0
+}
