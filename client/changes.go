@@ -12,7 +12,7 @@ import (
 // ChangeOptions selects a part of a shard's change feed.
 type ChangeOptions struct {
 	// After is the last transaction that the caller has. If it is nil, the feed
-	// starts at the oldest transaction that the primary retains.
+	// starts at the oldest transaction that a replica retains.
 	After *Token
 	// Follow waits for new transactions. Otherwise the feed ends once it has all
 	// that were committed when it started.

@@ -18,6 +18,8 @@ const (
 	// feedBlockMs is how long a replica holds a request while there is no new transaction.
 	feedBlockMs    = 500
 	feedRetryDelay = 20 * time.Millisecond
+	// feedSearchDelay spaces the attempts to find the start and the end of a feed.
+	feedSearchDelay = 100 * time.Millisecond
 	// feedScale gives a feed's connection a read buffer of 64 KiB.
 	feedScale = 12
 )
@@ -83,50 +85,31 @@ func (f *feed) run(ctx context.Context, batches chan<- []string) error {
 		return err
 	}
 	defer f.disconnect()
-	isAtOldest := f.After == nil
-	start, err := f.findStart(ctx)
+	end, err := f.findEnd(ctx)
 	if err != nil {
 		return err
 	}
-	for f.After, f.address = &start.next, ""; f.Follow || f.After.Sequence < start.committed.Sequence; {
-		batch, err := f.fetch(ctx, "BLOCK", strconv.Itoa(feedBlockMs))
-		if errors.Is(err, ErrPurged) && isAtOldest {
-			// The oldest segment went before it was read, and nothing is owed yet.
-			f.After, f.address = nil, f.shard.getRouting().GetPrimary()
-			batch, err = f.fetch(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		if f.After, isAtOldest = &batch.next, false; len(batch.lines) > 0 {
+	var batch changeBatch
+	if f.After != nil {
+		batch.next = *f.After
+	} else if batch, err = f.fetchOldest(ctx); err != nil {
+		return err
+	}
+	for {
+		if f.After = new(batch.next); len(batch.lines) > 0 {
 			select {
 			case batches <- batch.lines:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
-	}
-	return nil
-}
-
-// findStart asks the primary where the feed starts and ends, or any replica if that fails.
-func (f *feed) findStart(ctx context.Context) (changeBatch, error) {
-	start, err := f.request(ctx, f.shard.getRouting().GetPrimary(), "COUNT", "0")
-	if getErrorCode(err) == errorcode.Stale && f.confirmPrimary(ctx) {
-		if start, err = f.request(ctx, f.shard.getRouting().GetPrimary(), "COUNT", "0"); getErrorCode(err) == errorcode.Stale {
-			return changeBatch{}, fmt.Errorf("%w by the primary: %w", ErrForeignToken, err)
+		if !f.Follow && f.After.Sequence >= end.Sequence {
+			return nil
+		}
+		if batch, err = f.fetch(ctx, "BLOCK", strconv.Itoa(feedBlockMs)); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return f.fetch(ctx, "COUNT", "0")
-	}
-	return start, nil
-}
-
-// confirmPrimary makes a linearizable read, after which the known primary has
-// every transaction that was committed before the call.
-func (f *feed) confirmPrimary(ctx context.Context) bool {
-	return f.shard.client.Read(ctx, "EXISTS", f.shard.getRouting().FindKey()).Error() == nil
 }
 
 // fetch repeats a request on one replica after another.
@@ -175,16 +158,11 @@ func checkRetained(failures map[string]error, memberCount int) error {
 }
 
 func (f *feed) request(ctx context.Context, address string, arguments ...string) (batch changeBatch, err error) {
-	if address == "" {
-		return changeBatch{}, errors.New("no primary is known")
-	}
-	client, command := f.shard.client, []string{"CASCADE.CHANGES", strconv.Itoa(f.shard.index)}
+	command := []string{"CASCADE.CHANGES", strconv.Itoa(f.shard.index)}
 	if f.After != nil {
 		command = append(command, "AFTER", f.After.String())
 	}
-	ctx, cancel := context.WithTimeout(ctx, client.options.ResponseTimeout+feedBlockMs*time.Millisecond)
-	defer cancel()
-	fields, err := routing.ParseArray(f.connect(address).send(ctx, append(command, arguments...))[0], 3)
+	fields, err := routing.ParseArray(f.send(ctx, address, append(command, arguments...))[0], 3)
 	if err != nil {
 		return changeBatch{}, err
 	}
@@ -196,6 +174,12 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 	}
 	batch.lines, err = fields[2].AsStrSlice()
 	return batch, err
+}
+
+func (f *feed) send(ctx context.Context, address string, commands ...[]string) []Reply {
+	ctx, cancel := context.WithTimeout(ctx, f.shard.client.options.ResponseTimeout+feedBlockMs*time.Millisecond)
+	defer cancel()
+	return f.connect(address).send(ctx, commands...)
 }
 
 func (f *feed) connect(address string) *connection {

@@ -169,3 +169,30 @@ func TestPaymentsAndTokensWithAccounts(t *testing.T) {
 		t.Errorf("CASCADE.CHANGES without an account returned %v", err)
 	}
 }
+
+func TestFeedDeliversLongLineBetweenOthers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	const fieldCount = 2000
+	command := []string{"HSET", strings.Repeat("k", 4000)}
+	for index := range fieldCount {
+		command = append(command, fmt.Sprint(index), "value")
+	}
+	f.write("SET", "before", "1")
+	f.write(command...)
+	f.write("SET", "after", "1")
+	changes, err := f.readChanges(&f.opened)
+	if err != nil || len(changes) != 3 || len(changes[1].Writes) != fieldCount || changes[1].Writes[fieldCount-1].Key != command[1] {
+		t.Errorf("change_count=%d error=%v, expected 3, the second with write_count=%d", len(changes), err, fieldCount)
+	}
+}
+
+func TestTokenOfAnotherShardIsBadToken(t *testing.T) {
+	t.Parallel()
+	connection, err := redis.Dial("tcp", startFixture(t, devcluster.Options{}).ListClientAddresses()[0])
+	requireNoError(t, err)
+	defer connection.Close()
+	if _, err := connection.Do("CASCADE.CHANGES", 0, "AFTER", "1:1:1"); err == nil || !strings.HasPrefix(err.Error(), "BADTOKEN") {
+		t.Errorf("error=%v, expected BADTOKEN", err)
+	}
+}

@@ -46,6 +46,8 @@ type Batch struct {
 	Count     int
 	// Lines holds one JSON object for each transaction, each followed by a newline.
 	Lines []byte
+	// LongLine, unless nil, is the last of the Count transactions, and is not in Lines.
+	LongLine *LongLine
 }
 
 // Read returns the transactions that request selects from log, up to the
@@ -73,8 +75,13 @@ func Read(log *wal.Log, commit gtid.Sequence, request Request) (Batch, error) {
 	return r.batch, nil
 }
 
-// maxOmittedCount bounds the work of a request that finds only session records.
-const maxOmittedCount = 10_000
+const (
+	// maxOmittedCount bounds the work of a request that finds only session records.
+	maxOmittedCount = 10_000
+	// A session record whose sequence is a multiple of checkpointInterval has a line, so that
+	// the token of a consumer's last line keeps up with the log.
+	checkpointInterval = 256
+)
 
 type reader struct {
 	log     *wal.Log
@@ -137,7 +144,8 @@ func (r *reader) readLog() error {
 }
 
 func (r *reader) isFull() bool {
-	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize || r.omittedCount >= maxOmittedCount
+	return r.batch.Count >= r.request.MaxCount || len(r.batch.Lines) >= r.request.MaxSize || r.omittedCount >= maxOmittedCount ||
+		r.batch.LongLine != nil
 }
 
 // addFrame adds the frame's transactions after Last until the batch is full.
@@ -165,11 +173,10 @@ func (r *reader) addFrame(f frame.Frame) (err error) {
 		}
 		if token.Sequence > r.batch.Last.Sequence {
 			r.batch.Last = token.GTID
-			if command.IsSessionOnly(r.writes) {
+			if command.IsSessionOnly(r.writes) && token.Sequence%checkpointInterval != 0 {
 				r.omittedCount++
-			} else {
-				r.batch.Lines, err = r.encoder.appendLine(r.batch.Lines, token, r.writes)
-				r.batch.Count++
+			} else if err = r.encoder.setTransaction(token, r.writes); err == nil {
+				r.addLine(len(payload))
 			}
 		}
 		r.writes = r.writes[:0]
@@ -179,4 +186,36 @@ func (r *reader) addFrame(f frame.Frame) (err error) {
 		return fmt.Errorf("is at a frame that cannot be decoded: %w", err)
 	}
 	return nil
+}
+
+// addLine adds the encoder's transaction, which is from a payload of payloadSize bytes.
+func (r *reader) addLine(payloadSize int) {
+	r.batch.Count++
+	start, flushedSize := len(r.batch.Lines), 0
+	r.batch.Lines = r.encoder.appendLine(r.batch.Lines, func(part []byte) bool {
+		flushedSize += len(part)
+		return true
+	})
+	if flushedSize == 0 {
+		r.batch.Lines = append(r.batch.Lines, '\n')
+		return
+	}
+	const sizePerWrite = 160
+	size := flushedSize + len(r.batch.Lines) - start
+	r.batch.Lines, r.batch.LongLine = r.batch.Lines[:start], &LongLine{size, payloadSize + sizePerWrite*len(r.writes), &r.encoder}
+}
+
+// LongLine is the JSON of a transaction that is never held in memory as a whole. It
+// can be far larger than the writes, because it repeats a collection's key for each member.
+type LongLine struct {
+	// Size is that of the JSON, and MemorySize that of the writes which the LongLine refers to.
+	Size, MemorySize int
+	encoder          *encoder
+}
+
+// VisitParts visits consecutive parts of the line until visit returns false. A part is valid only during the visit.
+func (l *LongLine) VisitParts(visit func(part []byte) bool) {
+	if rest := l.encoder.appendLine(nil, visit); !l.encoder.isStopped {
+		visit(rest)
+	}
 }

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"encoding/json"
 	"errors"
 	"regexp"
 	"strings"
@@ -79,7 +80,7 @@ func TestRead(t *testing.T) {
 }
 
 func TestReadOmitsABoundedNumberOfSessionRecords(t *testing.T) {
-	const count = maxOmittedCount + 1
+	const count = 2 * maxOmittedCount
 	var builder writeset.Builder
 	for range count {
 		builder.PutElement([]byte("\x10id"), []byte("session record"))
@@ -88,8 +89,46 @@ func TestReadOmitsABoundedNumberOfSessionRecords(t *testing.T) {
 	log := newLog(t)
 	after := log.Last().GTID
 	appendErr := log.Append(frame.Build(log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: after.Epoch, Count: count}, builder.Bytes()))
+	batch, err := Read(log, log.Last().Sequence, Request{After: &after, MaxCount: count, MaxSize: 1 << 20})
+	lineCount := int(batch.Last.Sequence / checkpointInterval)
+	if err = errors.Join(appendErr, err); err != nil || batch.Count != lineCount || int(batch.Last.Sequence-after.Sequence) != maxOmittedCount+lineCount {
+		t.Errorf("count=%d last=%s error=%v, expected omitted_count=%d and line_count=%d", batch.Count, batch.Last, err, maxOmittedCount, lineCount)
+	}
+	checkpoint := regexp.MustCompile(`(?m)^\{"token":"0:3:(256|512)","time":"[^"]+","payments":\[\],"writes":\[\]\}$`)
+	if len(checkpoint.FindAll(batch.Lines, -1)) != 2 {
+		t.Errorf("lines=%.200q, expected empty ones at sequences 256 and 512", batch.Lines)
+	}
+}
+
+func TestLongLineIsEncodedInParts(t *testing.T) {
+	values := []string{strings.Repeat("\x01é€😀", 1<<19), strings.Repeat("\xff\x00", 1<<20+1)}
+	var builder writeset.Builder
+	for _, value := range values {
+		builder.Put([]byte("key"), []byte("\x01"+value))
+	}
+	builder.EndTransaction()
+	log := newLog(t)
+	after := log.Last().GTID
+	appendErr := log.Append(frame.Build(log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: after.Epoch, Count: 1}, builder.Bytes()))
 	batch, err := Read(log, log.Last().Sequence, Request{After: &after, MaxCount: 9, MaxSize: 999})
-	if err = errors.Join(appendErr, err); err != nil || batch.Count != 0 || batch.Last.Sequence != after.Sequence+maxOmittedCount {
-		t.Errorf("count=%d last=%s error=%v, expected no change up to sequence=%d", batch.Count, batch.Last, err, after.Sequence+maxOmittedCount)
+	if err = errors.Join(appendErr, err); err != nil || batch.Count != 1 || len(batch.Lines) > 0 {
+		t.Fatalf("count=%d buffered_size=%d error=%v, expected one line that is not buffered", batch.Count, len(batch.Lines), err)
+	}
+	var line []byte
+	batch.LongLine.VisitParts(func(part []byte) bool {
+		if line = append(line, part...); len(part) > 2*linePartSize {
+			t.Errorf("part_size=%d", len(part))
+		}
+		return true
+	})
+	var decoded struct {
+		Writes []struct {
+			Value  string
+			Binary []byte `json:"value_base64"`
+		}
+	}
+	if err := json.Unmarshal(line, &decoded); err != nil || len(line) != batch.LongLine.Size ||
+		decoded.Writes[0].Value != values[0] || string(decoded.Writes[1].Binary) != values[1] {
+		t.Errorf("size=%d announced_size=%d error=%v, or the values differ", len(line), batch.LongLine.Size, err)
 	}
 }

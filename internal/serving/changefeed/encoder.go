@@ -13,67 +13,107 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
+const (
+	// linePartSize is the size from which a line is passed on in parts.
+	linePartSize = 512 << 10
+	// valueChunkSize is how much of a value is encoded at once. It is a multiple of base64's 3 bytes.
+	valueChunkSize = 48 << 10
+)
+
 // encoder writes the JSON of docs/change-feed.md without reflection, because a
 // replica does so for every transaction and every consumer.
 type encoder struct {
 	timeText []byte
+	token    gtid.Token
 	changes  command.Changes
+
+	// These belong to one call of appendLine.
+	lineStart int
+	flush     func(part []byte) bool
+	isStopped bool
 }
 
 func (e *encoder) setTime(frameTime time.Time) {
 	e.timeText = frameTime.UTC().AppendFormat(e.timeText[:0], time.RFC3339Nano)
 }
 
-func (e *encoder) appendLine(line []byte, token gtid.Token, writes []writeset.Write) ([]byte, error) {
-	if err := e.changes.Decode(writes); err != nil {
-		return nil, err
-	}
-	line = token.Append(append(line, `{"token":"`...))
-	line = append(append(line, `","time":"`...), e.timeText...)
-	line = appendList(append(line, `","payments":`...), e.changes.Payments, appendPayment)
-	line = appendList(append(line, `,"writes":`...), e.changes.Writes, appendWrite)
-	return append(line, "}\n"...), nil
+func (e *encoder) setTransaction(token gtid.Token, writes []writeset.Write) error {
+	e.token = token
+	return e.changes.Decode(writes)
 }
 
-func appendList[Element any](line []byte, elements []Element, appendElement func([]byte, *Element) []byte) []byte {
+// appendLine appends the transaction. Whenever linePartSize bytes have been appended,
+// it passes them to flush and removes them. It stops early if flush returns false.
+func (e *encoder) appendLine(line []byte, flush func(part []byte) bool) []byte {
+	e.lineStart, e.flush, e.isStopped = len(line), flush, false
+	line = e.token.Append(append(line, `{"token":"`...))
+	line = append(append(line, `","time":"`...), e.timeText...)
+	line = appendList(e, append(line, `","payments":`...), e.changes.Payments, (*encoder).appendPayment)
+	line = appendList(e, append(line, `,"writes":`...), e.changes.Writes, (*encoder).appendWrite)
+	return append(line, '}')
+}
+
+func appendList[Element any](e *encoder, line []byte, elements []Element, appendElement func(*encoder, []byte, *Element) []byte) []byte {
 	line = append(line, '[')
-	for index := range elements {
+	for index := 0; index < len(elements) && !e.isStopped; index++ {
 		if index > 0 {
 			line = append(line, ',')
 		}
-		line = appendElement(line, &elements[index])
+		line = appendElement(e, line, &elements[index])
 	}
 	return append(line, ']')
 }
 
-func appendPayment(line []byte, payment *command.PaymentChange) []byte {
-	line = appendBytes(append(line, '{'), "key", payment.Key)
-	line = appendBytes(append(line, ','), "from", payment.From)
-	line = appendBytes(append(line, ','), "to", payment.To)
+func (e *encoder) appendPayment(line []byte, payment *command.PaymentChange) []byte {
+	line = e.appendBytes(append(line, '{'), "key", payment.Key)
+	line = e.appendBytes(append(line, ','), "from", payment.From)
+	line = e.appendBytes(append(line, ','), "to", payment.To)
 	line = strconv.AppendInt(append(line, `,"amount":`...), payment.Amount, 10)
-	line = appendBytes(append(line, ','), "memo", payment.Memo)
+	line = e.appendBytes(append(line, ','), "memo", payment.Memo)
 	return append(append(append(line, `,"status":"`...), payment.Status...), `"}`...)
 }
 
-func appendWrite(line []byte, write *command.WriteChange) []byte {
+func (e *encoder) appendWrite(line []byte, write *command.WriteChange) []byte {
 	line = append(append(append(line, `{"op":"`...), write.Operation...), `",`...)
-	line = appendBytes(line, "key", write.Key)
+	line = e.appendBytes(line, "key", write.Key)
 	if write.Member != nil {
-		line = appendBytes(append(line, ','), "member", write.Member)
+		line = e.appendBytes(append(line, ','), "member", write.Member)
 	}
 	if write.Value != nil {
-		line = appendBytes(append(line, ','), "value", write.Value)
+		line = e.appendBytes(append(line, ','), "value", write.Value)
 	}
 	return append(line, '}')
 }
 
 // appendBytes appends value as the string field name. A JSON string cannot hold
 // bytes that are not UTF-8, so those go to name_base64 and leave name empty.
-func appendBytes(line []byte, name string, value []byte) []byte {
-	line = append(append(append(line, '"'), name...), `":`...)
-	if utf8.Valid(value) {
-		return json.AppendEscape(line, string(value), 0)
+func (e *encoder) appendBytes(line []byte, name string, value []byte) []byte {
+	line = append(append(append(line, '"'), name...), `":"`...)
+	isText := utf8.Valid(value)
+	if !isText {
+		line = append(append(append(line, `","`...), name...), `_base64":"`...)
 	}
-	line = append(append(append(line, `"","`...), name...), `_base64":"`...)
-	return append(base64.StdEncoding.AppendEncode(line, value), '"')
+	for len(value) > 0 && !e.isStopped {
+		size := min(len(value), valueChunkSize)
+		if isText {
+			for size < len(value) && !utf8.RuneStart(value[size]) {
+				size++
+			}
+			line = appendEscaped(line, value[:size])
+		} else {
+			line = base64.StdEncoding.AppendEncode(line, value[:size])
+		}
+		if value = value[size:]; len(line)-e.lineStart >= linePartSize {
+			e.isStopped = !e.flush(line[e.lineStart:])
+			line = line[:e.lineStart]
+		}
+	}
+	return append(line, '"')
+}
+
+// appendEscaped appends text as a JSON string without its quotes.
+func appendEscaped(line, text []byte) []byte {
+	start := len(line)
+	line = json.AppendEscape(line, string(text), 0)
+	return append(line[:start], line[start+1:len(line)-1]...)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -39,7 +40,7 @@ func parseChanges(operands [][]byte, ownShard int) (request changefeed.Request, 
 				return request, 0, err
 			}
 			if token.Shard != ownShard {
-				return request, 0, fmt.Errorf("token=%s is not from shard=%d", token, ownShard)
+				return request, 0, fmt.Errorf("token=%s %w: it is not from shard=%d", token, changefeed.ErrForeignToken, ownShard)
 			}
 			request.After = &token.GTID
 		case isKeyword(name, "count") && isNumber:
@@ -57,7 +58,10 @@ func parseChanges(operands [][]byte, ownShard int) (request changefeed.Request, 
 func runChanges(c *connection, operands [][]byte) {
 	options := &c.server.options
 	request, timeout, err := parseChanges(operands, options.Shard)
-	if err != nil {
+	if errors.Is(err, changefeed.ErrForeignToken) {
+		c.router.refuse("token", errorcode.BadToken, "%v", err)
+		return
+	} else if err != nil {
 		writeErrorf(&c.replies, "%v", err)
 		return
 	}
@@ -65,7 +69,8 @@ func runChanges(c *connection, operands [][]byte) {
 	c.pipeline.drain() // The reply includes the connection's earlier writes.
 	waitForChanges(c, request, timeout)
 	progress := c.router.getProgress()
-	if !c.server.executor.IsServing() && !c.router.checkReadable(time.Now()) {
+	// A primary that is cut off keeps its role, so it needs this check too.
+	if !c.router.checkReadable(time.Now()) {
 		return
 	}
 	commit := max(progress.Commit, options.Engine.AppliedSequence())
@@ -93,7 +98,25 @@ func runChanges(c *connection, operands [][]byte) {
 		for line := range bytes.Lines(batch.Lines) {
 			c.replies.WriteBulk(line[:len(line)-1])
 		}
+		if batch.LongLine != nil {
+			sendLongLine(c, batch.LongLine)
+		}
 	}
+}
+
+// sendLongLine encodes each part of line once the client has taken the previous one.
+func sendLongLine(c *connection, line *changefeed.LongLine) {
+	memory := memorybudget.Reservation{Account: c.quota.account}
+	memory.Resize(line.MemorySize)
+	defer memory.Resize(0)
+	c.replies.Buffer = fmt.Appendf(c.replies.Buffer, "$%d\r\n", line.Size)
+	line.VisitParts(func(part []byte) bool {
+		c.replies.Buffer = append(c.replies.Buffer, part...)
+		c.pipeline.detach()
+		c.output.waitUntilIdle()
+		return c.ctx.Err() == nil
+	})
+	c.replies.Buffer = append(c.replies.Buffer, "\r\n"...)
 }
 
 // waitForChanges waits for a transaction after the request's token, if there is none yet.
