@@ -111,19 +111,26 @@ func (a *Archiver) BackUp(ctx context.Context) error {
 // The log waits for neither of the others. A failed step is logged and tried again.
 func (a *Archiver) Follow(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { a.repeatStep(ctx, "archive the log", 1, a.archiveAndReport) })
-	loops.Go(func() { a.repeatStep(ctx, "audit the location", auditIntervalCount, a.audit) })
-	loops.Go(func() { a.repeatStep(ctx, "take a snapshot", 1, a.addSnapshotIfDue) })
+	loops.Go(func() { a.repeatStep(ctx, "archive the log", 1, 1, a.archiveAndReport) })
+	loops.Go(func() { a.repeatStep(ctx, "audit the location", auditIntervalCount, 1, a.audit) })
+	loops.Go(func() { a.repeatStep(ctx, "take a snapshot", 1, auditIntervalCount, a.addSnapshotIfDue) })
 	loops.Wait()
 }
 
 // repeatStep calls runStep every intervalCount archive intervals, and one interval after a failure.
-func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount int, runStep func(context.Context) error) {
-	for ctx.Err() == nil {
+// While the location fails, that delay doubles up to maxRetryCount intervals.
+func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount, maxRetryCount int, runStep func(context.Context) error) {
+	for retryCount := 1; ctx.Err() == nil; {
 		nextAt := time.Now().Add(time.Duration(intervalCount) * a.options.ArchiveInterval)
-		if err := runStep(ctx); err != nil && ctx.Err() == nil {
+		err := runStep(ctx)
+		if isLocationError(err) {
+			retryCount = min(2*retryCount, maxRetryCount)
+		} else {
+			retryCount = 1
+		}
+		if err != nil && ctx.Err() == nil {
 			a.options.Logger.Error("backup failed; retrying", "step", name, "error", err)
-			nextAt = time.Now().Add(a.options.ArchiveInterval)
+			nextAt = time.Now().Add(time.Duration(retryCount) * a.options.ArchiveInterval)
 		}
 		wakeup.Sleep(ctx, time.Until(nextAt))
 	}
@@ -172,8 +179,8 @@ func (a *Archiver) addSnapshotIfDue(ctx context.Context) error {
 func (a *Archiver) addSnapshot(ctx context.Context) error {
 	err := a.tryDonors(ctx, func(donor Donor) error {
 		err := a.takeSnapshot(ctx, donor)
-		if snapshot.IsDiscontinuity(err) {
-			// The log was purged during the upload. Only this donor shares the uploaded parts.
+		if snapshot.IsDiscontinuity(err) || isLocationError(err) {
+			// The log was purged during the upload, or the store refused a request. Only this donor shares the uploaded parts.
 			err = a.takeSnapshot(ctx, donor)
 		}
 		return err
@@ -194,7 +201,7 @@ func (a *Archiver) addSnapshot(ctx context.Context) error {
 	return a.options.Repository.prune(ctx, catalog, a.options.Retention-time.Since(a.exportedAt), a.options.SnapshotInterval)
 }
 
-// tryDonors calls attempt with each donor until it succeeds.
+// tryDonors calls attempt with each donor until it succeeds, or the location fails.
 func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) error {
 	donors, err := a.options.Source.ListDonors(ctx)
 	if err != nil {
@@ -203,7 +210,7 @@ func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) err
 	var failures []error
 	for _, donor := range donors {
 		err := attempt(donor)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || isLocationError(err) {
 			return err
 		}
 		a.options.Logger.Warn("donor failed; trying the next one", "donor", donor.URL, "error", err)

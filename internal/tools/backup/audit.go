@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -22,7 +23,7 @@ const (
 )
 
 // audit finds the missing and damaged objects of the newest snapshot and the log after it,
-// and repairs the log. The first audit, and the one after each snapshot, cover the older log too.
+// and repairs the log. The first audit, and the one after each snapshot, cover the whole repository.
 func (a *Archiver) audit(ctx context.Context) error {
 	a.auditMutex.Lock()
 	defer a.auditMutex.Unlock()
@@ -52,23 +53,40 @@ func (a *Archiver) auditLocked(ctx context.Context) (*Catalog, error) {
 // findDamagedObjects reads the objects that are due, and returns the names of all that are known to be damaged.
 func (a *Archiver) findDamagedObjects(ctx context.Context, catalog *Catalog) ([]string, error) {
 	repository, previous := a.options.Repository, a.getState().generation.Audit
+	// Only an audit of the whole repository lists the older objects, so their times count from the last such one.
+	previousFull, isFull := previous, a.recentScope == catalogScope{}
+	if isFull {
+		previousFull.StoreTime = cmp.Or(previous.FullStoreTime, previous.StoreTime)
+	}
 	var names []string
 	var checks []func(context.Context) error
 	// The end of the log is always read: it costs little, and the nodes can still repair it.
 	var newerSize int64
 	for _, stored := range slices.Backward(catalog.listedChunks) {
-		if newerSize += stored.Size; newerSize <= maxChunkSize || previous.isDue(stored.Object, catalog.storeTime) || stored.isRewritten {
+		if newerSize += stored.Size; newerSize <= maxChunkSize || stored.isRewritten ||
+			previous.isDue(stored.Object, catalog.storeTime) || previousFull.isScrubDue(stored.Name, catalog.storeTime) {
 			names, checks = append(names, stored.Name), append(checks, func(ctx context.Context) error {
 				_, err := repository.readChunk(ctx, stored)
 				return err
 			})
 		}
 	}
-	for _, part := range catalog.getLastSnapshot().Parts {
-		if object, isListed := catalog.listedParts[part.Object]; isListed && previous.isDue(object, catalog.storeTime) {
-			names, checks = append(names, object.Name), append(checks, func(ctx context.Context) error {
-				return repository.readObject(ctx, object.Name, func(contents io.Reader) error { return part.copyVerified(io.Discard, contents) })
-			})
+	// An audit during an upload cannot check its parts, so a part's age does not show that it was read.
+	isAudited, isSeen := catalog.listPartObjects(previous.SnapshotID), map[string]bool{}
+	for index, s := range slices.Backward(catalog.listedSnapshots) {
+		isNewest := index == len(catalog.listedSnapshots)-1
+		for _, part := range s.Parts {
+			object, isListed := catalog.listedParts[part.Object]
+			isDue := previousFull.isDue(object, catalog.storeTime)
+			if isNewest {
+				isDue = !isAudited[part.Object] || previous.isDue(object, catalog.storeTime) || previousFull.isScrubDue(object.Name, catalog.storeTime)
+			}
+			if isListed && isDue && !isSeen[part.Object] {
+				names, checks = append(names, object.Name), append(checks, func(ctx context.Context) error {
+					return repository.readObject(ctx, object.Name, func(contents io.Reader) error { return part.copyVerified(io.Discard, contents) })
+				})
+			}
+			isSeen[part.Object] = true
 		}
 	}
 	failures := make([]error, len(checks))
@@ -83,7 +101,7 @@ func (a *Archiver) findDamagedObjects(ctx context.Context, catalog *Catalog) ([]
 	}
 	// Earlier findings stand, unless the object was read again, or a listing of everything lacks it.
 	damagedNames := slices.DeleteFunc(slices.Clone(previous.DamagedNames), func(name string) bool {
-		return slices.Contains(names, name) || a.recentScope == catalogScope{} && catalog.listedParts[path.Base(name)].Name != name
+		return slices.Contains(names, name) || isFull && catalog.listedParts[path.Base(name)].Name != name
 	})
 	for index, name := range names {
 		if failures[index] != nil {
@@ -97,16 +115,20 @@ func (a *Archiver) findDamagedObjects(ctx context.Context, catalog *Catalog) ([]
 // isDue reports whether the audit after a, at storeTime, must read object: if it was
 // damaged, if it was written since, or if its own moment of each scrubPeriod has passed.
 func (a Audit) isDue(object objectstore.Object, storeTime time.Time) bool {
-	offset := time.Duration(xxh3.HashString(object.Name) % uint64(scrubPeriod))
-	isSamePeriod := a.StoreTime.Add(offset).Truncate(scrubPeriod).Equal(storeTime.Add(offset).Truncate(scrubPeriod))
 	isUnchanged := object.ModifiedAt.Before(a.StoreTime) && !storeTime.Before(a.StoreTime)
-	return !isSamePeriod || !isUnchanged || slices.Contains(a.DamagedNames, object.Name)
+	return a.isScrubDue(object.Name, storeTime) || !isUnchanged || slices.Contains(a.DamagedNames, object.Name)
+}
+
+func (a Audit) isScrubDue(name string, storeTime time.Time) bool {
+	offset := time.Duration(xxh3.HashString(name) % uint64(scrubPeriod))
+	return !a.StoreTime.Add(offset).Truncate(scrubPeriod).Equal(storeTime.Add(offset).Truncate(scrubPeriod))
 }
 
 // recordAudit adopts what catalog shows, and saves the result in the generation for restores and later audits.
 func (a *Archiver) recordAudit(ctx context.Context, catalog *Catalog) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	isFull := a.recentScope == catalogScope{}
 	a.state.isAudited, a.state.newest, a.recentScope = true, Snapshot{}, catalogScope{}
 	if count := len(catalog.Snapshots); count > 0 {
 		newest := catalog.Snapshots[count-1]
@@ -121,6 +143,11 @@ func (a *Archiver) recordAudit(ctx context.Context, catalog *Catalog) error {
 	if audited.Number == 0 {
 		return nil
 	}
-	audited.Audit = Audit{StoreTime: catalog.storeTime, DamagedNames: catalog.damagedNames}
+	audited.Audit = Audit{
+		StoreTime: catalog.storeTime, FullStoreTime: audited.Audit.FullStoreTime, SnapshotID: catalog.getLastSnapshot().ID, DamagedNames: catalog.damagedNames,
+	}
+	if isFull {
+		audited.Audit.FullStoreTime = catalog.storeTime
+	}
 	return a.saveGenerationLocked(ctx, audited)
 }

@@ -31,6 +31,7 @@ var require = snapshottest.Require
 type fixture struct {
 	*snapshottest.Replica
 	t          *testing.T
+	location   string
 	repository Repository
 	donorURLs  []string
 	reported   nodeapi.BackupProgress
@@ -52,7 +53,7 @@ func newFixture(t *testing.T, location string) *fixture {
 	store, err := objectstore.Open(location)
 	require(t, err)
 	replica := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	return &fixture{Replica: replica, t: t, repository: Repository{Store: store, ClusterID: snapshottest.ClusterID}, donorURLs: []string{replica.URL}}
+	return &fixture{Replica: replica, t: t, location: location, repository: Repository{Store: store, ClusterID: snapshottest.ClusterID}, donorURLs: []string{replica.URL}}
 }
 
 // newArchiver stands for a new process.

@@ -35,6 +35,8 @@ type Catalog struct {
 	listedParts     map[string]objectstore.Object
 	// damagedNames names the damaged parts and chunks, and documentDamage describes the unreadable documents.
 	damagedNames, documentDamage []string
+	// damagedSnapshots holds the unreadable descriptions of snapshots.
+	damagedSnapshots []objectstore.Object
 }
 
 // catalogScope limits a catalog to one snapshot, and to the chunks of its generation that
@@ -60,6 +62,17 @@ func (c *Catalog) getLastSnapshot() Snapshot {
 		return Snapshot{}
 	}
 	return c.listedSnapshots[len(c.listedSnapshots)-1]
+}
+
+// listPartObjects returns the set of StoredPart.Object of a listed snapshot.
+func (c *Catalog) listPartObjects(snapshotID string) map[string]bool {
+	objects := map[string]bool{}
+	if index := slices.IndexFunc(c.listedSnapshots, func(s Snapshot) bool { return s.ID == snapshotID }); index >= 0 {
+		for _, part := range c.listedSnapshots[index].Parts {
+			objects[part.Object] = true
+		}
+	}
+	return objects
 }
 
 // FindGeneration returns the generation with the given number.
@@ -117,6 +130,9 @@ func (c *Catalog) readSnapshots(ctx context.Context, r Repository, scope catalog
 		s.storedAt = storedAt
 		c.listedSnapshots, c.highestNumber = append(c.listedSnapshots, s), max(c.highestNumber, s.Generation)
 	})
+	c.damagedSnapshots = slices.DeleteFunc(objects, func(object objectstore.Object) bool {
+		return slices.ContainsFunc(c.listedSnapshots, func(s Snapshot) bool { return r.formatSnapshotName(s.ID) == object.Name })
+	})
 	slices.SortFunc(c.listedSnapshots, compareSnapshots)
 	return err
 }
@@ -151,11 +167,13 @@ func (c *Catalog) addChunk(added chunk) {
 // classifyObjects derives what can be restored from the listed objects without those in damagedNames.
 func (c *Catalog) classifyObjects(damagedNames []string) {
 	c.damagedNames, c.Snapshots, c.Damage, c.chunks = damagedNames, nil, slices.Clone(c.documentDamage), map[int][]chunk{}
-	for _, stored := range c.listedChunks {
-		if slices.Contains(damagedNames, stored.Name) {
-			c.Damage = append(c.Damage, fmt.Sprintf("log object=%s is damaged", stored.Name))
-		} else {
-			c.chunks[stored.generation] = append(c.chunks[stored.generation], stored)
+	for _, generation := range c.Generations {
+		for _, stored := range c.listRecordedChunks(generation) {
+			if slices.Contains(damagedNames, stored.Name) {
+				c.Damage = append(c.Damage, fmt.Sprintf("log object=%s is damaged", stored.Name))
+			} else {
+				c.chunks[stored.generation] = append(c.chunks[stored.generation], stored)
+			}
 		}
 	}
 	for _, s := range c.listedSnapshots {
@@ -173,6 +191,12 @@ func (c *Catalog) classifyObjects(damagedNames []string) {
 			}
 		}
 	}
+}
+
+// listRecordedChunks returns the chunks of generation's history, damaged ones included.
+func (c *Catalog) listRecordedChunks(generation Generation) []chunk {
+	chunks := slices.DeleteFunc(slices.Clone(c.listedChunks), func(stored chunk) bool { return stored.generation != generation.Number })
+	return selectRecorded(chunks, generation.getSequence())
 }
 
 // hasPart reports whether part's object is listed with its size, and is not known to be damaged.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -32,7 +33,7 @@ var (
 )
 
 // chunk is a stored run of frames. Chunks overlap if an archiver died after
-// storing one and before recording it in its generation.
+// storing one and before recording it in its generation. A forced failover may have lost the frames of such a chunk.
 type chunk struct {
 	objectstore.Object
 	generation  int
@@ -67,18 +68,43 @@ func (r Repository) writeChunk(ctx context.Context, generation int, frames []fra
 		return err
 	}
 	compressed := encoder.EncodeAll(slices.Concat(frames...), nil)
-	return r.Store.Put(ctx, r.describeChunk(generation, frames).Name, int64(len(compressed)), bytes.NewReader(compressed))
+	return r.writeObject(ctx, r.describeChunk(generation, frames).Name, int64(len(compressed)), bytes.NewReader(compressed))
 }
 
-// selectContiguous returns the chunks that continue the log from sequence
-// without a gap, and the sequence that they reach.
-func selectContiguous(chunks []chunk, sequence gtid.Sequence) (selected []chunk, reached gtid.Sequence) {
-	for _, next := range chunks {
-		if next.first <= sequence+1 && next.last > sequence {
-			selected, sequence = append(selected, next), next.last
+// selectRecorded omits those of a generation's chunks that it has not recorded. A recorded chunk ends at end,
+// or just before another recorded one. Inside a gap there is no such evidence, and a chunk stays.
+func selectRecorded(chunks []chunk, end gtid.Sequence) []chunk {
+	isBoundary, lowest := map[gtid.Sequence]bool{end: true}, end
+	for _, stored := range slices.SortedFunc(slices.Values(chunks), func(a, b chunk) int { return cmp.Compare(b.last, a.last) }) {
+		if isBoundary[stored.last] || stored.last < lowest {
+			isBoundary[stored.last], isBoundary[stored.first-1], lowest = true, true, min(lowest, stored.first-1)
 		}
 	}
-	return selected, sequence
+	return slices.DeleteFunc(slices.Clone(chunks), func(stored chunk) bool { return !isBoundary[stored.last] })
+}
+
+// selectContiguous returns the chunks that continue the log from sequence without a gap, and the sequence that
+// they reach. An unrecorded chunk may span exactly the range of several recorded ones, so of
+// overlapping chunks it takes the one that starts last, and then the shortest.
+func selectContiguous(chunks []chunk, sequence gtid.Sequence) (selected []chunk, reached gtid.Sequence) {
+	var candidates []chunk // They start by sequence+1, and the best is the last.
+	for {
+		for ; len(chunks) > 0 && chunks[0].first <= sequence+1; chunks = chunks[1:] {
+			index := len(candidates)
+			for index > 0 && candidates[index-1].first == chunks[0].first {
+				index--
+			}
+			candidates = slices.Insert(candidates, index, chunks[0])
+		}
+		for len(candidates) > 0 && candidates[len(candidates)-1].last <= sequence {
+			candidates = candidates[:len(candidates)-1]
+		}
+		if len(candidates) == 0 {
+			return selected, sequence
+		}
+		next := candidates[len(candidates)-1]
+		selected, sequence = append(selected, next), next.last
+	}
 }
 
 // readChunk returns the validated frames of a chunk, at least one.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -21,36 +22,80 @@ const (
 	// maxObjectSize bounds the objects that are read into memory.
 	maxObjectSize = 256 << 20
 	// A failed download is repeated for retryTimeout, at growing intervals.
-	firstRetryDelay = 50 * time.Millisecond
 	retryTimeout    = 10 * time.Minute
 	maxAttemptCount = 16
 )
 
-// ErrDamaged means that an object of a backup is missing or fails its checksum.
+var firstRetryDelay = 50 * time.Millisecond
+
+// ErrDamaged means that an object of a backup is missing, is unreadable or fails its checksum.
 var ErrDamaged = errors.New("damaged backup")
 
-// readObject passes an object's contents to read, and starts again after any
-// error but ErrDamaged or one that is marked with backoff.Permanent.
+// locationError is a failure of the store, which another donor would not avoid.
+type locationError struct{ error }
+
+func (e locationError) Unwrap() error { return e.error }
+
+func isLocationError(err error) bool { return errors.As(err, new(locationError)) }
+
+func (r Repository) writeObject(ctx context.Context, name string, size int64, contents io.Reader) error {
+	if err := r.Store.Put(ctx, name, size, contents); err != nil {
+		return locationError{fmt.Errorf("write backup object=%s: %w", name, err)}
+	}
+	return nil
+}
+
+func (r Repository) readOnce(ctx context.Context, name string, read func(io.Reader) error) error {
+	contents, err := r.Store.Get(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	return read(contents)
+}
+
+// canReadOtherThan reports whether the store serves the newest generation or snapshot description that is not name.
+func (r Repository) canReadOtherThan(ctx context.Context, name string) bool {
+	for _, directory := range []string{generationsDirectory, snapshotsDirectory} {
+		objects, _ := r.Store.List(ctx, r.formatName(directory), "")
+		objects = slices.DeleteFunc(objects, func(object objectstore.Object) bool { return object.Name == name })
+		if len(objects) > 0 && r.readOnce(ctx, objects[len(objects)-1].Name, func(contents io.Reader) error {
+			_, err := io.Copy(io.Discard, contents)
+			return err
+		}) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// readObject passes an object's contents to read, and starts again after any error but ErrDamaged or one
+// that is marked with backoff.Permanent. An object that stays unreadable while the store serves another is damaged.
 func (r Repository) readObject(ctx context.Context, name string, read func(io.Reader) error) error {
 	attempt := func() error {
-		contents, err := r.Store.Get(ctx, name)
-		if err != nil {
-			return err
-		}
-		defer contents.Close()
-		return read(contents)
-	}
-	delays := backoff.NewExponentialBackOff()
-	delays.InitialInterval = firstRetryDelay
-	_, err := backoff.Retry(ctx, func() (_ struct{}, err error) {
-		if err = attempt(); objectstore.IsNotFound(err) {
+		err := r.readOnce(ctx, name, read)
+		if objectstore.IsNotFound(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if errors.Is(err, ErrDamaged) {
 			err = backoff.Permanent(err)
 		}
-		return struct{}{}, err
+		return err
+	}
+	isRetriable := func(err error) bool { return err != nil && !errors.As(err, new(*backoff.PermanentError)) }
+	var lastErr error
+	delays := backoff.NewExponentialBackOff()
+	delays.InitialInterval = firstRetryDelay
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		lastErr = attempt()
+		return struct{}{}, lastErr
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxAttemptCount), backoff.WithMaxElapsedTime(retryTimeout))
+	if isRetriable(lastErr) && ctx.Err() == nil && r.canReadOtherThan(ctx, name) {
+		// The store may have just recovered from an outage.
+		if err = attempt(); isRetriable(err) && ctx.Err() == nil {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("read backup object=%s: %w", name, err)
 	}
@@ -96,7 +141,7 @@ func (r Repository) writeDocument(ctx context.Context, name string, version shar
 	if err != nil {
 		return err
 	}
-	return r.Store.Put(ctx, name, int64(len(encoded)), bytes.NewReader(encoded))
+	return r.writeObject(ctx, name, int64(len(encoded)), bytes.NewReader(encoded))
 }
 
 func (r Repository) readDocument(ctx context.Context, name string, value any) error {

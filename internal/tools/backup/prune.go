@@ -2,7 +2,10 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"example.com/cascade/internal/base/objectstore"
 )
 
 // prune deletes what is not needed to restore to retention before the newest snapshot, or later.
@@ -32,9 +35,11 @@ func (r Repository) prune(ctx context.Context, catalog *Catalog, retention, snap
 			names = append(names, r.formatGenerationName(generation.Number))
 		}
 	}
+	// Any part may belong to a needed snapshot whose description is unreadable for now.
+	isUsageKnown := !slices.ContainsFunc(catalog.damagedSnapshots, func(object objectstore.Object) bool { return !object.ModifiedAt.Before(oldest.storedAt) })
 	for name, object := range catalog.listedParts {
 		// A recent part stays, in case another process is taking a snapshot.
-		if !isUsed[name] && catalog.storeTime.Sub(object.ModifiedAt) >= retention {
+		if isUsageKnown && !isUsed[name] && catalog.storeTime.Sub(object.ModifiedAt) >= retention {
 			names = append(names, object.Name)
 		}
 	}

@@ -15,7 +15,8 @@ func (a *Archiver) repairLog(ctx context.Context, catalog *Catalog) {
 	end := generation.getSequence()
 	for _, s := range slices.Backward(catalog.Snapshots) {
 		for s.Generation == generation.Number && catalog.findReach(s) < end {
-			if err := a.fillGap(ctx, catalog, s); err != nil {
+			reached := catalog.findReach(s)
+			if err := a.fillGap(ctx, catalog, s); err != nil || catalog.findReach(s) == reached {
 				a.options.Logger.Error("cannot repair the archived log", "after_sequence", catalog.findReach(s), "error", err)
 				return // The nodes purge older frames first.
 			}
@@ -36,17 +37,20 @@ func (a *Archiver) fillGap(ctx context.Context, catalog *Catalog, s Snapshot) er
 	}
 	generation, _ := catalog.FindGeneration(s.Generation)
 	last := generation.getSequence()
-	for _, next := range catalog.listedChunks {
-		if next.generation == s.Generation && next.first-1 > after.Sequence {
+	for _, next := range catalog.listRecordedChunks(generation) {
+		if next.first-1 > after.Sequence {
 			last = min(last, next.first-1)
 		}
 	}
 	return a.tryDonors(ctx, func(donor Donor) error {
-		return a.copyLog(ctx, donor, s.Generation, after, last, func(stored []frame.Frame, _ bool) error {
-			if len(stored) == 0 {
+		return a.copyLog(ctx, donor, s.Generation, after, last, func(stored []frame.Frame, isComplete bool) error {
+			if len(stored) == 0 || isComplete && stored[len(stored)-1].Position().Sequence < last {
 				return fmt.Errorf("donor=%s has not committed sequence=%d", donor.URL, last)
 			}
 			repaired := repository.describeChunk(s.Generation, stored)
+			if _, err := repository.readChunk(ctx, repaired); err != nil {
+				return locationError{err} // A write need not make an object readable.
+			}
 			catalog.addChunk(repaired)
 			a.options.Logger.Info("repaired the archived log", "object", repaired.Name, "donor", donor.URL)
 			return nil

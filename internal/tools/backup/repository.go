@@ -60,6 +60,10 @@ type Generation struct {
 type Audit struct {
 	// StoreTime is a time before its listings, by the store's clock.
 	StoreTime time.Time `json:"store_time"`
+	// FullStoreTime is the StoreTime of the last audit that covered the whole repository.
+	FullStoreTime time.Time `json:"full_store_time,omitzero"`
+	// SnapshotID names the newest snapshot, all of whose parts an audit has read.
+	SnapshotID string `json:"snapshot_id,omitempty"`
 	// DamagedNames names the parts and chunks that fail their checksums.
 	DamagedNames []string `json:"damaged_names,omitempty"`
 }

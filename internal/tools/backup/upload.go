@@ -1,10 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -158,10 +158,13 @@ func (a *Archiver) uploadPart(ctx context.Context, session *snapshot.Session, pa
 		copied <- err
 	}()
 	repository := a.options.Repository
-	err := repository.Store.Put(ctx, repository.formatName(filesDirectory, object), part.Size, reader)
+	err := repository.writeObject(ctx, repository.formatName(filesDirectory, object), part.Size, reader)
 	reader.Close()
-	if copyErr := <-copied; err != nil || copyErr != nil {
-		return StoredPart{}, cmp.Or(err, copyErr)
+	if copyErr := <-copied; copyErr != nil && (err == nil || !errors.Is(copyErr, io.ErrClosedPipe)) {
+		return StoredPart{}, copyErr // It has failed the write too.
+	}
+	if err != nil {
+		return StoredPart{}, err
 	}
 	stored.SHA256 = hex.EncodeToString(hash.Sum(nil))
 	return stored, nil
