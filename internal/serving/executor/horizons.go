@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"slices"
+
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
@@ -11,19 +13,46 @@ type horizonRequest struct {
 	archived gtid.Sequence
 }
 
-// pendingHorizon is a time horizon that removes no record written after sequence,
-// and so may be committed once the backup has archived sequence.
-type pendingHorizon struct {
-	time     writeset.KeyTime
-	sequence gtid.Sequence
+const (
+	// spanKeyTimeRange is the range of key times, in milliseconds, for which one recordSpan stands.
+	spanKeyTimeRange = 1000
+	maxSpanCount     = 1024
+)
+
+// recordSpan stands for timed records that were written up to sequence last, with key times from oldest on.
+type recordSpan struct {
+	last   gtid.Sequence
+	oldest writeset.KeyTime
 }
 
-// excludeRecord lowers the horizon, if it would remove the new timed record of key.
-func (h *pendingHorizon) excludeRecord(key []byte) {
-	if h.time > 0 {
-		keyTime, _ := writeset.ParseKeyTime(key)
-		h.time = min(h.time, keyTime)
+// recordSpans describes the timed records that may be unarchived. Both fields ascend.
+type recordSpans []recordSpan
+
+func (s *recordSpans) add(added recordSpan) {
+	spans := *s
+	// A span with the same or newer keys limits the horizon no more than added does, and for no longer.
+	for len(spans) > 0 && spans[len(spans)-1].oldest >= added.oldest {
+		spans = spans[:len(spans)-1]
 	}
+	if count := len(spans); count > 0 && added.oldest-spans[count-1].oldest < spanKeyTimeRange {
+		added.oldest, spans = spans[count-1].oldest, spans[:count-1]
+	}
+	if len(spans) == maxSpanCount {
+		for index := range maxSpanCount / 2 {
+			spans[index] = recordSpan{spans[2*index+1].last, spans[2*index].oldest}
+		}
+		spans = spans[:maxSpanCount/2]
+	}
+	spans = append(spans, added)
+	*s = spans
+}
+
+// limitHorizon lowers horizon so that it removes no record after sequence archived.
+func (s recordSpans) limitHorizon(horizon writeset.KeyTime, archived gtid.Sequence) writeset.KeyTime {
+	if index := slices.IndexFunc(s, func(span recordSpan) bool { return span.last > archived }); index >= 0 {
+		return min(horizon, s[index].oldest)
+	}
+	return horizon
 }
 
 // AdvanceHorizons asks the primary to commit horizons, as far as they expire no record
@@ -41,16 +70,13 @@ func (p *pipeline) proposeHorizons() {
 	if p.sealOpenBatch(); p.overlay == nil {
 		return
 	}
-	current, pending := p.overlay.active.horizons, &p.overlay.active.pendingHorizon
+	current := p.overlay.active.horizons
 	if sequence := min(requested.Sequence, requested.archived); sequence > current.Sequence && sequence <= p.last {
 		p.transaction.AdvanceHorizon(sequence)
 	}
-	if pending.time <= current.Time && p.progress.FormatVersion >= shard.FormatVersion3 {
-		*pending = pendingHorizon{requested.Time, p.last}
-	}
-	if pending.time > current.Time && pending.sequence <= requested.archived {
-		p.transaction.AdvanceTimeHorizon(pending.time)
-		*pending = pendingHorizon{}
+	horizon := p.overlay.timedRecords.limitHorizon(requested.Time, requested.archived)
+	if horizon > current.Time && p.progress.FormatVersion >= shard.FormatVersion3 {
+		p.transaction.AdvanceTimeHorizon(horizon)
 	}
 	if p.transaction.Size() == 0 {
 		return

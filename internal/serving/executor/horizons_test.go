@@ -36,12 +36,25 @@ func TestPaymentsExpireOnlyOnceArchived(t *testing.T) {
 				}
 			},
 		})
-		for range 2 { // The first request may only commit a pending horizon.
-			archived = s.progress.Last
-			advanceHorizons(modelTimeCount)
-		}
+		archived = s.progress.Last
+		advanceHorizons(modelTimeCount)
 		for key := range sequences {
 			s.expectReply(t, s.prefetchPayment(t, key), "-EXPIRED")
 		}
 	})
+}
+
+func TestRecordSpansProtectEveryUnarchivedRecord(t *testing.T) {
+	const recordCount = 5 * maxSpanCount
+	getKeyTime := func(sequence gtid.Sequence) writeset.KeyTime { return writeset.KeyTime(sequence * spanKeyTimeRange) }
+	var spans recordSpans
+	for sequence := gtid.Sequence(1); sequence <= recordCount; sequence++ {
+		spans.add(recordSpan{sequence, getKeyTime(sequence)})
+	}
+	for archived := range gtid.Sequence(recordCount) {
+		horizon, expected := spans.limitHorizon(getKeyTime(2*recordCount), archived), getKeyTime(archived+1)
+		if isRecent := archived > recordCount-maxSpanCount/4; horizon > expected || isRecent && horizon != expected || len(spans) > maxSpanCount {
+			t.Fatalf("horizon=%d at archived=%d with span_count=%d, expected %d", horizon, archived, len(spans), expected)
+		}
+	}
 }

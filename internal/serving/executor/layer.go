@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -36,9 +37,8 @@ type layer struct {
 	size     int
 	// last is the sequence of the newest transaction in the layer.
 	last gtid.Sequence
-	// horizons are the highest so far. They and pendingHorizon outlast reset.
-	horizons       writeset.Horizons
-	pendingHorizon pendingHorizon
+	// horizons are the highest so far. They outlast reset.
+	horizons writeset.Horizons
 }
 
 func newLayer() *layer {
@@ -48,7 +48,9 @@ func newLayer() *layer {
 
 // add copies encoded writes. It skips range deletions: commands use them only on
 // elements that nothing reads again, such as those of a deleted collection.
-func (l *layer) add(encoded []byte) {
+// It returns the oldest key time of the timed records, or math.MaxInt64 if there are none.
+func (l *layer) add(encoded []byte) (oldest writeset.KeyTime) {
+	oldest = math.MaxInt64
 	l.size += len(encoded)
 	for writes := writeset.NewIterator(encoded); writes.Next(); {
 		l.size += entryOverhead
@@ -58,7 +60,8 @@ func (l *layer) add(encoded []byte) {
 		case writeset.PutTimedRecord:
 			if !writes.IsVoid() {
 				l.keys.put(writes.Key, entry{writes.Value, true})
-				l.pendingHorizon.excludeRecord(writes.Key)
+				keyTime, _ := writeset.ParseKeyTime(writes.Key)
+				oldest = min(oldest, keyTime)
 			}
 		case writeset.ExpireRecord, writeset.ExpireTimedRecord:
 			l.keys.put(writes.Key, entry{[]byte(writeset.ExpiredValue), true})
@@ -69,6 +72,7 @@ func (l *layer) add(encoded []byte) {
 			l.elements.Set(element{copied[:keySize], entry{copied[keySize:], writes.Kind == writeset.PutElement}})
 		}
 	}
+	return oldest
 }
 
 func (l *layer) reset() {

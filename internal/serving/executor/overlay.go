@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"iter"
+	"math"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
@@ -25,12 +26,14 @@ type overlay struct {
 	// retireAtSize is the size of active at which retiring is dropped, or 0
 	// while retiring is still needed.
 	retireAtSize int
+	timedRecords recordSpans
 }
 
 // newOverlay takes the horizons of storage at floor or later.
 func newOverlay(floor gtid.Sequence, horizons writeset.Horizons) *overlay {
 	o := &overlay{active: newLayer(), retiring: newLayer(), floor: floor}
 	o.active.last, o.retiring.last, o.active.horizons = floor, floor, horizons
+	o.timedRecords = append(make(recordSpans, 0, maxSpanCount), recordSpan{last: floor}) // The earlier key times are unknown.
 	return o
 }
 
@@ -38,7 +41,9 @@ func (o *overlay) getSize() int { return o.active.size + o.retiring.size }
 
 // add records the encoded writes of the transaction with the given sequence.
 func (o *overlay) add(sequence gtid.Sequence, encoded []byte) {
-	o.active.add(encoded)
+	if oldest := o.active.add(encoded); oldest != math.MaxInt64 {
+		o.timedRecords.add(recordSpan{sequence, oldest})
+	}
 	o.active.last = sequence
 }
 
@@ -74,7 +79,7 @@ func (o *overlay) raiseFloor(sequence, applied gtid.Sequence) bool {
 func (o *overlay) rotate() {
 	o.floor, o.retireAtSize = o.retiring.last, 0
 	o.retiring.reset()
-	o.retiring.last, o.retiring.horizons, o.retiring.pendingHorizon = o.active.last, o.active.horizons, o.active.pendingHorizon
+	o.retiring.last, o.retiring.horizons = o.active.last, o.active.horizons
 	o.active, o.retiring = o.retiring, o.active
 }
 
