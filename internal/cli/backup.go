@@ -157,7 +157,7 @@ func (f *backupFlags) listShards(command *cobra.Command, controllers *adminapi.C
 	status = adminapi.Status{ClusterID: cluster.ID, Shards: make([]adminapi.ShardStatus, cluster.ShardCount)}
 	for _, node := range cluster.Nodes {
 		shard := &status.Shards[node.Shard]
-		shard.ID, shard.Nodes = node.Shard, append(shard.Nodes, adminapi.NodeStatus{ID: node.ID, Region: node.Region, AdminAddress: node.Admin.Address})
+		shard.ID, shard.Nodes = node.Shard, append(shard.Nodes, adminapi.NodeStatus{ID: node.ID, Role: node.Role, Region: node.Region, AdminAddress: node.Admin.Address})
 	}
 	return status, nil
 }
@@ -174,6 +174,8 @@ deletes nothing.`,
 			shardOptions, err := f.prepareShards(command)
 			for _, options := range shardOptions {
 				report := nodeapi.BackupReport{ClusterID: options.Repository.ClusterID, Shard: options.Repository.Shard}
+				// A node that has the first report may learn of the backup again from a voter that has yet to get it.
+				_ = options.Source.Report(command.Context(), report)
 				err = errors.Join(err, options.Source.Report(command.Context(), report))
 			}
 			return err

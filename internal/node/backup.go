@@ -22,6 +22,8 @@ const (
 	// backupSaveInterval is by how much the saved progress may trail the reported one.
 	backupSaveInterval = time.Minute
 	backupQueryTimeout = time.Second
+	// backupQueryInterval is how often a node that knows of no backup asks the voters again.
+	backupQueryInterval = 30 * time.Second
 )
 
 // backupState is what the node knows about its shard's backup.
@@ -76,9 +78,8 @@ func (n *node) saveBackupProgress() error {
 	return err
 }
 
-// loadBackupProgress reads the saved progress. A node without any asks the
-// voters, since it may have been added or wiped while the backup was stopped.
-func (n *node) loadBackupProgress(ctx context.Context) {
+// loadBackupProgress reads the saved progress.
+func (n *node) loadBackupProgress() {
 	var saved nodeapi.BackupReport
 	if err := n.directory.ReadMetadata(datadir.BackupFile, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.Logger.Warn("cannot read the backup's progress; asking the voters", "error", err)
@@ -86,18 +87,38 @@ func (n *node) loadBackupProgress(ctx context.Context) {
 	if saved.ClusterID == n.Cluster.ID && saved.Shard == n.spec.Shard && !saved.Progress.IsZero() {
 		n.backup.progress.CompareAndSwap(nil, &saved.Progress)
 	}
-	for n.backup.progress.Load() == nil && wakeup.Sleep(ctx, backupQueryTimeout) {
-		if progress, isKnown := n.queryBackupProgress(ctx); isKnown && n.backup.progress.CompareAndSwap(nil, &progress) {
-			if err := n.saveBackupProgress(); err != nil {
-				n.Logger.Warn("cannot save the backup's progress", "error", err)
-			}
+}
+
+// trackBackupProgress asks the voters while the node knows of no backup. It may have missed
+// a report, or have been added or wiped while the backup was stopped.
+func (n *node) trackBackupProgress(ctx context.Context) {
+	n.loadBackupProgress()
+	for interval := backupQueryTimeout; wakeup.Sleep(ctx, interval); {
+		if n.confirmBackupProgress(ctx) {
+			interval = backupQueryInterval
 		}
 	}
 }
 
-// queryBackupProgress returns the latest progress that a voter knows, and
-// whether more than half of the voters answered.
-func (n *node) queryBackupProgress(ctx context.Context) (latest nodeapi.BackupProgress, isKnown bool) {
+// confirmBackupProgress reports whether the node's progress may decide what expires. A backup succeeds only
+// if a majority of the voters has saved its report, so only a majority can show that there is none.
+func (n *node) confirmBackupProgress(ctx context.Context) bool {
+	previous := n.backup.progress.Load()
+	if previous != nil && !previous.IsZero() {
+		return true
+	}
+	progress, isKnown := n.queryBackupProgress(ctx, previous == nil)
+	if isNews := !progress.IsZero() || isKnown && previous == nil; isNews && n.backup.progress.CompareAndSwap(previous, &progress) {
+		if err := n.saveBackupProgress(); err != nil {
+			n.Logger.Warn("cannot save the backup's progress", "error", err)
+		}
+	}
+	return isKnown
+}
+
+// queryBackupProgress returns the latest progress that a voter knows, and whether more than half of the
+// voters answered. One that does not know counts only if countsUnknown is set, as a new shard needs.
+func (n *node) queryBackupProgress(ctx context.Context, countsUnknown bool) (latest nodeapi.BackupProgress, isKnown bool) {
 	client := nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
 	voterCount, failureCount := 0, 0
 	for id, member := range n.getMembers() {
@@ -110,7 +131,7 @@ func (n *node) queryBackupProgress(ctx context.Context) (latest nodeapi.BackupPr
 		queryCtx, cancel := context.WithTimeout(ctx, backupQueryTimeout)
 		status, err := client.PollStatus(queryCtx, member.AdminAddress, time.Now())
 		cancel()
-		if err != nil {
+		if err != nil || status.Backup == nil && !countsUnknown {
 			failureCount++
 		} else if status.Backup != nil && status.Backup.CurrentAt.After(latest.CurrentAt) {
 			latest = *status.Backup

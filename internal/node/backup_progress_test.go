@@ -30,7 +30,7 @@ func TestForgetAfterRestartIsSaved(t *testing.T) {
 	n := &node{Options: Options{Cluster: &config.Cluster{ID: "cluster"}}, directory: directory}
 	report := nodeapi.BackupReport{ClusterID: "cluster", Progress: nodeapi.BackupProgress{CurrentAt: time.Now()}}
 	snapshottest.Require(t, directory.WriteMetadata(datadir.BackupFile, report))
-	n.loadBackupProgress(t.Context())
+	n.loadBackupProgress()
 
 	body, err := json.Marshal(nodeapi.BackupReport{ClusterID: "cluster"})
 	snapshottest.Require(t, err)

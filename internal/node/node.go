@@ -131,7 +131,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	n.Network.ExpectServers(n.findServer)
 	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
-	goroutines.Go(func() { n.loadBackupProgress(background) })
+	goroutines.Go(func() { n.trackBackupProgress(background) })
 	goroutines.Go(func() { n.synchronizeShardClock(background) })
 	goroutines.Go(func() { n.routes.Run(background) })
 	goroutines.Go(func() { n.watchContact(background) })

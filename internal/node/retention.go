@@ -26,7 +26,9 @@ func (i *instance) runRetention(ctx context.Context) error {
 	for retention > 0 && wakeup.Sleep(ctx, servingCheckInterval) {
 		if now := i.shardClock.Now().Earliest; i.executor.IsServing() && !now.IsZero() {
 			horizons := writeset.Horizons{Sequence: i.findSequenceHorizon(now.Add(-retention)), Time: i.findTimeHorizon(now, retention)}
-			i.executor.AdvanceHorizons(horizons, i.getArchivedSequence())
+			if horizons != (writeset.Horizons{}) && i.confirmBackupProgress(ctx) {
+				i.executor.AdvanceHorizons(horizons, i.getArchivedSequence())
+			}
 			wakeup.Sleep(ctx, min(retentionInterval, retention))
 		}
 	}

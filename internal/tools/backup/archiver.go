@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -137,7 +138,7 @@ func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount, m
 }
 
 // archiveAndReport extends the generation, and tells the nodes how far a restore would get.
-// One that misses a report only expires payments later, and shows an older backup in its metrics.
+// One that misses the first report learns of it from the voters; a later one only delays expiry.
 func (a *Archiver) archiveAndReport(ctx context.Context) error {
 	archiveErr := a.extendGeneration(ctx)
 	state := a.getState()
@@ -149,7 +150,11 @@ func (a *Archiver) archiveAndReport(ctx context.Context) error {
 		progress = nodeapi.BackupProgress{Archived: state.generation.End.Position().GTID, CurrentAt: state.generation.CurrentAt, SnapshotAt: state.newest.Time}
 	}
 	repository := a.options.Repository
-	if err := a.options.Source.Report(ctx, nodeapi.BackupReport{ClusterID: repository.ClusterID, Shard: repository.Shard, Progress: progress}); err != nil {
+	err := a.options.Source.Report(ctx, nodeapi.BackupReport{ClusterID: repository.ClusterID, Shard: repository.Shard, Progress: progress})
+	if errors.Is(err, ErrMinorityReport) {
+		return errors.Join(archiveErr, err)
+	}
+	if err != nil {
 		a.options.Logger.Debug("cannot report the backup's progress to every node", "error", err)
 	}
 	return archiveErr

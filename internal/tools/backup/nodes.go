@@ -23,6 +23,9 @@ const nodeTimeout = 2 * time.Second
 // maxCurrentLag is the lag above which a replica is the last choice of donor: a default archive interval.
 const maxCurrentLag = 5 * time.Second
 
+// ErrMinorityReport means that a primary may not learn of a backup.
+var ErrMinorityReport = errors.New("no majority of the voters has saved the backup's progress, so payments may expire before they are archived")
+
 // Donor is a node to back up from.
 type Donor struct {
 	// URL is the base URL of its admin listener.
@@ -103,11 +106,23 @@ func (n *Nodes) refreshMembers(ctx context.Context) {
 }
 
 // Report sends report to every node, since any of them may become the primary.
+// The error wraps ErrMinorityReport unless a majority of the voters has saved it.
 func (n *Nodes) Report(ctx context.Context, report nodeapi.BackupReport) error {
 	members := *n.members.Load()
-	return callEach(ctx, members, func(ctx context.Context, index int) error {
-		return n.client.ReportBackup(ctx, members[index].AdminAddress, report)
+	var voterCount, savedCount atomic.Int64
+	err := callEach(ctx, members, func(ctx context.Context, index int) error {
+		err := n.client.ReportBackup(ctx, members[index].AdminAddress, report)
+		if role := members[index].Role; role == shard.RoleVoter || role == shard.RolePrimary {
+			if voterCount.Add(1); err == nil {
+				savedCount.Add(1)
+			}
+		}
+		return err
 	})
+	if err != nil && 2*savedCount.Load() <= voterCount.Load() {
+		return fmt.Errorf("%w (saved_count=%d of voter_count=%d): %w", ErrMinorityReport, savedCount.Load(), voterCount.Load(), err)
+	}
+	return err
 }
 
 // RankDonors returns the current ones of a shard's nodes, best first. Replicas
