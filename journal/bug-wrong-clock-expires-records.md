@@ -10,6 +10,10 @@ A node without a saved reading started its steady clock at the wall clock, and r
 An unsaved steady clock starts no later than the last stored record, or else than the voters' readings. Every node saves its own.
 Starting an empty voter from its snapshot was rejected: that can hold new records with fast stamps.
 
+That first fix was incomplete, as another tester (a model) showed: a slow first primary started every steady clock 2 h behind, and so stamped records as old again.
+They expired 9% early, or at once after a restore. A stamp is now also at least the time that a majority of the wall clocks has not passed, and votes carry that bound
+(`TestSlowClockStampsNothingAsOldWhileSteadyClocksAreBehind`).
+
 **Tests.** The four in `internal/node/shardclock_test.go`, and `TestSlowClockStampsNothingAsOldWithBareMajority`, failed without the fix. In the tester's case, 0 of 1,000 records now expire.
 The second case was not run on real processes.
 

@@ -6,9 +6,9 @@
 // their readings, and trust only what a majority supports. Neither a minority of
 // wrong clocks nor a jump of all of them therefore makes anything look older.
 //
-// Data is stamped with a time that a majority of the steady clocks has not passed, and
-// aged by one that a majority has reached. Two majorities share a clock, so data
-// is never taken for older than that clock has measured.
+// Data is stamped with a time that a majority of the clocks of each kind has not passed, and
+// aged by one that a majority has reached. Two majorities share a clock of each kind, so data
+// is never taken for older than either has measured.
 package shardclock
 
 import (
@@ -81,12 +81,23 @@ func (c *Clock) IsStarted() bool {
 	return c.isStarted
 }
 
-// RaiseLatest keeps Interval.Latest at or after another voter's steady clock, until the next Synchronize with a majority.
-func (c *Clock) RaiseLatest(steady time.Time) {
+// RaiseLatest keeps Interval.Latest at or after another voter's GetStampBound, until the next Synchronize with a majority.
+func (c *Clock) RaiseLatest(bound time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.advance()
-	c.latest = chooseLater(c.latest, steady)
+	c.latest = chooseLater(c.latest, bound)
+}
+
+// GetStampBound returns the earliest time that this voter lets a new primary stamp data with.
+// Its wall clock counts only until a majority has judged it, so that a fast one does not spread.
+func (c *Clock) GetStampBound() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.advance(); c.earliest.IsZero() {
+		return chooseLater(c.own.Steady, c.own.Wall)
+	}
+	return chooseLater(c.own.Steady, c.latest)
 }
 
 // Read returns this voter's clocks.
@@ -119,9 +130,9 @@ func (c *Clock) Synchronize(others []Reading, voterCount int) {
 	if len(wallTimes) < majority || !c.isStarted {
 		return
 	}
-	minWall, _ := findMajorityRange(wallTimes, majority)
+	minWall, maxWall := findMajorityRange(wallTimes, majority)
 	minSteady, maxSteady := findMajorityRange(steadyTimes, majority)
-	c.earliest, c.latest = chooseEarlier(minWall, minSteady), maxSteady
+	c.earliest, c.latest = chooseEarlier(minWall, minSteady), chooseLater(maxWall, maxSteady)
 	// This corrects a voter that was down, or that started with a wrong clock.
 	c.own.Steady = chooseEarlier(chooseLater(c.own.Steady, minSteady), maxSteady)
 }

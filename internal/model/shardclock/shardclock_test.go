@@ -120,3 +120,27 @@ func TestSlowClockStampsNothingAsOldWithBareMajority(t *testing.T) {
 		v.expectInterval(-100*day, 0)
 	})
 }
+
+func TestSlowClockStampsNothingAsOldWhileSteadyClocksAreBehind(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{-2 * time.Hour}, func(v *voters) {
+		for index := range voterCount {
+			v.startVoter(index, time.Now().Add(-2*time.Hour))
+		}
+		v.exchangeReadings(0, voterCount)
+		v.expectInterval(-2*time.Hour, 0)
+	})
+}
+
+func TestVoteCorrectsSlowWinnerAndSpreadsNoFastClock(t *testing.T) {
+	runVoters(t, [voterCount]time.Duration{-2 * time.Hour, 0, day}, func(v *voters) {
+		for index := range voterCount {
+			v.startVoter(index, time.Now().Add(-2*time.Hour))
+		}
+		if v.clocks[0].RaiseLatest(v.clocks[1].GetStampBound()); time.Until(v.clocks[0].Now().Latest) != 0 {
+			t.Errorf("latest=%v, expected the true time", v.clocks[0].Now().Latest)
+		}
+		if v.exchangeReadings(0, voterCount); time.Until(v.clocks[2].GetStampBound()) != 0 {
+			t.Errorf("the fast voter has stamp_bound=%v, expected the true time", v.clocks[2].GetStampBound())
+		}
+	})
+}

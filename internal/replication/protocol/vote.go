@@ -33,7 +33,7 @@ func (r *Replica) advanceVote() {
 	v.isPending = false
 	reply := Vote{Ballot: r.buildBallot(), Candidate: v.request.Incarnation, Frames: r.log.ListFramesAfter(v.request.Last, maxVoteFramesSize)}
 	if clock := r.options.ShardClock; clock != nil {
-		reply.SteadyUnixNano = clock.Read().Steady.UnixNano()
+		reply.SteadyUnixNano = clock.GetStampBound().UnixNano()
 	}
 	r.send(v.candidate, Message{Vote: &reply})
 }
