@@ -51,7 +51,7 @@ func newSetRoleCommand() *cobra.Command {
 	return runAsOperation(&cobra.Command{
 		Use:   "set-role NODE... voter|relay|reader",
 		Short: "Change the role of running nodes",
-		Long:  "Change the role of running nodes. A primary hands over first, and a new voter is promotable.",
+		Long:  "Change the role of running nodes. A primary hands over first, and a new voter is promotable unless it was a never_primary voter before.",
 		Args:  cobra.MinimumNArgs(2),
 	}, &adminapi.Request{Kind: adminapi.KindSetRole}, func(request *adminapi.Request, arguments []string, _ *adminFlags) error {
 		request.Nodes, request.Role = arguments[:len(arguments)-1], shard.Role(arguments[len(arguments)-1])

@@ -88,6 +88,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
+	status.ClusterID = n.Cluster.ID
 	n.viewFilter.describeViews(&status)
 	status.IsSyncStalled = n.syncStall.isStalled.Load()
 	status.OutdatedReader = n.outdatedReader.getBuild()

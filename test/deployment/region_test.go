@@ -4,6 +4,8 @@ package deployment_test
 
 import (
 	"crypto/tls"
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +13,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 )
 
 const twoRegions = "--voter home/a/db1=@11,home/b/db2=@12,home/c/db3=@13 --reader east/d/read1=@31,east/e/read2=@32 "
@@ -53,9 +57,7 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 	}
 	for deadline := time.Now().Add(observedDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		for _, node := range d.cluster.Nodes[:3] {
-			if reply := d.sendCommands(t, node.Client.Address, "AUTH application "+d.readPassword(t, config.DefaultUser), "SET lost 1 NX"); !strings.HasPrefix(reply, "-") || strings.HasPrefix(reply, "-NO") {
-				t.Fatalf("old voter=%s replied %q to a write", node.ID, reply)
-			}
+			d.expectWriteRefused(t, node)
 		}
 	}
 
@@ -64,6 +66,35 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 	d.run(t, "set-role s0-voter1 s0-voter2 s0-voter3 voter", "")
 	d.run(t, "switchover 0 --to s0-voter1", "")
 	d.createKey(t, "after", "before", "during")
+}
+
+// expectWriteRefused fails the test if node leads, or does not refuse a write. Fencing restarts
+// a replica, so a connection may end, but only if the node then has another store identity.
+func (d *deployment) expectWriteRefused(t *testing.T, node config.Node) {
+	readStoreID := func() string {
+		var status nodeapi.NodeStatus
+		waitUntil(t, node.ID+" has opened its data directory", func() bool {
+			status = nodeapi.NodeStatus{}
+			requireNoError(t, json.Unmarshal([]byte(d.readURL(t, node.Admin.Address+"/v1/status")), &status))
+			return status.Durable.StoreID != ""
+		})
+		if status.Role == shard.RolePrimary {
+			t.Fatalf("old voter=%s is a primary with state=%s", node.ID, status.State)
+		}
+		return status.Durable.StoreID
+	}
+	storeID := readStoreID()
+	reply, err := d.tryCommands(node.Client.Address, "AUTH application "+d.readPassword(t, config.DefaultUser), "SET lost 1 NX")
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		t.Fatalf("old voter=%s did not answer a write: %v", node.ID, err)
+	case err != nil:
+		if readStoreID() == storeID {
+			t.Fatalf("old voter=%s ended a connection, and was not fenced: %v", node.ID, err)
+		}
+	case !strings.HasPrefix(reply, "-") || strings.HasPrefix(reply, "-NO"):
+		t.Fatalf("old voter=%s replied %q to a write", node.ID, reply)
+	}
 }
 
 func TestNodesRestartWithoutControllers(t *testing.T) {

@@ -87,11 +87,22 @@ func (d deployment) readPassword(t *testing.T, account string) string {
 
 // sendCommands returns the first line of the reply to the last command. Each
 // command is a space-separated list of arguments.
-func (d deployment) sendCommands(t *testing.T, address string, commands ...string) (reply string) {
-	connection, err := tls.Dial("tcp", address, d.anonymousTLS)
+func (d deployment) sendCommands(t *testing.T, address string, commands ...string) string {
+	reply, err := d.tryCommands(address, commands...)
 	requireNoError(t, err)
+	return reply
+}
+
+// tryCommands is sendCommands that returns the error of a failed connection.
+func (d deployment) tryCommands(address string, commands ...string) (reply string, err error) {
+	connection, err := tls.Dial("tcp", address, d.anonymousTLS)
+	if err != nil {
+		return "", err
+	}
 	defer connection.Close()
-	requireNoError(t, connection.SetDeadline(time.Now().Add(commandTimeout)))
+	if err := connection.SetDeadline(time.Now().Add(commandTimeout)); err != nil {
+		return "", err
+	}
 	reader := bufio.NewReader(connection)
 	for _, command := range commands {
 		arguments := strings.Fields(command)
@@ -99,12 +110,14 @@ func (d deployment) sendCommands(t *testing.T, address string, commands ...strin
 		for _, argument := range arguments {
 			request += fmt.Sprintf("$%d\r\n%s\r\n", len(argument), argument)
 		}
-		_, err = connection.Write([]byte(request))
-		requireNoError(t, err)
-		reply, err = reader.ReadString('\n')
-		requireNoError(t, err)
+		if _, err = connection.Write([]byte(request)); err != nil {
+			return "", err
+		}
+		if reply, err = reader.ReadString('\n'); err != nil {
+			return "", err
+		}
 	}
-	return reply
+	return reply, nil
 }
 
 func (d deployment) findPrimary(t *testing.T) config.Node {

@@ -154,3 +154,61 @@ func TestRepeatedBootstrapDiscardsNoHistory(t *testing.T) {
 	h.run("force-failover 0 --accept-data-loss")
 	h.expectKey("first")
 }
+
+func TestForcedFailoverWaitsForItsSlowSource(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	h.run("verify")
+	h.check(h.Partition([]string{"s0-reader1", "s0-reader2", "s0-reader3"}, []string{"home", "s0-relay1"}))
+	h.writeKey("promised")
+	h.waitForReplication("s0-relay1")
+	h.check(h.Kill("home"))
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
+	h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
+	h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		output, _ := h.try("operations --json")
+		return status.Writable || strings.Contains(output, "waiting for s0-relay1") || strings.Contains(output, "node=s0-relay1 is opening")
+	})
+	h.check(h.SetDisk("s0-relay1", devcluster.Disk{}))
+	h.check(h.Heal())
+	h.run("operations wait forced")
+	h.expectKey("promised")
+}
+
+// waitForReplication returns once node id has every transaction that the primary has now.
+func (h *harness) waitForReplication(id string) {
+	h.Helper()
+	shardStatus := h.waitForShard(0, func(status adminapi.ShardStatus) bool { return status.Writable })
+	primary, _ := shardStatus.FindNode(shardStatus.Primary)
+	h.waitForNode(id, "has the primary's log", func(status nodeapi.NodeStatus) bool {
+		return status.History.Last().Compare(primary.GTIDSet.Last()) >= 0
+	})
+}
+
+func TestRestoredStoreDoesNotRepeatCanceledOperation(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	h.run("remove-node s0-reader3")
+	h.check(h.Kill("s0-reader3"))
+	h.run("replace-node s0-reader2 s0-reader3 --no-wait --id replacement")
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return len(status.Nodes) == len(h.Config.Nodes) })
+	restoreStore := h.copyStore()
+	var copiedRevision int64
+	h.waitForNode("s0-voter1", "has a layout", func(status nodeapi.NodeStatus) bool {
+		copiedRevision = status.LayoutRevision
+		return status.StoreError == ""
+	})
+	h.run("operations cancel replacement")
+	h.waitForNode("s0-voter1", "has seen the cancellation", func(status nodeapi.NodeStatus) bool {
+		return status.LayoutRevision > copiedRevision || copiedRevision == 0
+	})
+	h.check(h.StartProcesses("s0-reader3"))
+	h.check(h.WaitUntilHealthy(h.ctx))
+	restoreStore()
+	h.expectRefusal("operations wait replacement", "recover-store")
+	h.run("recover-store")
+	if _, found := h.getShard(0).FindNode("s0-reader2"); !found {
+		t.Error("the canceled replacement removed s0-reader2")
+	}
+}

@@ -45,6 +45,7 @@ func TestOperationOutlastsReloadAndControllerRestart(t *testing.T) {
 	page.click("#attention [data-operation]")
 	page.click("#operation-cancel")
 	page.waitForText("#operation-report .badge", "canceled")
+	page.waitForText("#operation-report", "planned, not confirmed: undrain")
 	page.click("#operation-close")
 
 	t.Log("its result arrives after a restart of the controller")

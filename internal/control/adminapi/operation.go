@@ -119,6 +119,8 @@ type Step struct {
 	// Epoch is the shard's epoch when the step was planned. A switchover is
 	// complete once a later epoch is published, so it is never repeated.
 	Epoch gtid.Epoch `json:"epoch"`
+	// StoreID is the shard's store identity when the step was planned. A recovery replaces it.
+	StoreID string `json:"store_id,omitempty"`
 	// Successor is the planned primary, if the step changes it.
 	Successor string `json:"successor,omitempty"`
 	// Verification and Recovery are the reports of the kinds that have one.

@@ -116,7 +116,7 @@ func newController(options Options, self config.Controller, store *metadata.Stor
 	c := &controller{
 		Options: options, self: self, store: store, nodes: nodes,
 		fleet:      newFleetReader(store, options.Cluster),
-		observer:   newObserver(nodes, options.Cluster.Settings.MinAckSetSize),
+		observer:   newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize),
 		election:   &election{store: store, id: self.ID, logger: options.Logger},
 		operations: newOperationStore(store),
 		audit:      &auditLog{store: store},

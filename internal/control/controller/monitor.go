@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,9 @@ type leaderMemory struct {
 
 // monitor polls the fleet until ctx ends, and maintains it while this controller leads.
 func (c *controller) monitor(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { c.watchUnfenced(ctx) })
 	var memory leaderMemory
 	var polledAt, prunedAt time.Time
 	for wakeup.Sleep(ctx, monitorInterval) {
@@ -183,15 +187,20 @@ func (c *controller) repairTree(ctx context.Context, shard planner.Shard) error 
 func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shard) error {
 	var errs error
 	for _, node := range shard.Layout.ListNodes() {
-		if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
-			continue
-		}
-		status, err := c.adoptStore(ctx, node, newAdoption(shard))
-		if errs = errors.Join(errs, err); err == nil {
-			c.report(shard, adminapi.EventNodeFenced, fmt.Sprintf("%s adopted the store with gtid_set=%s", node.ID, status.History), "it missed the last recovery")
-		}
+		errs = errors.Join(errs, c.fenceReturningNode(ctx, shard, node))
 	}
 	return errs
+}
+
+func (c *controller) fenceReturningNode(ctx context.Context, shard planner.Shard, node metadata.NodeSpec) error {
+	if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
+		return nil
+	}
+	status, err := c.adoptStore(ctx, node, newAdoption(shard))
+	if err == nil {
+		c.report(shard, adminapi.EventNodeFenced, fmt.Sprintf("%s adopted the store with gtid_set=%s", node.ID, status.History), "it missed the last recovery")
+	}
+	return err
 }
 
 // auditEvents records the events that shard's nodes report, and marks those that are missing.

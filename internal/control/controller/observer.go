@@ -33,6 +33,7 @@ const (
 // observer polls nodes and remembers their health. It is safe for concurrent use.
 type observer struct {
 	client        *nodeapi.Client
+	clusterID     string
 	minAckSetSize int
 
 	mutex sync.Mutex
@@ -65,8 +66,8 @@ type poll struct {
 	done    chan struct{}
 }
 
-func newObserver(client *nodeapi.Client, minAckSetSize int) *observer {
-	return &observer{client: client, minAckSetSize: minAckSetSize, nodes: make(map[nodeKey]*observedNode), nodeIDs: make(map[string]string)}
+func newObserver(client *nodeapi.Client, clusterID string, minAckSetSize int) *observer {
+	return &observer{client: client, clusterID: clusterID, minAckSetSize: minAckSetSize, nodes: make(map[nodeKey]*observedNode), nodeIDs: make(map[string]string)}
 }
 
 // observe returns shards, sorted by ID, with the health of their nodes. It polls,
@@ -159,7 +160,7 @@ func (o *observer) startPoll(spec metadata.NodeSpec, node *observedNode) *poll {
 		defer cancel()
 		status, err := o.client.PollStatus(ctx, spec.AdminAddress, eventsAfter)
 		if err == nil {
-			err = checkIdentity(spec, status)
+			err = o.checkIdentity(spec, status)
 		}
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
@@ -168,7 +169,10 @@ func (o *observer) startPoll(spec metadata.NodeSpec, node *observedNode) *poll {
 	return node.poll
 }
 
-func checkIdentity(spec metadata.NodeSpec, status nodeapi.NodeStatus) error {
+func (o *observer) checkIdentity(spec metadata.NodeSpec, status nodeapi.NodeStatus) error {
+	if status.ClusterID != "" && status.ClusterID != o.clusterID {
+		return fmt.Errorf("address=%s is served by a node of cluster_id=%q", spec.AdminAddress, status.ClusterID)
+	}
 	if status.ID != spec.ID || status.Shard != spec.Shard {
 		return fmt.Errorf("address=%s is served by node=%q of shard=%d", spec.AdminAddress, status.ID, status.Shard)
 	}

@@ -77,6 +77,8 @@ func describeFailoverCause(view planner.Shard, event shard.Event) string {
 		return event.PreviousPrimary + " crashed or was stopped, and has restarted"
 	case previous.PrimaryEpoch < event.Epoch:
 		return event.PreviousPrimary + " has not rejoined yet: it crashed, is stalled or is cut off"
+	case view.Layout.Nodes[event.PreviousPrimary].Drained:
+		return event.PreviousPrimary + " is drained, and was replaced by an election instead of a handover"
 	case event.Duration == 0:
 		return "the new primary had not heard from " + event.PreviousPrimary + " since its own start"
 	}

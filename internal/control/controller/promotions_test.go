@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
@@ -36,5 +37,14 @@ func TestFailoverCauseTellsFalseAlarmFromCrash(t *testing.T) {
 		if actual := describeFailoverCause(planner.Shard{Health: map[string]planner.Health{"a": {Status: previous}}}, event); !strings.Contains(actual, expected) {
 			t.Errorf("describeFailoverCause() = %q; expected %q", actual, expected)
 		}
+	}
+}
+
+func TestElectionDuringDrainIsNoFalseAlarm(t *testing.T) {
+	var view planner.Shard
+	view.Layout = metadata.NewLayout([]metadata.NodeSpec{{ID: "v1", Drained: true}}, "")
+	event := shard.Event{Kind: shard.EventFailover, PreviousPrimary: "v1", Time: time.Now(), Duration: time.Millisecond}
+	if cause := describeFailoverCause(view, event); !strings.Contains(cause, "drained") {
+		t.Errorf("cause=%q; expected the drain", cause)
 	}
 }

@@ -204,7 +204,7 @@ func (c *controller) adoptStore(ctx context.Context, node metadata.NodeSpec, req
 	defer cancel()
 	status, err := c.nodes.AdoptStore(ctx, node.AdminAddress, request)
 	if err == nil {
-		err = checkIdentity(node, status)
+		err = c.observer.checkIdentity(node, status)
 	}
 	if err != nil {
 		return status, fmt.Errorf("make node=%s adopt the store: %w", node.ID, err)

@@ -97,6 +97,9 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 			failure = cmp.Or(failure, e.checkSuperseded(step.Shard, c.fleet.getLatest()[step.Shard].Layout))
 		}
 	}
+	if ctx.Err() == nil {
+		c.invalidateStoreCopies(ctx, e.steps)
+	}
 	for ctx.Err() == nil {
 		// The final write must not be cut short by the cancellation that it causes.
 		operation, err = c.operations.update(context.WithoutCancel(ctx), id, func(operation *adminapi.Operation) { e.finish(operation, failure) })

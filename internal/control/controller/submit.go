@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 )
 
@@ -130,9 +131,33 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 
 // cancel ends operation id, unless it has finished. The leader stops its steps.
 func (c *controller) cancel(ctx context.Context, id, actor string) (adminapi.Operation, error) {
-	return c.operations.update(ctx, id, func(operation *adminapi.Operation) {
+	operation, err := c.operations.update(ctx, id, func(operation *adminapi.Operation) {
 		operation.State, operation.Result = adminapi.StateCanceled, "canceled by "+actor+"; the changes already made remain"
 	})
+	if err == nil {
+		c.invalidateStoreCopies(ctx, operation.Steps)
+	}
+	return operation, err
+}
+
+// invalidateStoreCopies raises the layout revision of each shard in which an operation has ended without
+// success. Nodes then refuse a restored copy of the store, in which the operation still runs.
+func (c *controller) invalidateStoreCopies(ctx context.Context, steps []adminapi.Step) {
+	for _, step := range steps {
+		if step.State == adminapi.StateSucceeded || step.StoreID == "" {
+			continue
+		}
+		stored, err := c.fleet.readOne(ctx, step.Shard)
+		if err == nil {
+			if shard := c.observer.observe(ctx, fleet{step.Shard: stored}, monitoredHealthAge)[0]; shard.CheckRecord() == nil && !shard.IsLayoutOutdated() {
+				err = c.store.SwapLayout(ctx, shard.ID, shard.Layout)
+			}
+		}
+		if err != nil && !errors.Is(err, metadata.ErrConflict) {
+			c.Logger.Warn("cannot raise the layout revision after an unfinished operation", "shard", step.Shard, "error", err)
+			return
+		}
+	}
 }
 
 func (c *controller) recordOperation(operation adminapi.Operation) {

@@ -110,12 +110,18 @@ func describeError(err error) string {
 }
 
 func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
-	stored, err := t.fleet.readOne(ctx, t.step.Shard)
-	if err != nil {
-		return planner.Shard{}, err
+	// A layout seems outdated if it changed during the poll. It is so only if a second read returns it again.
+	for observed := (planner.Shard{}); ; {
+		stored, err := t.fleet.readOne(ctx, t.step.Shard)
+		if err != nil || observed.Exists() && stored.Layout.Revision == observed.Layout.Revision {
+			return observed, err
+		}
+		shards := fleet{t.step.Shard: stored}
+		observed = t.observer.observeEach(ctx, shards, limitHealthAge(t.request, t.phase, shards))[0]
+		if !observed.Exists() || !observed.IsLayoutOutdated() && !observed.Restored {
+			return observed, ctx.Err()
+		}
 	}
-	shards := fleet{t.step.Shard: stored}
-	return t.observer.observeEach(ctx, shards, limitHealthAge(t.request, t.phase, shards))[0], ctx.Err()
 }
 
 func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
@@ -130,6 +136,9 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 		layout, err := stage.Apply(shard)
 		if err != nil || layout.Equal(shard.Layout) {
 			return "", err
+		}
+		if t.step.StoreID != "" && t.step.StoreID != shard.Record.StoreID {
+			return "", fmt.Errorf("%w: a recovery; repeat the command if it is still needed", planner.ErrSuperseded)
 		}
 		return describeError(t.store.SwapLayout(ctx, shard.ID, layout)), nil
 	})

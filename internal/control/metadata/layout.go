@@ -75,6 +75,9 @@ type Layout struct {
 	// RecoveryEpoch is the epoch of the last store recovery or forced failover,
 	// or 0. A node that has seen only lower epochs missed it, and is fenced.
 	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
+	// Unfenced holds the nodes that a recovery could not reach, as they were before it, until they
+	// adopt its store. They may serve a lost history. A voter's entry outlasts its removal.
+	Unfenced map[string]NodeSpec `json:"unfenced,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
@@ -91,6 +94,7 @@ func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
 // Clone returns a copy whose maps are not nil and may be changed.
 func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
+	l.Unfenced = cloneMap(l.Unfenced)
 	return l
 }
 
@@ -102,10 +106,10 @@ func cloneMap[V any](source map[string]V) map[string]V {
 
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
-	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents)
+	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents,
+// HasSameIntent reports whether both layouts are equal apart from Parents and Unfenced,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
@@ -118,6 +122,17 @@ func (l Layout) ListNodes() []NodeSpec {
 	nodes := make([]NodeSpec, 0, len(l.Nodes))
 	for _, id := range slices.Sorted(maps.Keys(l.Nodes)) {
 		nodes = append(nodes, l.Nodes[id])
+	}
+	return nodes
+}
+
+// ListRoutedNodes is ListNodes with the unfenced nodes as drained, which keeps clients away from them.
+func (l Layout) ListRoutedNodes() []NodeSpec {
+	nodes := l.ListNodes()
+	for index, node := range nodes {
+		if _, isUnfenced := l.Unfenced[node.ID]; isUnfenced {
+			nodes[index].Drained = true
+		}
 	}
 	return nodes
 }

@@ -180,5 +180,5 @@ func (s *Store) PutUnavailable(ctx context.Context, nodeIDs map[int][]string) er
 // buildNodesRoute compresses the members, because draining a zone sends
 // those of every shard to every node.
 func (s *Store) buildNodesRoute(shard int, layout Layout) clientv3.Op {
-	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListNodes())))))
+	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListRoutedNodes())))))
 }

@@ -41,12 +41,14 @@ type watcher struct {
 	revision int64
 	// cluster is the cluster record as of the last complete read.
 	cluster []byte
+	// keyRevisions maps each key that apply has seen to the revision of its last change.
+	keyRevisions map[string]int64
 }
 
 // watch calls apply with the keys below prefix and then with each change, in
 // order, until ctx ends.
 func (s *Store) watch(ctx context.Context, prefix string, apply func(update) error) {
-	w := watcher{store: s, prefix: prefix, apply: apply}
+	w := watcher{store: s, prefix: prefix, apply: apply, keyRevisions: make(map[string]int64)}
 	for failureCount := 0; ; failureCount++ {
 		err := w.synchronize(ctx)
 		s.watchErrors.Store(prefix, err)
@@ -79,11 +81,12 @@ func (s *Store) GetWatchError() error {
 func (w *watcher) synchronize(ctx context.Context) error {
 	readCluster := clientv3.OpGet(w.store.prefix + clusterKey)
 	if w.revision != 0 {
-		response, err := w.store.run(ctx, readCluster)
+		response, err := w.store.run(ctx, readCluster, clientv3.OpGet(w.prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()))
 		if err != nil {
 			return err
 		}
-		if w.cluster != nil && response.Header.Revision >= w.revision && bytes.Equal(getEntry(response, 0).GetValue(), w.cluster) {
+		if w.cluster != nil && response.Header.Revision >= w.revision && bytes.Equal(getEntry(response, 0).GetValue(), w.cluster) &&
+			w.canResume(response.Responses[1].GetResponseRange().Kvs) {
 			return nil
 		}
 	}
@@ -95,12 +98,38 @@ func (w *watcher) synchronize(ctx context.Context) error {
 	return w.deliver(update{response.Header, true, response.Responses[1].GetResponseRange().Kvs}, response.Header.Revision)
 }
 
+// canResume reports whether the changes after w.revision lead from what apply has seen to entries.
+// They do not on a restored copy of the store, even if its revision has passed w.revision again.
+func (w *watcher) canResume(entries []*mvccpb.KeyValue) bool {
+	knownCount := 0
+	for _, entry := range entries {
+		revision, isKnown := w.keyRevisions[string(entry.Key)]
+		if entry.ModRevision <= w.revision && entry.ModRevision != revision {
+			return false
+		}
+		if isKnown {
+			knownCount++
+		}
+	}
+	return knownCount == len(w.keyRevisions)
+}
+
 func (w *watcher) deliver(changes update, revision int64) error {
 	w.revision = 0
 	if err := w.apply(changes); err != nil {
 		return err
 	}
 	w.revision = revision
+	if changes.isComplete {
+		clear(w.keyRevisions)
+	}
+	for _, entry := range changes.entries {
+		if entry.CreateRevision == 0 { // The key was deleted.
+			delete(w.keyRevisions, string(entry.Key))
+		} else {
+			w.keyRevisions[string(entry.Key)] = entry.ModRevision
+		}
+	}
 	return nil
 }
 

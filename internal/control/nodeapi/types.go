@@ -40,6 +40,8 @@ type Node interface {
 type NodeStatus struct {
 	shard.Status
 	shard.Build
+	// ClusterID is empty in the status of a release before format version 4.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// OutdatedReader is an older build that has recently read the log or a snapshot.
 	OutdatedReader *shard.Build `json:"outdated_reader,omitempty"`
 

@@ -21,9 +21,31 @@ var ErrLogUnknown = errors.New("its log is unknown; wait for it, or stop it to c
 // Only a voter's report counts, or those of two other nodes, so that a reader cannot prevent its own removal.
 func (s Shard) IsStoreRefused() bool {
 	witnesses := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return s.Record.StoreID != "" && s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID
+		return s.Record.StoreID != "" && (s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID || s.followsLaterRebuild(node.ID))
 	})
 	return isCredible(witnesses)
+}
+
+// followsLaterRebuild reports whether node id follows a store that was rebuilt, after this one, for the same history.
+func (s Shard) followsLaterRebuild(id string) bool {
+	origin := s.getDataOrigin(id)
+	return origin != nil && (origin.IsSame(s.Record.Origin) || origin.StoreID == s.Record.StoreID) &&
+		getRebuildNumber(s.Health[id].Status.LayoutStoreID) > getRebuildNumber(s.Record.StoreID)
+}
+
+// cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the
+// store loses its drains, pins and pause, which operators may have ended since.
+func (s Shard) cloneCurrentLayout() metadata.Layout {
+	layout := s.Layout.Clone()
+	if s.Restored || s.IsLayoutOutdated() || slices.ContainsFunc(layout.ListNodes(), s.hasUnrecordedHistory) {
+		layout.Paused = false
+		clear(layout.Pins)
+		for id, node := range layout.Nodes {
+			node.Drained = false
+			layout.Nodes[id] = node
+		}
+	}
+	return layout
 }
 
 // IsLayoutOutdated reports whether nodes follow a later layout of the same store. Either the

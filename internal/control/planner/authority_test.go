@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,47 @@ func TestActivationWaitsUntilRestartedNodesKnowTheBackup(t *testing.T) {
 		}
 		if version, delay := PlanFormat(shardView, nil, false); version != expected {
 			t.Errorf("with uptime=%v, PlanFormat() = %d, %v; expected %d", uptime, version, delay, expected)
+		}
+	}
+}
+
+func TestRoutesOmitNodesThatMissedForcedFailover(t *testing.T) {
+	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, setCondition(newShard(0), Down, voterIDs...), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range plan.Layout.ListRoutedNodes() {
+		if node.Drained != slices.Contains(voterIDs, node.ID) {
+			t.Errorf("the route of node=%s has drained=%t", node.ID, node.Drained)
+		}
+	}
+}
+
+func TestCopyFromBeforeRebuildIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		recordStoreID, layoutStoreID string
+		isRefused                    bool
+	}{{"store", "rebuilt.5", true}, {"rebuilt.4", "rebuilt.5", true}, {"rebuilt.5", "rebuilt.5", false}, {"rebuilt.6", "rebuilt.5", false}} {
+		shardView := changeHealth(newElectingShard(), "v2", func(health *Health) { health.Status.LayoutStoreID = test.layoutStoreID })
+		if shardView.Record.StoreID = test.recordStoreID; shardView.IsStoreRefused() != test.isRefused {
+			t.Errorf("IsStoreRefused() = %t for %+v", !test.isRefused, test)
+		}
+	}
+}
+
+func TestRecoveryDropsDrainsAndPauseOfRestoredStore(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		shardView := newElectingShard()
+		shardView.Layout = mustExecute(t, newShard(0), newDrain("east-reader1"), newReparent("east-reader2", "east-reader3")).Layout
+		shardView.Layout.Paused, shardView.Restored = true, isRestored
+		rebuild, rebuildError := PlanRebuild(shardView, "v1")
+		recovery, recoveryError := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		if err := errors.Join(rebuildError, recoveryError); err != nil {
+			t.Fatal(err)
+		}
+		isKept := []bool{rebuild.Layout.Paused, len(rebuild.Layout.Pins) > 0, rebuild.Layout.Nodes["east-reader1"].Drained, recovery.Layout.Nodes["east-reader1"].Drained}
+		if slices.Contains(isKept, isRestored) {
+			t.Errorf("with restored=%t, the pause, the pin and the drains are kept=%v", isRestored, isKept)
 		}
 	}
 }

@@ -18,12 +18,16 @@ func (s Shard) IsStateUnknown() bool {
 	}
 	// A firewall also refuses connections, so a refusal proves nothing unless some node answers.
 	isAnyReachable := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	// It also proves nothing while a node that refuses connections feeds another.
+	isFirewalled := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+		return !s.Health[node.ID].Reachable && s.Health[node.ID].IsStopped && findOutcome(s, node.ID) == Suspect
+	})
 	mayAcknowledge := func(member durability.Member) bool {
 		health := s.Health[member.ID]
 		if health.Reachable {
 			return health.Status.State == shard.StateStreaming && !isFarBehind(health)
 		}
-		return !health.IsStopped || !isAnyReachable
+		return !health.IsStopped || !isAnyReachable || isFirewalled
 	}
 	return s.Record.IsSatisfied(mayAcknowledge) || !s.Layout.Paused && durability.Membership{Current: s.Record.Configuration}.IsWonBy(mayAcknowledge)
 }

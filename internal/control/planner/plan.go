@@ -47,6 +47,11 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 		if err := checkMembers(request.ListMembers(), fleet); err != nil {
 			return nil, err
 		}
+		for _, id := range slices.Sorted(maps.Keys(selected)) {
+			if request.Kind == adminapi.KindReplaceHost && !slices.ContainsFunc(request.Members, func(member metadata.NodeSpec) bool { return member.Shard == id }) {
+				return nil, fmt.Errorf("host=%s has a node of shard=%d, and its replacement has none; add one to the cluster file, or use `cascade remove-node`", request.Host, id)
+			}
+		}
 		for _, member := range request.ListMembers() {
 			selected[member.Shard] = true
 		}
@@ -81,6 +86,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.
 	var refusals []error
 	for _, shard := range shards {
 		step := adminapi.Step{Shard: shard.ID, State: adminapi.StatePlanned, Epoch: shard.Record.PrimaryEpoch, Successor: successors[shard.ID]}
+		step.StoreID = shard.Record.StoreID
 		result, err := simulate(shard, buildStages(request, step, load.getCost))
 		if err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))

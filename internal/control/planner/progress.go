@@ -79,6 +79,9 @@ func (s Shard) describePendingNode(node metadata.NodeSpec) string {
 	if !health.Reachable || health.Status.State != shard.StateStreaming || isFarBehind(health) || health.Status.IsSyncStalled {
 		return s.describeState(node.ID)
 	}
+	if _, isUnfenced := s.Layout.Unfenced[node.ID]; isUnfenced {
+		return node.ID + " missed a recovery, and is not in the clients' routes yet"
+	}
 	if health.Status.Role != node.Role {
 		return fmt.Sprintf("%s has role=%s, not yet role=%s", node.ID, health.Status.Role, node.Role)
 	}

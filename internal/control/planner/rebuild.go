@@ -51,12 +51,11 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 			return RecoveryPlan{}, fmt.Errorf("primary=%s replicates to the unknown node=%s; start the controllers with empty data directories and a cluster file that lists it", primaryID, id)
 		}
 	}
-	origin := primary.Durable.Election.Origin
+	origin, layout := primary.Durable.Election.Origin, shardView.cloneCurrentLayout()
 	shardView.Record = shard.Record{
 		Revision: shardView.Record.Revision, Epoch: primary.PrimaryEpoch, PrimaryEpoch: primary.PrimaryEpoch,
 		Configuration: primary.Membership.Current, Origin: &origin,
 	}
-	layout := shardView.Layout.Clone()
 	layout.Rule, layout.FormatVersion, layout.RecoveryEpoch = shardView.Record.Rule, primary.Durable.FormatVersion, origin.Epoch
 	for _, node := range layout.ListNodes() {
 		if role := shardView.getReportedRole(node); role != node.Role {

@@ -104,6 +104,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	if err := cmp.Or(shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
 		return RecoveryPlan{}, err
 	}
+	shardView.Layout = shardView.cloneCurrentLayout()
 	source, found := shardView.findMostAdvanced()
 	if !found {
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
@@ -144,6 +145,11 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		RecoverySource: &durability.Member{ID: source.ID, Incarnation: status.Durable.Incarnation, Zone: source.Zone, Region: source.Region},
 	}
 	shardView.Record, shardView.Layout = plan.Record, shardView.Layout.Clone()
+	for id, node := range shardView.Layout.Nodes {
+		if !shardView.Health[id].Reachable {
+			shardView.Layout.Unfenced[id] = cmp.Or(shardView.Layout.Unfenced[id], node)
+		}
+	}
 	if err := shardView.replaceVoters(source, request.To); err != nil {
 		return plan, err
 	}

@@ -93,3 +93,22 @@ func TestMoveUnderLaggingParentIsRefused(t *testing.T) {
 		t.Error("a current reader was moved under a parent that is far behind")
 	}
 }
+
+func TestHostReplacementMustCoverEveryShard(t *testing.T) {
+	request := adminapi.Request{Kind: adminapi.KindReplaceHost, Host: "host-v5", Members: []metadata.NodeSpec{{
+		ID: "v6", Role: shard.RoleVoter, Host: "new", Zone: "c", Region: "home", ClientAddress: "new:1", PeerAddress: "new:2", AdminAddress: "new:3",
+	}}}
+	if _, err := SelectShards(request, map[int]metadata.Shard{0: newShard(0).Shard, 1: newShard(1).Shard}); err == nil || !strings.Contains(err.Error(), "shard=1") {
+		t.Errorf("SelectShards() = %v; expected a refusal for shard=1", err)
+	}
+}
+
+func TestFirewalledVotersMayStillCommit(t *testing.T) {
+	shardView := setCondition(newShard(0), Down, voterIDs...)
+	for _, id := range voterIDs {
+		shardView = changeHealth(shardView, id, func(health *Health) { health.IsStopped = true })
+	}
+	if !shardView.IsStateUnknown() {
+		t.Error("writes are reported as refused while the voters feed current relays")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -91,5 +92,16 @@ func TestControllerRestartKeepsAMajority(t *testing.T) {
 		if err := current.checkSafety(Step{Kind: KindController, IDs: []string{"c1"}}); (err == nil) != isSafeExpected {
 			t.Errorf("checkSafety() = %v with controllers=%s; expected is_safe=%t", err, states, isSafeExpected)
 		}
+	}
+}
+
+func TestNodeStepSparesItsControllerWhileAnotherIsDown(t *testing.T) {
+	rollout := Rollout{Only: KindNode, Controllers: []Controller{{ID: "c1", Host: "a"}, {ID: "c2", Host: "b"}}}
+	steps := rollout.listSteps(observation{
+		shards:    []adminapi.ShardStatus{{Nodes: []adminapi.NodeStatus{{ID: "voter", Host: "a"}}}},
+		processes: map[string]process{"c2": {failure: context.DeadlineExceeded}},
+	})
+	if targets := steps[0].listDrainTargets(); !slices.Equal(targets, []string{"voter"}) {
+		t.Errorf("targets=%v; expected only the host's node, since the store needs its controller", targets)
 	}
 }

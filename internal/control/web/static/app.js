@@ -44,8 +44,8 @@ function getEventLog(shardID) {
 function selectShard() {
   const shards = snapshot?.status.shards ?? [];
   const selectedID = readParameters().get("shard");
-  const shard = shards.find(({ id }) => String(id) === selectedID) ?? listUnhealthy(shards).at(0) ?? shards.at(0);
-  if (shard && String(shard.id) !== selectedID) replaceParameter("shard", String(shard.id));
+  const shard = shards.find(({ id }) => String(id) === selectedID) ?? (selectedID === null ? listUnhealthy(shards).at(0) : undefined) ?? shards.at(0);
+  if (shard && selectedID === null) replaceParameter("shard", String(shard.id));
   return shard;
 }
 
@@ -55,6 +55,8 @@ function renderPage() {
   if (snapshot && shard) {
     const { status } = snapshot;
     const shards = status.shards ?? [];
+    const selectedID = readParameters().get("shard");
+    if (selectedID !== String(shard.id)) sections.push(renderWarnings([`The cluster has no shard ${selectedID}. This page shows shard ${shard.id}.`]));
     sections.push(renderAttention(shards, operations, areOperationsCurrent && status.store.reachable),
       html("div", { class: "columns" }, renderFleet(status, shard.id), renderZones(shards), renderTimeline(primaryChanges, status.store.reachable)),
       renderShard(shard, readParameters().get("node") ?? ""),
@@ -160,4 +162,5 @@ setInterval(() => {
 }, refreshIntervalMs / 4);
 
 await refreshSnapshot().then(renderPage);
+if (readParameters().has("node")) document.querySelector("#node")?.scrollIntoView({ block: "nearest" });
 await Promise.all([pollUntilSignedOut(refreshSnapshot), pollUntilSignedOut(refreshHistory)]);

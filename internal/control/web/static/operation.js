@@ -40,7 +40,10 @@ const showNotice = (...texts) => patchChildren(notice, [renderWarnings(texts)]);
 /** @type {(operation: Operation) => Element[]} */
 function renderOperation({ state, summary, result, steps }) {
   const severity = state === "succeeded" ? "good" : state === "failed" || state === "canceled" ? "bad" : undefined;
-  const lines = (steps ?? []).flatMap((step) => [...(step.changes ?? []), ...(step.detail ? [step.detail] : [])]
+  const hasStopped = severity === "bad";
+  const lines = (steps ?? []).flatMap((step) => [
+    ...(step.changes ?? []).map((change) => hasStopped && step.state !== "succeeded" ? `planned, not confirmed: ${change}` : change),
+    ...(step.detail ? [step.detail] : [])]
     .map((line) => html("li", {}, html("span", { class: "hint" }, `shard ${step.shard} `), line)));
   return [
     html("p", {}, renderBadge(state === "planned" ? "preview" : state, severity), " ", result || summary),
