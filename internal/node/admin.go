@@ -23,6 +23,7 @@ import (
 
 const (
 	adminHeaderTimeout = 10 * time.Second
+	adminReadTimeout   = 30 * time.Second
 	// adminIdleTimeout exceeds that of the cluster's own clients, so that they close first.
 	adminIdleTimeout = 2 * time.Minute
 )
@@ -49,6 +50,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	admin := &http.Server{
 		Handler:           http.NewCrossOriginProtection().Handler(n.authorizeAdmin(mux)),
 		ReadHeaderTimeout: adminHeaderTimeout,
+		ReadTimeout:       adminReadTimeout,
 		IdleTimeout:       adminIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug),
 	}
