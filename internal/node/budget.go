@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -27,27 +28,38 @@ func getHeapReserve(budget int64) int64 { return min(budget/4, maxHeapReserve) }
 
 func getLogTailSize(budget int64) int64 { return min(budget/16, 64<<20) }
 
-// readMachineMemorySize returns no limit on a system without /proc.
-func readMachineMemorySize() int64 {
-	proc, _ := procfs.NewDefaultFS() // Meminfo then fails too.
-	if memory, err := proc.Meminfo(); err == nil {
+// memoryLimits holds sizes in bytes, or math.MaxInt64 for no limit.
+type memoryLimits struct{ machine, controlGroup int64 }
+
+func readMemoryLimits() memoryLimits {
+	limits := memoryLimits{readMachineMemorySize(procfs.DefaultMountPoint), math.MaxInt64}
+	if size, err := memlimit.FromCgroup(); err == nil {
+		limits.controlGroup = int64(min(size, math.MaxInt64))
+	}
+	return limits
+}
+
+// readMachineMemorySize returns no limit if procPath does not tell the size.
+func readMachineMemorySize(procPath string) int64 {
+	proc, _ := procfs.NewFS(procPath) // Meminfo then fails too.
+	if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
 		return int64(*memory.MemTotalBytes)
 	}
 	return math.MaxInt64
 }
 
-// getMemoryBudget lowers memory_budget if the nodes of this host would otherwise
-// leave less than an eighth of machineSize to the kernel and its page cache.
-func (n *node) getMemoryBudget(machineSize int64) int64 {
+// getMemoryBudget lowers memory_budget if the nodes of this host, or this node in its
+// container, would otherwise leave less than an eighth to the kernel and its page cache.
+func (n *node) getMemoryBudget(limits memoryLimits) int64 {
 	nodeCount := int64(1)
 	for _, other := range n.Cluster.Nodes {
 		if other.Host == n.spec.Host && other.ID != n.NodeID {
 			nodeCount++
 		}
 	}
-	budget, limit := n.Cluster.Settings.MemoryBudget, config.Size(machineSize/8*7/nodeCount)
+	budget, limit := n.Cluster.Settings.MemoryBudget, config.Size(min(limits.machine/nodeCount, limits.controlGroup)/8*7)
 	if limit < budget {
-		n.Logger.Warn("this host cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
+		n.Logger.Warn("this host or container cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
 	}
 	return int64(min(budget, limit))
 }

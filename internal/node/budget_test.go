@@ -3,6 +3,9 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,9 +20,24 @@ func TestDefaultBudgetsOfFourNodesFitTheirMachine(t *testing.T) {
 	}
 	n.spec = n.Cluster.Nodes[0]
 	for machineGiB, expectedMiB := range map[int64]int64{32: 4096, 16: 3584, 8: 1792} {
-		if actualMiB := n.getMemoryBudget(machineGiB<<30) >> 20; actualMiB != expectedMiB {
+		if actualMiB := n.getMemoryBudget(memoryLimits{machineGiB << 30, math.MaxInt64}) >> 20; actualMiB != expectedMiB {
 			t.Errorf("budget=%d MiB on a machine of %d GiB, expected %d", actualMiB, machineGiB, expectedMiB)
 		}
+	}
+}
+
+func TestBudgetFitsContainer(t *testing.T) {
+	n := &node{Options: Options{Cluster: config.NewCluster(), Logger: slog.New(slog.DiscardHandler)}}
+	if actualMiB := n.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != 896 {
+		t.Errorf("budget=%d MiB in a container of 1 GiB, expected 896", actualMiB)
+	}
+}
+
+func TestMeminfoWithoutTotalSetsNoLimit(t *testing.T) {
+	procPath := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(procPath, "meminfo"), []byte("MemFree: 1024 kB\n"), 0o600))
+	if size := readMachineMemorySize(procPath); size != math.MaxInt64 {
+		t.Errorf("size=%d, expected no limit", size)
 	}
 }
 

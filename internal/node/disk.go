@@ -44,7 +44,7 @@ func (n *node) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	budget := n.getMemoryBudget(readMachineMemorySize())
+	budget := n.getMemoryBudget(readMemoryLimits())
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
 	engine, err := storage.Open(storage.Options{
 		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
