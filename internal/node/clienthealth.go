@@ -31,9 +31,8 @@ const (
 
 // clientHealth decides from probes whether clients can use the node.
 type clientHealth struct {
-	// cause is nil while they can. isUnusable is true if the node should not be the primary.
+	// cause is nil while they can.
 	cause        atomic.Pointer[error]
-	isUnusable   atomic.Bool
 	failureCount int
 	failedAt     time.Time
 }
@@ -57,25 +56,22 @@ func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
 
 // watchClientHealth probes the node as a client would use it.
 func (i *instance) watchClientHealth(ctx context.Context) error {
-	health, previousCommit, committedAt := &i.clientHealth, i.getCommit(), time.Now()
 	for ctx.Err() == nil {
 		limitErr, portErr := i.limitConnections(), i.probeClientPort(ctx)
 		now := time.Now()
-		if health.recordProbe(now, errors.Join(portErr, limitErr)) {
-			if cause := health.getError(); cause != "" {
+		if i.clientHealth.recordProbe(now, errors.Join(portErr, limitErr)) {
+			if cause := i.clientHealth.getError(); cause != "" {
 				i.Logger.Error("clients cannot connect", "error", cause)
 			} else {
 				i.Logger.Info("clients can connect again")
 			}
 		}
-		if commit := i.getCommit(); commit != previousCommit {
-			previousCommit, committedAt = commit, now
+		// Connections that a new client can replace deserve a warning, but no handover.
+		if !i.server.IsFull() {
+			limitErr = nil
 		}
-		// Clients that fill the primary while they use it would fill its successor too.
-		isPrimary := i.executor.Progress().LeaderEpoch != 0
-		isInUse := isPrimary && portErr == nil && now.Sub(committedAt) < clientRecoveryDuration
-		health.isUnusable.Store(health.cause.Load() != nil && !isInUse)
-		if isPrimary {
+		i.admissionHealth.recordProbe(now, errors.Join(portErr, limitErr))
+		if i.executor.Progress().LeaderEpoch != 0 {
 			wakeup.Sleep(ctx, primaryProbeInterval)
 		} else {
 			i.waitForElection(ctx, replicaProbeInterval)

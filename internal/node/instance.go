@@ -63,7 +63,10 @@ type instance struct {
 	applier   applier
 	registry  *prometheus.Registry
 
-	clientHealth clientHealth
+	// clientHealth is what status shows. By admissionHealth, new clients are refused.
+	clientHealth, admissionHealth clientHealth
+	// isLeaving is set while the node waits for its clients to move, before it stops.
+	isLeaving atomic.Bool
 }
 
 // runInstance returns nil once ctx has ended, or the reason to stop earlier.

@@ -60,19 +60,41 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 
 // transferLeadership gives the primary role, if this node has it, to another voter, and waits for the clients to follow.
 func (i *instance) transferLeadership() {
-	if i.getProgress().LeaderEpoch != 0 {
-		ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
-		defer cancel()
-		result, err := i.switchOver(ctx, nodeapi.SwitchoverRequest{})
-		if err != nil {
-			i.Logger.Warn("stopping without a successor", "error", err)
-			return
-		}
-		i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
+	if !i.releasePrimaryRole() {
+		return
 	}
+	i.isLeaving.Store(true)
+	defer i.isLeaving.Store(false)
 	ctx, cancel := context.WithTimeout(i.ctx, redirectTimeout)
 	defer cancel()
-	i.server.WaitForRedirects(ctx)
+	// The node remains a voter meanwhile, so it may be elected again.
+	for i.server.WaitForRedirects(ctx); i.getProgress().LeaderEpoch != 0 && i.releasePrimaryRole(); {
+		i.server.WaitForRedirects(ctx)
+	}
+}
+
+// releasePrimaryRole returns false if this node is the primary and finds no successor.
+func (i *instance) releasePrimaryRole() bool {
+	ctx, cancel := context.WithTimeout(i.ctx, leadershipTransferTimeout)
+	defer cancel()
+	isPrimary := false
+	err := i.waitUntil(ctx, func() (isSettled bool) {
+		i.step(func(replica *protocol.Replica) {
+			isPrimary = i.progress.LeaderEpoch != 0
+			isSettled = !isPrimary || !replica.IsCoordinating() // A running switchover would refuse this one.
+		})
+		return isSettled
+	})
+	if err == nil && isPrimary {
+		var result nodeapi.SwitchoverResult
+		if result, err = i.switchOver(ctx, nodeapi.SwitchoverRequest{}); err == nil {
+			i.Logger.Info("handed over the primary role", "primary", result.Primary, "epoch", result.Epoch)
+		}
+	}
+	if err != nil {
+		i.Logger.Warn("stopping without a successor", "error", err)
+	}
+	return err == nil
 }
 
 // waitUntil polls isDone. It serves operators' requests, not clients'.
