@@ -26,7 +26,9 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 		}
 		if current.CheckRecord() == nil {
 			s.bootThrottle.allowRetry()
-			onChange(ShardView{Record: current.Record, Plan: current.Layout.BuildPlan(), Nodes: current.Layout.Nodes})
+			plan := current.Layout.BuildPlan()
+			plan.StoreID = current.Record.StoreID
+			onChange(ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes})
 		}
 		return nil
 	})

@@ -12,11 +12,12 @@ import (
 // member once, because votes and the headers of log segments repeat it.
 type encodedMembership struct {
 	// Identity names the cluster and the shard, so that the chain hashes of different shards never agree.
-	Identity          string     `json:"identity"`
-	Epoch             gtid.Epoch `json:"epoch"`
-	Primary           string     `json:"primary"`
-	Rule              Rule       `json:"rule"`
-	IsPrimaryOptional bool       `json:"primary_optional,omitempty"`
+	Identity          string      `json:"identity"`
+	Epoch             gtid.Epoch  `json:"epoch"`
+	Primary           string      `json:"primary"`
+	Rule              Rule        `json:"rule"`
+	IsPrimaryOptional bool        `json:"primary_optional,omitempty"`
+	RuleSource        PlanVersion `json:"rule_source,omitzero"`
 	// Members holds the ID, incarnation, zone and region of each member.
 	Members [][4]string `json:"members"`
 	// Sets holds indexes into Members: the ack set, and then each previous set of electors.
@@ -26,7 +27,7 @@ type encodedMembership struct {
 // Encode returns the payload of m's frame in the shard that identity names.
 func (m Membership) Encode(identity string) []byte {
 	c, members := m.Current, m.ListMembers()
-	encoded := encodedMembership{Identity: identity, Epoch: m.Epoch, Primary: c.Primary, Rule: c.Rule, IsPrimaryOptional: c.IsPrimaryOptional}
+	encoded := encodedMembership{Identity: identity, Epoch: m.Epoch, Primary: c.Primary, Rule: c.Rule, IsPrimaryOptional: c.IsPrimaryOptional, RuleSource: m.RuleSource}
 	for _, member := range members {
 		encoded.Members = append(encoded.Members, [4]string{member.ID, member.Incarnation, member.Zone, member.Region})
 	}
@@ -48,6 +49,7 @@ func ParseMembership(payload string) (Membership, error) {
 		return Membership{}, fmt.Errorf("parse configuration=%.64q: %w", payload, err)
 	}
 	m := Membership{Epoch: encoded.Epoch, Current: Configuration{Primary: encoded.Primary, Rule: encoded.Rule, IsPrimaryOptional: encoded.IsPrimaryOptional}}
+	m.RuleSource = encoded.RuleSource
 	for setIndex, indexes := range encoded.Sets {
 		var set Electors
 		for _, index := range indexes {

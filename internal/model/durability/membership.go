@@ -50,6 +50,14 @@ type Membership struct {
 	Current Configuration `json:"current"`
 	// Previous holds the electors of each configuration that Current is replacing.
 	Previous []Electors `json:"previous,omitempty"`
+	// RuleSource is the plan from which a primary took Current.Rule. Earlier releases record none.
+	RuleSource PlanVersion `json:"-"`
+}
+
+// PlanVersion identifies a plan. The revisions of different stores are unrelated.
+type PlanVersion struct {
+	StoreID  string `json:"store_id"`
+	Revision int64  `json:"revision"`
 }
 
 // Change returns the membership with which the leader of epoch moves to next.
@@ -60,11 +68,13 @@ func (m Membership) Change(epoch gtid.Epoch, next Configuration) Membership {
 	if !slices.ContainsFunc(previous, func(electors Electors) bool { return slices.Equal(electors, replaced) }) {
 		previous = append(previous, replaced)
 	}
-	return Membership{epoch, next, previous}
+	return Membership{epoch, next, previous, m.RuleSource}
 }
 
 // Finalize returns the membership that follows m once its frame is committed (E4).
-func (m Membership) Finalize() Membership { return Membership{Epoch: m.Epoch, Current: m.Current} }
+func (m Membership) Finalize() Membership {
+	return Membership{Epoch: m.Epoch, Current: m.Current, RuleSource: m.RuleSource}
+}
 
 // IsSatisfied reports whether holders suffice to commit or to confirm (E3).
 func (m Membership) IsSatisfied(isHolder func(Member) bool) bool {

@@ -45,4 +45,6 @@ type Plan struct {
 	FormatVersion FormatVersion
 	// LayoutRevision is the store's revision of the layout.
 	LayoutRevision int64
+	// StoreID names that store. It is empty in a plan that an earlier release has saved.
+	StoreID string
 }

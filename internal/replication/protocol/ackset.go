@@ -50,8 +50,29 @@ func (r *Replica) newConfiguration(primary string, members []durability.Member) 
 	ackSet := slices.Clone(members)
 	slices.SortStableFunc(ackSet, func(a, b durability.Member) int { return cmp.Compare(a.ID, b.ID) })
 	ackSet = slices.CompactFunc(ackSet, func(a, b durability.Member) bool { return a.ID == b.ID })
-	rule := cmp.Or(r.plan.Rule, r.record.Rule)
+	rule, _ := r.chooseRule()
 	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: rule, IsPrimaryOptional: rule == durability.Majority}
+}
+
+// chooseRule returns the planned rule, unless the log's may come from a later plan (A2).
+func (r *Replica) chooseRule() (durability.Rule, durability.PlanVersion) {
+	planned, logged := durability.PlanVersion{StoreID: r.plan.StoreID, Revision: r.plan.LayoutRevision}, r.membership.RuleSource
+	isCurrent := planned.Revision >= logged.Revision
+	if planned.StoreID != logged.StoreID && logged.StoreID != "" {
+		// The plan's store is the later one if it has recorded this leader's own epoch.
+		isCurrent = planned.StoreID == r.record.StoreID && r.leadership != nil && r.record.PrimaryEpoch == r.leadership.epoch
+	}
+	if !isCurrent {
+		return r.membership.Current.Rule, logged
+	}
+	return cmp.Or(r.plan.Rule, r.record.Rule), planned
+}
+
+// changeMembership returns the membership with which this leader moves to next, a result of newConfiguration.
+func (r *Replica) changeMembership(next durability.Configuration) durability.Membership {
+	changed := r.membership.Change(r.state.PromisedEpoch, next)
+	_, changed.RuleSource = r.chooseRule()
+	return changed
 }
 
 // isViable reports whether configuration may be published (A1).

@@ -34,7 +34,7 @@ type primaryState struct {
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	first := r.elector.campaign.Votes.KeepIncarnations(r.chooseConfiguration(r.membership.Current), r.membership.ListMembers())
-	next := r.membership.Change(r.state.PromisedEpoch, first)
+	next := r.changeMembership(first)
 	r.primary = primaryState{previous: previous, timeout: r.getLongTimeout()}
 	if takeOver := r.elector.campaign.takeOver; takeOver != nil {
 		r.primary.isSwitchover = true
@@ -101,10 +101,11 @@ func (r *Replica) planChange() *durability.Membership {
 			}
 		}
 	}
-	if preferred.Equal(r.membership.Current) || !r.isViable(preferred) {
+	_, source := r.chooseRule()
+	if preferred.Equal(r.membership.Current) && source.StoreID == r.membership.RuleSource.StoreID || !r.isViable(preferred) {
 		return nil
 	}
-	if next := r.membership.Change(r.leadership.epoch, preferred); next.IsSatisfied(isCaughtUp) {
+	if next := r.changeMembership(preferred); next.IsSatisfied(isCaughtUp) {
 		return &next
 	}
 	return nil

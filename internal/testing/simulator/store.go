@@ -56,6 +56,7 @@ func (s *store) writeRecord(record shard.Record) {
 func (s *store) updatePlan(edit func(*shard.Plan)) {
 	s.plan.Peers = slices.Clone(s.plan.Peers)
 	edit(&s.plan)
+	s.plan.LayoutRevision++
 	s.notifyWatchers()
 }
 
@@ -80,6 +81,7 @@ func (p *process) watchStore() {
 			return
 		}
 		p.isWatchDue = false
+		p.store.plan.StoreID = p.store.record.StoreID
 		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
 		p.replica.HandlePlan(p.store.plan)
 		p.replica.HandleRecord(p.store.record)

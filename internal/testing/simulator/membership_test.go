@@ -1,0 +1,24 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		outdated := s.others[0]
+		s.separateFromStore(outdated)
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Rule = durability.Majority })
+		s.waitUntil("the rule changes", func() bool { return s.store.record.Rule == durability.Majority })
+		s.requestSwitchover(outdated.id)
+		s.waitUntil("the voter leads", func() bool { return s.checker.configuration.Primary == outdated.id })
+		s.expectThroughout(time.Second, "the rule stays", func() bool { return s.checker.configuration.Rule == durability.Majority })
+
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Rule = durability.CrossZone })
+		s.expectRecovery()
+	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
+}
