@@ -2,12 +2,15 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -71,7 +74,7 @@ func (n *node) checkReaderFormat(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// donorTransport adopts a donor's format version before its data is read.
+// donorTransport adopts a voter's format version before its data is read. It refuses any other donor that is ahead.
 type donorTransport struct {
 	node *node
 	next http.RoundTripper
@@ -87,6 +90,12 @@ func (t donorTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		return nil, err
 	}
 	version, _ := strconv.Atoi(response.Header.Get(formatVersionHeader)) // The first release sends none.
+	isVoter := func(member metadata.NodeSpec) bool {
+		return member.AdminAddress == request.URL.Host && member.Role == shard.RoleVoter
+	}
+	if shard.FormatVersion(version) > t.node.FormatVersion() && !slices.ContainsFunc(t.node.listOtherMembers(), isVoter) {
+		return nil, errors.Join(fmt.Errorf("donor=%s has format_version=%d, which neither the store nor a voter has confirmed", request.URL.Host, version), response.Body.Close())
+	}
 	if err := t.node.RaiseFormatVersion(shard.FormatVersion(version)); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}

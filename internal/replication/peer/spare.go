@@ -63,6 +63,6 @@ func (t *Transport) awaitSubscription(ctx context.Context, cancel context.Cancel
 	if err := t.admit(ctx, c.secured, &caller{id: greeting.From, disconnect: cancel}); err != nil {
 		return err
 	}
-	c.format = t.options.Format
+	c.format = peerFormat{ctx, t, greeting.From, false}
 	return c.readPacket(greeting.Subscription)
 }

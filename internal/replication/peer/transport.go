@@ -167,7 +167,7 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 		t.versionErrors.Do(func() { t.options.Logger.Error("refused peer connection", "error", err) })
 		return
 	}
-	c.format = t.options.Format
+	c.format = peerFormat{ctx, t, greeting.From, false}
 	if greeting.Subscription != nil {
 		t.serveFeed(ctx, cancel, c, *greeting.Subscription)
 	} else {
@@ -204,7 +204,7 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 	greeting := t.newHello(t.options.NodeID, id)
 	greeting.Subscription = subscription
 	err = c.sendPacket(greeting)
-	c.format = t.options.Format
+	c.format = peerFormat{ctx, t, id, subscription != nil}
 	return c, err
 }
 

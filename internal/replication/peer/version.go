@@ -2,8 +2,11 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -18,6 +21,33 @@ type Format interface {
 	// RaiseFormatVersion returns once the node may store data of version, or
 	// with an error if its build lacks that version.
 	RaiseFormatVersion(version shard.FormatVersion) error
+}
+
+// peerFormat is the Format of a connection with node id. An activation cannot be
+// undone, so only a voter's word counts for one.
+type peerFormat struct {
+	ctx       context.Context
+	transport *Transport
+	id        string
+	// isParent is true if the node sends frames, which may need its version.
+	isParent bool
+}
+
+func (f peerFormat) FormatVersion() shard.FormatVersion {
+	return f.transport.options.Format.FormatVersion()
+}
+
+// RaiseFormatVersion gives the store up to admissionTimeout to confirm the version of a parent that is no voter.
+func (f peerFormat) RaiseFormatVersion(version shard.FormatVersion) error {
+	if f.transport.maySend(f.id) {
+		return f.transport.options.Format.RaiseFormatVersion(version)
+	}
+	for deadline := time.Now().Add(admissionTimeout); f.isParent && f.FormatVersion() < version; {
+		if time.Now().After(deadline) || !wakeup.Sleep(f.ctx, admissionPollInterval) {
+			return fmt.Errorf("parent=%s has format_version=%d, which neither the store nor a voter has confirmed", f.id, version)
+		}
+	}
+	return nil
 }
 
 // checkVersions returns an error unless each end supports the format version of

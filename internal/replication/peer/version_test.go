@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/shard"
@@ -67,5 +68,25 @@ func TestRefusedChildLearnsBothVersions(t *testing.T) {
 		if err := child.readPacket(&packet); <-result == nil || err != nil || !strings.Contains(string(packet.Refusal.Reason), expected) {
 			t.Errorf("received refusal=%+v with error %v, expected %q", packet.Refusal, err, expected)
 		}
+	}
+}
+
+func TestOnlyVoterActivatesFormatVersion(t *testing.T) {
+	for isVoter, expected := range map[bool]shard.FormatVersion{true: 3, false: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			transport, _ := startTransport(t)
+			transport.SetPeers(map[string]Peer{"near": {MayVote: true}, "far": {MayVote: isVoter}})
+			dialed, accepted := net.Pipe()
+			go transport.serveConnection(t.Context(), network.NewSocket(accepted))
+			far := newConnection(t.Context(), network.NewSocket(dialed), new(atomic.Uint64))
+			err := far.sendPacket(transport.newHello("far", "near"))
+			far.format = &memoryFormat{version: 3}
+			if err = errors.Join(err, far.sendPacket(protocol.Message{}), far.readPacket(new(protocol.Message))); err != nil {
+				t.Fatal(err)
+			}
+			if actual := transport.options.Format.FormatVersion(); actual != expected {
+				t.Errorf("format_version=%d after a ping with is_voter=%t, expected %d", actual, isVoter, expected)
+			}
+		})
 	}
 }
