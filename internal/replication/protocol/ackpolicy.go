@@ -19,6 +19,8 @@ type followerHealth struct {
 	isAwaited bool
 	// silence is the time since its last acknowledgement.
 	silence time.Duration
+	// stall is how long it has lacked frames without syncing any.
+	stall time.Duration
 }
 
 // ackSetView is the input of one decision of an ackSetPolicy.
@@ -56,7 +58,7 @@ func (p *ackSetPolicy) selectMembers(view ackSetView) []durability.Member {
 		switch {
 		case !f.isMember && !f.isCaughtUp:
 		case f.isMember && p.hasFailed(f, view, 0):
-			if f.isPlanned && !p.hasFailed(f, view, p.primarySuspectedAt) {
+			if f.isPlanned && !p.hasFailed(f, view, p.primarySuspectedAt) && !isLeftBehind(f, view) {
 				suspected = append(suspected, f.member)
 			}
 		case f.isPlanned:
@@ -71,7 +73,13 @@ func (p *ackSetPolicy) selectMembers(view ackSetView) []durability.Member {
 	return append(members, suspected...)
 }
 
-// hasFailed reports whether member f has been unreachable or has blocked commits
+// isLeftBehind reports whether the others have confirmed a round that began removalTimeout
+// after member f was last heard. However slow they are, the primary is then not the cause.
+func isLeftBehind(f followerHealth, view ackSetView) bool {
+	return f.silence-view.blockedDuration >= removalTimeout
+}
+
+// hasFailed reports whether member f has been unreachable, has synced nothing or has blocked commits
 // for too long, counting only the time after since. A member that merely lags
 // has not failed: a failover may need it.
 func (p *ackSetPolicy) hasFailed(f followerHealth, view ackSetView, since time.Duration) bool {
@@ -79,7 +87,7 @@ func (p *ackSetPolicy) hasFailed(f followerHealth, view ackSetView, since time.D
 	if silence >= p.failureTimeout {
 		return blockedDuration > p.failureTimeout || silence >= removalTimeout
 	}
-	return f.isAwaited && blockedDuration > slowMemberTimeout
+	return f.isAwaited && blockedDuration > slowMemberTimeout || min(f.stall, view.now-since) >= removalTimeout
 }
 
 // isPrimaryResponsive reports whether some followers keep up with the primary,

@@ -32,6 +32,7 @@ func TestAckSetPolicy(t *testing.T) {
 		{"slow primary", []followerHealth{lagging, lagging, lagging, silent}, duration, "abcd"},
 		{"isolated primary", []followerHealth{silent, silent, silent, silent}, duration, "abcd"},
 		{"unevenly shared link", []followerHealth{current, lagging, silent, silent}, duration, "abcd"},
+		{"silent member is removed while slow commits continue", []followerHealth{current, lagging, lagging, silent}, 800 * time.Millisecond, "abc"},
 		{"drain leaves three", []followerHealth{current, current, drained, drained}, 0, "ab"},
 		{"drained voters stay if the rule needs them", []followerHealth{drained, drained, drained, drained}, 0, "abcd"},
 	} {

@@ -22,6 +22,7 @@ func (r *Replica) buildAckSetView() ackSetView {
 			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
 			isAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
 			silence:    r.now - f.heardAt,
+			stall:      r.now - f.syncedAt,
 		})
 	}
 	return view

@@ -17,6 +17,8 @@ type follower struct {
 	penalty               election.CandidatePenalty
 	condition             election.Condition
 	subscribedAt, heardAt time.Duration
+	// syncedAt is the last time that synced advanced, or was the end of the log.
+	syncedAt time.Duration
 	// currentAt is the latest time whose whole log the follower has synced,
 	// if isCurrentKnown. It moves each time that the follower passes target.
 	currentAt      time.Duration
@@ -26,6 +28,9 @@ type follower struct {
 
 // recordAck takes an acknowledgement on a stream whose subscription listed predecessors.
 func (f *follower) recordAck(ack Ack, predecessors []string, now time.Duration) {
+	if ack.Synced > f.synced {
+		f.syncedAt = now
+	}
 	f.synced, f.round = max(f.synced, ack.Synced), max(f.round, ack.Round)
 	f.penalty, f.condition, f.heardAt = ack.Penalty, ack.Condition, now
 	f.Inherited = predecessors[len(predecessors)-min(max(ack.InheritedCount, 0), len(predecessors)):]
@@ -66,12 +71,15 @@ func (all *followers) reset(member durability.Member, now roundSample) {
 		heardAt = known.heardAt // A voter that subscribes but never acknowledges is unreachable.
 	}
 	*all = slices.DeleteFunc(*all, func(f *follower) bool { return f.Member.ID == member.ID })
-	*all = append(*all, &follower{Voter: election.Voter{Member: member}, subscribedAt: now.startedAt, heardAt: heardAt, target: now})
+	*all = append(*all, &follower{Voter: election.Voter{Member: member}, subscribedAt: now.startedAt, heardAt: heardAt, syncedAt: now.startedAt, target: now})
 }
 
 // updateLags gives each reachable follower that has reached its target the next one.
 func (all followers) updateLags(now roundSample, timeout time.Duration) {
 	for _, f := range all {
+		if f.synced >= now.last {
+			f.syncedAt = now.startedAt
+		}
 		if f.synced >= f.target.last && f.isReachable(now.startedAt, timeout) {
 			f.currentAt, f.isCurrentKnown, f.target = f.target.startedAt, true, now
 		}

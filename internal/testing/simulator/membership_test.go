@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,4 +22,19 @@ func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
 		s.store.updatePlan(func(plan *shard.Plan) { plan.Rule = durability.CrossZone })
 		s.expectRecovery()
 	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
+}
+
+func TestVoterWithFrozenDiskLeavesAckSet(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		frozen := []*node{s.findNode("voter2"), s.findNode("voter5")}
+		if slices.Contains(frozen, s.primary) {
+			frozen = []*node{s.findNode("voter1"), s.findNode("voter4")}
+		}
+		for _, voter := range frozen {
+			voter.diskStalledUntil = s.now + forever
+			s.runFor(5 * time.Second)
+		}
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(2 * time.Second)
+	}, useOnlyVoters)
 }
