@@ -16,10 +16,10 @@ func (r *Replica) buildAckSetView() ackSetView {
 	}
 	for _, f := range l.followers {
 		view.followers = append(view.followers, followerHealth{
-			member:     f.Member,
+			member:     r.getAckSetName(f),
 			isPlanned:  r.belongsInAckSet(f.Member.ID),
 			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
-			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
+			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member) && r.canVote(f),
 			isAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
 			silence:    r.now - f.heardAt,
 			stall:      r.now - f.syncedAt,

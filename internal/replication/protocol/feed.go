@@ -30,23 +30,13 @@ func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
 	f := &feed{id: id, Subscription: subscription}
 	r.feeds = append(r.feeds, f)
 	if f.Mode == ModeTail && f.Epoch == r.state.PromisedEpoch {
-		if r.isDuplicate(f.Child) {
-			r.refuseFeed(f, Refusal{Reason: RefusalDuplicate})
+		if r.refuseDuplicate(f) {
 			return
 		}
 		r.closeFeeds(func(old *feed) bool { return old != f && old.Mode == ModeTail && old.Child.ID == f.Child.ID })
 	}
 	r.sampleClock(f, subscription.Clock)
 	r.advance()
-}
-
-// isDuplicate reports whether another process with the ID of voter is acknowledging to this leader (D3).
-func (r *Replica) isDuplicate(voter durability.Member) bool {
-	if r.leadership == nil {
-		return false
-	}
-	f := r.leadership.followers.findNode(voter.ID)
-	return f != nil && f.Member.Incarnation != voter.Incarnation && r.hasTailFeed(f.Member) && r.isReachable(f)
 }
 
 // HandleFeedFailure reports that a started feed cannot go on. The reason is

@@ -45,6 +45,7 @@ func (r *Replica) handleMarkReport(from string, report MarkReport) {
 	if report.Incarnation == r.state.Incarnation {
 		r.observeMarks(report.Marks)
 		r.inheritance.query.RecordAnswer(from)
+		r.addressOwners[from] = report.Responder
 	}
 }
 

@@ -39,7 +39,7 @@ func (r *Replica) observeMarks(marks shard.Marks) {
 
 func (r *Replica) handleMarkQuery(from string, query MarkQuery) {
 	r.recordProgress()
-	r.send(from, Message{MarkReport: &MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks}})
+	r.send(from, Message{MarkReport: &MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation}})
 }
 
 // recordProgress turns what the leader has counted into marks (E11).

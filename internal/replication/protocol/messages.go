@@ -104,6 +104,8 @@ type MarkQuery struct{ Incarnation string }
 type MarkReport struct {
 	Incarnation string
 	Marks       shard.Marks
+	// Responder is the incarnation that answers at the node's address (D3). Earlier releases send none.
+	Responder string `cbor:",omitempty"`
 }
 
 // Introduction says that Member has seen the record of Revision, which has no origin (E13).

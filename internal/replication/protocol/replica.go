@@ -111,6 +111,10 @@ type Replica struct {
 	inheritance  inheritance
 	// inherited lists the predecessors that this process answers for (E12).
 	inherited []string
+	// addressOwners holds the last MarkReport.Responder of each node (D3).
+	addressOwners map[string]string
+	// isSecondProcess is true from a RefusalDuplicate until a message shows that this process has the node's address.
+	isSecondProcess bool
 
 	leader     leader      // whom this node follows
 	copy       *logCopy    // non-nil while a candidate adopts the chosen log
@@ -136,6 +140,7 @@ func New(options Options) *Replica {
 		savedState: options.State,
 		commit:     options.GetApplied(),
 	}
+	r.addressOwners = map[string]string{}
 	r.upstream = upstream{dialer: r, random: options.Random}
 	r.startedAt = r.readClock()
 	r.tickClock = r.startedAt
@@ -198,6 +203,7 @@ func (r *Replica) HandleMessage(from string, message Message) {
 	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
 		return
 	}
+	r.isSecondProcess = false
 	if r.reconcileOrigin(from, message) {
 		r.dispatch(from, message)
 	}

@@ -180,6 +180,8 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 		r.abandonCandidacy(fmt.Sprintf("copy the log from source=%s: %s", s.parent, refusal.Reason))
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
+	case refusal.Reason == RefusalDuplicate:
+		r.isSecondProcess = true
 	case s.mode == ModeTail && refusal.Reason != RefusalPurged:
 		r.observeLeaderLost()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
@@ -36,5 +37,23 @@ func TestVoterWithFrozenDiskLeavesAckSet(t *testing.T) {
 		}
 		s.primary.powerOffIndefinitely()
 		s.expectWriteWithin(2 * time.Second)
+	}, useOnlyVoters)
+}
+
+func TestSecondProcessDoesNotReplacePausedVoter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.captureImage(voter)
+		s.runFor(time.Second)
+		duplicate := newNode(s.simulation, voter.index, s.store.plan.Peers[voter.index])
+		duplicate.disk.replaceContents(voter.image.root)
+		duplicate.hasLostData = true
+		defer duplicate.kill()
+		duplicate.start()
+		s.runFor(time.Second)
+		voter.pause(time.Second)
+		s.expectThroughout(5*time.Second, "the voter stays a member", func() bool { return slices.Contains(s.store.record.AckSet, voter.getMember()) })
+		s.expect(voter.getStatus().Parent == s.primary.id, "the voter follows the primary")
+		s.expect(duplicate.getStatus().Detail == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
 	}, useOnlyVoters)
 }

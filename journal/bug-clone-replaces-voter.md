@@ -1,0 +1,8 @@
+# A clone replaced a paused voter in the ack set
+
+A tester, which is a model, showed this on real processes. After a pause of 1 s the real voter was refused, and two failures then stopped the shard.
+
+- **Cause:** The leader kept whichever process had subscribed while the other was silent. Votes go to the voter's address, so the clone could never vote.
+- **Fix:** The leader asks that address for its incarnation, admits that process, and adds no other to the ack set. A refused process says why in its status, and suspects no primary.
+- **Test:** `TestSecondProcessDoesNotReplacePausedVoter`.
+- **Cost:** A new incarnation joins the ack set up to 50 ms and a round trip later. Voters of earlier releases name no incarnation, and keep the old behaviour.
