@@ -31,7 +31,11 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	reduced := r.newConfiguration(r.options.ID, slices.DeleteFunc(slices.Clone(next.AckSet), func(member durability.Member) bool {
 		return member.ID == current.Primary && c.takeOver == nil && !c.Votes.Includes(member)
 	}))
-	isKept := next.Rule == durability.Majority && (next.IsSatisfied(ready.Includes) || !reduced.IsSatisfied(ready.Includes))
+	// Waiting for a voter that is not ready helps only if the votes can satisfy next at all.
+	helpsCommits := func(voters election.Tally) bool {
+		return !next.IsSatisfied(voters.Includes) && reduced.IsSatisfied(voters.Includes)
+	}
+	isKept := next.Rule == durability.Majority && !helpsCommits(ready) && !helpsCommits(c.Votes)
 	if isKept || !r.isViable(reduced) {
 		return next
 	}

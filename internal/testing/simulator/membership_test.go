@@ -57,3 +57,22 @@ func TestSecondProcessDoesNotReplacePausedVoter(t *testing.T) {
 		s.expect(duplicate.getStatus().Detail == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
 	}, useOnlyVoters)
 }
+
+func TestWinnerDropsLostPrimaryIfOnlyRebuildingVoterCanCommit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voters := s.listVoters() // Their zones are a, b, c, a, b.
+		s.expect(s.primary == voters[0], "the first voter leads")
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[voters[2].index].Drained = true })
+		s.waitUntilAckSetHas(4)
+		s.separate(voters[1], voters...)
+		s.extendLog(s.primary, 300)
+		s.runFor(1100 * time.Millisecond)
+		s.interruptAtEvent(shard.EventRebuild, s.network.heal, func(*node) {
+			s.expect(voters[1].isMember(), "the rebuilding voter is still a member")
+			for _, n := range removeNodes(voters, voters[1], voters[3]) {
+				n.powerOffIndefinitely()
+			}
+		})
+		s.expectWriteWithin(5 * time.Second)
+	}, useOnlyVoters, func(c *config) { c.retentionSize = 2048 })
+}
