@@ -14,6 +14,8 @@ const (
 	hiddenSyncLag  = 250 * time.Millisecond
 	// RecoveryDuration is how long a node must be fast before it counts as healthy again.
 	RecoveryDuration = time.Second
+	// HealthyDuration is how long a healthy voter justifies a short timeout, so that one stall of all voters changes nothing.
+	HealthyDuration = 2 * RecoveryDuration
 	// loadWindow is the time over which a machine's load is averaged.
 	loadWindow = 3 * time.Second
 )
@@ -37,6 +39,8 @@ type Condition struct {
 	IsCold bool `cbor:"1,keyasint,omitempty"`
 	// StalledPercent is the share of time in which the process waited for a processor.
 	StalledPercent int `cbor:"2,keyasint,omitempty"`
+	// WasHealthy is true if the voter has a penalty, but had none within HealthyDuration.
+	WasHealthy bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Service is what a node knows of its ability to serve clients, beyond its log.
@@ -58,6 +62,8 @@ type Health struct {
 	syncLag, applyLag LagMeter
 	stalledShare      rate
 	penalizedUntil    [PenaltyUnusable + 1]time.Duration
+	healthyUntil      time.Duration
+	wasHealthy        bool
 }
 
 // ObserveLog takes the ends of the log, and of its durable prefix.
@@ -105,12 +111,20 @@ func (h *Health) Describe(now time.Duration) string {
 
 // GetCondition returns what the voter tells the others.
 func (h *Health) GetCondition() Condition {
-	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare)}
+	return Condition{IsCold: h.service.IsCold, StalledPercent: int(100 * h.stalledShare), WasHealthy: h.wasHealthy}
 }
 
 // Penalize gives the voter penalty at least until the given time.
 func (h *Health) Penalize(penalty CandidatePenalty, until time.Duration) {
 	h.penalizedUntil[penalty] = max(h.penalizedUntil[penalty], until)
+}
+
+// ObservePenalty takes the penalty that the voter shows the others. Call it at every tick.
+func (h *Health) ObservePenalty(now time.Duration, penalty CandidatePenalty) {
+	if penalty == PenaltyNone {
+		h.healthyUntil = now + HealthyDuration
+	}
+	h.wasHealthy = penalty != PenaltyNone && now < h.healthyUntil
 }
 
 // GetPenalty returns the highest penalty that has not ended.

@@ -78,6 +78,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	} else if max(stalled, e.health.GetLatency(r.now, 0, false).GetMax()) > r.options.ElectionTimeout {
 		r.penalize(election.PenaltyUnhealthy, election.RecoveryDuration)
 	}
+	e.health.ObservePenalty(r.now, r.getPenalty())
 	if r.leadership != nil {
 		r.tickPrimary()
 		r.reviewLeadership(running, service)

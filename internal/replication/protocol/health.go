@@ -41,7 +41,9 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 	latency := p.stepDown.Tick(elapsed, limit, election.Performance{Latency: r.getLatency(), CommitWait: p.quorum.GetPendingWait(r.now), Commit: r.commit, ProcessorTime: service.ProcessorTime})
 	p.quorum.Tick(r.now, elapsed, r.hasQuorumAnswered)
 	if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.synced > 0 && f.penalty == election.PenaltyNone && r.isReachable(f) }) {
-		p.healthyFollowerUntil = r.now + 2*election.RecoveryDuration // One stall of all voters changes nothing.
+		p.healthyFollowerUntil = r.now + election.HealthyDuration
+	} else if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.condition.WasHealthy && r.isReachable(f) }) {
+		p.healthyFollowerUntil = max(p.healthyFollowerUntil, r.now+timerResolution) // That was before this epoch began.
 	}
 	p.timeout = r.chooseTimeout()
 

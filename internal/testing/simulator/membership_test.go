@@ -76,3 +76,17 @@ func TestWinnerDropsLostPrimaryIfOnlyRebuildingVoterCanCommit(t *testing.T) {
 		s.expectWriteWithin(5 * time.Second)
 	}, useOnlyVoters, func(c *config) { c.retentionSize = 2048 })
 }
+
+func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.runFor(2 * time.Second)
+		for _, voter := range s.others {
+			voter.pause(2 * electionTimeout)
+		}
+		s.primary.pause(200 * time.Millisecond)
+		s.runFor(500 * time.Millisecond)
+		s.expect(s.getPrimary() != s.primary, "another voter leads")
+		s.getPrimary().powerOffIndefinitely()
+		s.expectWriteWithin(100 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
