@@ -35,6 +35,14 @@ type Campaign struct {
 // NewCampaign returns a campaign without votes.
 func NewCampaign(now time.Duration) Campaign { return Campaign{lackedVotesAt: now, progressAt: now} }
 
+// AddVote counts vote. That of a new voter invalidates the comparisons so far, which its log may contradict.
+func (c *Campaign) AddVote(vote Ballot) {
+	if _, isRepeated := c.Votes.Find(vote.Member.ID); !isRepeated {
+		c.Comparison.pending, c.Comparison.consistent = "", ""
+	}
+	c.Votes.Add(vote)
+}
+
 // MeasureStall returns the time since the last vote, or since copiedCount last changed.
 func (c *Campaign) MeasureStall(now time.Duration, copiedCount int) time.Duration {
 	if progress := len(c.Votes) + copiedCount; progress != c.progress {

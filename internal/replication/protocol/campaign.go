@@ -48,7 +48,7 @@ func (r *Replica) handleVote(from string, vote Vote) {
 	}
 	// Nobody has written in this epoch yet, so a log that ends in it is errant.
 	if ballot, isValid := r.readBallot(from, vote.Ballot); isValid && ballot.Log.History.Last().Epoch < vote.Epoch {
-		r.elector.campaign.Votes.Add(ballot)
+		r.elector.campaign.AddVote(ballot)
 		r.elector.campaign.frames[from] = vote.Frames
 		if clock := r.options.ShardClock; clock != nil && vote.SteadyUnixNano != 0 {
 			clock.RaiseLatest(time.Unix(0, vote.SteadyUnixNano))
