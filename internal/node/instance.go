@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
@@ -63,6 +64,7 @@ type instance struct {
 	applier   applier
 	registry  *prometheus.Registry
 
+	suspensions *suspension.Tracker
 	// clientHealth is what status shows. By admissionHealth, new clients are refused.
 	clientHealth, admissionHealth clientHealth
 	// isLeaving is set while the node waits for its clients to move, before it stops.
@@ -107,7 +109,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	settings := n.Cluster.Settings
 	n.startShardClock(d.engine, false)
 	i := &instance{
-		node: n, disk: d, registry: prometheus.NewRegistry(),
+		node: n, disk: d, registry: prometheus.NewRegistry(), suspensions: suspension.NewTracker(suspension.ReadTotal),
 		urgentSync: wakeup.New(), lazySync: wakeup.New(), committed: wakeup.New(), viewChanged: wakeup.New(),
 	}
 	i.ctx, i.stop = context.WithCancelCause(ctx)
@@ -120,7 +122,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Identity:        fmt.Sprintf("cluster=%s shard=%d", n.Cluster.ID, n.spec.Shard),
 		Log:             d.log,
 		Effects:         effects{i.transport, i},
-		ReadClock:       func() time.Duration { return time.Since(n.startedAt) },
+		ReadClock:       func() time.Duration { return time.Since(n.startedAt) + i.suspensions.GetTotal() },
 		ShardClock:      n.shardClock,
 		GetService:      i.getService,
 		GetApplied:      d.engine.AppliedSequence,
@@ -139,8 +141,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
-		ReportUnreachable: i.reportUnreachable,
-		ClusterID:         n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
+		ReportUnreachable: i.reportUnreachable, Suspensions: i.suspensions,
+		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
 		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert), Dial: n.Network.Dial,
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
@@ -200,6 +202,7 @@ func (i *instance) runClock(ctx context.Context) error {
 			return nil
 		case <-timer.C:
 			i.step(func(replica *protocol.Replica) {
+				i.suspensions.Poll()
 				now := time.Now()
 				replica.Tick(now.Sub(previous), now)
 				previous = now

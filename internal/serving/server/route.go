@@ -200,7 +200,7 @@ func (r *router) checkReadable(receivedAt time.Time) bool {
 		r.pipeline.stream.RefuseWrites() // A library repeats the whole pipeline after LOADING.
 		return false
 	}
-	if age := receivedAt.Sub(progress.CurrentAt); age > options.MaxStaleness {
+	if age := receivedAt.Sub(progress.CurrentAt); age > options.MaxStaleness-options.Suspensions.MeasureSince(progress.CurrentAt) {
 		r.refuse("stale", errorcode.Stale, "The replica was last current at time=%s, more than max_staleness=%v ago",
 			progress.CurrentAt.UTC().Format(time.RFC3339), options.MaxStaleness)
 		return false

@@ -20,6 +20,7 @@ import (
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/wal"
@@ -68,6 +69,8 @@ type Options struct {
 	BufferSize int
 	// MaxStaleness is how long a replica serves reads without contact with the primary's history.
 	MaxStaleness time.Duration
+	// Suspensions, which may be nil, add to the age of the data.
+	Suspensions *suspension.Tracker
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Logger defaults to discarding.
@@ -96,6 +99,7 @@ func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
 	options.BufferSize = cmp.Or(options.BufferSize, DefaultBufferSize)
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, DefaultMaxStaleness)
+	options.Suspensions = cmp.Or(options.Suspensions, suspension.NewTracker(suspension.ReadTotal))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.VerifyRoutes == nil {
 		options.VerifyRoutes = func() {}
