@@ -67,11 +67,33 @@ func (d *Directory) Visit(source Source, filter Filter, visit func(Transaction) 
 	visitFrame := func(f frame.Frame) error { return visitTransactions(&assembler, f, source, filter, visit) }
 	switch source {
 	case SourceLog:
-		return audit.VisitLog(d.log, max(filter.First, 1)-1, filter.getLast(), visitFrame)
+		after := max(filter.First, 1) - 1
+		return audit.VisitLog(d.log, after, filter.getLast(), func(f frame.Frame) error {
+			if err := d.addEarlierParts(&assembler, f, after); err != nil {
+				return err
+			}
+			return visitFrame(f)
+		})
 	case SourceDiscarded:
 		return wal.ReadFinalDiscards(d.layout.FS, d.layout.DiscardPath(), visitFrame)
 	case SourceErrant:
 		return audit.VisitErrant(d.layout, d.log, visitFrame)
 	}
 	return fmt.Errorf("unknown source=%q, expected one of %v", source, Sources)
+}
+
+// addEarlierParts gives assembler the retained parts of f's staged writes, if they start by sequence after.
+func (d *Directory) addEarlierParts(assembler *writeset.Assembler, f frame.Frame, after gtid.Sequence) error {
+	first := writeset.DecodeFirst(f.Payload())
+	if f.Kind() != frame.KindTransactions || first.Kind != writeset.ApplyStaged || first.StagedSequence() > after {
+		return nil
+	}
+	*assembler = writeset.Assembler{}
+	return audit.VisitLog(d.log, max(first.StagedSequence(), 1)-1, f.Previous().Sequence, func(earlier frame.Frame) error {
+		part := writeset.DecodeFirst(earlier.Payload())
+		if earlier.Kind() == frame.KindTransactions && part.Kind == writeset.Stage && earlier.FirstSequence() < f.FirstSequence() {
+			assembler.AddPart(part)
+		}
+		return nil
+	})
 }

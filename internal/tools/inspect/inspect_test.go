@@ -123,3 +123,19 @@ func TestUserBytesAreEscaped(t *testing.T) {
 		t.Errorf("JSON is %s with error %v, expected %s", actual, err, expectedJSON)
 	}
 }
+
+func TestFilterFindsWriteWhosePartsPrecedeFirst(t *testing.T) {
+	layout := createDirectory(t).Layout
+	log := createLog(t, layout)
+	var staged, part, commit writeset.Builder
+	staged.Delete([]byte("large"))
+	part.Stage(0, staged.Pending())
+	commit.ApplyStaged(1, len(staged.Pending()))
+	for _, builder := range []*writeset.Builder{&part, &commit} {
+		builder.EndTransaction()
+		header := frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 1}
+		requireNoError(t, log.Append(frame.Build(log.Last(), header, builder.Bytes())))
+		appendFrames(t, log, 1, "x")
+	}
+	requireTransactions(t, layout, SourceLog, Filter{First: 3, Key: []byte("large")}, "1:3=large")
+}
