@@ -2,13 +2,16 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
-// checkRestoreTargets refuses nodes that were restored to different targets.
-// The most advanced would win, and bring back what the operator meant to undo.
+// checkRestoreTargets refuses nodes that were restored to different targets, or that have other data beside
+// restored ones. The most advanced would win, and bring back what the operator meant to undo.
 func (s Shard) checkRestoreTargets() error {
 	var positions []string
 	targets := map[gtid.GTID]bool{}
@@ -22,5 +25,27 @@ func (s Shard) checkRestoreTargets() error {
 		return fmt.Errorf("the nodes were restored to different targets (%s); stop those with the wrong one, empty their data directories and restore them again",
 			strings.Join(positions, ", "))
 	}
+	others := s.selectNodes(func(node metadata.NodeSpec) bool {
+		return s.hasUsableData(node) && !targets[s.Health[node.ID].Status.History.Last()]
+	})
+	if len(targets) > 0 && len(others) > 0 {
+		return fmt.Errorf("nodes=%v have other data than the restored nodes (%s); stop those with the wrong data, and empty their data directories",
+			listIDs(others), strings.Join(positions, ", "))
+	}
+	return s.checkEmptySource()
+}
+
+// checkEmptySource refuses to start a shard empty while a voter is unreachable. After a restore only the voters have data.
+func (s Shard) checkEmptySource() error {
+	nodes := s.Layout.ListNodes()
+	unreachable := s.selectNodes(func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable })
+	hasSource := slices.ContainsFunc(nodes, func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) })
+	if hasSource && len(unreachable) > 0 && !slices.ContainsFunc(nodes, s.hasUsableData) {
+		return fmt.Errorf("every reachable node is empty, and voters=%v are unreachable; start them, even if their data is lost", listIDs(unreachable))
+	}
 	return nil
+}
+
+func (s Shard) hasUsableData(node metadata.NodeSpec) bool {
+	return s.hasUsableLog(node.ID) && s.Health[node.ID].Status.History.Last().Sequence > 0
 }
