@@ -40,8 +40,10 @@ type Manifest struct {
 	SessionID  string          `json:"session_id"`
 	Checkpoint gtid.Checkpoint `json:"checkpoint"`
 	// Time is the donor's clock after the export, so no earlier than its last transaction.
-	Time  time.Time `json:"time"`
-	Files []File    `json:"files"`
+	Time time.Time `json:"time"`
+	// LastFrameTime is the time of the frame at Checkpoint, or zero if the donor's log lacks that frame.
+	LastFrameTime time.Time `json:"last_frame_time,omitzero"`
+	Files         []File    `json:"files"`
 }
 
 // File is one file of an export.

@@ -15,7 +15,7 @@ import (
 )
 
 // Catalog lists what a repository can restore from, oldest first. It relies on listings
-// and on the result of the last audit, and reads no part or chunk.
+// and on the result of the last audit, and reads no part, and only the chunks before a gap.
 type Catalog struct {
 	Generations []Generation
 	// Snapshots omits those that lack a part or their generation.
@@ -37,6 +37,13 @@ type Catalog struct {
 	damagedNames, documentDamage []string
 	// damagedSnapshots holds the unreadable descriptions of snapshots.
 	damagedSnapshots []objectstore.Object
+	// framesBeforeGap is indexed by snapshot ID. Only ReadCatalog sets it.
+	framesBeforeGap map[string]frameSummary
+}
+
+type frameSummary struct {
+	id   gtid.GTID
+	time time.Time
 }
 
 // catalogScope limits a catalog to one snapshot, and to the chunks of its generation that
@@ -86,7 +93,38 @@ func (c *Catalog) FindGeneration(number int) (Generation, bool) {
 
 // ReadCatalog lists the whole repository.
 func (r Repository) ReadCatalog(ctx context.Context) (*Catalog, error) {
-	return r.readCatalog(ctx, catalogScope{})
+	c, err := r.readCatalog(ctx, catalogScope{})
+	if err != nil {
+		return nil, err
+	}
+	return c, c.readFramesBeforeGap(ctx, r)
+}
+
+// readFramesBeforeGap finds the last frame that each snapshot reaches, if its log has a gap.
+func (c *Catalog) readFramesBeforeGap(ctx context.Context, r Repository) error {
+	c.framesBeforeGap = map[string]frameSummary{}
+	summaries := map[string]frameSummary{} // by chunk name
+	for _, s := range c.Snapshots {
+		generation, _ := c.FindGeneration(s.Generation)
+		chunks, reached := selectContiguous(c.chunks[s.Generation], s.getSequence())
+		if len(chunks) == 0 || reached >= generation.getSequence() {
+			continue
+		}
+		last := chunks[len(chunks)-1]
+		if _, isRead := summaries[last.Name]; !isRead {
+			frames, err := r.readChunk(ctx, last)
+			if errors.Is(err, ErrDamaged) {
+				c.classifyObjects(append(c.damagedNames, last.Name))
+				return c.readFramesBeforeGap(ctx, r)
+			}
+			if err != nil {
+				return err
+			}
+			summaries[last.Name] = frameSummary{frames[len(frames)-1].Position().GTID, frames[len(frames)-1].Time().UTC()}
+		}
+		c.framesBeforeGap[s.ID] = summaries[last.Name]
+	}
+	return nil
 }
 
 // readCatalog goes from the objects that are written last to those written
@@ -238,6 +276,8 @@ type Window struct {
 	SnapshotCount int       `json:"snapshot_count"`
 	// SnapshotSize is the size in bytes of the newest snapshot.
 	SnapshotSize int64 `json:"snapshot_size"`
+	// firstFrameTime is the time of FirstGTID, or zero if that is unknown.
+	firstFrameTime time.Time
 }
 
 func (w Window) String() string {
@@ -245,20 +285,23 @@ func (w Window) String() string {
 }
 
 // ListWindows returns a window for each generation that has a snapshot, or
-// several if its log has gaps. The times of a window before a gap end at its
-// newest snapshot.
+// several if its log has gaps. A window before a gap ends at its last frame.
 func (c *Catalog) ListWindows() (windows []Window) {
 	for _, s := range c.Snapshots {
 		generation, _ := c.FindGeneration(s.Generation)
 		first, reached := s.Checkpoint.Position().GTID, c.findReach(s)
 		if count := len(windows); count == 0 || windows[count-1].Generation != s.Generation || windows[count-1].LastGTID.Sequence != reached {
-			windows = append(windows, Window{Generation: s.Generation, FirstGTID: first, FirstTime: s.Time})
+			windows = append(windows, Window{Generation: s.Generation, FirstGTID: first, FirstTime: s.Time, firstFrameTime: s.LastFrameTime})
 		}
 		window := &windows[len(windows)-1]
 		window.SnapshotCount, window.SnapshotSize = window.SnapshotCount+1, snapshot.SumSizes(s.Files)
-		window.LastGTID, window.LastTime = gtid.GTID{Epoch: generation.End.History.EpochAt(reached), Sequence: reached}, s.Time
+		// The snapshot's own time is no bound: its donor may have been behind.
+		window.LastGTID, window.LastTime = first, s.LastFrameTime
+		if last, found := c.framesBeforeGap[s.ID]; found {
+			window.LastGTID, window.LastTime = last.id, last.time
+		}
 		if reached == generation.getSequence() {
-			window.LastTime = generation.CurrentAt
+			window.LastGTID, window.LastTime = generation.End.Position().GTID, generation.CurrentAt
 		}
 	}
 	return windows

@@ -81,10 +81,9 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 		if err == nil { // Otherwise the controllers' report may still show a forced failover.
 			member.GTIDSet = status.History
 		}
-		donorsByID.Store(member.ID, Donor{
-			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-time.Duration(status.LagMs * float64(time.Millisecond))),
-			FormatVersion: status.Durable.FormatVersion,
-		})
+		// LagMs alone is no bound: an idle replica and a primary, even a deposed one, report 0.
+		lag := max(time.Duration(status.LagMs*float64(time.Millisecond)), status.Clock.Wall.Sub(status.CurrentAt))
+		donorsByID.Store(member.ID, Donor{URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-lag), FormatVersion: status.Durable.FormatVersion})
 		return err
 	})
 	for _, node := range RankDonors(members) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Plan struct {
 	// Last is the last transaction to restore. It was the shard's last at Time.
 	Last gtid.GTID
 	Time time.Time
+	// isTimeLate is set if Time is only an upper bound of the time of a GTID target.
+	isTimeLate bool
 	// Snapshots holds those from which the log reaches Last, newest first.
 	Snapshots []Snapshot
 	// chunks is the contiguous log after the oldest of Snapshots.
@@ -65,6 +68,9 @@ func AlignTargets(ctx context.Context, source Repository, targets []Target) erro
 		plan, err := source.PlanRestore(ctx, target)
 		if err != nil {
 			return err
+		}
+		if plan.isTimeLate {
+			return fmt.Errorf("the backup lacks the time of gtid=%s on shard=%d, at which the other shards would stop; pass --time too", target.GTID, shard)
 		}
 		if earliest.IsZero() || plan.Time.Before(earliest) {
 			earliest = plan.Time
@@ -128,6 +134,7 @@ func (r Repository) planInWindow(ctx context.Context, catalog *Catalog, window W
 func (p *Plan) locateGTID(ctx context.Context, window Window, target Target) error {
 	id := target.GTID
 	if id == window.FirstGTID && !target.IsExclusive {
+		p.Time, p.isTimeLate = cmp.Or(window.firstFrameTime, p.Time), window.firstFrameTime.IsZero()
 		return nil
 	}
 	if id.Sequence <= window.FirstGTID.Sequence || id.Sequence > window.LastGTID.Sequence {

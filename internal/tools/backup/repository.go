@@ -74,9 +74,11 @@ type Snapshot struct {
 	Generation int             `json:"generation"`
 	Checkpoint gtid.Checkpoint `json:"checkpoint"`
 	// Time is no earlier than the snapshot's last transaction.
-	Time  time.Time       `json:"time"`
-	Files []snapshot.File `json:"files"`
-	Parts []StoredPart    `json:"parts"`
+	Time time.Time `json:"time"`
+	// LastFrameTime is the time of that transaction, or zero if the donor did not know it.
+	LastFrameTime time.Time       `json:"last_frame_time,omitzero"`
+	Files         []snapshot.File `json:"files"`
+	Parts         []StoredPart    `json:"parts"`
 	// IsVerified is set if the donor has checked the files. The first release did not.
 	IsVerified bool `json:"is_verified"`
 	// DonorURL names the node on which Files had their modification times.

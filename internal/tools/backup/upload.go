@@ -61,7 +61,7 @@ func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor) error {
 			return err
 		}
 		taken := Snapshot{
-			ID: session.SessionID, Generation: generation.Number, Checkpoint: session.Checkpoint, Time: session.Time,
+			ID: session.SessionID, Generation: generation.Number, Checkpoint: session.Checkpoint, Time: session.Time, LastFrameTime: session.LastFrameTime,
 			Files: session.Files, Parts: parts, IsVerified: true, DonorURL: donor.URL,
 		}
 		repository := a.options.Repository
