@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
 )
 
 // maxChecksumJobs bounds the scans that run at once, and the results kept.
@@ -62,9 +65,33 @@ func (i *instance) startChecksum(id gtid.GTID) error {
 		defer cancel()
 		checksum, err := i.computeChecksum(ctx, state)
 		job.result.Hash, job.result.KeyCount, job.err = checksum.Hash, checksum.KeyCount, err
+		if err == nil {
+			job.err = findDamagedCollections(ctx, state, &job.result)
+		}
 		return state.Close()
 	})
 	return nil
+}
+
+// maxNamedDamageCount bounds the keys that a checksum names.
+const maxNamedDamageCount = 100
+
+// findDamagedCollections adds to result what a comparison of replicas cannot show, because all have it.
+func findDamagedCollections(ctx context.Context, state *storage.Snapshot, result *nodeapi.Checksum) error {
+	var yielder wakeup.Yielder
+	return state.VisitValues(ctx, func(key, value []byte) error {
+		yielder.YieldIfDue()
+		damage, err := command.CheckCollection(value, state.IterateElements)
+		if err != nil {
+			return fmt.Errorf("check key=%q: %w", key, err)
+		}
+		if damage != "" {
+			if result.DamagedCount++; result.DamagedCount <= maxNamedDamageCount {
+				result.Damaged = append(result.Damaged, fmt.Sprintf("key=%.512q: %s", key, damage))
+			}
+		}
+		return nil
+	})
 }
 
 // waitForChecksum returns the checksum at the frame that ends at sequence.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -106,21 +107,27 @@ func compareChecksums(shard planner.Shard, position gtid.GTID, results map[strin
 		Divergent: make(map[string]string), Unverified: make(map[string]string),
 	}
 	var missing []string
+	var damaged nodeapi.Checksum
 	for _, node := range shard.Layout.ListNodes() {
 		switch result := results[node.ID]; {
 		case result.err != nil:
 			if report.Unverified[node.ID] = fmt.Sprintf("%.120s", result.err); !node.Drained {
 				missing = append(missing, node.ID)
 			}
-		case result.checksum != primary.checksum:
+		case result.checksum.Hash != primary.checksum.Hash || result.checksum.KeyCount != primary.checksum.KeyCount:
 			report.Divergent[node.ID] = fmt.Sprintf("hash=%s key_count=%d", result.checksum.Hash, result.checksum.KeyCount)
 		default:
-			report.Matching = append(report.Matching, node.ID)
+			if report.Matching = append(report.Matching, node.ID); result.checksum.DamagedCount > 0 {
+				damaged = result.checksum // A primary of an earlier release does not look for damage.
+			}
 		}
 	}
 	switch {
 	case len(report.Divergent) > 0:
 		return report, fmt.Errorf("nodes=%v differ from primary=%s at gtid=%s", slices.Sorted(maps.Keys(report.Divergent)), primary.id, position)
+	case damaged.DamagedCount > 0:
+		return report, fmt.Errorf("damaged_collection_count=%d on every replica; rewrite each as docs/runbook.md describes: %s",
+			damaged.DamagedCount, strings.Join(damaged.Damaged, "; "))
 	case len(missing) > 0:
 		return report, fmt.Errorf("nodes=%v gave no checksum at gtid=%s; the others match", missing, position)
 	}

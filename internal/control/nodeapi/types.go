@@ -128,6 +128,9 @@ type Checksum struct {
 	GTID     gtid.GTID `json:"gtid"`
 	Hash     string    `json:"hash"`
 	KeyCount uint64    `json:"key_count"`
+	// Damaged describes the first of the DamagedCount collections whose header and members disagree.
+	Damaged      []string `json:"damaged,omitempty"`
+	DamagedCount int      `json:"damaged_count,omitempty"`
 }
 
 // AdoptStoreRequest names the store identity to adopt.

@@ -137,8 +137,20 @@ func (e *execution) writeFields(key []byte, writeHeader func(count int), writeFi
 	if hash.count > MaxVisitedElementCount {
 		return errTooManyElements
 	}
+	headerStart := len(e.reply.Buffer)
 	writeHeader(int(hash.count))
-	return e.iterateFields(hash, writeField)
+	headerEnd, fieldCount := len(e.reply.Buffer), 0
+	err = e.iterateFields(hash, func(name, value []byte) {
+		fieldCount++
+		writeField(name, value)
+	})
+	if err == nil && int64(fieldCount) != hash.count { // See CheckCollection.
+		fields := slices.Clone(e.reply.Buffer[headerEnd:])
+		e.reply.Buffer = e.reply.Buffer[:headerStart]
+		writeHeader(fieldCount)
+		e.reply.Buffer = append(e.reply.Buffer, fields...)
+	}
+	return err
 }
 
 func runHashScan(e *execution, call *Call) error {
