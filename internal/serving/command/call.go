@@ -28,6 +28,8 @@ type Call struct {
 	flags               Flags // For EXEC, the union over the queued calls.
 	// isRestricted is set by RestrictToPayments.
 	isRestricted bool
+	// account is set by SetAccount.
+	account uint64
 
 	transfer    transferOperands
 	token       gtid.Token     // READAFTER

@@ -79,6 +79,8 @@ type Settings struct {
 	Shard int
 	// RequiresTimedKeys refuses a new payment unless its key ends in a UUIDv7.
 	RequiresTimedKeys bool
+	// CheckSpace, if set, returns an error while the disk is too full for more data.
+	CheckSpace func() error
 }
 
 // primaryState is what commands share between transactions. None of it is replicated.

@@ -1,8 +1,9 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
-	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,17 +18,21 @@ import (
 // in the request's own transaction, and a retry gets it. Any other request whose number is not
 // above the last executed one is refused, so a delayed attempt cannot follow a later write.
 //
-// Sessions occupy a table of fixed size, in which a new one evicts a long-unused one.
+// Sessions occupy a table of fixed size, in which a new one evicts a long-unused one. Only the account
+// that has opened a session can use it. Builds before format version 4 ignore the owner and write none.
 //
 //	session key:   prefixSession, table index (2 bytes)
-//	session value: session id, last number, sequence of the last use (uvarints)
+//	session value: session id, last number, sequence of the last use, owner (uvarints)
 //	reply key:     prefixSessionReply, session id (8 bytes), reply index (uvarint)
 //	reply value:   number (uvarint), reply
 
 const (
 	sessionTableSize = 1 << 16
-	// evictionSampleCount is the number of entries among which a new session takes the least recently used.
+	// evictionSampleCount is the number of entries among which a new session takes one.
 	evictionSampleCount = 8
+	// On a full disk, a session stores only short replies, and starts no reply index above maxFullDiskReplyIndex.
+	maxFullDiskReplySize  = 64
+	maxFullDiskReplyIndex = 16
 )
 
 const errSessionFormat = replyError("ERR sessions need format_version=3; finish the upgrade of this shard")
@@ -41,7 +46,12 @@ type requestNumber struct {
 type sessionRecord struct {
 	id, lastNumber uint64
 	usedAt         gtid.Sequence
+	// owner is a hash of the account's name, or 0 until an account has used an earlier build's session.
+	owner uint64
 }
+
+// SetAccount names the account that has sent the call. It must precede the execution of one that UsesSession.
+func (c *Call) SetAccount(name string) { c.account = xxh3.HashString(name) | 1 }
 
 func (c *Call) isNumbered() bool { return c.number.sessionID != 0 }
 
@@ -82,28 +92,43 @@ func (n requestNumber) appendReplyKey(buffer []byte) []byte {
 }
 
 // runOpenSession handles CASCADE.SESSION. The id contains the transaction's sequence, so it is never reused.
-func runOpenSession(e *execution, _ *Call) error {
+func runOpenSession(e *execution, call *Call) error {
 	if e.transaction.FormatVersion() < shard.FormatVersion3 {
 		return errSessionFormat
 	}
-	evicted, evictedIndex := sessionRecord{usedAt: math.MaxUint64}, uint64(0)
-	for sample := uint64(0); sample < evictionSampleCount && evicted.usedAt != 0; sample++ {
-		index := xxh3.HashSeed(appendGTID(e.shortStringBuffer[:0], e.gtid), sample) % sessionTableSize
-		candidate, err := e.getSession(index)
-		if err != nil {
-			return err
-		}
-		if candidate.usedAt < evicted.usedAt {
-			evicted, evictedIndex = candidate, index
-		}
+	evicted, index, err := e.chooseSessionEntry()
+	if err != nil {
+		return err
 	}
-	if evicted.id != 0 {
-		e.transaction.DeleteElementRange(appendReplyPrefix(nil, evicted.id), appendReplyPrefix(nil, evicted.id+1))
-	}
-	sessionID := uint64(e.gtid.Sequence)*sessionTableSize + evictedIndex
-	e.putSession(sessionID, 0)
+	e.deleteReplies(evicted)
+	sessionID := uint64(e.gtid.Sequence)*sessionTableSize + index
+	e.putSession(index, sessionRecord{id: sessionID, usedAt: e.gtid.Sequence, owner: call.account})
 	e.reply.WriteInteger(int64(sessionID))
 	return nil
+}
+
+// chooseSessionEntry samples the table for a free entry. Failing that, it takes the least recently
+// used one of the account that has most samples, so that a flood of sessions evicts only its own.
+func (e *execution) chooseSessionEntry() (chosen sessionRecord, index uint64, err error) {
+	var samples [evictionSampleCount]sessionRecord
+	countByOwner := map[uint64]int{}
+	for sample := range samples {
+		index = xxh3.HashSeed(appendGTID(e.shortStringBuffer[:0], e.gtid), uint64(sample)) % sessionTableSize
+		if samples[sample], err = e.getSession(index); err != nil || samples[sample].id == 0 {
+			return sessionRecord{}, index, err
+		}
+		countByOwner[samples[sample].owner]++
+	}
+	chosen = slices.MinFunc(samples[:], func(a, b sessionRecord) int {
+		return cmp.Or(cmp.Compare(countByOwner[b.owner], countByOwner[a.owner]), cmp.Compare(a.usedAt, b.usedAt))
+	})
+	return chosen, chosen.id % sessionTableSize, nil
+}
+
+func (e *execution) deleteReplies(session sessionRecord) {
+	if session.lastNumber != 0 {
+		e.transaction.DeleteElementRange(appendReplyPrefix(nil, session.id), appendReplyPrefix(nil, session.id+1))
+	}
 }
 
 // runNumbered executes call unless its session has reached its number.
@@ -113,7 +138,7 @@ func runNumbered(e *execution, call *Call) error {
 	switch {
 	case err != nil:
 		return err
-	case session.id != request.sessionID:
+	case session.id != request.sessionID || session.owner != 0 && session.owner != call.account:
 		return newReplyError("NOSESSION session_id=%d is unknown or was evicted; this attempt did nothing", request.sessionID)
 	case request.number <= session.lastNumber:
 		return e.replayNumbered(request)
@@ -126,13 +151,25 @@ func runNumbered(e *execution, call *Call) error {
 	if err := e.runWrapped(call); err != nil {
 		return err
 	}
+	e.putReply(request, e.reply.Buffer[offset:], call.MayAddData())
+	e.putSession(request.sessionID, sessionRecord{request.sessionID, request.number, e.gtid.Sequence, call.account})
+	return nil
+}
+
+// putReply must not let a read or a deletion fill the disk, since those are accepted when it is full.
+// The retry of a request whose reply is not stored gets an error, and is not executed either.
+func (e *execution) putReply(request requestNumber, reply []byte, mayAddData bool) {
+	maxSize := maxStoredReplySize
+	if !mayAddData && e.primary.CheckSpace != nil && e.primary.CheckSpace() != nil {
+		if maxSize = maxFullDiskReplySize; request.replyIndex > maxFullDiskReplyIndex {
+			return
+		}
+	}
 	record := binary.AppendUvarint(e.writeBuffer[:0], request.number)
-	if reply := e.reply.Buffer[offset:]; len(reply) <= maxStoredReplySize && e.reserveWriteSize(len(reply)) == nil {
+	if len(reply) <= maxSize && e.reserveWriteSize(len(reply)) == nil {
 		record = append(record, reply...)
 	}
 	e.transaction.PutElement(request.appendReplyKey(e.elementKeyBuffer[:0]), record)
-	e.putSession(request.sessionID, request.number)
-	return nil
 }
 
 func (e *execution) replayNumbered(request requestNumber) error {
@@ -142,7 +179,7 @@ func (e *execution) replayNumbered(request requestNumber) error {
 	case err != nil:
 		return err
 	case input.readUvarint() != request.number:
-		return newReplyError("NOSESSION session_id=%d has executed a request after number=%d; this attempt did nothing", request.sessionID, request.number)
+		return newReplyError("NOSESSION session_id=%d has reached number=%d and has no reply for it; this attempt did nothing", request.sessionID, request.number)
 	case len(input.remaining) == 0:
 		return replyError("EXECUTED the request was executed, but its reply was too large to store")
 	}
@@ -163,14 +200,22 @@ func (e *execution) getSession(sessionID uint64) (sessionRecord, error) {
 	if err != nil || !found {
 		return sessionRecord{}, err
 	}
+	return decodeSession(encoded)
+}
+
+func decodeSession(encoded []byte) (sessionRecord, error) {
 	input := decoder{remaining: encoded}
 	record := sessionRecord{id: input.readUvarint(), lastNumber: input.readUvarint(), usedAt: gtid.Sequence(input.readUvarint())}
+	if len(input.remaining) > 0 {
+		record.owner = input.readUvarint()
+	}
 	return record, input.err
 }
 
-func (e *execution) putSession(sessionID, lastNumber uint64) {
+// putSession writes the table entry of sessionID.
+func (e *execution) putSession(sessionID uint64, session sessionRecord) {
 	record := e.writeBuffer[:0]
-	for _, field := range []uint64{sessionID, lastNumber, uint64(e.gtid.Sequence)} {
+	for _, field := range []uint64{session.id, session.lastNumber, uint64(session.usedAt), session.owner} {
 		record = binary.AppendUvarint(record, field)
 	}
 	e.hasWritten = true

@@ -1,10 +1,13 @@
 package command_test
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
 )
 
@@ -90,4 +93,47 @@ func TestFenceValidatesItsArguments(t *testing.T) {
 	}
 	connection.Store.Version = shard.FormatVersion2
 	expectReply(t, connection, "CASCADE.FENCE 1 1", "-ERR sessions need format_version=3...")
+}
+
+func TestSessionBelongsToItsAccount(t *testing.T) {
+	owner := newConnection()
+	other := &commandtest.Connection{Store: owner.Store, Account: "other"}
+	numbered := openSession(t, owner)
+	expectReply(t, owner, numbered+"1 1 INCR a", ":1")
+	expectReply(t, other, numbered+"1 1 GET a", "-NOSESSION ...")
+	expectReply(t, other, numbered+"1 2 SET forged 1", "-NOSESSION ...")
+	expectReply(t, owner, numbered+"1 2 INCR a", ":2")
+}
+
+func TestFloodOfSessionsEvictsNoOtherAccount(t *testing.T) {
+	const floodCount = 300_000
+	owner := newConnection()
+	other := &commandtest.Connection{Store: owner.Store, Account: "other"}
+	numbered := openSession(t, owner)
+	for range floodCount {
+		execute(t, other, "CASCADE.SESSION")
+	}
+	expectReply(t, owner, numbered+"1 1 INCR a", ":1")
+}
+
+func TestFullDiskStoresNoLongReplyOfReadOrDeletion(t *testing.T) {
+	connection := newConnection()
+	numbered := openSession(t, connection)
+	expectReply(t, connection, "SET a "+strings.Repeat("v", 60_000), "+OK")
+	connection.Store.Configure(command.Settings{CheckSpace: func() error { return errors.New("full") }})
+	for number := 1; number <= 1000; number++ {
+		expectReply(t, connection, fmt.Sprint(numbered, number, " ", number, " GET a"), "vvv...")
+	}
+	size := 0
+	for key, value := range connection.Store.Elements {
+		size += len(key) + len(value)
+	}
+	if size > 1000 {
+		t.Errorf("stored_size=%d, expected at most 1000", size)
+	}
+	expectReply(t, connection, numbered+"1 1 GET a", "-EXECUTED ...")
+	expectReply(t, connection, numbered+"1000 1000 GET a", "-NOSESSION ...")
+	for range 2 {
+		expectReply(t, connection, numbered+"1 1001 DEL a", ":1")
+	}
 }

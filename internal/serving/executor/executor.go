@@ -170,7 +170,7 @@ func New(options Options) *Executor {
 	limits := defaultLimits
 	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
 	return &Executor{
-		settings:         command.Settings{Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys},
+		settings:         command.Settings{Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace},
 		engine:           options.Engine,
 		replicator:       options.Replicator,
 		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
@@ -188,6 +188,11 @@ func New(options Options) *Executor {
 // Run executes requests until ctx ends, and then returns nil, or until the
 // Replicator fails. It completes every group before it returns. Call it once.
 func (e *Executor) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { e.expireSessions(ctx) })
 	p := newPipeline(e)
 	defer p.stop()
 	timer := time.NewTimer(0)

@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	// sessionIdleTimeout is how long a session may be unused before it is replaced,
-	// because the shard evicts the least recently used.
+	// because the shard frees unused ones.
 	sessionIdleTimeout = time.Minute
 	// sessionRetryInterval is how often a stream asks a shard that has refused it a session.
 	sessionRetryInterval = time.Second
@@ -25,6 +26,41 @@ type session struct {
 
 	lastNumber, lastReplyIndex int64
 	freeReplyIndexes           []int64
+}
+
+// sessionPool keeps the sessions of ended streams for later streams of the same account, which
+// overwrite their stored replies. Short streams therefore leave nothing behind on the shard.
+type sessionPool struct {
+	mutex  sync.Mutex
+	byUser map[string][]*session
+}
+
+// acquire returns a session that may have expired.
+func (p *sessionPool) acquire(user string) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	unused := p.byUser[user]
+	if len(unused) == 0 {
+		return new(session)
+	}
+	p.byUser[user] = unused[:len(unused)-1]
+	return unused[len(unused)-1]
+}
+
+// release takes the session of q, which must send nothing more.
+func (p *sessionPool) release(user string, q *queue) {
+	q.mutex.Lock()
+	released := &session{id: q.session.id, expiresAt: q.session.expiresAt, lastNumber: q.session.lastNumber}
+	q.mutex.Unlock()
+	if released.id == 0 || time.Now().After(released.expiresAt) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byUser == nil {
+		p.byUser = map[string][]*session{}
+	}
+	p.byUser[user] = append(p.byUser[user], released)
 }
 
 // fence is the sender's side of CASCADE.FENCE. The streams of a Shard share one, because a client may move between them.

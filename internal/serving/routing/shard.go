@@ -37,6 +37,7 @@ type Shard struct {
 	route             atomic.Pointer[route]
 	refreshRequests   wakeup.Signal
 	fence             fence
+	sessions          sessionPool
 
 	mutex  sync.Mutex
 	voters []string

@@ -62,7 +62,7 @@ type Stream struct {
 // OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
 func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
 	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval}
-	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: new(session), fence: &s.fence}
+	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: s.sessions.acquire(options.Identity.User), fence: &s.fence}
 	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
 	go stream.run()
 	if options.HasStandby {
@@ -108,6 +108,7 @@ func (s *Stream) maintainStandby() {
 }
 
 func (s *Stream) run() {
+	defer s.shard.sessions.release(s.links.options.Identity.User, &s.queue)
 	defer s.abandonAll()
 	var failedRoute *route
 	for delay := time.Duration(0); s.queue.waitForRequests(s.ctx); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {

@@ -76,6 +76,9 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		call.RecordRefusal()
 		return
 	}
+	if call.UsesSession() {
+		call.SetAccount(r.session.user)
+	}
 	var err error
 	if !r.shouldReadOnReplica(call, hasToken) {
 		err = r.pipeline.submit()

@@ -65,6 +65,7 @@ type Connection struct {
 	Store           *Store
 	Version         resp.Version
 	HasPaymentsRole bool
+	Account         string
 	session         command.Session
 	call            command.Call
 }
@@ -85,7 +86,7 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 	if !c.session.Prepare(&c.call, &reply) {
 		return string(reply.Buffer), nil
 	}
-	if c.HasPaymentsRole {
+	if c.call.SetAccount(c.Account); c.HasPaymentsRole {
 		if err := c.call.RestrictToPayments(); err != nil {
 			reply.WriteError(err.Error())
 			return string(reply.Buffer), nil
