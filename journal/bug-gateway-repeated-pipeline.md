@@ -4,6 +4,6 @@ Found by a tester (a model). One `INCR` applied up to four times.
 
 **Cause.** An oversized request closed the connection, and a late last request or a refused account got an error that libraries retry.
 
-**Fix.** Oversized requests are discarded, and those errors become `UNAVAILABLE` and `NOPERM`. A slow pipeline and a restarted, killed or paused gateway still cause repeats.
+**Fix.** Oversized requests are discarded, and those errors become `UNAVAILABLE` and `NOPERM`. [Lost connections](bug-gateway-replayed-writes.md) have their own entry.
 
 **Test.** `TestOversizedRequestKeepsTheConnection`, `TestLateEndOfPipelineNeverInvitesRetry`, `TestRefusedAccountNeverInvitesRetryOfPipeline`: passed with the fix, not yet run without it. The case was not rerun on real processes.

@@ -39,6 +39,8 @@ type Descriptor interface {
 	CloseWrite() error
 	// GetInputAge returns the time since data last arrived.
 	GetInputAge() time.Duration
+	// IsOutputAcknowledged reports whether the connection is open, and the peer's kernel has taken all output.
+	IsOutputAcknowledged() bool
 }
 
 // Event is an edge-triggered change of a socket.

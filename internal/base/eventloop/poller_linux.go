@@ -149,6 +149,11 @@ func (d *descriptor) GetInputAge() time.Duration {
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+func (d *descriptor) IsOutputAcknowledged() bool {
+	info, err := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State != unix.BPF_TCP_CLOSE && info.Unacked == 0 && info.Notsent_bytes == 0
+}
+
 func (d *descriptor) Close() error {
 	d.poller.mutex.Lock()
 	delete(d.poller.sockets, d.key)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,7 +29,8 @@ type Socket struct {
 	isDrained  bool
 	burstCount uint64
 
-	isHungUp, isReset, isReadClosed atomic.Bool
+	isHungUp, isReset, isReadClosed, isInterrupted atomic.Bool
+	onHangUp                                       atomic.Pointer[func()]
 	// awaitsSpace is set from a short write until all is sent.
 	awaitsSpace atomic.Bool
 
@@ -62,6 +64,9 @@ func (s *Socket) appendReadyJobs(jobs []Job, event Event) []Job {
 		s.isReset.Store(true)
 	}
 	if event.IsHungUp {
+		if handle := s.onHangUp.Swap(nil); handle != nil {
+			(*handle)()
+		}
 		s.markHungUp()
 	}
 	if (event.IsReadable || event.IsHungUp) && s.markInputReady() {
@@ -91,6 +96,11 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		if s.isReadClosed.Load() {
 			return 0, net.ErrClosed
 		}
+		if s.isInterrupted.Load() {
+			s.isInterrupted.Store(false)
+			s.markInputReady()
+			return 0, os.ErrDeadlineExceeded
+		}
 		count, err := s.descriptor.Read(buffer)
 		if s.isDrained && count > 0 {
 			s.burstCount++
@@ -103,6 +113,20 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		}
 	}
 }
+
+// Interrupt makes the current or next call of Read return os.ErrDeadlineExceeded, which TLS survives.
+func (s *Socket) Interrupt() {
+	if s.isInterrupted.Store(true); s.markInputReady() {
+		s.loop.Submit((*resumption)(&s.task))
+	}
+}
+
+// SetHangUpHandler sets a function that runs if the peer hangs up afterwards, before the
+// task of any socket reads input that arrived later. It must not block.
+func (s *Socket) SetHangUpHandler(handle func()) { s.onHangUp.Store(&handle) }
+
+// IsOutputAcknowledged tells the task whether the connection is open, and the peer's kernel has taken all flushed output.
+func (s *Socket) IsOutputAcknowledged() bool { return s.descriptor.IsOutputAcknowledged() }
 
 // CountBursts tells the task how often it has read input after having read all earlier input.
 func (s *Socket) CountBursts() uint64 { return s.burstCount }

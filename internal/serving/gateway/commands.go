@@ -80,7 +80,8 @@ func (s *session) runQuit([][]byte) {
 }
 
 func (s *session) runReset([][]byte) {
-	s.Session, s.transaction, s.watch, s.Name, s.replies.Version = command.Session{}, nil, nil, "", resp.Version2
+	s.Session, s.transaction, s.Name, s.replies.Version = command.Session{}, nil, "", resp.Version2
+	s.endWatch()
 	s.setIdentity("", "")
 	s.resetAt.Store(new(time.Now()))
 	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -24,9 +26,14 @@ const (
 	closedInputTimeout = 100 * time.Millisecond
 	// stallTimeout is how long a client may keep memory from others by not reading or not finishing a request.
 	stallTimeout = time.Second
+	// drainDuration is how long a gateway that shuts down still executes the rest of a pipeline. It refuses what follows.
+	drainDuration = time.Second
 )
 
-var errNoMemory = errors.New(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request"))
+var (
+	errNoMemory = errors.New(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request"))
+	errShutdown = errors.New("the gateway is shutting down")
+)
 
 // connection is the socket of one client, and the task that reads it.
 type connection struct {
@@ -47,8 +54,13 @@ type connection struct {
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	// isDiscarding is set while the rest of an oversized request is read.
-	isDiscarding   bool
-	isShuttingDown atomic.Bool
+	isDiscarding bool
+	// isBetweenRequests is set while no byte of the next request has been read.
+	isBetweenRequests bool
+	// isHalfClosed is set once a client that has hung up has shown that it still reads.
+	isHalfClosed bool
+	// shutdownAt is nil until the gateway shuts down.
+	shutdownAt atomic.Pointer[time.Time]
 }
 
 func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *connection {
@@ -59,11 +71,12 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.quota.initialize(g.memory)
 	c.output = output{
-		loop: g.loop, abort: c.abort,
+		loop: g.loop, abort: c.abortForClient,
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
 	}
 	socket.OnWritable = &c.output
 	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
+	c.pipeline.history = g.ReplayGuard.NewHistory(g.RequestTimeout)
 	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
 	c.session.initialize()
 	return c
@@ -72,48 +85,80 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 func (c *connection) run() {
 	defer c.cancel()
 	defer c.transport.Close()
-	switch err := c.readRequests(); {
-	case errors.As(err, new(*resp.ProtocolError)), errors.Is(err, errNoMemory):
+	history := c.pipeline.history
+	c.socket.SetHangUpHandler(c.handleHangUp)
+	err := c.readRequests()
+	isClosedByGateway := errors.Is(err, errShutdown) || errors.Is(err, errNoMemory) || errors.As(err, new(*resp.ProtocolError))
+	switch {
+	case errors.Is(err, errShutdown):
+		history.AbandonWatch()
+		history.EndBatch()
+	case isClosedByGateway:
+		history.AbandonWatch()
+		history.Suspend(false)
 		c.pipeline.addReply(routing.EncodeError(err.Error()))
-		defer c.discardInput()
 	case errors.Is(err, io.EOF):
 		c.checkTimeouts(time.Now())
-	case err != nil && c.ctx.Err() == nil && !c.isShuttingDown.Load():
+	case err != nil && c.ctx.Err() == nil:
 		c.logWarning("cannot read from a client", "error", err)
-		c.abort()
+		c.handleHangUp()
+		c.abortForClient()
 	}
 	c.quota.releaseInput()
+	if errors.Is(err, io.EOF) {
+		c.verifyHalfClose()
+	}
 	c.socket.Detach()
 	c.pipeline.close(c.ctx)
 	c.output.waitUntilEmpty()
-}
-
-// discardInput lets the client finish its write and read the error. Closing a socket that has unread input would reset it.
-func (c *connection) discardInput() {
-	defer time.AfterFunc(stallTimeout, c.abort).Stop()
-	if c.socket.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, c.socket) // Any end of the input will do.
+	if errors.Is(err, errShutdown) {
+		c.discardInput(history.HasRecords)
+	}
+	history.SetWatch(0)
+	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && !errors.Is(err, errNoMemory))
+	if isClosedByGateway && !errors.Is(err, errShutdown) {
+		defer time.AfterFunc(stallTimeout, c.abort).Stop()
+		c.discardInput(func() bool { return true })
 	}
 }
 
-// abort discards the connection's requests and replies.
+// discardInput lets the client finish its write and read its replies, while shouldWait. Closing a socket that has unread input would reset it.
+func (c *connection) discardInput(shouldWait func() bool) {
+	for err := c.socket.CloseWrite(); (err == nil || errors.Is(err, os.ErrDeadlineExceeded)) && shouldWait(); {
+		if _, err = io.Copy(io.Discard, c.socket); err == nil {
+			return
+		}
+	}
+}
+
+// abort discards the requests and replies of a client that has not asked for it.
 func (c *connection) abort() {
+	c.pipeline.history.AbandonWatch()
+	c.pipeline.history.Suspend(false)
+	c.abortForClient()
+}
+
+// abortForClient is abort for a client that has left.
+func (c *connection) abortForClient() {
+	c.pipeline.history.Suspend(true)
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
 }
 
-// beginShutdown stops reading, and leaves time to answer what was read.
+// beginShutdown leaves time to read the rest of a pipeline, and to answer it.
 func (c *connection) beginShutdown() {
-	c.isShuttingDown.Store(true)
-	c.socket.CloseRead()
-	time.AfterFunc(c.gateway.RequestTimeout+stallTimeout, c.abort)
+	c.shutdownAt.Store(new(time.Now()))
+	c.socket.Interrupt()
+	time.AfterFunc(drainDuration+c.gateway.RequestTimeout+stallTimeout, c.abort)
 }
 
 func (c *connection) readRequests() error {
 	for reader := resp.NewReader(c); !c.session.isQuitting; c.unfinishedSize = 0 {
+		c.isBetweenRequests = true
 		if err := reader.WaitForInput(); err != nil {
 			return err
 		}
+		c.isBetweenRequests = false
 		err := c.session.serveRequest(reader)
 		// After a closed connection a library would repeat the executed requests of the same pipeline.
 		if oversized, ok := errors.AsType[*resp.ProtocolError](err); ok && oversized.IsOversized && c.session.IsAuthenticated() {
@@ -136,18 +181,20 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	if c.hasClosedInput() {
-		c.pipeline.expire(time.Now(), closedInputTimeout)
+		if c.pipeline.expire(time.Now(), closedInputTimeout); !c.isHalfClosed {
+			c.verifyHalfClose()
+		}
 	}
 	if !c.tryReserveInput() || !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() {
 		if err := c.waitForCapacity(); err != nil {
 			return 0, err
 		}
 	}
-	count, err := c.transport.Read(buffer)
+	count, err := c.readInput(buffer)
 	if !c.isDiscarding {
 		c.unfinishedSize += count
 	}
-	if c.session.receivedAt = time.Now(); c.hasClosedInput() {
+	if c.hasClosedInput() {
 		// The client may have left long ago, if the gateway was paused or did not accept it.
 		c.session.receivedAt = c.session.receivedAt.Add(-c.socket.GetInputAge())
 	}
@@ -157,9 +204,41 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) hasClosedInput() bool {
-	return c.socket.InputContext().Err() != nil && !c.isShuttingDown.Load()
+// readInput reads from the transport, and sets the session's view of that input. At a
+// shutdown it ends the input between two pipelines, since a library would re-send the start of one.
+func (c *connection) readInput(buffer []byte) (int, error) {
+	s, burstCount := &c.session, c.socket.CountBursts()
+	c.pipeline.history.BeginRead(c.pipeline.requestCount.Load(), c.isBetweenRequests)
+	count, err := c.transport.Read(buffer)
+	for idleSince := time.Now(); count == 0 && errors.Is(err, os.ErrDeadlineExceeded); count, err = c.transport.Read(buffer) {
+		if c.isBetweenRequests && (time.Since(idleSince) >= burstDuration || !c.pipeline.history.HasRecords() && c.advanceHistory(time.Now())) {
+			return 0, errShutdown
+		}
+	}
+	if count == 0 {
+		return 0, err
+	}
+	s.receivedAt = time.Now()
+	input := replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != burstCount, FollowsPause: c.gateway.isCatchingUp(s.receivedAt)}
+	if !input.FollowsPause {
+		c.advanceHistory(s.receivedAt)
+	}
+	startsPipeline := c.pipeline.history.EndRead(input, s.receivedAt)
+	if startsPipeline || input.StartsBurst && !input.FollowsPause {
+		s.isInputSuspect = false
+	}
+	s.isInputSuspect = s.isInputSuspect || input.FollowsPause && count > maxTrustedInputSize
+	switch shutdownAt := c.shutdownAt.Load(); {
+	case shutdownAt == nil:
+	case startsPipeline:
+		return 0, errShutdown
+	case s.receivedAt.Sub(*shutdownAt) >= drainDuration:
+		s.isShuttingDown = true
+	}
+	return count, err
 }
+
+func (c *connection) hasClosedInput() bool { return c.socket.InputContext().Err() != nil }
 
 func (c *connection) tryReserveInput() bool {
 	size := c.unfinishedSize + c.session.Size()
@@ -186,6 +265,9 @@ func (c *connection) waitForCapacity() error {
 
 // checkTimeouts may be called on any goroutine.
 func (c *connection) checkTimeouts(now time.Time) {
+	if c.advanceHistory(now); c.shutdownAt.Load() != nil {
+		c.socket.Interrupt()
+	}
 	if c.hasClosedInput() {
 		c.pipeline.expire(now, closedInputTimeout)
 	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {

@@ -28,6 +28,7 @@ import (
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -64,7 +65,9 @@ type Options struct {
 	// BufferSize is the budget in bytes for the requests and replies of all clients.
 	BufferSize     int
 	MaxConnections int
-	Logger         *slog.Logger
+	// ReplayGuard defaults to one whose records end with the process.
+	ReplayGuard *replayguard.Guard
+	Logger      *slog.Logger
 }
 
 // gateway is what the connections share.
@@ -76,12 +79,14 @@ type gateway struct {
 	authenticator *authenticator
 	acceptedCount atomic.Int64
 	logLimiter    rate.Sometimes
+	// checkedAt is the time of the last check of timeouts.
+	checkedAt atomic.Pointer[time.Time]
 	// connections has a key for each *connection.
 	connections sync.Map
 }
 
 // Serve serves the clients of a TCP listener until ctx ends, or the first contact with the
-// cluster shows wrong credentials or certificates. It then closes listener, and answers the requests that it has read.
+// cluster shows wrong credentials or certificates. It then closes listener, and each connection after a whole pipeline.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	poller, err := eventloop.NewPoller()
 	if err != nil {
@@ -92,6 +97,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, options Options) error {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	options.ReplayGuard = cmp.Or(options.ReplayGuard, replayguard.New())
+	var checking sync.WaitGroup
+	defer checking.Wait()
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	g := &gateway{
@@ -103,7 +111,8 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
-	go scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts)
+	g.checkedAt.Store(new(time.Now()))
+	checking.Go(func() { scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts) })
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.
 	firstAttempt, endFirstAttempt := context.WithTimeout(ctx, options.RequestTimeout/2)
@@ -130,7 +139,7 @@ func (g *gateway) connect(ctx context.Context, afterAttempt func()) error {
 	return nil
 }
 
-// acceptClients stops accepting and reading when ctx ends. Connections last at most for lifetime.
+// acceptClients stops accepting when ctx ends. Connections last at most for lifetime.
 func (g *gateway) acceptClients(ctx, lifetime context.Context, listener net.Listener) error {
 	bounded := boundedListener{listener, ctx, semaphore.NewWeighted(int64(cmp.Or(g.MaxConnections, DefaultMaxConnections)))}
 	return network.Serve(ctx, bounded, g.Logger, func(ctx context.Context, accepted net.Conn) {
@@ -169,9 +178,20 @@ func (l boundedListener) Accept() (net.Conn, error) {
 
 // checkTimeouts spares each request a timer of its own.
 func (g *gateway) checkTimeouts(now time.Time) {
+	g.checkedAt.Store(&now)
+	g.ReplayGuard.AdvanceClock(timeoutCheckInterval)
 	for c := range g.connections.Range {
 		c.(*connection).checkTimeouts(now)
 	}
+}
+
+// isCatchingUp reports whether the process has just been paused for longer than a library may wait.
+func (g *gateway) isCatchingUp(now time.Time) bool {
+	return now.Sub(*g.checkedAt.Load()) > computeLongPause(g.RequestTimeout)
+}
+
+func computeLongPause(requestTimeout time.Duration) time.Duration {
+	return max(requestTimeout, 2*catchUpDuration)
 }
 
 // scheduleTimeoutChecks calls check until ctx ends. If a pause of this process has used up
@@ -179,7 +199,7 @@ func (g *gateway) checkTimeouts(now time.Time) {
 func scheduleTimeoutChecks(ctx context.Context, requestTimeout time.Duration, check func(now time.Time)) {
 	for previous := time.Now(); wakeup.Sleep(ctx, timeoutCheckInterval); {
 		now := time.Now()
-		if now.Sub(previous) > max(requestTimeout, 2*catchUpDuration) {
+		if now.Sub(previous) > computeLongPause(requestTimeout) {
 			wakeup.Sleep(ctx, catchUpDuration)
 		} else {
 			check(now)

@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -23,6 +25,8 @@ type operation struct {
 	isPayment, followsWatch bool
 	// isPipelined is set if the client may have written the request together with another.
 	isPipelined bool
+	// record is 0 unless the operation is a write that a retry would repeat.
+	record replayguard.RecordNumber
 	// size is what the client's account holds for the operation.
 	size int
 	// upstream is nil until the operation is submitted.
@@ -43,3 +47,15 @@ func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.Record
 
 // forbidsLibraryRetry reports whether a library's own retry would repeat other requests, or omit a WATCH.
 func (o *operation) forbidsLibraryRetry() bool { return o.isPipelined || o.followsWatch }
+
+// isHarmlessToRepeat reports whether the reply shows that a library may send the finished write again.
+func (o *operation) isHarmlessToRepeat() bool {
+	code := routing.ParseErrorCode(o.Reply)
+	return code != "" && code != errorcode.Uncertain && code != errorcode.Executed && !o.MayHaveExecuted && o.RequiresWatch == nil
+}
+
+// refuseAsReplay answers a write that does not execute now, but that a library may have sent before.
+func (o *operation) refuseAsReplay(reason string) {
+	o.MayHaveExecuted = true
+	o.Abandon(errorcode.Uncertain, reason)
+}

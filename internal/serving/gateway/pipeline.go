@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -31,7 +32,10 @@ type pipeline struct {
 	upstreams      *upstreamPool
 	quota          *quota
 	output         *output
+	history        *replayguard.History
 	requestTimeout time.Duration
+	// answeredCount counts the requests whose replies have reached output.
+	requestCount, answeredCount atomic.Uint64
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
 	// hasPausedInput is set if back-pressure has left requests unread since operations was last empty.
@@ -60,8 +64,9 @@ type pipeline struct {
 func (p *pipeline) addReply(reply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.operations) == 0 {
+	if p.requestCount.Add(1); len(p.operations) == 0 {
 		p.output.add(reply)
+		p.answeredCount.Add(1)
 		return
 	}
 	answered := &operation{Request: &routing.Request{Reply: reply}, isFinished: true}
@@ -77,7 +82,7 @@ func (p *pipeline) add(added *operation) {
 	if p.shards == nil {
 		p.shards = make([]shardState, p.upstreams.cluster.ShardCount())
 	}
-	if len(p.operations) > 0 {
+	if p.requestCount.Add(1); len(p.operations) > 0 {
 		added.isPipelined, p.operations[0].isPipelined = true, true
 	} else {
 		p.hasPausedInput.Store(false)
@@ -164,6 +169,7 @@ func (p *pipeline) advanceLocked() {
 		answered := p.operations[0]
 		p.quota.account.Add(-answered.size)
 		p.output.add(answered.Reply)
+		p.answeredCount.Add(1)
 		answered.Reply, p.operations[0], p.operations = nil, nil, p.operations[1:]
 		p.dispatchedCount--
 	}
@@ -189,7 +195,9 @@ func (p *pipeline) handleReply(answered *operation) {
 }
 
 func (p *pipeline) finishLocked(finished *operation) {
-	finished.isFinished = true
+	if finished.isFinished = true; finished.record != 0 && finished.isHarmlessToRepeat() {
+		p.history.Withdraw(finished.record)
+	}
 	p.countLocked(finished, -1)
 	p.chargeLocked(finished, len(finished.Reply))
 	if state := &p.shards[finished.shard]; finished.upstream != nil {

@@ -32,6 +32,10 @@ type session struct {
 	receivedAt time.Time
 	// isPipelined is set if call began to arrive together with an earlier operation.
 	isPipelined bool
+	// isInputSuspect is set if the client may have left and re-sent call.
+	isInputSuspect bool
+	// isShuttingDown makes every operation fail.
+	isShuttingDown bool
 
 	handshake.Client
 	replies         resp.Writer
@@ -124,7 +128,7 @@ func (s *session) handleDataCommand() {
 		s.addCall(newOperation())
 	}
 	if !s.IsWatching() {
-		s.watch = nil
+		s.endWatch()
 	}
 	if !s.IsQueueing() {
 		s.transaction = nil
@@ -144,9 +148,19 @@ func (s *session) addWatch() {
 	added := s.newWatchingOperation()
 	if s.watch == nil {
 		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
+		if s.shardCount > 0 {
+			s.pipeline.history.SetWatch(s.digestWatch())
+		}
 	}
 	added.StartsWatch = s.watch
 	s.addCall(added)
+}
+
+func (s *session) endWatch() {
+	if s.watch != nil {
+		s.watch = nil
+		s.pipeline.history.SetWatch(0)
+	}
 }
 
 func (s *session) findShard() int {
@@ -178,12 +192,21 @@ func (s *session) addCall(added *operation) {
 }
 
 func (s *session) addOperation(added *operation) {
-	if s.shardCount == 0 {
+	switch {
+	case added.IsWrite && !s.admitWrite(added):
+	case s.shardCount == 0:
 		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
-		s.pipeline.addReply(added.Reply)
+	case s.isShuttingDown:
+		added.Abandon(errorcode.Unavailable, errShutdown.Error())
+		if added.isHarmlessToRepeat() {
+			s.pipeline.history.Withdraw(added.record)
+		}
+	default:
+		added.identity, added.receivedAt = s.identity, s.receivedAt
+		added.isPipelined, added.followsWatch, s.isPipelined = s.isPipelined, s.watch != nil, true
+		s.pipeline.add(added)
 		return
 	}
-	added.identity, added.receivedAt = s.identity, s.receivedAt
-	added.isPipelined, added.followsWatch, s.isPipelined = s.isPipelined, s.watch != nil, true
-	s.pipeline.add(added)
+	s.isPipelined = true
+	s.pipeline.addReply(added.Reply)
 }

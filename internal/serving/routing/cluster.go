@@ -63,6 +63,9 @@ func (c *Cluster) Close() { c.cancel() }
 // ShardCount returns the number of shards, or 0 until Connect has succeeded.
 func (c *Cluster) ShardCount() int { return int(c.shardCount.Load()) }
 
+// GetID returns the cluster_id of the nodes. Call it once Connect has succeeded.
+func (c *Cluster) GetID() string { return *c.dialer.clusterID.Load() }
+
 // GetShard returns a shard, whose primary the Cluster follows from now on.
 func (c *Cluster) GetShard(shardIndex int) *Shard { return c.discoveries[shardIndex]().shard }
 

@@ -141,6 +141,8 @@ func (d *descriptor) GetInputAge() time.Duration {
 	return time.Since(time.Unix(0, d.receivedAt.Load()))
 }
 
+func (d *descriptor) IsOutputAcknowledged() bool { return !d.isSending.Load() && !d.hasFailed.Load() }
+
 // CloseWrite closes both directions, once the peer has read the output.
 func (d *descriptor) CloseWrite() error {
 	if !d.isWriteClosed.Swap(true) {

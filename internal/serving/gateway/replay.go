@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/replayguard"
+)
+
+// This file keeps a library's own retries from repeating a write or omitting a WATCH. Package replayguard has the rules.
+
+// maxTrustedInputSize is the most input after a pause that cannot have filled the socket's buffer, and
+// so delayed the client's hang-up. It is below the size of a first TLS record.
+const maxTrustedInputSize = 1 << 10
+
+// digestAccount separates the requests of different accounts and clusters.
+func (s *session) digestAccount() replayguard.Digest {
+	return replayguard.Digest(0).Add([]byte(s.gateway.Cluster.GetID())).Add([]byte(s.identity.Value().User))
+}
+
+// digestWatch identifies a WATCH, or a transaction that may have lost one, by its hash slot.
+func (s *session) digestWatch() replayguard.Digest {
+	return s.digestAccount().Add(binary.BigEndian.AppendUint16(nil, uint16(s.call.Slot())))
+}
+
+// admitWrite records the prepared write. If it must not execute, admitWrite sets the reply of added and returns false.
+func (s *session) admitWrite(added *operation) bool {
+	if s.shardCount == 0 { // A digest needs the cluster_id.
+		if !added.IsIdempotent && s.gateway.ReplayGuard.HasOrphans() {
+			added.refuseAsReplay("the previous gateway may have received it, and this one has reached no node")
+		}
+		return added.Reply == nil
+	}
+	hasLostWatch := added == s.transaction && s.watch == nil && s.gateway.ReplayGuard.TakeAbandonedWatch(s.digestWatch())
+	verdict := replayguard.VerdictNew
+	if !added.IsIdempotent {
+		if s.isInputSuspect {
+			added.refuseAsReplay("the gateway was paused for so long that the client may have sent it twice")
+			return false
+		}
+		added.record, verdict = s.recordWrite()
+	}
+	switch {
+	case verdict == replayguard.VerdictReplay:
+		added.refuseAsReplay("a connection that sent an identical one ended before it had read the reply")
+	case hasLostWatch:
+		added.Abandon(errorcode.Unavailable, "the gateway closed a connection that watched a key of this transaction's slot; start again at WATCH")
+	}
+	return added.Reply == nil
+}
+
+// recordWrite waits for the outcome of an identical write of a connection that is ending.
+func (s *session) recordWrite() (number replayguard.RecordNumber, verdict replayguard.Verdict) {
+	digest := s.digestAccount()
+	s.call.VisitCommands(func(arguments [][]byte) {
+		for _, argument := range arguments {
+			digest = digest.Add(argument)
+		}
+	})
+	tryRecord := func(canWait bool) bool {
+		number, verdict = s.pipeline.history.RecordWrite(digest, canWait)
+		return verdict != replayguard.VerdictUnsettled
+	}
+	if !tryRecord(true) {
+		s.pipeline.dispatch()
+		s.socket.Detach()
+		ctx, cancel := context.WithDeadline(context.Background(), s.receivedAt.Add(s.gateway.RequestTimeout))
+		defer cancel()
+		if !pollUntil(ctx, func() bool { return tryRecord(true) }) {
+			tryRecord(false)
+		}
+		s.receivedAt = time.Now()
+	}
+	return number, verdict
+}
+
+// advanceHistory reports whether the kernel has taken every reply. Any goroutine may call it.
+func (c *connection) advanceHistory(now time.Time) (isIdle bool) {
+	answeredCount := c.pipeline.answeredCount.Load()
+	if !c.output.isDelivering() {
+		c.pipeline.history.Advance(answeredCount, now)
+		return answeredCount == c.pipeline.requestCount.Load()
+	}
+	return false
+}
+
+// handleHangUp runs before the loop reads any request that the client has sent again on another connection.
+func (c *connection) handleHangUp() {
+	c.advanceHistory(time.Now())
+	c.pipeline.history.Suspend(true)
+}
+
+// verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it
+// is still reading. Otherwise it aborts the connection, because the client may re-send the unread input.
+func (c *connection) verifyHalfClose() {
+	if c.handleHangUp(); !c.pipeline.history.HasRecords() {
+		return
+	}
+	c.socket.Detach()
+	c.pipeline.dispatch()
+	pollUntil(c.ctx, func() bool { return c.socket.IsReset() || c.advanceHistory(time.Now()) })
+	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
+	defer cancel()
+	pollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
+	if c.isHalfClosed = c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
+		c.pipeline.history.Settle(true)
+	} else {
+		c.abortForClient()
+	}
+}

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/serving/replayguard"
+	"example.com/cascade/internal/serving/routing"
+)
+
+// runWithRestart runs test on a gateway with a state file. restart starts a second gateway on a
+// copy of that file, which is what a kill leaves, and directs new connections to it.
+func runWithRestart(t *testing.T, test func(f *fixture, restart func())) {
+	synctest.Test(t, func(t *testing.T) {
+		f, directory := newFixture(t), t.TempDir()
+		start := func(name string) {
+			guard, err := replayguard.Open(t.Context(), filepath.Join(directory, name), DefaultRequestTimeout)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = guard.Close() })
+			f.startGateway(Options{ReplayGuard: guard}, routing.Identity{})
+		}
+		start("first")
+		test(f, func() {
+			state, err := os.ReadFile(filepath.Join(directory, "first"))
+			if err := cmp.Or(err, os.WriteFile(filepath.Join(directory, "second"), state, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			f.stop()
+			synctest.Wait()
+			start("second")
+		})
+	})
+}
+
+func TestWriteOfKilledGatewayIsNotRepeated(t *testing.T) {
+	runWithRestart(t, func(f *fixture, restart func()) {
+		client := f.connect()
+		client.expectReplies("INCR b", ":1")
+		time.Sleep(2 * libraryTimeout)
+		client.send("INCR a;INCR a;MULTI;INCRBY a 5;EXEC")
+		time.Sleep(dialDelay)
+		restart()
+		client = f.connect()
+		client.expectReplies("INCR b", ":2")
+		if replies := client.send("INCR a;INCR a;MULTI;INCRBY a 5;EXEC").readReplies(5); strings.Count(replies, "-UNCERTAIN") != 3 {
+			f.t.Errorf("replies=%q, expected UNCERTAIN for each re-sent write", replies)
+		}
+		client.expectReplies("INCR a", ":8")
+	})
+}
+
+func TestTransactionIsRefusedAfterRestartHasDroppedItsWatch(t *testing.T) {
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies("WATCH a", "+OK")
+		restart()
+		client := f.connect()
+		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
+	})
+}
+
+func TestPipelineThatTimedOutIsNotRepeated(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		pipeline, client := "INCR a;"+repeatRequest("READAFTER a 0:1:1000 GET a", 3), f.connect()
+		client.expectReplies("INCR b", ":1")
+		client.send(pipeline).readReplies(2)
+		client.socket.Close()
+		client = f.connect()
+		client.expectReplies(pipeline, "-UNCERTAIN")
+		client.expectReplies("GET a;INCR b", "$1 1 :2")
+	})
+}
+
+func TestIdenticalWriteExecutesUnlessItMayBeReplay(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		answered := f.connect()
+		answered.expectReplies("INCR a", ":1")
+		f.connect().expectReplies("INCR a", ":2")
+		answered.socket.Close()
+		f.connect().expectReplies("INCR a", ":3")
+
+		f.startOutage()
+		f.connect().send("INCR a").socket.Close()
+		time.Sleep(time.Second)
+		f.injectFaults("")
+		f.connect().expectReplies("INCR a", ":4")
+
+		f.injectFaults("INCR", faultDropReplies)
+		f.connect().send("INCR a").socket.Close()
+		time.Sleep(2 * time.Minute)
+		f.connect().expectReplies("INCR a", ":6")
+	})
+}
+
+func TestShutdownAnswersWholePipeline(t *testing.T) {
+	const partLength = 1000
+	runGateway(t, Options{}, func(f *fixture) {
+		client, part := f.connect(), repeatRequest("INCR a", partLength)
+		client.send(part)
+		synctest.Wait()
+		f.stop()
+		for range 2 * drainDuration / dialDelay {
+			time.Sleep(dialDelay)
+			client.send(part)
+		}
+		requestCount := partLength * int(1+2*drainDuration/dialDelay)
+		replies := client.readReplies(requestCount + 1)
+		if count := strings.Count(replies, " :") + 1 + strings.Count(replies, "-UNAVAILABLE"); count != requestCount || !strings.HasSuffix(replies, "EOF") {
+			f.t.Errorf("reply_count=%d before %q, expected %d and EOF", count, replies[max(0, len(replies)-20):], requestCount)
+		}
+	})
+}

@@ -1,0 +1,270 @@
+package replayguard
+
+import (
+	"time"
+)
+
+const (
+	// readDelay is how long a client may take to read a reply that the kernel has taken.
+	readDelay = time.Second
+	// A library writes a long pipeline in parts of at least minPartSize, which can follow a shorter one within maxPartDelay.
+	minPartSize  = 4 << 10
+	maxPartDelay = 250 * time.Millisecond
+	// A history forgets its oldest record at maxRecordCount, or from guaranteedRecordCount on while half of the table is used.
+	maxRecordCount        = 1 << 20
+	guaranteedRecordCount = 128
+)
+
+// Verdict says what to do with a write.
+type Verdict int
+
+const (
+	// VerdictNew lets the write execute.
+	VerdictNew Verdict = iota
+	// VerdictReplay is for a write that another connection has sent without reading its reply.
+	VerdictReplay
+	// VerdictUnsettled asks to repeat the call: such a write may yet execute, or its reply may yet be read.
+	VerdictUnsettled
+)
+
+// RecordNumber identifies a record in its History. The first is 1.
+type RecordNumber uint64
+
+// batch is the requests that a library may have written as one pipeline, and would re-send together.
+type batch struct {
+	// Both count from the connection's start to the end of the batch.
+	lastRecord   RecordNumber
+	requestCount uint64
+	startedAt    time.Time
+	// answeredAt is on the Guard's clock. It is valid once isAnswered says that the kernel has taken all replies.
+	answeredAt time.Duration
+	isAnswered bool
+	// isLate is set if the library may have timed out before that.
+	isLate bool
+}
+
+// Input describes the result of a read from the client.
+type Input struct {
+	Size int
+	// StartsBurst is set if the previous read had emptied the socket.
+	StartsBurst bool
+	// FollowsPause is set if the input may have waited for longer than a library's timeout.
+	FollowsPause bool
+}
+
+// History holds the writes that the client of one connection could still re-send.
+type History struct {
+	guard *Guard
+	// libraryTimeout is a lower bound on the time after which a library gives up on a reply.
+	libraryTimeout time.Duration
+
+	// records follows forgottenCount earlier ones, and has noSlot for those that are withdrawn.
+	records        []slot
+	forgottenCount RecordNumber
+	watch          slot
+	// The first answeredCount of the ended batches are answered. current still takes input.
+	ended         []batch
+	answeredCount int
+	current       batch
+	// burstSize counts the bytes since the socket was last empty between two requests.
+	burstSize int
+	inputAt   time.Time
+	// isWaiting is set while all input is parsed, and isBetweenRequests if that ended with a whole request.
+	isWaiting, isBetweenRequests bool
+	isSuspended                  bool
+}
+
+// NewHistory returns the History of a new connection. Settle must follow its last record.
+func (g *Guard) NewHistory(libraryTimeout time.Duration) *History {
+	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot}
+}
+
+// BeginRead precedes each read from the client, which has sent requestCount requests so far.
+func (h *History) BeginRead(requestCount uint64, isBetweenRequests bool) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.current.requestCount, h.isWaiting, h.isBetweenRequests = requestCount, true, isBetweenRequests
+}
+
+// EndRead follows a read that has returned input. It reports whether that input belongs to no earlier pipeline.
+func (h *History) EndRead(input Input, now time.Time) (startsBatch bool) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if h.isBetweenRequests && input.StartsBurst {
+		isDelayed := !input.FollowsPause && now.Sub(h.inputAt) >= maxPartDelay
+		if h.burstSize < minPartSize && (input.Size < minPartSize || isDelayed) {
+			h.endBatchLocked()
+		}
+		h.burstSize = 0
+	}
+	if startsBatch = h.current.startedAt.IsZero(); startsBatch {
+		h.current.startedAt = now
+	}
+	h.current.isAnswered, h.current.isLate = false, h.current.isLate || input.FollowsPause
+	h.burstSize, h.inputAt, h.isWaiting = h.burstSize+input.Size, now, false
+	return startsBatch
+}
+
+// EndBatch says that no further request belongs to the current pipeline.
+func (h *History) EndBatch() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.endBatchLocked()
+}
+
+func (h *History) endBatchLocked() {
+	previousRecord := h.forgottenCount
+	if len(h.ended) > 0 {
+		previousRecord = max(previousRecord, h.ended[len(h.ended)-1].lastRecord)
+	}
+	if h.current.lastRecord > previousRecord {
+		h.ended = append(h.ended, h.current)
+	}
+	h.current = batch{}
+}
+
+// Advance says that the kernel has taken the replies to the first answeredCount requests. It forgets the writes whose replies are read.
+func (h *History) Advance(answeredCount uint64, now time.Time) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	for h.answeredCount < len(h.ended) && h.tryMarkAnsweredLocked(&h.ended[h.answeredCount], answeredCount, now) {
+		h.answeredCount++
+	}
+	if h.isWaiting && h.tryMarkAnsweredLocked(&h.current, answeredCount, now) && h.isBetweenRequests && now.Sub(h.current.startedAt) >= h.libraryTimeout {
+		h.endBatchLocked()
+	}
+	for ; !h.isSuspended && h.answeredCount > 0 && h.guard.clock-h.ended[0].answeredAt >= readDelay; h.answeredCount-- {
+		h.forgetThroughLocked(h.ended[0].lastRecord)
+		h.ended = h.ended[1:]
+	}
+}
+
+func (h *History) tryMarkAnsweredLocked(marked *batch, answeredCount uint64, now time.Time) bool {
+	if !marked.isAnswered && marked.requestCount <= answeredCount {
+		marked.isAnswered, marked.answeredAt = true, h.guard.clock
+		marked.isLate = marked.isLate || !marked.startedAt.IsZero() && now.Sub(marked.startedAt) >= h.libraryTimeout
+	}
+	return marked.isAnswered
+}
+
+func (h *History) forgetThroughLocked(last RecordNumber) {
+	for ; h.forgottenCount < last; h.forgottenCount, h.records = h.forgottenCount+1, h.records[1:] {
+		h.withdrawLocked(h.forgottenCount + 1)
+	}
+}
+
+// RecordWrite must precede the submission of a write. Unless canWait, VerdictReplay replaces VerdictUnsettled.
+func (h *History) RecordWrite(digest Digest, canWait bool) (RecordNumber, Verdict) {
+	g := h.guard
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// A suspended history would wait for itself.
+	isUnsettled := !h.isSuspended && (g.unsettledCounts[digest] > 0 || g.inherited[digest])
+	if isUnsettled && canWait {
+		return 0, VerdictUnsettled
+	}
+	if len(h.records) >= maxRecordCount || len(h.records) >= guaranteedRecordCount && g.table.countUsed() >= maxSlotCount/2 {
+		h.forgetThroughLocked(h.forgottenCount + 1)
+	}
+	// A replay is recorded too, because the library may not read that answer either.
+	recorded, verdict := g.takeOrphanLocked(digest), VerdictReplay
+	if recorded == noSlot {
+		if recorded = g.table.allocateSlot(digest); !isUnsettled {
+			verdict = VerdictNew
+		}
+	}
+	if h.isSuspended && recorded != noSlot {
+		g.countUnsettledLocked(recorded, 1)
+	}
+	h.records = append(h.records, recorded)
+	h.current.lastRecord = h.forgottenCount + RecordNumber(len(h.records))
+	return h.current.lastRecord, verdict
+}
+
+// Withdraw forgets a write that certainly had no effect.
+func (h *History) Withdraw(number RecordNumber) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.withdrawLocked(number)
+}
+
+func (h *History) withdrawLocked(number RecordNumber) {
+	if number <= h.forgottenCount {
+		return
+	}
+	if record := &h.records[number-h.forgottenCount-1]; *record != noSlot {
+		if h.isSuspended {
+			h.guard.countUnsettledLocked(*record, -1)
+		}
+		h.guard.table.freeSlot(*record)
+		*record = noSlot
+	}
+}
+
+// HasRecords reports whether the client could re-send any write.
+func (h *History) HasRecords() bool {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	return len(h.records) > 0
+}
+
+// Suspend makes identical writes of other connections wait for Settle. It says that the connection is ending. A
+// client that isClosedByClient re-sends no pipeline that was answered in time. Only the first call before Settle counts.
+func (h *History) Suspend(isClosedByClient bool) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if h.isSuspended {
+		return
+	}
+	number := h.forgottenCount + 1
+	for _, earlier := range append(h.ended[:len(h.ended):len(h.ended)], h.current) {
+		for ; number <= earlier.lastRecord; number++ {
+			if isClosedByClient && earlier.isAnswered && !earlier.isLate {
+				h.withdrawLocked(number)
+			} else if record := h.records[number-h.forgottenCount-1]; record != noSlot {
+				h.guard.countUnsettledLocked(record, 1)
+			}
+		}
+	}
+	for len(h.records) > 0 && h.records[0] == noSlot {
+		h.forgetThroughLocked(h.forgottenCount + 1)
+	}
+	h.isSuspended = true
+}
+
+// Settle says that no recorded write can execute any more. They become orphans unless the client hasReadReplies.
+func (h *History) Settle(hasReadReplies bool) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if !hasReadReplies {
+		h.guard.addOrphansLocked(h.records...)
+		for index, record := range h.records {
+			if h.isSuspended && record != noSlot {
+				h.guard.countUnsettledLocked(record, -1)
+			}
+			h.records[index] = noSlot
+		}
+	}
+	h.forgetThroughLocked(h.forgottenCount + RecordNumber(len(h.records)))
+	h.ended, h.answeredCount, h.isSuspended = nil, 0, false
+}
+
+// SetWatch records what the connection watches, or nothing if digest is zero.
+func (h *History) SetWatch(digest Digest) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if h.watch != noSlot {
+		h.guard.table.freeSlot(h.watch)
+	}
+	if h.watch = noSlot; digest != 0 {
+		h.watch = h.guard.table.allocateSlot(digest)
+	}
+}
+
+// AbandonWatch precedes a close that the client has not asked for. Its library may then send the transaction without the WATCH.
+func (h *History) AbandonWatch() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.guard.addOrphansLocked(h.watch)
+	h.watch = noSlot
+}

@@ -1,0 +1,25 @@
+# Libraries repeated plain writes after a timeout or a restart of the gateway
+
+Found by testers and a reviewer (models). Without any fault, a go-redis pipeline of 3,000 `ZINCRBY`s that outlasted the library's
+timeout stored 5,501. Across a `SIGTERM`, 50,000 `INCR`s stored 59,519. The manual admitted the same for a kill or a pause.
+
+**Cause.** A re-sent request has no identity. The only defence was a timeout shorter than the library's, so every other end of a connection repeated writes.
+At `SIGTERM` the gateway stopped reading in the middle of a pipeline, and reset the socket.
+
+**Fix.** A library re-sends only after a connection has ended, and the gateway sees that. Package `replayguard` keeps a digest of each plain write, in a mapped
+file, until the client has read the replies of its pipeline. If the connection or the process ends first, the next identical write gets `UNCERTAIN`, once the
+first can no longer execute. A dropped `WATCH` is recorded in the same way. A shutdown ends each connection between two pipelines, with a half-close.
+
+Three simpler rules were rejected on paper:
+
+- "A reset is an unclean end." A client with `SO_LINGER` 0 resets every connection. Only unanswered or late pipelines count when the client closes.
+- "Input after all replies starts a new pipeline." Libraries flush a long pipeline in parts, and the gateway can catch up between them.
+- "The hang-up precedes the re-sent request." Behind a full receive buffer of a paused gateway it does not, so large input after a pause is not executed.
+
+**Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
+second after 1 s. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
+
+**Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
+A shutdown can take a second longer. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
+
+**Test.** `replay_test.go` of package `gateway`, and the tests of `replayguard`. All but the test against false matches fail without the fix.
