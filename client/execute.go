@@ -69,6 +69,7 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 			streams[request.shard] = stream
 		}
 		request.stream, request.OnComplete, request.GetDeadline = streams[request.shard], countFinished, getDeadline
+		request.IsAwaited = true
 		request.stream.Submit(&request.Request)
 	}
 	countFinished()

@@ -61,8 +61,8 @@ func (c *Client) ReadAfterBatch(ctx context.Context, token Token, commands [][]s
 	for attempt := 1; ; attempt++ {
 		address := shard.chooseReplica(members)
 		replies, shouldRetry := c.readOnNode(ctx, address, token, commands)
-		if !shouldRetry {
-			shard.recordSuccess(address)
+		if !shouldRetry && replies[0].Error() == nil {
+			shard.recordSuccess(address, token)
 		}
 		if !shouldRetry || errors.Is(ctx.Err(), context.Canceled) {
 			return replies

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// failurePenalty is how long a replica is avoided after a failed request. It doubles, up to
-	// maxFailurePenalty, each time that the replica fails again afterwards.
-	failurePenalty    = 3 * time.Second
-	maxFailurePenalty = time.Minute
+	// A replica is avoided from a failed request until it answers a probe, which follows each failure after probeDelay.
+	probeDelay = 3 * time.Second
 	// maxStandbyCount bounds the streams of a shard that connect to every voter.
 	maxStandbyCount = 8
 )
@@ -29,20 +27,20 @@ type shard struct {
 	getStreams  func() []*routing.Stream
 	idleStreams chan *routing.Stream
 
-	mutex     sync.Mutex
-	penalties map[string]penalty // By address.
+	mutex    sync.Mutex
+	failures map[string]failure // By address.
+	// probeToken is that of the last successful read that had one.
+	probeToken Token
 }
 
-// penalty describes a replica whose last request has failed.
-type penalty struct {
-	failedAt time.Time
-	duration time.Duration
+// failure describes a replica whose last request has failed.
+type failure struct {
+	failedAt  time.Time
+	isProbing bool
 }
-
-func (p penalty) isActive() bool { return time.Since(p.failedAt) < p.duration }
 
 func newShard(client *Client, index int) *shard {
-	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), penalties: map[string]penalty{}}
+	s := &shard{client: client, index: index, idleStreams: make(chan *routing.Stream, client.options.ConnectionCount), failures: map[string]failure{}}
 	s.getStreams = sync.OnceValue(s.openStreams)
 	return s
 }
@@ -82,31 +80,30 @@ func (s *shard) listMembers(ctx context.Context) ([]routing.Member, error) {
 func (s *shard) recordFailure(address string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	failed := s.penalties[address]
-	if !failed.isActive() {
-		failed.duration = min(max(2*failed.duration, failurePenalty), maxFailurePenalty)
-	}
-	// A silent replica can take longer to fail than another's penalty lasts. Those that
-	// may have been active when this request began restart, so that its retry tries a third.
-	now := time.Now()
-	for other, earlier := range s.penalties {
-		if !earlier.isActive() && now.Sub(earlier.failedAt) < earlier.duration+s.client.options.ResponseTimeout {
-			s.penalties[other] = penalty{now, earlier.duration}
-		}
-	}
-	s.penalties[address] = penalty{now, failed.duration}
+	s.failures[address] = failure{failedAt: time.Now(), isProbing: s.failures[address].isProbing}
 	s.getRouting().RequestRefresh()
 }
 
-func (s *shard) recordSuccess(address string) {
+// recordSuccess follows a read at token, which a replica that has failed must reach before it is used again.
+func (s *shard) recordSuccess(address string, token Token) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.penalties[address].isActive() {
-		delete(s.penalties, address)
+	if delete(s.failures, address); token != (Token{}) {
+		s.probeToken = token
 	}
 }
 
-// chooseReplica prefers, in this order, a member that has not failed recently, that is not the
+// probeReplica reads from a replica that has failed, so that no caller has to wait for it.
+func (s *shard) probeReplica(address string, token Token) {
+	_, hasFailed := s.client.readOnNode(s.client.lifetime, address, token, [][]string{{"EXISTS", s.getRouting().FindKey()}})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if delete(s.failures, address); hasFailed {
+		s.failures[address] = failure{failedAt: time.Now()}
+	}
+}
+
+// chooseReplica prefers, in this order, a member that has not failed, or did so longest ago, that is not the
 // primary, that is in the client's region, and a reader. It chooses at random among equals.
 func (s *shard) chooseReplica(members []routing.Member) string {
 	region, primary := s.client.options.Region, s.getRouting().GetPrimary()
@@ -115,9 +112,14 @@ func (s *shard) chooseReplica(members []routing.Member) string {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, member := range members {
+		if failed, ok := s.failures[member.Address]; ok && !failed.isProbing && time.Since(failed.failedAt) >= probeDelay {
+			s.failures[member.Address] = failure{failedAt: failed.failedAt, isProbing: true}
+			go s.probeReplica(member.Address, s.probeToken)
+		}
+	}
 	getCost := func(candidate routing.Member) (cost int) {
-		hasFailed := s.penalties[candidate.Address].isActive()
-		for _, isWorse := range []bool{hasFailed, candidate.Address == primary, candidate.Region != region, candidate.Role != "reader"} {
+		for _, isWorse := range []bool{candidate.Address == primary, candidate.Region != region, candidate.Role != "reader"} {
 			if cost *= 2; isWorse {
 				cost++
 			}
@@ -125,5 +127,7 @@ func (s *shard) chooseReplica(members []routing.Member) string {
 		return cost
 	}
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	return slices.MinFunc(members, func(a, b routing.Member) int { return cmp.Compare(getCost(a), getCost(b)) }).Address
+	return slices.MinFunc(members, func(a, b routing.Member) int {
+		return cmp.Or(s.failures[a.Address].failedAt.Compare(s.failures[b.Address].failedAt), cmp.Compare(getCost(a), getCost(b)))
+	}).Address
 }

@@ -6,4 +6,4 @@ Found by a tester (a model). A reused address gave another cluster's balance.
 
 **Fix.** They make the same handshake as others, for one more round trip.
 
-**Test.** `TestReplicaOfAnotherClusterIsRefused`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestReplicaOfAnotherClusterIsRefused`, seen to fail without the fix. The tester's case now holds on real processes.

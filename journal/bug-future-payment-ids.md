@@ -6,4 +6,4 @@ Found by a tester (a model). Ids were refused after a clock's correction.
 
 **Fix.** An id holds the current time and random bits.
 
-**Test.** `TestPaymentIDFollowsClockCorrection`: passed with the fix, not yet run without it. The case was not rerun on real processes.
+**Test.** `TestPaymentIDFollowsClockCorrection`, seen to fail without the fix. The case was not rerun on real processes.

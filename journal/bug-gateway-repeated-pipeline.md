@@ -6,4 +6,4 @@ Found by a tester (a model). One `INCR` applied up to four times.
 
 **Fix.** Oversized requests are discarded, and those errors become `UNAVAILABLE` and `NOPERM`. [Lost connections](bug-gateway-replayed-writes.md) have their own entry.
 
-**Test.** `TestOversizedRequestKeepsTheConnection`, `TestLateEndOfPipelineNeverInvitesRetry`, `TestRefusedAccountNeverInvitesRetryOfPipeline`: passed with the fix, not yet run without it. The case was not rerun on real processes.
+**Test.** `TestOversizedRequestKeepsTheConnection`, `TestLateEndOfPipelineNeverInvitesRetry`, `TestRefusedAccountNeverInvitesRetryOfPipeline`, seen to fail without the fix. The testers' cases now hold on real processes.

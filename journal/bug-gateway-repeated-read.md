@@ -6,4 +6,4 @@ Found by a tester (a model). The length of an append-only value fell.
 
 **Fix.** The later reads are repeated too, in order.
 
-**Test.** There is no Go test yet. The tester's case now holds on real processes.
+**Test.** `TestReadsKeepTheirOrderAtTheMemoryLimit`, seen to fail without the fix. The tester's case now holds on real processes.

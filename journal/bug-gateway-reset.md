@@ -6,4 +6,4 @@ Found by a tester (a model). It was answered as an unknown command.
 
 **Fix.** It now restores the state of a new connection.
 
-**Test.** `TestResetEndsAuthentication`: passed with the fix, not yet run without it. The case was not rerun on real processes.
+**Test.** `TestResetEndsAuthentication`, seen to fail without the fix. The case was not rerun on real processes.

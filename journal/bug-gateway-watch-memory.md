@@ -6,4 +6,4 @@ Found by a tester (a model). Clients that watched over 820 keys were disconnecte
 
 **Fix.** Only a large unfinished request or transaction reserves that much.
 
-**Test.** `TestWatchedKeysCountAtTheirSize`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestWatchedKeysCountAtTheirSize`, seen to fail without the fix once its buffer was halved: the first version passed either way. The tester's case now holds on real processes.

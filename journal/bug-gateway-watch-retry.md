@@ -6,4 +6,4 @@ Found by a tester (a model). In an outage, ioredis and redis-py overwrote a conf
 
 **Fix.** A watching connection gets `UNAVAILABLE`, which the application must retry itself.
 
-**Test.** `TestOutageNeverInvitesRetryWithoutWatch`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestOutageNeverInvitesRetryWithoutWatch`, seen to fail without the fix. The tester's case now holds on real processes.

@@ -6,4 +6,4 @@ Found by a tester (a model). A write of 65,536 arguments got a protocol error.
 
 **Fix.** The parser allows for that wrapper.
 
-**Test.** `TestRequestAtTheLimitIsAccepted`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestRequestAtTheLimitIsAccepted`, seen to fail without the fix. The tester's case now holds on real processes.

@@ -6,4 +6,4 @@ Found by a tester (a model). Other payments were blocked for 60 s.
 
 **Fix.** The client checks each command's size first.
 
-**Test.** `TestOversizedLegIsNeverSent`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestOversizedLegIsNeverSent`, seen to fail without the fix. The tester's case now holds on real processes.

@@ -4,6 +4,6 @@ Found by a tester (a model). After lost replies, `TRANSFER p`, `DEL p` answered 
 
 **Cause.** A lone payment was not numbered.
 
-**Fix.** Before another kind of write, the gateway numbers unsent payments and waits for sent ones, which can cost a round trip.
+**Fix.** Before another kind of write, the gateway and a forwarding node number unsent payments and wait for sent ones, which can cost a round trip.
 
-**Test.** `TestRepeatedPaymentPrecedesLaterWrite`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestRepeatedPaymentPrecedesLaterWrite` and `TestForwardedPaymentIsNotRepeatedAfterLaterWrite`, seen to fail without the fix. The tester's case now holds on real processes.

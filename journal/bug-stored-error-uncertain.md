@@ -6,4 +6,4 @@ Found by a tester (a model). A failed `IDEMPOTENT` whose reply was lost got `UNC
 
 **Fix.** Behind an accepted fence, the failure of an idempotent write is its result. A stored `NOPERM` still becomes `UNCERTAIN`.
 
-**Test.** `TestStoredErrorSurvivesLostReply`: passed with the fix, not yet run without it. The tester's case now holds on real processes.
+**Test.** `TestStoredErrorSurvivesLostReply`, seen to fail without the fix. The tester's case now holds on real processes.

@@ -146,7 +146,7 @@ func (c *gatewayCommand) openReplayGuard(ctx context.Context, address net.Addr) 
 	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+gatewayExitTimeout)
 	defer cancel()
 	name := fmt.Sprintf("cascade-gateway-%d-%s", os.Geteuid(), address)
-	return replayguard.Open(ctx, filepath.Join(cmp.Or(c.stateDirectory, defaultGatewayStateDirectory), name), c.requestTimeout)
+	return replayguard.Open(ctx, filepath.Join(cmp.Or(c.stateDirectory, defaultGatewayStateDirectory), name))
 }
 
 // loadClientCredentials sets the TLS configuration and password of options. Either file name may be empty.

@@ -31,8 +31,11 @@ func runDeadline(e *execution, _ *Call) error {
 }
 
 // IsPastDeadline reports whether the call is a write that its connection's CASCADE.DEADLINE refuses.
-func (c *Call) IsPastDeadline() bool {
-	return c.fence.deadline != 0 && c.IsWrite() && c.spec != fenceSpec && c.spec != sessionSpec && readClock() >= c.fence.deadline
+func (c *Call) IsPastDeadline() bool { return c.IsDeadlineWithin(0) }
+
+// IsDeadlineWithin reports whether IsPastDeadline will be true after delay.
+func (c *Call) IsDeadlineWithin(delay time.Duration) bool {
+	return c.fence.deadline != 0 && c.IsWrite() && c.spec != fenceSpec && c.spec != sessionSpec && readClock()+delay.Microseconds() >= c.fence.deadline
 }
 
 // IteratesElements reports whether the named command may reply with a range of a collection.

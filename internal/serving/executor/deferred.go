@@ -111,8 +111,11 @@ func (p *pipeline) isDeferredReady(group *Group) bool {
 	}
 }
 
+// isPacedUntil leaves a write half of its lease for executing.
 func (p *pipeline) isPacedUntil(group *Group, deadline time.Time) bool {
-	return p.now.Before(deadline) && p.now.Sub(group.submittedAt) < maxPacingDelay
+	delay := p.now.Sub(group.submittedAt)
+	return p.now.Before(deadline) && delay < maxPacingDelay &&
+		!slices.ContainsFunc(group.requests, func(r request) bool { return r.call.IsDeadlineWithin(delay) })
 }
 
 func (p *pipeline) isOverdue(group *Group) bool {

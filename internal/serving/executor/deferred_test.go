@@ -3,10 +3,13 @@ package executor
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
@@ -103,6 +106,26 @@ func TestLargeValuesArePacedOnlyBesidePayments(t *testing.T) {
 		f.newClient().submit(largeValue).expectReplies("OK")
 		paced := f.newClient().submit(largeValue)
 		f.newClient().submit("TRANSFER {a}p2 {a}from {a}to 1").expectReplies("[ok 0:1:7]")
+		paced.expectNoReply()
+		f.advanceClock(maxPacingDelay)
+		paced.expectReplies("OK")
+	})
+}
+
+func TestPacingEndsBeforeTheDeadlineOfWrite(t *testing.T) {
+	const lease = 500 * time.Millisecond
+	runOnPrimary(t, func(f *fixture) {
+		reply, _ := (&commandtest.Connection{Store: commandtest.NewStore()}).Execute("CASCADE.DEADLINE", "0")
+		reading, _ := strconv.ParseInt(strings.Trim(reply, ":\r\n"), 10, 64)
+		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+		f.Update(func(progress *shard.Progress) { progress.FormatVersion = shard.FormatVersion2 }) // Nothing is staged.
+		largeValue := "SET {a} " + strings.Repeat("x", 2<<20)
+		f.newClient().submit("MSET {a}from 10 {a}to 0").expectReplies("OK")
+		f.newClient().submit("TRANSFER {a}p1 {a}from {a}to 1")
+		f.newClient().submit(largeValue).expectReplies("OK")
+		client := f.newClient()
+		client.submit(fmt.Sprint("CASCADE.DEADLINE ", reading+lease.Microseconds()))
+		paced := client.submit(largeValue)
 		paced.expectNoReply()
 		f.advanceClock(maxPacingDelay)
 		paced.expectReplies("OK")

@@ -1,10 +1,12 @@
 package executor
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
 )
@@ -120,6 +122,10 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	replyStart := len(group.Replies.Buffer)
 	err := p.executeTransaction(group, request)
 	if err == nil {
+		// The sender repeats the request in a new session, and the later ones must still follow it.
+		if group.Stream.IsResumable() && bytes.HasPrefix(group.Replies.Buffer[replyStart:], []byte("-"+errorcode.NoSession)) {
+			group.Stream.RefuseBurst()
+		}
 		return true
 	}
 	group.Replies.Buffer = group.Replies.Buffer[:replyStart]

@@ -67,7 +67,7 @@ func (s *session) runLocalCommand(local *localCommand) {
 
 func (s *session) forwardKeyless([][]byte) {
 	keyless := newOperation()
-	keyless.shard, keyless.class = s.homeShard, classSharedRead
+	keyless.shard, keyless.class, keyless.isKeyless = int(s.gateway.upstreams.keylessShard.Load()), classSharedRead, true
 	keyless.AppendCommand(s.call.Arguments)
 	s.addOperation(keyless)
 }

@@ -181,7 +181,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	if c.hasClosedInput() {
-		if c.pipeline.expire(time.Now(), closedInputTimeout); !c.isHalfClosed {
+		if c.pipeline.expireForClosedInput(time.Now()); !c.isHalfClosed {
 			c.verifyHalfClose()
 		}
 	}
@@ -220,10 +220,11 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 	}
 	s.receivedAt = time.Now()
 	input := replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != burstCount, FollowsPause: c.gateway.isCatchingUp(s.receivedAt)}
-	if !input.FollowsPause {
-		c.advanceHistory(s.receivedAt)
-	}
+	isIdle := !input.FollowsPause && c.advanceHistory(s.receivedAt)
 	startsPipeline := c.pipeline.history.EndRead(input, s.receivedAt)
+	if startsPipeline && isIdle {
+		s.dropRefusedWatch()
+	}
 	if startsPipeline || input.StartsBurst && !input.FollowsPause {
 		s.isInputSuspect = false
 	}
@@ -269,7 +270,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 		c.socket.Interrupt()
 	}
 	if c.hasClosedInput() {
-		c.pipeline.expire(now, closedInputTimeout)
+		c.pipeline.expireForClosedInput(now)
 	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {
 		c.logWarning("a request timed out", "reply", string(bytes.TrimSpace(reply)))
 	}

@@ -139,12 +139,11 @@ func TestShardWithoutSessionsRepeatsOnlyIdempotentWrites(t *testing.T) {
 func TestEvictedSessionIsReplaced(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		client := f.connect()
-		client.expectReplies("INCR a", ":1")
+		client.expectReplies("INCR a;SET {a}to 0", ":1 +OK")
 		f.mutex.Lock()
 		clear(f.store.Elements)
 		f.mutex.Unlock()
-		client.expectReplies("INCR a", "-NOSESSION")
-		client.expectReplies("INCR a", ":2")
+		client.expectReplies("INCR a;INCR a;TRANSFER {a}p a {a}to 3", ":2 :3 *2 $2 ok")
 	})
 }
 
@@ -204,4 +203,20 @@ func TestRetryOnFullDiskHasCertainOutcome(t *testing.T) {
 			client.expectReplies("GET a", "$1 0")
 		})
 	}
+}
+
+func TestWriteOfEvictedSessionStaysUncertain(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("INCR a", ":1")
+		f.injectFaults("INCR", faultDropReplies)
+		time.AfterFunc(dialDelay, func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			clear(f.store.Elements)
+			f.Publish(routingtest.Members[1].Address)
+		})
+		client.expectReplies("INCR a", "-UNCERTAIN")
+		client.expectReplies("GET a", "$1 2")
+	})
 }

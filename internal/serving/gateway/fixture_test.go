@@ -72,6 +72,14 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+// wrapHandler lets answer replace the nodes' replies. It must precede startGateway.
+func (f *fixture) wrapHandler(answer func(address string, command []string, handle routingtest.Handler) string) {
+	f.Cluster = routingtest.NewCluster(f.t.Context(), 2, func() routingtest.Handler {
+		handle := f.newHandler()
+		return func(address string, command []string) string { return answer(address, command, handle) }
+	})
+}
+
 // startGateway returns a function that waits for the result of serve.
 func (f *fixture) startGateway(options Options, identity routing.Identity) (wait func() error) {
 	ctx, stop := context.WithCancel(f.t.Context())
@@ -172,6 +180,7 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 	if err != nil { // The in-memory store never fails, so the request is fenced.
 		selected = faultRefuse
 	}
+	c.isRefusing = c.isRefusing || strings.HasPrefix(reply, "-NOSESSION")
 	switch selected {
 	case faultRefuse:
 		c.isRefusing, reply = true, "-TRYAGAIN\r\n"

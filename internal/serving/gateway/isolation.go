@@ -21,6 +21,10 @@ const (
 
 // shardState is one client's use of one shard.
 type shardState struct {
+	// unsent holds the operations that wait for submission, and may include canceled ones.
+	unsent []*operation
+	// largeWriteCount counts the unfinished ones. Streams read it without the mutex.
+	largeWriteCount atomic.Int32
 	// current has all of the client's submittedCount unanswered operations, which keeps
 	// them in order. It is nil if there are none.
 	current        *upstream
@@ -33,7 +37,9 @@ type shardState struct {
 	dedicated *upstream
 	// repliedAt is nil before the first reply. Streams read it without the mutex.
 	repliedAt atomic.Pointer[time.Time]
-	isProbed  bool
+	// Requests that are read before backlogRefusedUntil fail at once.
+	backlogRefusedUntil time.Time
+	isProbed            bool
 }
 
 func (p *pipeline) trySubmitLocked(next *operation) bool {

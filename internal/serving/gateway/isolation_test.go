@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"example.com/cascade/internal/serving/routing"
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 func TestClientMayWriteItsWholePipelineFirst(t *testing.T) {
@@ -94,5 +99,46 @@ func TestClientWithUnreachableTokensLeavesSharedUpstream(t *testing.T) {
 		time.Sleep(dialDelay / 2)
 		other.expectReplies("GET a", "$-1")
 		slow.readReplies(1)
+	})
+}
+
+func TestSlowShardDelaysNoRequestOfAnother(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		replies := f.connect().send(repeatRequest("READAFTER b 0:1:1000 GET b;INCR b", 3) + ";INCR a").readReplies(7)
+		if !strings.HasSuffix(replies, ":3 :1") {
+			f.t.Errorf("replies=%q, expected every INCR to execute", replies)
+		}
+	})
+}
+
+func TestHandshakeNeedsNoParticularShard(t *testing.T) {
+	for _, port := range []string{":1", ":2"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			f.Pause("voter1" + port)
+			for range 16 {
+				f.connect().expectReplies("INFO", "+cluster_id")
+			}
+		})
+	}
+}
+
+func TestLargeWritesWaitForTheirTurn(t *testing.T) {
+	const clientCount, executionTime = 8, 500 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f, turn := newFixture(t), make(chan struct{}, 1)
+		f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+			if slices.Contains(command, "DEL") {
+				turn <- struct{}{}
+				defer func() { <-turn }()
+				time.Sleep(executionTime)
+			}
+			return handle(address, command)
+		})
+		f.startGateway(Options{}, routing.Identity{})
+		var clients sync.WaitGroup
+		for range clientCount {
+			clients.Go(func() { f.connect().expectReplies("DEL"+strings.Repeat(" a", 1000), ":0") })
+		}
+		clients.Wait()
 	})
 }

@@ -25,7 +25,7 @@ func TestWatchedKeysCountAtTheirSize(t *testing.T) {
 	for index := range 2000 {
 		fmt.Fprintf(&request, " {a}%d", index)
 	}
-	runGateway(t, Options{BufferSize: 16 << 20}, func(f *fixture) {
+	runGateway(t, Options{BufferSize: 8 << 20}, func(f *fixture) {
 		client := f.connect()
 		client.expectReplies("WATCH"+request.String(), "+OK")
 		time.Sleep(2 * stallTimeout)
@@ -75,5 +75,23 @@ func TestRequestAtTheLimitIsAccepted(t *testing.T) {
 func TestResetEndsAuthentication(t *testing.T) {
 	runGateway(t, Options{RequiresAuthentication: true}, func(f *fixture) {
 		f.connect().expectReplies("AUTH secret;MULTI;RESET;GET a", "+OK +OK +RESET -NOAUTH")
+	})
+}
+
+func TestRefusedWatchEndsOnceTheClientKnows(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		f.startOutage()
+		client.expectReplies("WATCH a", "-UNAVAILABLE")
+		f.injectFaults("WATCH", faultReject)
+		client.expectReplies("MULTI;INCR b;EXEC", "+OK +QUEUED *1 :1")
+		client.expectReplies("WATCH a;MULTI;INCR a;EXEC", "-OOM +OK +QUEUED *-1")
+	})
+}
+
+func TestReadThatWouldBeCachedIsRefused(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		const refusal = "-ERR client-side caching is not supported"
+		f.connect().expectReplies("CLIENT CACHING YES;GET a;GET a", refusal+" "+refusal+" $-1")
 	})
 }

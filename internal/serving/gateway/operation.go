@@ -25,6 +25,10 @@ type operation struct {
 	isPayment, followsWatch bool
 	// isPipelined is set if the client may have written the request together with another.
 	isPipelined bool
+	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.
+	isLargeWrite, isKeyless bool
+	// redirectCount counts the moves of a keyless operation to another shard.
+	redirectCount int
 	// record is 0 unless the operation is a write that a retry would repeat.
 	record replayguard.RecordNumber
 	// size is what the client's account holds for the operation.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,28 @@ func TestMalformedReplyNeverReachesAnotherClient(t *testing.T) {
 		f.connect().expectReplies("GET a", "$-1")
 		if reply := first.readReplies(1); !strings.HasPrefix(reply, "-IOERR") {
 			t.Errorf("HGETALL got reply=%q, expected IOERR", reply)
+		}
+	})
+}
+
+func TestReadsKeepTheirOrderAtTheMemoryLimit(t *testing.T) {
+	const valueSize, pairCount = 100 << 10, 16
+	runGateway(t, Options{BufferSize: 4 << 20}, func(f *fixture) {
+		client, other := f.connect(), &commandtest.Connection{Store: f.store}
+		f.connect().expectReplies("SET a "+strings.Repeat("v", valueSize), "+OK")
+		f.setFaults(func([]string) fault {
+			_, _ = other.Execute("APPEND", "a", "v")
+			return faultNone
+		})
+		client.send(repeatRequest("GET a;STRLEN a", pairCount))
+		time.Sleep(stallTimeout / 2)
+		for index, previous := 0, 0; index < 2*pairCount; index++ {
+			header, _, _ := strings.Cut(client.readReplies(1), " ")
+			length, _ := strconv.Atoi(header[1:])
+			if length <= previous {
+				f.t.Fatalf("index=%d has header=%q after length=%d", index, header, previous)
+			}
+			previous = length
 		}
 	})
 }

@@ -217,3 +217,13 @@ func TestOldInputOfDepartedClientNeverExecutes(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalOfBacklogSparesOtherShards(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		f.Pause("voter1:2")
+		const requestCount = 2 * maxUnfinishedCount
+		if replies := f.connect().send(repeatRequest("INCR a", requestCount) + ";INCR b").readReplies(requestCount + 1); !strings.HasSuffix(replies, " :1") {
+			f.t.Errorf("the replies end with %q, expected the healthy shard's result", replies[len(replies)-100:])
+		}
+	})
+}

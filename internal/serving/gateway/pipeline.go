@@ -24,6 +24,9 @@ const (
 	burstDuration = 250 * time.Millisecond
 	// backlogRefusalDuration suffices to read and refuse a pipeline of a million requests.
 	backlogRefusalDuration = 2 * time.Second
+	// A keyless command among the first maxHandshakeLength requests tries another shard after each keylessRedirectDelay.
+	maxHandshakeLength   = 16
+	keylessRedirectDelay = 400 * time.Millisecond
 )
 
 // pipeline submits one client's operations to upstreams, and passes their replies to the
@@ -40,13 +43,14 @@ type pipeline struct {
 	progressed wakeup.Signal
 	// hasPausedInput is set if back-pressure has left requests unread since operations was last empty.
 	hasPausedInput atomic.Bool
+	hasClosedInput atomic.Bool
 
 	mutex     sync.Mutex
 	isAwaited bool
-	// operations starts with the oldest unfinished one. Each of the first
-	// dispatchedCount is submitted or finished.
-	operations      []*operation
-	dispatchedCount int
+	// operations starts with the oldest unfinished one.
+	operations []*operation
+	// waitingShards lists the shards that have unsent operations.
+	waitingShards []int
 	// These describe the unfinished operations.
 	unfinishedCount, unfinishedSize int
 	classCounts                     [classCount]int
@@ -56,8 +60,6 @@ type pipeline struct {
 	hasSlowReads bool
 	// throttledAt is when a reply last waited for the client to read earlier ones.
 	throttledAt atomic.Pointer[time.Time]
-	// Requests that are read before backlogRefusedUntil fail at once.
-	backlogRefusedUntil time.Time
 }
 
 // addReply adds a request that the gateway has answered itself. It takes over reply.
@@ -88,26 +90,36 @@ func (p *pipeline) add(added *operation) {
 		p.hasPausedInput.Store(false)
 	}
 	if added.IsWrite {
-		added.GetDeadline = func() time.Time { return p.getWaitingSince(added).Add(p.requestTimeout) }
+		if !added.isLargeWrite { // A large one keeps its place in the node's queue for its whole lease.
+			added.GetDeadline = func() time.Time { return p.getWaitingSince(added).Add(p.requestTimeout) }
+		}
 		p.recordUnsentReadsLocked(added.shard)
 		if !added.isPayment {
 			p.recordUnsentPaymentsLocked(added.shard)
 		}
 	}
 	p.operations = append(p.operations, added)
+	p.queueLocked(added)
 	p.chargeLocked(added, operationOverhead+added.Size())
 	p.countLocked(added, 1)
-	if added.receivedAt.Before(p.backlogRefusedUntil) {
+	if added.receivedAt.Before(p.shards[added.shard].backlogRefusedUntil) {
 		p.cancelLocked(added, "an earlier request of the pipeline has timed out")
 		p.advanceLocked()
 	}
 }
 
+func (p *pipeline) queueLocked(queued *operation) {
+	state := &p.shards[queued.shard]
+	if len(state.unsent) == 0 {
+		p.waitingShards = append(p.waitingShards, queued.shard)
+	}
+	state.unsent = append(state.unsent, queued)
+}
+
 // recordUnsentReadsLocked makes shard record the replies of the reads before a new write, which then need not wait for them.
 func (p *pipeline) recordUnsentReadsLocked(shard int) {
-	for _, earlier := range slices.Backward(p.operations[p.dispatchedCount:]) {
+	for _, earlier := range slices.Backward(p.shards[shard].unsent) {
 		switch {
-		case earlier.shard != shard:
 		case earlier.IsWrite:
 			return
 		case earlier.isRecordable:
@@ -118,9 +130,8 @@ func (p *pipeline) recordUnsentReadsLocked(shard int) {
 
 // recordUnsentPaymentsLocked is the same for the payments before a new write of another kind.
 func (p *pipeline) recordUnsentPaymentsLocked(shard int) {
-	for _, earlier := range slices.Backward(p.operations[p.dispatchedCount:]) {
+	for _, earlier := range slices.Backward(p.shards[shard].unsent) {
 		switch {
-		case earlier.shard != shard:
 		case earlier.isPayment:
 			earlier.RecordsReply = true
 		case earlier.IsWrite:
@@ -137,6 +148,12 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 			since = *renewedAt
 		}
 	}
+	// A node executes large writes one at a time, so the answer to another client's is progress too.
+	if p.shards[waiting.shard].largeWriteCount.Load() > 0 && !p.hasClosedInput.Load() {
+		if executedAt, ok := p.upstreams.largeWriteTimes.Load(waiting.shard); ok && executedAt.(time.Time).After(since) {
+			since = executedAt.(time.Time)
+		}
+	}
 	return since
 }
 
@@ -148,7 +165,9 @@ func (p *pipeline) chargeLocked(charged *operation, size int) {
 func (p *pipeline) countLocked(unfinished *operation, sign int) {
 	p.unfinishedCount += sign
 	p.unfinishedSize += sign * unfinished.size
-	p.classCounts[unfinished.class] += sign
+	if p.classCounts[unfinished.class] += sign; unfinished.isLargeWrite {
+		p.shards[unfinished.shard].largeWriteCount.Add(int32(sign))
+	}
 }
 
 // dispatch submits the added operations, and reports whether there is room for more.
@@ -160,18 +179,21 @@ func (p *pipeline) dispatch() (hasCapacity bool) {
 	return !p.isAwaited
 }
 
-// advanceLocked submits operations until one has to wait, and passes on the leading replies.
+// advanceLocked submits the operations of each shard until one has to wait, and passes on the leading replies.
 func (p *pipeline) advanceLocked() {
-	for p.dispatchedCount < len(p.operations) && p.trySubmitLocked(p.operations[p.dispatchedCount]) {
-		p.dispatchedCount++
-	}
+	p.waitingShards = slices.DeleteFunc(p.waitingShards, func(shard int) bool {
+		state := &p.shards[shard]
+		for len(state.unsent) > 0 && p.trySubmitLocked(state.unsent[0]) {
+			state.unsent[0], state.unsent = nil, state.unsent[1:]
+		}
+		return len(state.unsent) == 0
+	})
 	for len(p.operations) > 0 && p.operations[0].isFinished {
 		answered := p.operations[0]
 		p.quota.account.Add(-answered.size)
 		p.output.add(answered.Reply)
 		p.answeredCount.Add(1)
 		answered.Reply, p.operations[0], p.operations = nil, nil, p.operations[1:]
-		p.dispatchedCount--
 	}
 }
 
@@ -186,7 +208,9 @@ func (p *pipeline) handleReply(answered *operation) {
 				"the primary of shard=%d refused the account: %s", answered.shard, bytes.TrimSpace(answered.Reply[1:])))
 		}
 	default:
-		p.shards[answered.shard].repliedAt.Store(new(time.Now()))
+		if p.shards[answered.shard].repliedAt.Store(new(time.Now())); answered.isLargeWrite {
+			p.upstreams.largeWriteTimes.Store(answered.shard, time.Now())
+		}
 	}
 	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
 		p.finishLocked(answered)
@@ -200,6 +224,12 @@ func (p *pipeline) finishLocked(finished *operation) {
 	}
 	p.countLocked(finished, -1)
 	p.chargeLocked(finished, len(finished.Reply))
+	if p.releaseUpstreamLocked(finished); p.isAwaited {
+		p.progressed.Notify()
+	}
+}
+
+func (p *pipeline) releaseUpstreamLocked(finished *operation) {
 	if state := &p.shards[finished.shard]; finished.upstream != nil {
 		if finished.mayExecuteAgain() {
 			state.unrecordedReadCount--
@@ -212,8 +242,22 @@ func (p *pipeline) finishLocked(finished *operation) {
 			state.current, state.isRepeatingReads = nil, false
 		}
 	}
-	if p.isAwaited {
-		p.progressed.Notify()
+}
+
+// redirectKeylessLocked moves the commands of a handshake from a silent shard to the next, so that its outage fails no client of the others.
+func (p *pipeline) redirectKeylessLocked(now time.Time) {
+	for _, waiting := range p.operations[:min(len(p.operations), maxHandshakeLength)] {
+		isDue := now.Sub(waiting.receivedAt) >= keylessRedirectDelay*time.Duration(waiting.redirectCount+1)
+		if !waiting.isKeyless || waiting.isFinished || waiting.upstream == nil || !isDue || waiting.redirectCount >= len(p.shards)-1 {
+			continue
+		}
+		if repeated := waiting.CloneRead(); waiting.upstream.Cancel(waiting.Request, errorcode.Unavailable, "another shard answers it") {
+			p.releaseUpstreamLocked(waiting)
+			waiting.Request, waiting.upstream, waiting.shard = repeated, nil, (waiting.shard+1)%len(p.shards)
+			waiting.redirectCount++
+			p.upstreams.keylessShard.Store(int32(waiting.shard))
+			p.queueLocked(waiting)
+		}
 	}
 }
 
@@ -221,7 +265,7 @@ func (p *pipeline) finishLocked(finished *operation) {
 func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	// Libraries retry CLUSTERDOWN, and go-redis then repeats the executed requests of the same pipeline too.
 	code := errorcode.ClusterDown
-	if canceled.forbidsLibraryRetry() || canceled.receivedAt.Before(p.backlogRefusedUntil) {
+	if canceled.forbidsLibraryRetry() || canceled.receivedAt.Before(p.shards[canceled.shard].backlogRefusedUntil) {
 		code = errorcode.Unavailable
 	}
 	if canceled.upstream == nil {
@@ -237,6 +281,7 @@ func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.redirectKeylessLocked(now)
 	for _, shard := range p.listSilentShardsLocked(now.Add(-timeout)) {
 		minAge := timeout - burstDuration
 		if p.hasPausedInput.Load() {
@@ -254,10 +299,16 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []by
 	return firstReply
 }
 
+// expireForClosedInput is expire for a client that has hung up.
+func (p *pipeline) expireForClosedInput(now time.Time) {
+	p.hasClosedInput.Store(true)
+	p.expire(now, closedInputTimeout)
+}
+
 // refuseBacklogLocked fails the requests that back-pressure has left unread, until shard answers
 // again. They are as old as those that have timed out, so the library would time out if they waited too.
 func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
-	p.backlogRefusedUntil = now.Add(backlogRefusalDuration)
+	p.shards[shard].backlogRefusedUntil = now.Add(backlogRefusalDuration)
 	if state := &p.shards[shard]; !state.isProbed {
 		state.isProbed = true
 		probed := p.upstreams.acquireShared(upstreamKey{p.operations[0].identity, shard, classSharedWrite})
@@ -265,7 +316,7 @@ func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
 			probed.release()
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			state.isProbed, p.backlogRefusedUntil = false, time.Time{}
+			state.isProbed, state.backlogRefusedUntil = false, time.Time{}
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/replayguard"
+	"example.com/cascade/internal/serving/routing"
 )
 
 // This file keeps a library's own retries from repeating a write or omitting a WATCH. Package replayguard has the rules.
@@ -40,7 +41,7 @@ func (s *session) admitWrite(added *operation) bool {
 			added.refuseAsReplay("the gateway was paused for so long that the client may have sent it twice")
 			return false
 		}
-		added.record, verdict = s.recordWrite()
+		added.record, verdict = s.recordWrite(added)
 	}
 	switch {
 	case verdict == replayguard.VerdictReplay:
@@ -52,21 +53,24 @@ func (s *session) admitWrite(added *operation) bool {
 }
 
 // recordWrite waits for the outcome of an identical write of a connection that is ending.
-func (s *session) recordWrite() (number replayguard.RecordNumber, verdict replayguard.Verdict) {
-	digest := s.digestAccount()
+func (s *session) recordWrite(added *operation) (number replayguard.RecordNumber, verdict replayguard.Verdict) {
+	digest, maxLease := s.digestAccount(), s.gateway.RequestTimeout
+	if added.isLargeWrite {
+		maxLease = routing.MaxWriteLease
+	}
 	s.call.VisitCommands(func(arguments [][]byte) {
 		for _, argument := range arguments {
 			digest = digest.Add(argument)
 		}
 	})
 	tryRecord := func(canWait bool) bool {
-		number, verdict = s.pipeline.history.RecordWrite(digest, canWait)
+		number, verdict = s.pipeline.history.RecordWrite(digest, maxLease, canWait)
 		return verdict != replayguard.VerdictUnsettled
 	}
 	if !tryRecord(true) {
 		s.pipeline.dispatch()
 		s.socket.Detach()
-		ctx, cancel := context.WithDeadline(context.Background(), s.receivedAt.Add(s.gateway.RequestTimeout))
+		ctx, cancel := context.WithDeadline(context.Background(), s.receivedAt.Add(maxLease))
 		defer cancel()
 		if !pollUntil(ctx, func() bool { return tryRecord(true) }) {
 			tryRecord(false)

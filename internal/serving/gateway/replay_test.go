@@ -19,7 +19,7 @@ func runWithRestart(t *testing.T, test func(f *fixture, restart func())) {
 	synctest.Test(t, func(t *testing.T) {
 		f, directory := newFixture(t), t.TempDir()
 		start := func(name string) {
-			guard, err := replayguard.Open(t.Context(), filepath.Join(directory, name), DefaultRequestTimeout)
+			guard, err := replayguard.Open(t.Context(), filepath.Join(directory, name))
 			if err != nil {
 				t.Fatal(err)
 			}

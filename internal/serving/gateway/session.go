@@ -44,7 +44,7 @@ type session struct {
 	// resetAt is the time of the connection's start or last RESET.
 	resetAt    atomic.Pointer[time.Time]
 	isQuitting bool
-	// shardCount is 0 until the gateway has reached a node. homeShard answers the commands that have no key.
+	// shardCount is 0 until the gateway has reached a node. homeShard answers the data commands that have no key.
 	shardCount, homeShard int
 
 	command.Session
@@ -91,6 +91,9 @@ func (s *session) handleRequest() {
 		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
 	case local != nil && (local.name == "quit" || local.name == "reset" || !s.InTransaction()):
 		s.runLocalCommand(local)
+	case s.RefuseCachedCommand(s.call.Arguments[0]):
+		s.Abort()
+		s.transaction = nil
 	default:
 		s.handleDataCommand()
 	}
@@ -156,6 +159,14 @@ func (s *session) addWatch() {
 	s.addCall(added)
 }
 
+// dropRefusedWatch must precede only requests that the client has sent after it had all replies.
+func (s *session) dropRefusedWatch() {
+	if s.watch != nil && !s.watch.IsAccepted() && !s.InTransaction() {
+		s.Session = command.Session{}
+		s.endWatch()
+	}
+}
+
 func (s *session) endWatch() {
 	if s.watch != nil {
 		s.watch = nil
@@ -184,6 +195,7 @@ func (s *session) addCall(added *operation) {
 	default:
 		added.class = classSharedWrite
 	}
+	added.isLargeWrite = added.IsLargeWrite()
 	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
 	added.isDataRead = !added.IsWrite && added.StartsWatch == nil

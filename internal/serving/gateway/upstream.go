@@ -65,6 +65,11 @@ type upstreamPool struct {
 	// standbyCount counts the dedicated upstreams that have a standby.
 	standbyCount atomic.Int64
 
+	// keylessShard is asked first for the commands of a handshake.
+	keylessShard atomic.Int32
+	// largeWriteTimes maps a shard to the time.Time at which it last executed a large write of any client.
+	largeWriteTimes sync.Map
+
 	mutex  sync.Mutex
 	shared map[upstreamKey]*upstream
 }

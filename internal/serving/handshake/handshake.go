@@ -37,6 +37,19 @@ type Client struct {
 	Name    string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
+	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
+	expectsInvalidation bool
+}
+
+// RefuseCachedCommand reports whether the named data command follows CLIENT CACHING, and then replies. valkey-go
+// ignores the refusal of that, and would cache any reply but an error without ever getting an invalidation.
+func (c *Client) RefuseCachedCommand(name []byte) bool {
+	if !c.expectsInvalidation || isKeyword(name, "multi") {
+		return false
+	}
+	c.expectsInvalidation = false
+	c.writeErrorf("client-side caching is not supported")
+	return true
 }
 
 func isKeyword(argument []byte, keyword string) bool {
@@ -158,12 +171,13 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
-	// by default, nothing is cached before a CLIENT CACHING, and that is refused.
+	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.
 	case matches("setinfo", 2),
 		matches("tracking", 1) && isKeyword(operands[0], "off"),
 		matches("tracking", 2) && isKeyword(operands[0], "on") && isKeyword(operands[1], "optin"):
 		c.writeOK()
 	case isKeyword(subcommand, "tracking"), isKeyword(subcommand, "caching"):
+		c.expectsInvalidation = isKeyword(subcommand, "caching")
 		c.writeErrorf("client-side caching is not supported")
 	default:
 		c.writeErrorf("unknown subcommand or wrong number of arguments for 'client|%.64s'", subcommand)

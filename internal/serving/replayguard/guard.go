@@ -46,9 +46,9 @@ type Guard struct {
 	expiries []expiry
 	// unsettledCounts counts the records of suspended histories, whose writes may still execute.
 	unsettledCounts map[Digest]int
-	// The writes of the previous process, whose digests are inherited, may execute until inheritedSettleAt.
-	inherited         map[Digest]bool
-	inheritedSettleAt time.Time
+	// The writes of the previous process, whose digests are inherited, may execute for a lease after openedAt.
+	inherited map[Digest]bool
+	openedAt  time.Time
 }
 
 // New returns a Guard whose records end with the process.
@@ -57,13 +57,13 @@ func New() *Guard {
 }
 
 // Open returns a Guard that keeps its records in the file at path, and takes those that it finds for orphans.
-// It waits until ctx ends for the file's previous user, whose writes may execute for maxLease after its exit.
-func Open(ctx context.Context, path string, maxLease time.Duration) (_ *Guard, err error) {
+// It waits until ctx ends for the file's previous user.
+func Open(ctx context.Context, path string) (_ *Guard, err error) {
 	g := New()
 	if g.table, err = openTable(ctx, path); err != nil {
 		return nil, err
 	}
-	g.inherited, g.inheritedSettleAt = map[Digest]bool{}, time.Now().Add(maxLease)
+	g.inherited, g.openedAt = map[Digest]bool{}, time.Now()
 	var slots []slot
 	for index := range slot(g.table.slotCount) {
 		if digest := g.table.getDigest(index); digest != 0 {
@@ -85,7 +85,7 @@ func (g *Guard) Close() error {
 func (g *Guard) AdvanceClock(elapsed time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.clock += elapsed; time.Now().After(g.inheritedSettleAt) {
+	if g.clock += elapsed; g.clock >= orphanLifetime {
 		g.inherited = nil
 	}
 	for ; len(g.expiries) > 0 && g.expiries[0].expiresAt <= g.clock; g.expiries[0], g.expiries = (expiry{}), g.expiries[1:] {

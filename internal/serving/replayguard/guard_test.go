@@ -27,7 +27,7 @@ func newSender(guard *Guard) *sender {
 // send records one write that arrives in size bytes, and answers it after latency.
 func (s *sender) send(size int, latency time.Duration) {
 	s.EndRead(Input{Size: size, StartsBurst: true}, s.now)
-	s.RecordWrite(increment, true)
+	s.RecordWrite(increment, 0, true)
 	s.requestCount++
 	s.BeginRead(s.requestCount, true)
 	s.now = s.now.Add(latency)
@@ -37,7 +37,7 @@ func (s *sender) send(size int, latency time.Duration) {
 
 func countReplays(guard *Guard) (count int) {
 	for history := guard.NewHistory(libraryTimeout); ; count++ {
-		if _, verdict := history.RecordWrite(increment, false); verdict == VerdictNew {
+		if _, verdict := history.RecordWrite(increment, 0, false); verdict == VerdictNew {
 			return count
 		}
 	}
@@ -61,7 +61,7 @@ func TestOnlyWritesThatLibraryMayResendBecomeOrphans(t *testing.T) {
 			client.send(testCase.size, testCase.latency)
 		}
 		client.Suspend(testCase.isClosedByClient)
-		if _, verdict := guard.NewHistory(libraryTimeout).RecordWrite(increment, true); (verdict == VerdictUnsettled) != (testCase.expected > 0) {
+		if _, verdict := guard.NewHistory(libraryTimeout).RecordWrite(increment, 0, true); (verdict == VerdictUnsettled) != (testCase.expected > 0) {
 			t.Errorf("%s: verdict=%d before Settle", name, verdict)
 		}
 		client.Settle(false)
@@ -73,20 +73,20 @@ func TestOnlyWritesThatLibraryMayResendBecomeOrphans(t *testing.T) {
 
 func TestFileHasOneUserAtATime(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
-	first, err := Open(t.Context(), path, 0)
+	first, err := Open(t.Context(), path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	newSender(first).send(30, 0)
 	expired, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Open(expired, path, 0); err == nil {
+	if _, err := Open(expired, path); err == nil {
 		t.Error("a second guard has opened the file")
 	}
 	if err := first.Close(); err != nil {
 		t.Fatal(err)
 	}
-	second, err := Open(t.Context(), path, 0)
+	second, err := Open(t.Context(), path)
 	if err != nil {
 		t.Fatal(err)
 	}

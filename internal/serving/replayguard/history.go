@@ -153,13 +153,14 @@ func (h *History) forgetThroughLocked(last RecordNumber) {
 	}
 }
 
-// RecordWrite must precede the submission of a write. Unless canWait, VerdictReplay replaces VerdictUnsettled.
-func (h *History) RecordWrite(digest Digest, canWait bool) (RecordNumber, Verdict) {
+// RecordWrite must precede the submission of a write, an attempt of which may execute for maxLease.
+// Unless canWait, VerdictReplay replaces VerdictUnsettled.
+func (h *History) RecordWrite(digest Digest, maxLease time.Duration, canWait bool) (RecordNumber, Verdict) {
 	g := h.guard
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	// A suspended history would wait for itself.
-	isUnsettled := !h.isSuspended && (g.unsettledCounts[digest] > 0 || g.inherited[digest])
+	isUnsettled := !h.isSuspended && (g.unsettledCounts[digest] > 0 || g.inherited[digest] && time.Since(g.openedAt) < maxLease)
 	if isUnsettled && canWait {
 		return 0, VerdictUnsettled
 	}

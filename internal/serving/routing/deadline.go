@@ -11,8 +11,8 @@ const (
 	// An attempt of a write may execute until its lease ends. A large one may wait for its turn on the node.
 	smallWriteLease = 500 * time.Millisecond
 	largeWriteLease = DefaultResponseTimeout
-	// A lease doubles, up to maxWriteLease, whenever the node refuses the write after its end.
-	maxWriteLease = 2 * largeWriteLease
+	// MaxWriteLease bounds a lease, which grows whenever the node refuses the write after its end.
+	MaxWriteLease = 2 * largeWriteLease
 	// A node's clock may be slower than this one by one part in driftDivisor.
 	driftDivisor = 1000
 	// maxClockAge bounds the part of a lease that the allowance for drift takes.
@@ -59,7 +59,7 @@ func (r *Request) computeLeaseEnd(now time.Time) time.Time {
 	case r.isFinished || !r.IsWrite && !r.RecordsReply:
 		return time.Time{}
 	case r.lease > 0:
-	case len(r.commands) > maxBatchSize:
+	case r.IsLargeWrite():
 		r.lease = largeWriteLease
 	default:
 		r.lease = smallWriteLease
@@ -111,6 +111,6 @@ func (r *Request) endLeaseLocked() {
 		r.completion.Reset(time.Until(r.lostLeaseEnd))
 	}
 	if !r.isFinished && !r.leaseEnd.IsZero() && time.Until(r.leaseEnd) < r.lease/leaseSlackDivisor {
-		r.lease = min(2*r.lease, maxWriteLease)
+		r.lease = min(max(2*r.lease, largeWriteLease), MaxWriteLease)
 	}
 }

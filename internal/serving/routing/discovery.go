@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	maxRefreshInterval = 30 * time.Second
 	// hedgeDelay is how long a query waits before it asks one more node.
 	hedgeDelay = 200 * time.Millisecond
+	// surveyTimeout allows for the handshakes with a distant region.
+	surveyTimeout = 2 * time.Second
 	// watchDuration is the timeout of one CASCADE.WAITPRIMARY, and watchGrace
 	// how much later the reply may come before the connection is replaced.
 	watchDuration = 2 * time.Second
@@ -91,6 +94,7 @@ func (d *discovery) refreshMembers(ctx context.Context) {
 		}
 		if err == nil {
 			d.applyDescription(ctx, description)
+			d.surveyRegions(ctx)
 		}
 		if wakeup.Sleep(ctx, minRefreshInterval) && err == nil {
 			select {
@@ -98,6 +102,33 @@ func (d *discovery) refreshMembers(ctx context.Context) {
 			case <-time.After(maxRefreshInterval):
 			case <-ctx.Done():
 			}
+		}
+	}
+}
+
+// surveyRegions asks a seed, and a relay or reader of each region, for a newer epoch. Voters that
+// a forced failover has replaced may still answer, and know nothing of it.
+func (d *discovery) surveyRegions(ctx context.Context) {
+	members, seeds := d.getMembers(), d.cluster.seedAddresses
+	addressByRegion := map[string]string{}
+	for _, index := range rand.Perm(len(members)) {
+		if !members[index].IsVoter() {
+			addressByRegion[members[index].Region] = members[index].Address
+		}
+	}
+	addresses := append(slices.Collect(maps.Values(addressByRegion)), seeds[rand.N(len(seeds))])
+	survey, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	descriptions := make(chan shardDescription, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			description, _ := d.cluster.queryDescription(survey, d.shard.index, address) // A failure has epoch 0.
+			descriptions <- description
+		}()
+	}
+	for range addresses {
+		if description := <-descriptions; description.epoch > d.describedEpoch {
+			d.applyDescription(ctx, description)
 		}
 	}
 }

@@ -95,7 +95,11 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 	if a := q.attempt; request.pendingReplyCount > 0 && !errors.Is(q.lastError, errRecalled) {
 		time.AfterFunc(recallTimeout-time.Since(request.sentAt), func() { q.recall(request, a.link) })
 	}
-	q.fenceIfUnansweredLocked(request)
+	if !request.IsAwaited || request.leaseEnd.IsZero() {
+		q.fenceIfUnansweredLocked(request)
+	} else if request.pendingReplyCount > 0 && request.IsWrite {
+		request.MayHaveExecuted = true // Its lease precedes the caller's later writes.
+	}
 	request.Abandon(notExecuted, reason)
 	q.advanceLocked()
 	return !request.deferCompletionLocked()
@@ -104,7 +108,15 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 func (q *queue) recall(canceled *Request, holder *link) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if canceled.pendingReplyCount > 0 {
+	if canceled.pendingReplyCount == 0 {
+		return
+	}
+	// A request that can no longer write must not interrupt a large write that the node has queued before it.
+	now := time.Now()
+	isHarmless := !canceled.IsWrite || !canceled.leaseEnd.IsZero() && (canceled.IsAwaited || now.After(canceled.leaseEnd))
+	if a := q.attempt; !isHarmless || !slices.ContainsFunc(q.requests[a.answeredCount:a.sentCount], func(sent *Request) bool {
+		return !sent.isFinished && sent.IsLargeWrite() && now.Before(sent.leaseEnd)
+	}) {
 		holder.close(errRecalled)
 	}
 }
@@ -336,8 +348,8 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		return nil
 	}
 	reply, a.reply, a.hasReplied = a.reply, nil, true
-	q.updateAttemptLocked(request, reply)
-	if !request.isFinished {
+	isRenumbered := q.updateSessionLocked(request, reply)
+	if q.updateAttemptLocked(request, reply); !request.isFinished && !isRenumbered {
 		// The fence stops earlier attempts. Had one executed, this one would need no space,
 		// and an idempotent write would get the stored reply, so a failure is its only result.
 		if a.isFenced && (ParseErrorCode(reply) == errorcode.DiskFull || request.IsIdempotent && classifyReply(reply) == errorcode.OutcomeFailed) {
@@ -350,6 +362,28 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 	request.endLeaseLocked()
 	q.advanceLocked()
 	return nil
+}
+
+// updateSessionLocked replaces a session that the shard has lost. It reports whether request is sent again with a new number.
+func (q *queue) updateSessionLocked(request *Request, reply []byte) (isRenumbered bool) {
+	lost := request.number.session
+	if lost == nil || ParseErrorCode(reply) != errorcode.NoSession {
+		return false
+	}
+	if lost == q.session {
+		q.session = new(session)
+	}
+	// A build without deadlines has executed the later requests. Any other refuses them.
+	if !q.attempt.link.clock.isKnown() {
+		return false
+	}
+	q.attempt.stopCause = errors.New(getErrorMessage(reply))
+	for _, queued := range q.requests {
+		if queued.number.session == lost && !queued.isFinished && !queued.MayHaveExecuted {
+			queued.number = requestNumber{}
+		}
+	}
+	return request.number.session == nil
 }
 
 // updateAttemptLocked applies what the reply to request says about the requests after it.
@@ -374,9 +408,7 @@ func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 			q.session = newSession(reply)
 		}
 		q.changed.Notify()
-	case request.number.session == q.session && ParseErrorCode(reply) == errorcode.NoSession:
-		q.session = new(session)
-	case !request.isInternal:
+	case !request.isInternal && ParseErrorCode(reply) != errorcode.NoSession:
 		a.hasSucceeded, q.lastError = true, nil
 	}
 	if a.stopCause != nil || a.isStalled {

@@ -26,6 +26,8 @@ type Request struct {
 	// GetDeadline, unless nil, returns when the caller will give up. A write does not execute
 	// later, so canceling it then takes no wait. It must not block.
 	GetDeadline func() time.Time
+	// IsAwaited promises that the caller sends no later write before the end of this one is reported, even after Cancel.
+	IsAwaited bool
 	// OnComplete is called when the stream has set Reply, unless Stream.Cancel returned true. It must not block.
 	OnComplete func()
 
@@ -34,8 +36,8 @@ type Request struct {
 	// MayHaveExecuted is set once an attempt has ended with an unknown outcome.
 	MayHaveExecuted bool
 
-	commands                 []byte
-	commandCount, lastOffset int
+	commands                                []byte
+	commandCount, argumentCount, lastOffset int
 	// pendingReplyCount counts the replies that the current attempt still owes.
 	pendingReplyCount int
 	number            requestNumber
@@ -56,8 +58,12 @@ type Request struct {
 // Watch stands for the WATCH commands before one transaction. A node ties them to a connection,
 // so the transaction aborts unless all were sent in its own attempt. The zero value is ready to use.
 type Watch struct {
-	attempt atomic.Pointer[attempt]
+	attempt    atomic.Pointer[attempt]
+	isAccepted atomic.Bool
 }
+
+// IsAccepted reports whether any of the commands has succeeded.
+func (w *Watch) IsAccepted() bool { return w.isAccepted.Load() }
 
 // Invalidate makes the transaction abort.
 func (w *Watch) Invalidate() { w.attempt.Store(new(attempt)) }
@@ -85,12 +91,19 @@ func appendCommand[T string | []byte](r *Request, arguments []T, writeArgument f
 	}
 	r.lastOffset, r.commands = len(r.commands), writer.Buffer
 	r.commandCount++
+	r.argumentCount += len(arguments)
 }
 
 // Size returns the encoded size in bytes of the commands. Call it before Stream.Submit.
 func (r *Request) Size() int { return len(r.commands) }
 
-// CloneRead returns a request that repeats a read that the stream has answered.
+// IsLargeWrite reports whether a node may queue the request behind other large ones. Call it before Stream.Submit.
+func (r *Request) IsLargeWrite() bool {
+	const maxSmallArgumentCount = 128
+	return r.IsWrite && (len(r.commands) > maxBatchSize || r.argumentCount > maxSmallArgumentCount)
+}
+
+// CloneRead returns a request that repeats a read that has not been abandoned.
 func (r *Request) CloneRead() *Request {
 	return &Request{OnComplete: r.OnComplete, VerifiesFraming: r.VerifiesFraming, commands: r.commands, commandCount: r.commandCount}
 }
@@ -151,7 +164,11 @@ func (r *Request) Abandon(notExecuted errorcode.Code, reason string) {
 func (r *Request) finish(reply []byte) {
 	r.Reply, r.isFinished = reply, true
 	r.number.release()
-	if r.StartsWatch != nil && ParseErrorCode(reply) != "" {
+	switch {
+	case r.StartsWatch == nil:
+	case ParseErrorCode(reply) != "":
 		r.StartsWatch.Invalidate()
+	default:
+		r.StartsWatch.isAccepted.Store(true)
 	}
 }

@@ -245,6 +245,8 @@ func (c *connection) handleRequest() {
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
 		local.execute(c, call.Arguments)
+	case c.session.RefuseCachedCommand(call.Arguments[0]):
+		c.session.Abort()
 	case c.session.Prepare(call, &c.replies):
 		c.router.routeCall(call, c.receivedAt)
 	default:

@@ -18,6 +18,21 @@ import (
 type succession struct {
 	former, successor *fixture
 	isPartitioned     atomic.Bool
+	// editReplies, if set, changes what former reads from successor. An empty result fails the connection.
+	editReplies func(replies string) string
+}
+
+type editedConnection struct {
+	net.Conn
+	edit func(string) string
+}
+
+func (c editedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer[:len(buffer)/2])
+	if count = copy(buffer, c.edit(string(buffer[:count]))); count == 0 && err == nil {
+		return 0, net.ErrClosed
+	}
+	return count, err
 }
 
 func runSuccession(t *testing.T, options Options, test func(s *succession)) {
@@ -29,6 +44,9 @@ func runSuccession(t *testing.T, options Options, test func(s *succession)) {
 				return s.former.pipes.dial(ctx)
 			case s.isPartitioned.Load():
 				return nil, errors.New("partitioned")
+			case s.editReplies != nil:
+				connection, err := s.successor.pipes.dial(ctx)
+				return editedConnection{connection, s.editReplies}, err
 			default:
 				return s.successor.pipes.dial(ctx)
 			}
@@ -194,5 +212,55 @@ func TestShutdownDuringElectionForwardsHeldRequests(t *testing.T) {
 		s.former.server.WaitForRedirects(s.former.t.Context())
 		s.former.stop()
 		c.expectReplies("1")
+	})
+}
+
+func TestForwardedLargeWriteEndsAtTheTimeout(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("INCR {a}")
+		s.successor.pauseReplication()
+		c.send("SET {a} " + strings.Repeat("x", 40<<10))
+		time.Sleep(forwardTimeout)
+		c.expectReplies("1", "-UNCERTAIN")
+	})
+}
+
+func TestForwardedPaymentIsNotRepeatedAfterLaterWrite(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		var hasFailed atomic.Bool
+		s.editReplies = func(replies string) string {
+			if strings.Contains(replies, "\r\nok\r\n") && !hasFailed.Swap(true) {
+				time.Sleep(batchTimeout)
+				return ""
+			}
+			return replies
+		}
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("MSET {a}from 9 {a}to 0")
+		c.expectReplies("OK")
+		c.send("TRANSFER {a}p {a}from {a}to 1", "DEL {a}p")
+		time.Sleep(forwardTimeout)
+		if replies := c.takeReplies(); len(replies) != 2 || !strings.HasPrefix(replies[0], "[ok ") || replies[1] != "1" {
+			t.Errorf("replies=%q, expected the results of the first attempt", replies)
+		}
+	})
+}
+
+func TestMalformedForwardedReplyShiftsNoOther(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.editReplies = func(replies string) string {
+			return strings.Replace(replies, "*2\r\n$5\r\nfield", "*0\r\n$5\r\nfield", 1)
+		}
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("HSET {a}h field 1", "HGETALL {a}h", "GET {a}")
+		time.Sleep(forwardTimeout)
+		c.expectReplies("1", "-IOERR", "nil")
+	})
+}
+
+func TestLostSessionRefusesLaterRequestsOfItsStream(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.connect().send("CASCADE.RESUME", "CASCADE.NUMBERED 7 1 1 INCR {a}", "INCR {a}").expectReplies("OK", "-NOSESSION", "-TRYAGAIN")
 	})
 }

@@ -37,15 +37,19 @@ type forwardQueue struct {
 type forwardedRequest struct {
 	routing.Request
 	// index is the request's position in exchange.
-	exchange *exchange
-	index    int
-	stream   *routing.Stream
-	queuedAt time.Time
+	exchange  *exchange
+	index     int
+	stream    *routing.Stream
+	queuedAt  time.Time
+	isPayment bool
 	// A request that isAnswered without a Reply is refused by this node.
 	isAnswered bool
 	// timer is set on the last request of exchange.
 	timer *time.Timer
 }
+
+// isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
+func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r.RecordsReply }
 
 // tryForward implements executor.Group.Forward.
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
@@ -67,6 +71,11 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	for call := range x.Calls() {
 		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
+		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
+		request.GetDeadline = func() time.Time { return now.Add(forwardTimeout) }
+		for index := len(q.requests) - 1; request.IsWrite && !request.isPayment && index >= q.sentCount && q.requests[index].isUnrecordedPayment(); index-- {
+			q.requests[index].RecordsReply = true
+		}
 		request.OnComplete = func() { q.handleReply(request) }
 		call.VisitCommands(request.AppendCommand)
 		q.requests = append(q.requests, request)
@@ -78,7 +87,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 }
 
 // sendRequests keeps the connection's order. A request waits for earlier ones on another
-// stream, and a write for earlier reads, which would see it if they were sent again.
+// stream, and a write for earlier reads and unrecorded payments, which would see it if they were sent again.
 func (q *forwardQueue) sendRequests() {
 	for ; q.sentCount < len(q.requests); q.sentCount++ {
 		next := q.requests[q.sentCount]
@@ -87,12 +96,22 @@ func (q *forwardQueue) sendRequests() {
 			return
 		}
 		if q.sentCount > 0 {
-			if previous := q.requests[q.sentCount-1]; next.stream != previous.stream || next.IsWrite && !previous.IsWrite {
+			previous := q.requests[q.sentCount-1]
+			if next.stream != previous.stream || next.IsWrite && (!previous.IsWrite || !next.isPayment && q.hasUnrecordedPaymentInFlight()) {
 				return
 			}
 		}
 		next.stream.Submit(&next.Request)
 	}
+}
+
+func (q *forwardQueue) hasUnrecordedPaymentInFlight() bool {
+	for _, sent := range slices.Backward(q.requests[:q.sentCount]) {
+		if sent.isUnrecordedPayment() || !sent.isPayment {
+			return sent.isPayment // Any other write has waited for the earlier payments.
+		}
+	}
+	return false
 }
 
 func (q *forwardQueue) handleReply(request *forwardedRequest) {

@@ -42,6 +42,8 @@ type State struct {
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
 	ForeignAddress string
+	// PromotedAddress, unless empty, is the only voter after a forced failover that the old voters know nothing of.
+	PromotedAddress string
 	// Password is the only one that the nodes accept. It starts as "secret".
 	Password string
 	// DialCount counts the connections so far.
@@ -162,6 +164,10 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 	if address == c.state.ForeignAddress {
 		clusterID, epoch, primary = "foreign", 1000, address
 	}
+	members := Members
+	if promoted := c.state.PromotedAddress; promoted != "" && !strings.HasPrefix(address, "voter") {
+		epoch, primary, members = 1000, promoted, []routing.Member{{Address: promoted, Role: "voter", Region: "east"}}
+	}
 	c.mutex.Unlock()
 	switch command[0] {
 	case "INFO":
@@ -177,8 +183,8 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 		return "+OK\r\n"
 	case "CASCADE.ROUTE":
 		shard, _ := strconv.Atoi(command[1])
-		reply := fmt.Appendf(nil, "*4\r\n:%d\r\n:%d\r\n+%s\r\n*%d\r\n", c.shardCount, epoch, moveToShard(primary, shard), len(Members))
-		for _, member := range Members {
+		reply := fmt.Appendf(nil, "*4\r\n:%d\r\n:%d\r\n+%s\r\n*%d\r\n", c.shardCount, epoch, moveToShard(primary, shard), len(members))
+		for _, member := range members {
 			reply = fmt.Appendf(reply, "*3\r\n+%s\r\n+%s\r\n+%s\r\n", moveToShard(member.Address, shard), member.Role, member.Region)
 		}
 		return string(reply)
