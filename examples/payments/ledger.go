@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// pageSize bounds a statement, and the payments that one recovery pass completes per book.
+	// pageSize bounds a statement, and the pending payments that are read at a time.
 	pageSize = 100
+	// maxRefundCount bounds the keys that the refund of one payment uses.
+	maxRefundCount = 100
 	// A payment's id must be from this range around the present. payment_retention must far
 	// exceed maxIDAge, so that no id expires between the payment's two transfers.
 	maxIDAge  = 24 * time.Hour
@@ -167,23 +169,46 @@ func (l *ledger) moveMoney(ctx context.Context, p payment) error {
 	if _, err := l.database.Transfer(ctx, debit); err != nil {
 		return err
 	}
-	if _, err := l.database.Transfer(ctx, credit); err != nil {
-		// The cause is not wrapped: after the debit no failure is a decline, and the payment must stay pending.
-		return fmt.Errorf("credit payment id=%s in book=%s: %s", p.ID, p.To.Book, err.Error())
+	_, creditErr := l.database.Transfer(ctx, credit)
+	err := creditErr
+	if errors.Is(creditErr, client.ErrDeclined) {
+		err = l.refundPayment(ctx, p)
 	}
-	return nil
+	if err != nil {
+		// The cause is not wrapped: while the money is in the clearing account, the payment must stay pending.
+		return fmt.Errorf("credit or refund payment id=%s to book=%s: %s", p.ID, p.To.Book, err.Error())
+	}
+	return creditErr
+}
+
+// refundPayment returns the debit. A decline is final, so only then is it safe to try the next key.
+func (l *ledger) refundPayment(ctx context.Context, p payment) error {
+	refund := client.Payment{From: formatKey(p.From.Book, "clearing"), To: p.From.formatBalanceKey(), Amount: p.Amount, MinBalance: math.MinInt64}
+	for attempt := 1; ; attempt++ {
+		refund.Key = formatKey(p.From.Book, "refund", strconv.Itoa(attempt), p.ID)
+		_, err := l.database.Transfer(ctx, refund)
+		if !errors.Is(err, client.ErrDeclined) || attempt == maxRefundCount {
+			return err
+		}
+		if balance, readErr := l.database.Read(ctx, "GET", refund.To).AsInt64(); readErr != nil || balance > math.MaxInt64-p.Amount {
+			return errors.Join(err, readErr)
+		}
+	}
 }
 
 // recoverPayments completes the payments that were submitted before submittedBefore and are still pending.
 func (l *ledger) recoverPayments(ctx context.Context, submittedBefore time.Time) error {
 	var failures []error
 	for _, book := range l.books {
-		pending, err := decodePayments(l.database.Read(ctx, "ZRANGE", formatKey(book, "pending"),
-			"-inf", formatScore(submittedBefore), "BYSCORE", "LIMIT", "0", strconv.Itoa(pageSize)))
-		failures = append(failures, err)
-		for _, p := range pending {
-			if _, err := l.completePayment(ctx, p); !isDeclined(err) {
-				failures = append(failures, err)
+		// Each page starts behind the payments that have stayed pending.
+		for skippedCount, hasMore := 0, true; hasMore; {
+			pending, err := decodePayments(l.database.Read(ctx, "ZRANGE", formatKey(book, "pending"),
+				"-inf", formatScore(submittedBefore), "BYSCORE", "LIMIT", strconv.Itoa(skippedCount), strconv.Itoa(pageSize)))
+			failures, hasMore = append(failures, err), len(pending) == pageSize
+			for _, p := range pending {
+				if _, err := l.completePayment(ctx, p); err != nil && !isDeclined(err) {
+					failures, skippedCount = append(failures, err), skippedCount+1
+				}
 			}
 		}
 	}

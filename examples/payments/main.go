@@ -51,7 +51,7 @@ func main() {
 	}()
 	declines := newDeclineCounter()
 	for shard := range cascade.ShardCount() {
-		go func() { log.Fatal(declines.followShard(ctx, cascade, shard)) }()
+		go func() { _ = declines.followShard(ctx, cascade, shard) }() // It returns only when ctx ends.
 	}
 	log.Printf("serving address=%s", *listenAddress)
 	server := &http.Server{Addr: *listenAddress, Handler: newHandler(l, declines), ReadTimeout: 10 * time.Second}

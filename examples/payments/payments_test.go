@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
@@ -134,6 +137,54 @@ func TestPaymentsService(t *testing.T) {
 		api.expectAccount(t, ann, api.sendPayment(t, foreign, http.StatusOK).FromToken, 50, foreign, local)
 	})
 
+	t.Run("a declined credit is refunded once the sender has room", func(t *testing.T) {
+		sender, full := api.openAccount(t, "eu", "sender"), account{"us", "full"}
+		api.send(t, http.MethodPut, "/accounts/us/full", fmt.Sprintf(`{"balance": %d}`, math.MaxInt64), http.StatusOK)
+		expectBalance := func(expected int64) {
+			t.Helper()
+			if balance, err := cascade.Read(t.Context(), "GET", sender.formatBalanceKey()).AsInt64(); balance != expected {
+				t.Errorf("balance=%d error=%v, expected %d", balance, err, expected)
+			}
+		}
+		api.sendPayment(t, payment{client.NewPaymentID(), sender, full, 10}, http.StatusPaymentRequired)
+		expectBalance(100)
+
+		interrupted := payment{client.NewPaymentID(), sender, full, 10}
+		newService(&crashingDatabase{cascade, 2}).sendPayment(t, interrupted, http.StatusServiceUnavailable)
+		filler := client.Payment{Key: "{eu}:fill:" + client.NewPaymentID(), From: api.openAccount(t, "eu", "bank").formatBalanceKey(),
+			To: sender.formatBalanceKey(), Amount: math.MaxInt64 - 90, MinBalance: math.MinInt64}
+		_, fillErr := cascade.Transfer(t.Context(), filler)
+		api.sendPayment(t, interrupted, http.StatusServiceUnavailable)
+		filler.Key, filler.From, filler.To = "{eu}:fill:"+client.NewPaymentID(), filler.To, filler.From
+		if _, err := cascade.Transfer(t.Context(), filler); errors.Join(fillErr, err) != nil {
+			t.Fatal(fillErr, err)
+		}
+		for range 2 {
+			api.sendPayment(t, interrupted, http.StatusPaymentRequired)
+			expectBalance(100)
+		}
+	})
+
+	t.Run("payments that stay pending hide no later one", func(t *testing.T) {
+		l := &ledger{database: cascade, books: []string{"stuck"}}
+		from, to := account{"stuck", "from"}, account{"stuck", "to"}
+		err := errors.Join(l.openAccount(t.Context(), from, 100), l.openAccount(t.Context(), to, 0))
+		for index := range pageSize + 1 {
+			p := payment{fmt.Sprint("invalid", index), from, to, 1}
+			if index == pageSize {
+				p.ID = client.NewPaymentID()
+			}
+			_, addErr := l.addEntry(t.Context(), formatKey("stuck", "pending"), p)
+			err = errors.Join(err, addErr)
+		}
+		if err != nil || l.recoverPayments(t.Context(), time.Now()) == nil {
+			t.Fatalf("error=%v, expected only the recovery of invalid ids to fail", err)
+		}
+		if balance, err := cascade.Read(t.Context(), "GET", to.formatBalanceKey()).AsInt64(); balance != 1 {
+			t.Errorf("balance=%d error=%v, expected 1", balance, err)
+		}
+	})
+
 	t.Run("payments between shards complete after the service and a primary crash", func(t *testing.T) {
 		const writesPerPayment = 6
 		var interrupted []payment
@@ -171,6 +222,33 @@ func TestPaymentsService(t *testing.T) {
 		pendingCount, err := cascade.Read(t.Context(), "ZCARD", formatKey("eu", "pending")).AsInt64()
 		if clearingSum != 0 || pendingCount != 0 || err != nil {
 			t.Errorf("clearing_sum=%d pending_count=%d error=%v, expected none", clearingSum, pendingCount, err)
+		}
+	})
+}
+
+// failingFeed yields the decline after ChangeOptions.After, up to the third, and then an error.
+type failingFeed struct{}
+
+func (failingFeed) Changes(_ context.Context, _ int, options client.ChangeOptions) iter.Seq2[client.Change, error] {
+	return func(yield func(client.Change, error) bool) {
+		change := client.Change{Payments: []client.PaymentChange{{From: account{"eu", "ann"}.formatBalanceKey(), Status: "insufficient"}}}
+		if options.After != nil {
+			change.Token = *options.After
+		}
+		if change.Token.Sequence++; change.Token.Sequence > 3 || yield(change, nil) {
+			yield(client.Change{}, errors.New("no replica answered"))
+		}
+	}
+}
+
+func TestDeclineCounterResumesAfterErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*feedRetryDelay)
+		defer cancel()
+		declines := newDeclineCounter()
+		err := declines.followShard(ctx, failingFeed{}, 0)
+		if count := declines.getCount(account{"eu", "ann"}); count != 3 || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("count=%d error=%v, expected 3 and the context's error", count, err)
 		}
 	})
 }
