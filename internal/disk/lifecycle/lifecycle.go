@@ -72,7 +72,7 @@ func FindRestart(cause error) *RestartError {
 // CheckUnappliedLog returns a *RestartError if a read has found damage after
 // applied. No snapshot of this node would help a child past it.
 func CheckUnappliedLog(log *wal.Log, applied gtid.Sequence) error {
-	if log.IsCorruptAfter(applied) {
+	if log.HasLostFramesAfter(applied) {
 		return RestartUnchanged("verify the log after a read error")
 	}
 	return nil

@@ -201,3 +201,22 @@ func TestSyncPointSurvivesFailedSync(t *testing.T) {
 		t.Errorf("sync_point=%v error=%v after sync_count=%d, expected %v after 2", actual, err, file.syncCount, log.syncPoint)
 	}
 }
+
+func TestDamagedNewestSegmentIsPurgedWithoutLoss(t *testing.T) {
+	options := newOptions(vfs.NewMem())
+	options.SegmentSize, options.CacheSize = 1<<20, 1<<20
+	log := openLog(t, options)
+	frames := appendFrames(t, log, 1, 10)
+	corruptFrame(t, options.FS, frames[2])
+	_, err := log.Scrub(t.Context(), nil)
+	requireError(t, err, ErrCorrupt)
+	if applied := frames[8].Position().Sequence; log.HasLostFramesAfter(applied) {
+		t.Errorf("the frames after sequence=%d count as lost, but are in memory", applied)
+	}
+	expected := appendFrames(t, log, 1, 3)
+	requireNoError(t, errors.Join(log.Maintain(frames[9].Position().Sequence), log.Close()))
+	if log = openLog(t, options); log.Damaged() {
+		t.Fatal("Damaged() = true although storage had flushed the damaged segment")
+	}
+	requireContents(t, log, expected)
+}

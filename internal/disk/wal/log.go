@@ -160,6 +160,14 @@ func (l *Log) IsCorruptAfter(sequence gtid.Sequence) bool {
 	return l.synced.Position().Sequence > sequence && slices.ContainsFunc(l.segments[first:], func(s *segment) bool { return s.isCorrupt })
 }
 
+// HasLostFramesAfter is IsCorruptAfter, unless all frames after sequence are still in memory.
+func (l *Log) HasLostFramesAfter(sequence gtid.Sequence) bool {
+	l.mutex.Lock()
+	isInMemory := l.isInMemory(sequence)
+	l.mutex.Unlock()
+	return !isInMemory && l.IsCorruptAfter(sequence)
+}
+
 // Last returns the end of the last appended frame.
 func (l *Log) Last() gtid.Position {
 	l.mutex.Lock()

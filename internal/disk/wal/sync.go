@@ -141,7 +141,10 @@ func (l *Log) syncTail() error {
 // syncBatch syncs frames in one segment. A new segment grows to take them
 // all, so that a batch needs at most one rotation.
 func (l *Log) syncBatch(frames []frame.Frame, hasSpare bool) error {
-	isRotated := l.writer.hasFrames() && (!l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
+	l.mutex.Lock()
+	isCorrupt := l.writer.segment.isCorrupt // Maintain can purge it only once it has a successor.
+	l.mutex.Unlock()
+	isRotated := l.writer.hasFrames() && (isCorrupt || !l.writer.hasCapacityFor(frames) || hasSpare && !l.writer.isPrepared)
 	if isRotated {
 		if err := l.startSegment(l.synced, true); err != nil {
 			return err
