@@ -100,7 +100,7 @@ func (r *Replica) advanceElection() {
 
 // readBallot completes a received ballot, and reports whether it is a voter's own.
 func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ballot, bool) {
-	if ballot.Epoch.Generation() == r.state.PromisedEpoch.Generation() {
+	if ballot.Epoch.Generation() == r.state.PromisedEpoch.Generation() && r.isCrediblePromise(from, ballot.Epoch) {
 		r.elector.highestEpoch = max(r.elector.highestEpoch, ballot.Epoch)
 	}
 	var err error
@@ -109,6 +109,13 @@ func (r *Replica) readBallot(from string, ballot election.Ballot) (election.Ball
 	}
 	isVoter := r.isPlannedVoter(from) || r.isMember(from) || slices.ContainsFunc(ballot.Membership.ListMembers(), ballot.AnswersFor)
 	return ballot, err == nil && ballot.Member.ID == from && isVoter
+}
+
+// isCrediblePromise keeps a relay or reader from using up the generation's epochs. A former
+// voter's promise stems from failed elections, each of which adds little.
+func (r *Replica) isCrediblePromise(from string, epoch gtid.Epoch) bool {
+	const maxEpochLead = 1 << 12
+	return r.isPlannedVoter(from) || r.isMember(from) || epoch <= r.state.PromisedEpoch+maxEpochLead
 }
 
 func (r *Replica) observePromise() {

@@ -95,6 +95,13 @@ func (r *Replica) HandleTruncated() {
 // subscribed log. Only a leader of the promised epoch or later can tell which
 // side is wrong (F6, T4).
 func (r *Replica) handleConflict(s *stream, refusal Refusal) {
+	// Without a recovery, a later epoch has frames only once this leader is revoked, and so cannot be confirmed.
+	last := s.start.Epoch
+	isSameHistory := r.getOrigin().Epoch <= refusal.Epoch && last.Generation() == refusal.Epoch.Generation() && !last.IsForeignTo(refusal.Epoch)
+	if refusal.IsConfirmed && last > refusal.Epoch && isSameHistory {
+		r.declareErrant(s, refusal)
+		return
+	}
 	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch || refusal.Epoch.IsForeignTo(r.state.PromisedEpoch) {
 		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", s.parent, s.start)
 		r.upstream.recordConflict()
@@ -102,9 +109,12 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	}
 	r.raisePromise(refusal.Epoch)
 	r.fork.recordConflict(s.parent, refusal, s.start.Sequence, r.log.History(), r.commit)
-	if r.continueForkSearch() || !refusal.IsConfirmed {
-		return
+	if !r.continueForkSearch() && refusal.IsConfirmed {
+		r.declareErrant(s, refusal)
 	}
+}
+
+func (r *Replica) declareErrant(s *stream, refusal Refusal) {
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
 		s.start, r.log.History(), refusal.History, s.parent)
 	r.state.Errant = true

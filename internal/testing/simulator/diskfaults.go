@@ -136,6 +136,11 @@ func (n *node) forgeFrames(duration time.Duration) bool {
 // appendForgedFrames extends a stopped node's log with frames that no primary
 // built, and with isApplied also puts them into its storage (T4).
 func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
+	return n.appendForgedFramesInEpoch(0, frameCount, isApplied)
+}
+
+// appendForgedFramesInEpoch uses minEpoch if that is above the log's last epoch.
+func (n *node) appendForgedFramesInEpoch(minEpoch gtid.Epoch, frameCount int, isApplied bool) bool {
 	options := n.config.getLogOptions()
 	options.FS, options.Directory, options.DiscardDirectory = n.disk, n.getLayout().LogPath(), n.getLayout().DiscardPath()
 	options.OnDamage = func() error { return wal.ErrCorrupt }
@@ -146,7 +151,7 @@ func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
 	n.hasForgedDisk = true
 	for range frameCount {
 		last := log.Last()
-		header := frame.Header{Kind: frame.KindTransactions, Epoch: last.Epoch, Count: 1 + n.random.IntN(3), Time: n.getWallTime()}
+		header := frame.Header{Kind: frame.KindTransactions, Epoch: max(last.Epoch, minEpoch), Count: 1 + n.random.IntN(3), Time: n.getWallTime()}
 		forged := frame.Build(last, header, []byte("forged by "+n.id))
 		n.checker.previous[forged.Position()], n.checker.isForged[forged.Position()] = last, true
 		if log.Append(forged) != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -220,4 +221,25 @@ func TestVoterBeyondRetentionWaitsOnceForUnreachableNodes(t *testing.T) {
 		s.runFor(1500 * time.Millisecond)
 		s.expect(s.statistics[string(shard.EventRebuild)] == 1, "the voter has requested a snapshot")
 	}, useThreeVoters, func(c *config) { c.retentionSize = 8192 })
+}
+
+func TestErrantReaderWithHigherEpochIsRebuilt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader := s.findNode("reader1")
+		reader.kill()
+		s.expect(reader.appendForgedFramesInEpoch(s.epoch+100_000, 5, s.drawChance(0.5)), "frames can be forged")
+		s.expectRecovery()
+		s.expect(s.statistics[string(shard.EventErrant)] == 1, "the reader is declared errant")
+		s.expect(s.checker.commitEpoch == s.epoch, "the primary keeps its epoch")
+	})
+}
+
+func TestReaderCannotUseUpEpochs(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		ballot := election.Ballot{Epoch: s.epoch.NextGeneration() - 1}
+		state, p := s.primary.getStatus().Durable, s.primary.process
+		message := protocol.Message{StoreID: state.StoreID, Origin: &state.Election.Origin, Suspicion: &protocol.Suspicion{Ballot: ballot}}
+		p.step(func() { p.replica.HandleMessage("reader1", message) })
+		s.expectNoEvent(shard.EventDeposed, func() { s.runFor(time.Second) })
+	})
 }
