@@ -85,10 +85,12 @@ func (r *Replica) hasQuorumAnswered(since time.Duration) bool {
 }
 
 // transferToFasterVoter chooses the best of the healthy members that would
-// have less than half of latency, if there are enough of those to commit or this node serves nobody.
+// have less than half of latency, if there are enough of those to commit. If this node serves
+// nobody, one member suffices, even a slow one.
 func (r *Replica) transferToFasterVoter(latency time.Duration) {
 	isFast := func(f *follower) bool {
-		return f.penalty == election.PenaltyNone && r.elector.roundTrips.GetReportedLatency(f.Member.ID) < latency/2
+		isHealthy := f.penalty == election.PenaltyNone || latency >= election.Unavailable && f.penalty < election.PenaltyRebuilding
+		return isHealthy && r.elector.roundTrips.GetReportedLatency(f.Member.ID) < latency/2
 	}
 	successors := r.rankFollowers(isFast)
 	if len(successors) == 0 || successors[0].IsBehind || latency < election.Unavailable && !r.hasQuorum(isFast) {

@@ -192,3 +192,15 @@ func TestStarvedVotersDoNotElectInALoop(t *testing.T) {
 		s.expectNoEvent(shard.EventEstablished, func() { stallVoters(10 * time.Second) })
 	}, useOnlyVoters)
 }
+
+func TestUnusablePrimaryHandsOverToSlowVoter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, voter := range s.others {
+			voter.service.ReadLatency = 5 * electionTimeout
+		}
+		s.runFor(time.Second)
+		s.primary.service.IsUnusable = true
+		s.runFor(2 * time.Second)
+		s.expect(s.getPrimary() != s.primary, "another voter leads")
+	}, useOnlyVoters)
+}
