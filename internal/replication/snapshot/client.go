@@ -30,6 +30,8 @@ type Client struct {
 	URL       string
 	ClusterID string
 	Shard     int
+	// observeProgress, unless nil, is called whenever bytes of a stream arrive.
+	observeProgress func()
 }
 
 // IsDiscontinuity reports whether err means that a donor can never continue the
@@ -95,7 +97,7 @@ func (c Client) readStream(ctx context.Context, path string, query url.Values, r
 		return err
 	}
 	defer response.Body.Close()
-	body := watchedReader{response.Body, watchdog}
+	body := watchedReader{response.Body, watchdog, c.observeProgress}
 	if response.StatusCode != http.StatusOK {
 		failure := &jsonhttp.Error{StatusCode: response.StatusCode, Message: response.Status}
 		_ = json.NewDecoder(io.LimitReader(body, maxErrorSize)).Decode(failure) // The status alone will do.
@@ -106,12 +108,17 @@ func (c Client) readStream(ctx context.Context, path string, query url.Values, r
 
 // watchedReader runs the watchdog only while it waits for the donor.
 type watchedReader struct {
-	reader   io.Reader
-	watchdog *time.Timer
+	reader          io.Reader
+	watchdog        *time.Timer
+	observeProgress func()
 }
 
 func (r watchedReader) Read(buffer []byte) (int, error) {
 	r.watchdog.Reset(stallTimeout)
 	defer r.watchdog.Stop()
-	return r.reader.Read(buffer)
+	size, err := r.reader.Read(buffer)
+	if size > 0 && r.observeProgress != nil {
+		r.observeProgress()
+	}
+	return size, err
 }

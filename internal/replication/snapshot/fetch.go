@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -42,11 +43,13 @@ const (
 	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
-	// A donor that fails is waited for as long as its transfer has taken, up to maxDonorWait,
+	// A donor that fails is waited for, from its last byte, as long as its transfer had taken, up to maxDonorWait,
 	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
 	maxDonorWait    = 15 * time.Minute
 	maxSessionCount = 8
-	// donorFileName holds the URL of the donor whose files are in the staging directory.
+	// minExportTimeout is the wait for a manifest in the first pass. It doubles with each pass, up to callTimeout.
+	minExportTimeout = 4 * time.Second
+	// donorFileName holds the URL of the donor whose files are in the staging directory, and on a second line its last session.
 	donorFileName = "donor"
 )
 
@@ -79,9 +82,9 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 		options.MakeRoom = func(int64) error { return nil }
 	}
 	lastErr := errors.New("no donor is available")
-	for delay := minPassDelay; ; delay = min(2*delay, maxPassDelay) {
+	for delay, exportTimeout := minPassDelay, minExportTimeout; ; delay, exportTimeout = min(2*delay, maxPassDelay), min(2*exportTimeout, callTimeout) {
 		for _, url := range options.rankDonors() {
-			err := options.fetchFromDonor(ctx, url)
+			err := options.fetchFromDonor(ctx, url, exportTimeout)
 			if err == nil || errors.Is(err, errNoRoom) {
 				return err
 			}
@@ -101,18 +104,45 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 // rankDonors puts the donor of the staged files first.
 func (o FetchOptions) rankDonors() []string {
 	urls := o.DonorURLs()
-	stagedURL, _ := fsutil.ReadFile(o.FS, o.FS.PathJoin(o.Directory, donorFileName)) // Without it, any order is correct.
-	index := max(slices.Index(urls, string(stagedURL)), 0)
+	stagedURL, _ := o.readStagedDonor()
+	index := max(slices.Index(urls, stagedURL), 0)
 	return slices.Concat(urls[index:], urls[:index])
 }
 
+// readStagedDonor returns empty strings after an error, since any choice of donor is correct.
+func (o FetchOptions) readStagedDonor() (url, sessionID string) {
+	contents, _ := fsutil.ReadFile(o.FS, o.FS.PathJoin(o.Directory, donorFileName))
+	url, sessionID, _ = strings.Cut(string(contents), "\n")
+	return url, sessionID
+}
+
+// measureStagedTransfer estimates from the staged files when their transfer began, and when it last made progress.
+func (o FetchOptions) measureStagedTransfer() (startedAt, progressAt time.Time) {
+	files, _ := listFiles(o.FS, datadir.Layout{FS: o.FS, Path: o.Directory}.StoragePath(), "")
+	now := time.Now()
+	first, last := now.UnixNano(), int64(0)
+	for _, file := range files {
+		first, last = min(first, file.ModifiedAtNs), max(last, min(file.ModifiedAtNs, now.UnixNano()))
+	}
+	return time.Unix(0, first), time.Unix(0, last)
+}
+
 // fetchFromDonor runs sessions with one donor until one succeeds, or the donor is not worth waiting for.
-func (o FetchOptions) fetchFromDonor(ctx context.Context, url string) error {
+func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTimeout time.Duration) error {
 	client := Client{HTTPClient: o.HTTPClient, URL: url, ClusterID: o.ClusterID, Shard: o.Shard}
-	var deadline time.Time
-	for startedAt, sessionCount := time.Now(), 0; ; {
+	startedAt, progressAt := time.Now(), time.Time{}
+	if stagedURL, sessionID := o.readStagedDonor(); stagedURL == url {
+		startedAt, progressAt = o.measureStagedTransfer()
+		if sessionID != "" {
+			client.deleteSession(ctx, sessionID) // A crash has left it open.
+		}
+	}
+	getRemainingWait := func() time.Duration {
+		return time.Until(progressAt.Add(min(max(progressAt.Sub(startedAt), 0), maxDonorWait)))
+	}
+	for sessionCount := 0; ; {
 		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom}
-		err := client.WithSession(r.traceTransport(ctx), func(ctx context.Context, session *Session) error {
+		err := client.runSession(r.traceTransport(ctx), max(exportTimeout, getRemainingWait()), func(ctx context.Context, session *Session) error {
 			o.Logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
 			r.session = session
 			return r.receive(ctx)
@@ -123,10 +153,10 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string) error {
 		}
 		if r.session != nil {
 			o.Logger.Warn("snapshot interrupted", "donor", url, "error", err)
-			sessionCount, deadline = sessionCount+1, time.Now().Add(min(time.Since(startedAt), maxDonorWait))
+			sessionCount, progressAt = sessionCount+1, *r.session.progressAt.Load()
 		}
 		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
-		if isFinal || time.Now().After(deadline) || !wakeup.Sleep(ctx, minPassDelay) {
+		if isFinal || getRemainingWait() <= 0 || !wakeup.Sleep(ctx, minPassDelay) {
 			return err
 		}
 	}
@@ -156,7 +186,7 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	if err := r.makeRoom(r.target.getMissingSize()); err != nil {
 		return fmt.Errorf("%w: %w", errNoRoom, err)
 	}
-	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL)); err != nil {
+	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL+"\n"+r.session.SessionID)); err != nil {
 		return err
 	}
 	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})

@@ -3,11 +3,13 @@ package snapshot_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -101,4 +103,50 @@ func TestFetchMakesRoomForSpooledLog(t *testing.T) {
 	if !errors.Is(err, errFull) {
 		t.Fatalf("Fetch asked for sizes=%v and returned %v, expected errFull", sizes, err)
 	}
+}
+
+func TestFetchLeavesUnresponsiveDonor(t *testing.T) {
+	const maxDuration = 30 * time.Second
+	for name, suffix := range map[string]string{"export hangs": "/sessions", "transfer hangs": "/part"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frozen, healthy := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+			frozen.Commit(1, 100)
+			healthy.Commit(1, 100)
+			var isFrozen atomic.Bool
+			frozen.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+				if strings.HasSuffix(request.URL.Path, suffix) || isFrozen.Load() {
+					isFrozen.Store(true)
+					_, _ = io.Copy(io.Discard, request.Body) // The server then notices a closed connection.
+					<-request.Context().Done()
+					return
+				}
+				handler.ServeHTTP(writer, request)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), maxDuration)
+			defer cancel()
+			disk := vfs.NewCrashableMem()
+			require(t, fetch(ctx, disk, frozen.URL, healthy.URL))
+			requireCopy(t, disk, healthy)
+		})
+	}
+}
+
+func TestRestartedFetchReplacesItsAbandonedSession(t *testing.T) {
+	donor, disk := snapshottest.NewReplica(t, snapshot.DonorOptions{MaxTransfers: 1, SessionTimeout: time.Hour}), vfs.NewCrashableMem()
+	donor.Commit(1, 100)
+	ctx, crash := context.WithCancel(t.Context())
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if isFileRequest(request) {
+			crash()
+		} else if request.Method != http.MethodDelete {
+			handler.ServeHTTP(writer, request)
+		}
+	})
+	if fetch(ctx, disk, donor.URL) == nil {
+		t.Fatal("the interrupted fetch succeeded")
+	}
+	donor.Intercept(nil)
+	require(t, fetch(t.Context(), disk, donor.URL, newUnusedDonor(t)))
+	requireCopy(t, disk, donor)
 }

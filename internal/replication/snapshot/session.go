@@ -2,11 +2,13 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -23,15 +25,28 @@ const (
 	retryDelay      = 100 * time.Millisecond
 )
 
+// errSessionStalled is not retried, since the fault is not that of one connection.
+var errSessionStalled = errors.New("no stream of the session makes progress")
+
 // Session is a receiver's hold on one export.
 type Session struct {
 	Manifest
 	client Client
+	// progressAt is when the last bytes of a part, or the last digest, arrived.
+	progressAt atomic.Pointer[time.Time]
 }
+
+func (s *Session) recordProgress() { s.progressAt.Store(new(time.Now())) }
 
 // WithSession has the donor export its storage, and keeps that export until use returns.
 func (c Client) WithSession(ctx context.Context, use func(context.Context, *Session) error) error {
-	manifest, err := call[Manifest](ctx, c, http.MethodPost, sessionsPath, nil)
+	return c.runSession(ctx, callTimeout, use)
+}
+
+func (c Client) runSession(ctx context.Context, exportTimeout time.Duration, use func(context.Context, *Session) error) error {
+	exportCtx, cancelExport := context.WithTimeout(ctx, exportTimeout)
+	defer cancelExport()
+	manifest, err := call[Manifest](exportCtx, c, http.MethodPost, sessionsPath, nil)
 	if err == nil {
 		err = manifest.validate()
 	}
@@ -39,6 +54,7 @@ func (c Client) WithSession(ctx context.Context, use func(context.Context, *Sess
 		return fmt.Errorf("start snapshot on donor=%s: %w", c.URL, err)
 	}
 	session := &Session{Manifest: manifest, client: c}
+	session.recordProgress()
 	ctx, cancel := context.WithCancel(ctx)
 	closed := make(chan struct{})
 	go func() {
@@ -59,9 +75,14 @@ func (s *Session) renewUntilDone(ctx context.Context) {
 		_, _ = call[struct{}](renewCtx, s.client, http.MethodPost, s.getPath(), nil)
 		cancel()
 	}
+	s.client.deleteSession(ctx, s.SessionID)
+}
+
+// deleteSession frees a transfer slot of the donor, which would otherwise expire.
+func (c Client) deleteSession(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 	defer cancel()
-	_, _ = call[struct{}](ctx, s.client, http.MethodDelete, s.getPath(), nil)
+	_, _ = call[struct{}](ctx, c, http.MethodDelete, formatSessionPath(id), nil)
 }
 
 // GetDigest returns the hexadecimal SHA-256 of the donor's bytes of part.
@@ -70,6 +91,9 @@ func (s *Session) GetDigest(ctx context.Context, part Part) (digest string, err 
 		digest, err = call[string](ctx, s.client, http.MethodGet, s.getPath()+"/digest", part.formatQuery())
 		return false, err
 	})
+	if err == nil {
+		s.recordProgress()
+	}
 	return digest, err
 }
 
@@ -80,9 +104,11 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 		return nil
 	}
 	buffer := make([]byte, min(maxChunkSize, part.Size))
+	client := s.client
+	client.observeProgress = s.recordProgress
 	var writeErr error
 	err := retry(ctx, func() (hasProgress bool, err error) {
-		err = s.client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), func(body io.Reader) error {
+		err = client.readStream(ctx, s.getPath()+"/part", part.formatQuery(), func(body io.Reader) error {
 			for part.Size > 0 {
 				data, err := readChunk(body, part.Offset, buffer[:min(maxChunkSize, part.Size)])
 				if err != nil {
@@ -96,6 +122,9 @@ func (s *Session) CopyPart(ctx context.Context, part Part, output io.Writer) err
 			_, _ = body.Read(buffer) // Reading the end of the body lets the connection be reused.
 			return nil
 		})
+		if err != nil && time.Since(*s.progressAt.Load()) >= stallTimeout {
+			err = fmt.Errorf("%w: %w", errSessionStalled, err)
+		}
 		return hasProgress, err
 	})
 	if err != nil {
@@ -108,7 +137,9 @@ func (p Part) formatQuery() url.Values {
 	return url.Values{"name": {p.Name}, "offset": {strconv.FormatInt(p.Offset, 10)}, "size": {strconv.FormatInt(p.Size, 10)}}
 }
 
-func (s *Session) getPath() string { return sessionsPath + "/" + url.PathEscape(s.SessionID) }
+func (s *Session) getPath() string { return formatSessionPath(s.SessionID) }
+
+func formatSessionPath(id string) string { return sessionsPath + "/" + url.PathEscape(id) }
 
 func call[Response any](ctx context.Context, c Client, method, path string, query url.Values) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -124,7 +155,7 @@ func retry(ctx context.Context, attempt func() (hasProgress bool, err error)) er
 		if hasProgress {
 			failureCount = 0
 		}
-		if err == nil || jsonhttp.IsRefusal(err) || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
+		if err == nil || jsonhttp.IsRefusal(err) || errors.Is(err, errSessionStalled) || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}
