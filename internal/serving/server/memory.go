@@ -100,7 +100,7 @@ func (q *quota) reserveWatches(size int) error {
 	total, limit := q.pool.watchSize.Add(int64(size-q.watchSize)), q.pool.AccountLimit()
 	if q.watchSize = size; size > 0 && total > int64(limit) {
 		q.releaseWatches()
-		return fmt.Errorf("%w: the watched keys of all connections exceed limit=%d bytes, and the next EXEC will abort", memorybudget.ErrExhausted, limit)
+		return fmt.Errorf("%w: the watched keys of all connections exceed limit=%d bytes", memorybudget.ErrExhausted, limit)
 	}
 	return nil
 }
