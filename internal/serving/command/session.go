@@ -21,7 +21,10 @@ type Session struct {
 	// watchedSlot is that of the first watched key.
 	watchedSlot int
 	watchCalls  WatchCalls
-	fence       fencingToken
+	// hasDroppedWatch lasts from DropRefusedWatches to the next WATCH, UNWATCH or transaction. The
+	// library may have repeated that WATCH on another node, and may still send its transaction here.
+	hasDroppedWatch bool
+	fence           fencingToken
 }
 
 // InTransaction reports whether the connection is between MULTI and EXEC.
@@ -151,7 +154,7 @@ func (s *Session) finishTransaction(exec *Call) error {
 	isAborted := s.isAborted
 	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
 	exec.argumentCount = s.queuedArgumentCount
-	watchedSlot := s.watchedSlot
+	watchedSlot, hasDroppedWatch := s.watchedSlot, s.hasDroppedWatch
 	*s = Session{fence: s.fence}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
@@ -166,13 +169,16 @@ func (s *Session) finishTransaction(exec *Call) error {
 	if exec.slot == NoSlot && len(exec.watches) > 0 {
 		exec.slot = watchedSlot
 	}
+	if hasDroppedWatch && exec.IsWrite() && exec.slot == watchedSlot {
+		exec.watches = []*watchedKey{{isDropped: true}} // Forwarded or redirected, it would run without the watch.
+	}
 	return nil
 }
 
 // addWatches ignores a key that is already watched, whose first WATCH stays in force.
 func (s *Session) addWatches(call *Call) error {
 	if len(s.watches) == 0 {
-		s.watches, s.watchedSlot = make(map[uint64]*watchedKey), call.slot
+		s.watches, s.watchedSlot, s.hasDroppedWatch = make(map[uint64]*watchedKey), call.slot, false
 	}
 	for _, key := range call.keys {
 		if hash := hashWatchedKey(key); s.watches[hash] == nil {
@@ -191,12 +197,13 @@ func (s *Session) addWatches(call *Call) error {
 	return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, MaxWatchedKeyCount)
 }
 
-func (s *Session) unwatch() { s.watches, s.watchCalls = nil, WatchCalls{} }
+func (s *Session) unwatch() { s.watches, s.watchCalls, s.hasDroppedWatch = nil, WatchCalls{}, false }
 
 // DropRefusedWatches ends the watch if every WATCH was refused. Call it before a request that the
 // client may have sent after it saw those refusals. An EXEC that it sent earlier must still abort.
 func (s *Session) DropRefusedWatches() {
-	if !s.isInTransaction && !s.watchCalls.IsAnyAccepted() {
+	if !s.isInTransaction && s.IsWatching() && !s.watchCalls.IsAnyAccepted() {
 		s.unwatch()
+		s.hasDroppedWatch = true
 	}
 }

@@ -17,6 +17,8 @@ type watchedKey struct {
 	// version is the key's entry in the watchTable when WATCH executed, and zero
 	// before that. Only the executor goroutine accesses it.
 	version gtid.GTID
+	// isDropped stands for a refused WATCH. It never aborts a transaction that the node can execute itself.
+	isDropped bool
 }
 
 // WatchCalls describes the first count WATCH calls before one transaction.
@@ -94,7 +96,7 @@ func (t *watchTable) discardModified() { t.modified = t.modified[:0] }
 
 func (t *watchTable) isUnmodified(watch *watchedKey) bool {
 	version, found := t.versions[watch.hash]
-	return found && version == watch.version
+	return watch.isDropped || found && version == watch.version
 }
 
 func runWatch(e *execution, call *Call) error {

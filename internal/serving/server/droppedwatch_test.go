@@ -1,0 +1,18 @@
+package server
+
+import "testing"
+
+func TestTransactionAfterRedirectedWatchIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connect()
+		s.former.Follow(2, "other")
+		c.send("WATCH {a}").expectReplies(movedToOther)
+		c.send("GET {a}").expectReplies("nil")
+		s.successor.connect().send("SET {a} 500").expectReplies("OK")
+		c.send("MULTI", "SET {a} 1", "EXEC").expectReplies("OK", "QUEUED", "nil")
+		c.send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", "QUEUED", "[501]")
+
+		c.send("WATCH {a}").expectReplies(movedToOther)
+		c.send("UNWATCH", "MULTI", "INCR {a}", "EXEC").expectReplies("OK", "OK", "QUEUED", "[502]")
+	})
+}
