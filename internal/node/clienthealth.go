@@ -57,7 +57,7 @@ func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
 // watchClientHealth probes the node as a client would use it.
 func (i *instance) watchClientHealth(ctx context.Context) error {
 	for ctx.Err() == nil {
-		limitErr, portErr := i.limitConnections(), i.probeClientPort(ctx)
+		limitErr, portErr := i.limitConnections(), errors.Join(i.probeClientPort(ctx), i.executor.CheckProgress())
 		now := time.Now()
 		if i.clientHealth.recordProbe(now, errors.Join(portErr, limitErr)) {
 			if cause := i.clientHealth.getError(); cause != "" {

@@ -189,7 +189,7 @@ var errTooManyElements = newReplyError("ERR the request visits more than the lim
 func (e *execution) iterateElements(lower, upper []byte, order sortOrder, visit func(key, value []byte) bool) error {
 	var limitErr error
 	err := e.reader.IterateElements(lower, upper, order == descending, func(key, value []byte) bool {
-		if e.visitedCount++; e.visitedCount > MaxVisitedElementCount {
+		if e.visitedCount += 1 + len(value)/visitedElementSize; e.visitedCount > MaxVisitedElementCount {
 			limitErr = errTooManyElements
 		} else {
 			limitErr = e.checkReplySize()

@@ -24,22 +24,24 @@ type execution struct {
 	// earlyTokens locates the tokens in reply.Buffer that precede the transaction's first write.
 	earlyTokens []byteRange
 
-	hasWritten        bool
-	isRestricted      bool   // See Call.RestrictToPayments.
-	mayCreateKeys     bool   // Of the running command.
-	collectionCount   uint32 // Collections that this transaction has created.
-	replyOffset       int    // Where this transaction's reply starts in reply.Buffer.
-	reservedSize      int    // Upper bound on the size of the write set.
-	visitedCount      int
-	readBuffer        [512]byte
-	writeBuffer       [512]byte
-	elementKeyBuffer  [256]byte
-	shortStringBuffer [64]byte
+	hasWritten          bool
+	isRestricted        bool   // See Call.RestrictToPayments.
+	mayCreateKeys       bool   // Of the running command.
+	collectionCount     uint32 // Collections that this transaction has created.
+	replyOffset         int    // Where this transaction's reply starts in reply.Buffer.
+	reservedSize        int    // Upper bound on the size of the write set.
+	visitedCount        int
+	remainingMatchSteps int
+	readBuffer          [512]byte
+	writeBuffer         [512]byte
+	elementKeyBuffer    [256]byte
+	shortStringBuffer   [64]byte
 }
 
 func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
+	e.remainingMatchSteps = maxMatchStepCount
 	if reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}

@@ -3,16 +3,19 @@ package command
 // matchGlob reports whether text matches a pattern with *, ?, [class] and
 // backslash escapes. Unlike path.Match it works on bytes and gives / no meaning.
 // Only the latest * is ever retried, so the cost is at most len(pattern) * len(text).
-func matchGlob(pattern, text []byte) bool {
+// It subtracts that from remainingSteps, and gives up with any result once those are negative.
+func matchGlob(pattern, text []byte, remainingSteps *int) bool {
 	var patternAfterStar, textAtStar []byte
 	hasStar := false
-	for len(text) > 0 {
+	for len(text) > 0 && *remainingSteps >= 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
+			*remainingSteps--
 			hasStar, patternAfterStar, textAtStar = true, pattern, text
 			continue
 		}
-		if rest, ok := matchCharacter(pattern, text[0]); ok {
+		rest, ok := matchCharacter(pattern, text[0])
+		if *remainingSteps -= max(len(pattern)-len(rest), 1); ok {
 			pattern, text = rest, text[1:]
 			continue
 		}

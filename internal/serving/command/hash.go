@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -165,10 +166,9 @@ func runHashScan(e *execution, call *Call) error {
 	if hash.paymentFields == nil {
 		return e.scanCollection(hash.collection, options, func(value []byte) []byte { return value })
 	}
-	page := scanPage{options: options}
+	page := e.newScanPage(options)
 	err = e.iterateFields(hash, page.addMember)
-	e.writeScanPage(0, &page)
-	return err
+	return cmp.Or(err, e.writeScanPage(0, &page))
 }
 
 func runHashSet(e *execution, call *Call) error {

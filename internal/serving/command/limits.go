@@ -22,4 +22,6 @@ const (
 	// MaxVisitedElementCount is the number of elements that one request may
 	// iterate over. It bounds the time for which a request holds its keys.
 	MaxVisitedElementCount = 100_000
+	// An element counts once more for each visitedElementSize bytes of its value.
+	visitedElementSize = 16 << 10
 )

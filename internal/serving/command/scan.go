@@ -14,7 +14,11 @@ const (
 	// maxScanCount caps COUNT, which is a hint.
 	maxScanCount   = 1000
 	maxPatternSize = 256
+	// maxMatchStepCount bounds the bytes of patterns that one request compares, to about 0.2 s.
+	maxMatchStepCount = 1 << 26
 )
+
+var errMatchTooCostly = newReplyError("ERR MATCH exceeds the limit of %d comparisons in one request; use a simpler pattern or a lower COUNT", maxMatchStepCount)
 
 // scanOptions holds the arguments of SCAN, HSCAN or ZSCAN.
 type scanOptions struct {
@@ -79,15 +83,21 @@ func (o *scanOptions) setOption(name, value []byte, extraOption string) error {
 	}
 }
 
-func (o *scanOptions) matchesName(name []byte) bool {
-	return o.pattern == nil || matchGlob(o.pattern, name)
-}
-
 // scanPage collects the items of a reply whose length is not known in advance.
 type scanPage struct {
 	options   scanOptions
 	items     resp.Writer
 	itemCount int
+	// remainingSteps is that of the request.
+	remainingSteps *int
+}
+
+func (e *execution) newScanPage(options scanOptions) scanPage {
+	return scanPage{options: options, remainingSteps: &e.remainingMatchSteps}
+}
+
+func (p *scanPage) matchesName(name []byte) bool {
+	return p.options.pattern == nil || matchGlob(p.options.pattern, name, p.remainingSteps)
 }
 
 func (p *scanPage) addItem(item []byte) {
@@ -96,7 +106,7 @@ func (p *scanPage) addItem(item []byte) {
 }
 
 func (p *scanPage) addMember(member, value []byte) {
-	if p.options.matchesName(member) {
+	if p.matchesName(member) {
 		p.addItem(member)
 		if !p.options.omitsValues {
 			p.addItem(value)
@@ -104,11 +114,15 @@ func (p *scanPage) addMember(member, value []byte) {
 	}
 }
 
-func (e *execution) writeScanPage(nextCursor uint64, page *scanPage) {
+func (e *execution) writeScanPage(nextCursor uint64, page *scanPage) error {
+	if page.options.pattern != nil && e.remainingMatchSteps < 0 {
+		return errMatchTooCostly
+	}
 	e.reply.WriteArray(2)
 	e.reply.WriteBulk(strconv.AppendUint(e.shortStringBuffer[:0], nextCursor, 10))
 	e.reply.WriteArray(page.itemCount)
 	e.reply.Buffer = append(e.reply.Buffer, page.items.Buffer...)
+	return nil
 }
 
 func runScan(e *execution, call *Call) error {
@@ -116,7 +130,7 @@ func runScan(e *execution, call *Call) error {
 	if err != nil {
 		return err
 	}
-	var page scanPage
+	page := e.newScanPage(options)
 	var decodeErr error
 	nextCursor, err := e.reader.ScanKeys(options.cursor, options.count, func(key, encoded []byte) {
 		if string(encoded) == writeset.ExpiredValue {
@@ -124,18 +138,17 @@ func runScan(e *execution, call *Call) error {
 		}
 		value, err := decodeValue(encoded)
 		decodeErr = cmp.Or(decodeErr, err)
-		if options.matchesName(key) && (options.typeName == "" || options.typeName == value.kind.String()) {
+		if page.matchesName(key) && (options.typeName == "" || options.typeName == value.kind.String()) {
 			page.addItem(key)
 		}
 	})
-	e.writeScanPage(nextCursor, &page)
-	return cmp.Or(err, decodeErr)
+	return cmp.Or(err, decodeErr, e.writeScanPage(nextCursor, &page))
 }
 
 // scanCollection replies with one page of members. The cursor is the hash of the next member.
 func (e *execution) scanCollection(c *collection, options scanOptions, formatValue func(value []byte) []byte) error {
 	const maxPageSize = 1 << 20
-	page := scanPage{options: options}
+	page := e.newScanPage(options)
 	var nextCursor, previousHash uint64
 	visitedCount := 0
 	err := e.iterateMembers(c, options.cursor, func(hash uint64, member, value []byte) bool {
@@ -149,6 +162,5 @@ func (e *execution) scanCollection(c *collection, options scanOptions, formatVal
 		page.addMember(member, formatValue(value))
 		return true
 	})
-	e.writeScanPage(nextCursor, &page)
-	return err
+	return cmp.Or(err, e.writeScanPage(nextCursor, &page))
 }

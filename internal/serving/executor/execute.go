@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/cascade/internal/base/bulk"
@@ -162,6 +163,8 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		err = diskFullError{spaceErr}
 	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
 		err = errFollowsRejection
+	} else if size := p.getPayloadSize(precomputation); size >= p.limits.payloadSize {
+		err = limitError{fmt.Errorf("its frame would have size=%d, and may have less than %d bytes", size, p.limits.payloadSize)}
 	}
 	if err != nil {
 		p.interpreter.Discard()
@@ -169,6 +172,14 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 		p.commitTransaction(precomputation)
 	}
 	return err
+}
+
+// getPayloadSize returns the size of the open frame with the open transaction. Commands only estimate theirs.
+func (p *pipeline) getPayloadSize(precomputation *command.Precomputation) int {
+	if precomputation.HasUsedWrites() {
+		return p.transaction.Size() + len(precomputation.Writes())
+	}
+	return p.transaction.Size()
 }
 
 // commitTransaction adds the transaction's own writes to the frame and the overlay, and precomputed ones only to the frame.

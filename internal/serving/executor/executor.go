@@ -35,6 +35,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
@@ -113,6 +114,8 @@ type limits struct {
 	// A batch is sealed after batchInterval, or when its payload reaches frameSize.
 	batchInterval time.Duration
 	frameSize     int
+	// payloadSize is the size above which no replica accepts a frame.
+	payloadSize int
 }
 
 var defaultLimits = limits{
@@ -123,6 +126,7 @@ var defaultLimits = limits{
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
 	frameSize:       512 << 10,
+	payloadSize:     frame.MaxPayloadSize,
 	batchInterval:   3 * time.Millisecond,
 }
 
@@ -148,6 +152,9 @@ type Executor struct {
 	requestedHorizons               atomic.Pointer[horizonRequest]
 	checksumRequests                chan chan<- checksumResult
 	diskReadLimit                   *semaphore.Weighted
+	// stepStartedAt is the time since createdAt at which the current step began, or 0 between steps.
+	stepStartedAt atomic.Int64
+	createdAt     time.Time
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -172,6 +179,7 @@ func New(options Options) *Executor {
 	return &Executor{
 		settings:         command.Settings{Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace},
 		engine:           options.Engine,
+		createdAt:        time.Now(),
 		replicator:       options.Replicator,
 		shardClock:       cmp.Or(options.ShardClock, shardclock.New(time.Now, time.Time{})),
 		checkSpace:       options.CheckSpace,
@@ -201,7 +209,9 @@ func (e *Executor) Run(ctx context.Context) error {
 	var timerDeadline time.Time
 	var yielder wakeup.Yielder
 	for ctx.Err() == nil {
+		e.stepStartedAt.Store(max(int64(time.Since(e.createdAt)), 1))
 		hasMore := p.step()
+		e.stepStartedAt.Store(0)
 		if p.failure != nil {
 			return fmt.Errorf("replicate on shard=%d: %w", e.settings.Shard, p.failure)
 		}
@@ -246,6 +256,19 @@ func (e *Executor) Submit(group *Group) {
 	if isFirst {
 		e.monitor.wake.Notify()
 	}
+}
+
+// maxStepDuration exceeds the longest step that a request within the limits causes.
+const maxStepDuration = 3 * maxExecutionTime
+
+// CheckProgress returns an error while the executor's goroutine is blocked, as by a read of damaged
+// storage. Replication does not notice that, since no frame then awaits its commit.
+func (e *Executor) CheckProgress() error {
+	startedAt := time.Duration(e.stepStartedAt.Load())
+	if duration := time.Since(e.createdAt) - startedAt; startedAt != 0 && duration > maxStepDuration {
+		return fmt.Errorf("the executor has been blocked for duration=%v", duration.Round(time.Second))
+	}
+	return nil
 }
 
 // IsServing reports whether the node is the primary and executes requests.

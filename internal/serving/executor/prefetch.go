@@ -181,7 +181,7 @@ type prefetchedReader struct {
 // many times can occupy the executor's goroutine.
 const maxMissSize = 256 << 20
 
-var errReadTooLarge = fmt.Errorf("it reads more than the limit of %d bytes", maxMissSize)
+var errReadTooLarge = limitError{fmt.Errorf("it reads more than the limit of %d bytes", maxMissSize)}
 
 func (r *prefetchedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	return r.findValue(key, buffer, false)

@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/disk/storage"
@@ -76,7 +77,7 @@ func (e *Executor) IsSmallRead(call *command.Call) bool {
 func (e *Executor) readWithGuard(call *command.Call, replies *resp.Writer, check func() error) error {
 	start := len(replies.Buffer)
 	err := e.engine.View(func(view storage.Reader) error {
-		return command.ExecuteRead(call, &guardedReader{view, check}, replies)
+		return command.ExecuteRead(call, &guardedReader{&meteredReader{Reader: view}, check}, replies)
 	})
 	if err == nil {
 		err = check()
@@ -85,6 +86,34 @@ func (e *Executor) readWithGuard(call *command.Call, replies *resp.Writer, check
 		replies.Buffer = replies.Buffer[:start]
 	}
 	return err
+}
+
+// maxNamedValueSize bounds the values that a read names, which need not be in its reply.
+const maxNamedValueSize = command.MaxReplySize
+
+var errNamedValuesTooLarge = limitError{fmt.Errorf("it names values of more than %d bytes", maxNamedValueSize)}
+
+// meteredReader fails once it has returned more than maxNamedValueSize.
+type meteredReader struct {
+	storage.Reader
+	size int
+}
+
+func (r *meteredReader) Get(key, buffer []byte) ([]byte, bool, error) {
+	return r.read(key, buffer, false)
+}
+
+func (r *meteredReader) GetElement(key, buffer []byte) ([]byte, bool, error) {
+	return r.read(key, buffer, true)
+}
+
+func (r *meteredReader) read(key, buffer []byte, isElement bool) ([]byte, bool, error) {
+	if r.size > maxNamedValueSize {
+		return buffer, false, errNamedValuesTooLarge
+	}
+	value, exists, err := readValue(r.Reader, key, buffer, isElement)
+	r.size += len(value) - len(buffer)
+	return value, exists, err
 }
 
 // guardedReader calls check before each read and each visit, and fails with its

@@ -208,7 +208,7 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {
 	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() && !group.followsRefusal() {
-		stream.firstAcceptedBurst.Store(group.burst + 1)
+		raiseTo(&stream.firstAcceptedBurst, group.burst+1)
 	}
 	e.WriteRefusal(&group.Replies, reason.reason, reason.code.Sprintf("%s", reason.text))
 }
@@ -227,16 +227,19 @@ func (e *Executor) WriteRedirect(replies *resp.Writer, slot int, address string)
 	e.WriteRefusal(replies, "moved", errorcode.Moved.Sprintf("%d %s", slot, bracketRemover.Replace(address)))
 }
 
+// limitError is the error of a request that needs too much work or space.
+type limitError struct{ error }
+
 // diskFullError holds an error of Options.CheckSpace.
 type diskFullError struct{ error }
 
 // WriteFailure writes the reply of a request that had no effect because of err,
-// which is from package memorybudget, from the engine, errReadTooLarge or a diskFullError.
+// which is from package memorybudget, from the engine, a limitError or a diskFullError.
 func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
 	switch {
 	case errors.As(err, new(diskFullError)):
 		e.WriteRefusal(replies, "disk_full", errorcode.DiskFull.Sprintf("%v", err))
-	case errors.Is(err, errReadTooLarge):
+	case errors.As(err, new(limitError)):
 		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
 		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))

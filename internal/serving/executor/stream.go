@@ -48,7 +48,7 @@ func (s *Stream) Resume() {
 // RefuseBurst extends a refusal to the requests that the stream has received so far.
 func (s *Stream) RefuseBurst() {
 	s.isRefusalPartial.Store(s.mayHaveUnreadInput.Load())
-	s.firstAcceptedBurst.Store(s.burst.Load() + 1)
+	raiseTo(&s.firstAcceptedBurst, s.burst.Load()+1)
 }
 
 // SetAwaitingInput records whether the connection has submitted all that it has received, and waits for more.
@@ -66,7 +66,7 @@ func (s *Stream) RecordRejection() {
 }
 
 // RefuseWrites keeps the rest of the burst from writing, and from being forwarded.
-func (s *Stream) RefuseWrites() { s.firstWritableBurst.Store(s.burst.Load() + 1) }
+func (s *Stream) RefuseWrites() { raiseTo(&s.firstWritableBurst, s.burst.Load()+1) }
 
 // IsRefusing reports whether the next request will be refused because an earlier one was.
 func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurst.Load() }
@@ -75,4 +75,11 @@ func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurs
 func (s *Stream) shouldRedirectToSelf() bool {
 	count := s.outageCount.Load()
 	return count > 0 && count%2 == 0 && s.GetOwnAddress != nil
+}
+
+// raiseTo never lowers target, which both the connection and the executor's goroutine raise.
+func raiseTo(target *atomic.Uint64, value uint64) {
+	for current := target.Load(); current < value && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
 }

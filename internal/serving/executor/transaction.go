@@ -2,6 +2,8 @@ package executor
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
@@ -18,7 +20,13 @@ const (
 	seekCost = 8
 )
 
-var errNeedsPrecomputation = errors.New("request is too large for the executor's goroutine")
+// maxExecutionTime bounds what cannot be precomputed of a request that may be large, whatever makes it slow.
+const maxExecutionTime = time.Second
+
+var (
+	errNeedsPrecomputation = errors.New("request is too large for the executor's goroutine")
+	errExecutionTooLong    = limitError{fmt.Errorf("its commands delay other clients for more than %v", maxExecutionTime)}
+)
 
 // transaction implements command.Transaction for one request at a time. Writes
 // go to the open frame's Builder, and reach the overlay only on commit.
@@ -36,6 +44,8 @@ type transaction struct {
 	// isBudgeted says that the request can be precomputed instead, and elementCount is its work so far.
 	isBudgeted   bool
 	elementCount int
+	// deadline is zero for a request that cannot be large.
+	deadline time.Time
 
 	// ownWrites indexes the first indexedSize bytes of the open transaction. It
 	// is filled only if a command reads after it has written.
@@ -69,6 +79,9 @@ func (t *transaction) FormatVersion() shard.FormatVersion { return t.formatVersi
 func (t *transaction) begin(id gtid.GTID, overlay *overlay, group *Group, request *request) {
 	t.id, t.overlay, t.group, t.horizons = id, overlay, group, overlay.active.horizons
 	t.isBudgeted, t.elementCount = group.precomputation != nil && !group.needsPrecomputation, 0
+	if t.deadline = (time.Time{}); request.call.MayBeLarge() {
+		t.deadline = time.Now().Add(maxExecutionTime)
+	}
 	t.layers = append(t.layers[:0], t.ownWrites, overlay.active, overlay.retiring)
 	t.view.layers = t.layers[1:]
 	// A key that is not in the overlay has not changed since the floor.
@@ -104,8 +117,12 @@ func (t *transaction) prepareRead() error {
 		t.ownWrites.add(pending[t.indexedSize:])
 		t.indexedSize, t.view.layers = len(pending), t.layers
 	}
-	if t.isBudgeted && (t.elementCount > maxInlineElementCount || t.base.missSize > maxInlineMissSize) {
+	isLate := !t.deadline.IsZero() && time.Until(t.deadline) < 0
+	if t.isBudgeted && (isLate || t.elementCount > maxInlineElementCount || t.base.missSize > maxInlineMissSize) {
 		return errNeedsPrecomputation
+	}
+	if isLate {
+		return errExecutionTooLong
 	}
 	return t.reserveReplies()
 }
