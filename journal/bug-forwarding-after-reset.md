@@ -4,5 +4,5 @@ A tester, which is a model, showed this on real processes.
 
 - **Cause:** Nothing canceled the forwarding queue.
 - **Fix:** The reset event cancels it.
-- **Test:** `TestResetWithdrawsForwardedRequests`. The original reproduction has not been run again.
+- **Test:** `TestResetWithdrawsForwardedRequests`. Both original reproductions now hold.
 - **Cost:** One callback for each connection. Speed was not measured.

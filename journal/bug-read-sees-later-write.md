@@ -4,5 +4,5 @@ A tester, which is a model, showed this on real processes.
 
 - **Cause:** A deposed primary repeated reads that preceded an uncertain write.
 - **Fix:** They get `UNAVAILABLE`.
-- **Test:** `TestReadDoesNotSeeLaterUncertainWrite`. The original reproduction has not been run again.
+- **Test:** `TestReadDoesNotSeeLaterUncertainWrite`. All three original reproductions now hold.
 - **Cost:** Those reads fail. Speed was not measured.
