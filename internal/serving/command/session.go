@@ -202,6 +202,9 @@ func (s *Session) unwatch() { s.watches, s.watchCalls, s.hasDroppedWatch = nil, 
 // DropRefusedWatches ends the watch if every WATCH was refused. Call it before a request that the
 // client may have sent after it saw those refusals. An EXEC that it sent earlier must still abort.
 func (s *Session) DropRefusedWatches() {
+	if outcomes := s.watchCalls.outcomes; outcomes != nil {
+		s.watchCalls.reportedCount = outcomes.reportedCount.Load()
+	}
 	if !s.isInTransaction && s.IsWatching() && !s.watchCalls.IsAnyAccepted() {
 		s.unwatch()
 		s.hasDroppedWatch = true

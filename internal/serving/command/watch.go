@@ -24,14 +24,23 @@ type watchedKey struct {
 // WatchCalls describes the first count WATCH calls before one transaction.
 type WatchCalls struct {
 	count int64
-	// refusedCount is the number of leading calls that were refused. It is nil before the first call.
-	refusedCount *atomic.Int64
+	// reportedCount is that of outcomes when the connection's current burst began.
+	reportedCount int64
+	// outcomes is nil before the first call.
+	outcomes *watchOutcomes
+}
+
+// watchOutcomes counts leading WATCH calls.
+type watchOutcomes struct {
+	refusedCount atomic.Int64
+	// reportedCount includes the calls of which an error has said that they cannot be served.
+	reportedCount atomic.Int64
 }
 
 // add counts a WATCH call, and returns those before it.
 func (w *WatchCalls) add() WatchCalls {
-	if w.refusedCount == nil {
-		w.refusedCount = new(atomic.Int64)
+	if w.outcomes == nil {
+		w.outcomes = new(watchOutcomes)
 	}
 	earlier := *w
 	w.count++
@@ -40,16 +49,26 @@ func (w *WatchCalls) add() WatchCalls {
 
 // IsAnyAccepted reports whether some of the calls have not been refused. The receiver may be nil.
 func (w *WatchCalls) IsAnyAccepted() bool {
-	return w != nil && w.count > 0 && w.refusedCount.Load() < w.count
+	return w != nil && w.count > 0 && w.outcomes.refusedCount.Load() < w.count
 }
 
-// FollowsWatch reports whether the client sent the call while it relied on a WATCH that has not been refused.
-func (c *Call) FollowsWatch() bool { return c.earlierWatches.IsAnyAccepted() }
+// FollowsWatch reports whether the client sent the call while it relied on a WATCH: one
+// that has not been refused, and of whose loss no earlier error has told the application.
+func (c *Call) FollowsWatch() bool {
+	return c.earlierWatches.IsAnyAccepted() && c.earlierWatches.reportedCount < c.earlierWatches.count
+}
+
+// RecordLostWatch must precede an error reply that tells the application to repeat its transaction.
+// The call must be one that FollowsWatch. The next EXEC stays guarded. Any goroutine may call it.
+func (c *Call) RecordLostWatch() {
+	c.earlierWatches.outcomes.reportedCount.Store(c.earlierWatches.count)
+}
 
 // RecordRefusal must precede an error reply that says that the call was not executed. Any goroutine may call it.
 func (c *Call) RecordRefusal() {
-	if c.spec == watchSpec {
-		c.earlierWatches.refusedCount.CompareAndSwap(c.earlierWatches.count, c.earlierWatches.count+1)
+	if earlier := c.earlierWatches; c.spec == watchSpec {
+		earlier.outcomes.refusedCount.CompareAndSwap(earlier.count, earlier.count+1)
+		earlier.outcomes.reportedCount.CompareAndSwap(earlier.count, earlier.count+1)
 	}
 }
 

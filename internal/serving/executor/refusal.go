@@ -186,6 +186,7 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 		group.Replies.WriteSimpleString("OK") // Its keys are not registered, so the transaction aborts.
 		return
 	case call.FollowsWatch():
+		call.RecordLostWatch()
 		reason, address = refusalWatching, ""
 	case group.precedesProposedWrite(index):
 		reason, address = refusalPrecedesWrite, ""

@@ -16,3 +16,16 @@ func TestTransactionAfterRedirectedWatchIsNotForwarded(t *testing.T) {
 		c.send("UNWATCH", "MULTI", "INCR {a}", "EXEC").expectReplies("OK", "OK", "QUEUED", "[502]")
 	})
 }
+
+func TestConnectionIsRedirectedOnceItKnowsThatItsWatchIsLost(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect()
+		c.send("WATCH {a}").expectReplies("OK")
+		f.Follow(2, "other")
+		c.send("GET {a}", "GET {a}").expectReplies("-UNAVAILABLE", "-UNAVAILABLE")
+		c.send("GET {a}").expectReplies(movedToOther)
+		c.send("WATCH {a}").expectReplies(movedToOther)
+		c.send("GET {a}").expectReplies(movedToOther)
+		c.send("MULTI", "SET {a} 1", "EXEC").expectReplies("OK", "QUEUED", "nil")
+	})
+}
