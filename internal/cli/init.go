@@ -51,7 +51,8 @@ passwords go to DIRECTORY/passwords. It then issues every certificate that is
 missing, lacks an address or expires within 90 days.
 
 For a cluster that will be restored from a backup, pass --restore-of. It then gets the
-original cluster's accounts, with their roles and passwords, in place of new ones.
+original cluster's accounts, with their roles and passwords, in place of new ones,
+and its rule, min_ack_set_size and payment_ids.
 
 A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 		Example: `  cascade init --dir payments --shards 4 --by-host --data-dir /var/lib/cascade \
@@ -80,7 +81,7 @@ A machine is REGION/ZONE/HOST, or REGION/ZONE/HOST=ADDRESS.`,
 func runInit(command *cobra.Command, f *initFlags) error {
 	output, path := command.OutOrStdout(), filepath.Join(f.directory, config.FileName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := f.createClusterFile(path); err != nil {
+		if err := f.createClusterFile(output, path); err != nil {
 			return err
 		}
 		fmt.Fprintln(output, "wrote", path)
@@ -131,7 +132,7 @@ func hasAuthority(cluster *config.Cluster) bool {
 	return err == nil
 }
 
-func (f *initFlags) createClusterFile(path string) error {
+func (f *initFlags) createClusterFile(output io.Writer, path string) error {
 	if len(slices.Concat(f.voters, f.relays, f.readers, f.controllers)) == 0 {
 		f.voters, f.controllers = exampleVoters, exampleControllers
 	}
@@ -160,7 +161,32 @@ func (f *initFlags) createClusterFile(path string) error {
 	if err := cluster.CheckPlacement(); err != nil {
 		return err
 	}
+	if f.originalDirectory != "" {
+		return createClusterFileLike(output, cluster, path, f.originalDirectory)
+	}
 	return cluster.Create(path)
+}
+
+// createClusterFileLike writes cluster with the durability settings and the payment_ids of the
+// cluster in originalDirectory. It warns if the new voters cannot meet the former.
+func createClusterFileLike(output io.Writer, cluster *config.Cluster, path, originalDirectory string) error {
+	original, err := config.Load(filepath.Join(originalDirectory, config.FileName))
+	if err != nil {
+		return err
+	}
+	cluster.Settings.PaymentIDs = original.Settings.PaymentIDs
+	copied := *cluster
+	copied.Rule, copied.Settings.MinAckSetSize = original.Rule, original.Settings.MinAckSetSize
+	refusal := copied.Create(path)
+	if refusal == nil {
+		return nil
+	}
+	if err := cluster.Create(path); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "warning: using rule=%s and min_ack_set_size=%d, because with the original's rule=%s and min_ack_set_size=%d %v\n",
+		cluster.Rule, cluster.Settings.MinAckSetSize, copied.Rule, copied.Settings.MinAckSetSize, refusal)
+	return nil
 }
 
 // loadSecuredCluster loads the cluster file, after adding a security section if it has none.

@@ -98,3 +98,22 @@ func TestInitForARestoreKeepsTheAccounts(t *testing.T) {
 		t.Errorf("the operator's password differs from the original's, with error %v", err)
 	}
 }
+
+func TestInitForARestoreKeepsTheRule(t *testing.T) {
+	originalDirectory := t.TempDir()
+	twoRegionFlags := []string{"--voter", "home/a/db1,home/b/db2,east/c/db3", "--controller", "home/a/k1"}
+	expectSuccess(t, "", append([]string{"init", "--dir", originalDirectory}, twoRegionFlags...)...)
+	originalPath := filepath.Join(originalDirectory, config.FileName)
+	contents, err := os.ReadFile(originalPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(originalPath, []byte(strings.Replace(string(contents), "rule: majority", "rule: cross_region", 1)), 0o600))
+
+	directory := t.TempDir()
+	expectSuccess(t, "", append([]string{"init", "--dir", directory, "--restore-of", originalDirectory}, twoRegionFlags...)...)
+	cluster, err := config.Load(filepath.Join(directory, config.FileName))
+	requireNoError(t, err)
+	if cluster.Rule != "cross_region" {
+		t.Errorf("rule=%s; expected the original's cross_region", cluster.Rule)
+	}
+	expectSuccess(t, "warning: using rule=majority", "init", "--dir", t.TempDir(), "--restore-of", originalDirectory)
+}

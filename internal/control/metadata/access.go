@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
@@ -28,9 +30,21 @@ func MayVote(node NodeSpec, record shard.Record) bool {
 // Grant is what one node may do in the store: read the routes and its shard's
 // keys, write its boot record and, as a voter, write what an election decides.
 type Grant struct {
-	readablePrefixes, writablePrefixes, writableKeys []string
-	recordKey, routeKey                              string
+	readablePrefixes, writableKeys []string
+	recordKey, routeKey            string
+	// writeLimiter is shared by all grants of the node.
+	writeLimiter *rate.Limiter
 }
+
+// etcd keeps every version of a key for up to a minute, and refuses all writes once they fill its
+// quota of 2 GiB. These limits hold one node to about 20 MiB of it through each member.
+// A primary writes up to 16 KB a second.
+const (
+	maxWriteRate  = 256 << 10
+	maxWriteBurst = 4 << 20
+	// putOverhead is charged for each put, whatever its size.
+	putOverhead = 1 << 10
+)
 
 // CheckRead returns an error unless the range from key to rangeEnd is readable.
 // An empty rangeEnd means key alone.
@@ -70,9 +84,11 @@ func (g Grant) checkOperation(operation *etcdserverpb.RequestOp) error {
 	if put == nil {
 		return errors.New("may not delete keys")
 	}
-	key := string(put.Key)
-	if !slices.Contains(g.writableKeys, key) && !slices.ContainsFunc(g.writablePrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-		return fmt.Errorf("may not write key=%.256q", key)
+	if !slices.Contains(g.writableKeys, string(put.Key)) {
+		return fmt.Errorf("may not write key=%.256q", put.Key)
+	}
+	if !g.writeLimiter.AllowN(time.Now(), putOverhead+len(put.Value)) {
+		return fmt.Errorf("may not write more than rate=%d bytes a second", maxWriteRate)
 	}
 	return checkValue(&mvccpb.KeyValue{Key: put.Key, Value: put.Value}, g.recordKey, g.routeKey)
 }
@@ -104,6 +120,8 @@ type AccessPolicy struct {
 	// in which each node was last seen.
 	layouts      map[int]Layout
 	likelyShards map[string]int
+	// writeLimiters has an entry for each member that has sent a request.
+	writeLimiters map[string]*rate.Limiter
 }
 
 // NewAccessPolicy returns the policy of cluster's store. readKey returns an etcd
@@ -116,6 +134,7 @@ func NewAccessPolicy(cluster *config.Cluster, readKey func(ctx context.Context, 
 	return &AccessPolicy{
 		keySpace: newKeySpace(cluster.ID), shardCount: cluster.ShardCount, readKey: readKey,
 		configuredShards: configuredShards, layouts: make(map[int]Layout), likelyShards: maps.Clone(configuredShards),
+		writeLimiters: make(map[string]*rate.Limiter),
 	}
 }
 
@@ -161,21 +180,31 @@ func (p *AccessPolicy) readLayout(ctx context.Context, shardID int) (Layout, err
 	return p.layouts[shardID], nil
 }
 
+func (p *AccessPolicy) getWriteLimiter(nodeID string) *rate.Limiter {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.writeLimiters[nodeID] == nil {
+		p.writeLimiters[nodeID] = rate.NewLimiter(maxWriteRate, maxWriteBurst)
+	}
+	return p.writeLimiters[nodeID]
+}
+
 func (p *AccessPolicy) buildGrant(ctx context.Context, node NodeSpec) (Grant, error) {
 	formatKey := func(prefix, name string) string { return p.formatKey(prefix, node.Shard, name) }
 	grant := Grant{
 		readablePrefixes: []string{p.prefix + routesPrefix, formatKey(shardsPrefix, ""), formatKey(bootPrefix, ""), formatKey(watermarksPrefix, "")},
 		writableKeys:     []string{formatKey(bootPrefix, node.ID)},
+		writeLimiter:     p.getWriteLimiter(node.ID),
 	}
 	var record storedRecord
 	entry, err := p.readKey(ctx, formatKey(shardsPrefix, recordName))
-	if err := errors.Join(err, decode(entry, &record)); err != nil {
+	if err != nil {
 		return Grant{}, err
 	}
+	_ = decode(entry, &record) // A damaged record must not keep the nodes from reading routes.
 	if MayVote(node, record.Record) {
-		grant.writablePrefixes = []string{formatKey(watermarksPrefix, "")}
 		grant.recordKey, grant.routeKey = formatKey(shardsPrefix, recordName), formatKey(routesPrefix, primaryName)
-		grant.writableKeys = append(grant.writableKeys, grant.recordKey, grant.routeKey)
+		grant.writableKeys = append(grant.writableKeys, grant.recordKey, grant.routeKey, formatKey(watermarksPrefix, ""), formatKey(watermarksPrefix, marksName))
 	}
 	return grant, nil
 }

@@ -34,3 +34,30 @@ func TestVoterMayWriteOnlyDecodableValues(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeCannotFillTheStore(t *testing.T) {
+	policy := NewAccessPolicy(&config.Cluster{ID: "test"}, func(context.Context, string) (*mvccpb.KeyValue, error) { return &mvccpb.KeyValue{}, nil })
+	checkPut := func(node NodeSpec, key string, size int) error {
+		grant, err := policy.buildGrant(t.Context(), node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		put := &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(key), Value: make([]byte, size)}}
+		return grant.checkOperation(&etcdserverpb.RequestOp{Request: put})
+	}
+	acceptedCount := 0
+	for range 100 {
+		if checkPut(NodeSpec{ID: "r1", Role: shard.RoleReader}, policy.formatKey(bootPrefix, 0, "r1"), 1<<20) == nil {
+			acceptedCount++
+		}
+	}
+	if acceptedCount > 20 {
+		t.Errorf("a reader stored %d MiB at once", acceptedCount)
+	}
+	voter := NodeSpec{ID: "v1", Role: shard.RoleVoter}
+	for name, isAllowed := range map[string]bool{"": true, marksName: true, "other": false} {
+		if err := checkPut(voter, policy.formatKey(watermarksPrefix, 0, name), 16<<10); (err == nil) != isAllowed {
+			t.Errorf("a voter's write of name=%q returned %v", name, err)
+		}
+	}
+}

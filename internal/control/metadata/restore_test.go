@@ -51,3 +51,12 @@ func TestWatchRereadsRestoredStoreWhoseRevisionHasGrown(t *testing.T) {
 	isPartitioned.Store(false)
 	nextView(func(view metadata.ShardView) bool { return view.Plan.LayoutRevision == layout.Revision })
 }
+
+func TestInvalidRouteStopsNoOtherRoute(t *testing.T) {
+	cluster, store, _ := startStore(t)
+	record := createShard(t, store, "first")
+	putValues(t, cluster, map[string][]byte{"/cascade/v1/" + cluster.ID + "/routes/1/primary": []byte("x")})
+	nextRoutes := collect(t, watchRoutes(store))
+	must(store.SwapShard(t.Context(), 0, publish(record, 1, "b")))
+	nextRoutes(func(routes *metadata.Routes) bool { return routes.Shards[0].Primary == "b" })
+}

@@ -58,8 +58,12 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *Routes, onChange fun
 		}
 		for _, entry := range changes.entries {
 			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < len(next.Shards) {
-				if err := next.Shards[shard].update(name, entry); err != nil {
-					return err
+				// Voters write their shard's route, and one of them must not stop the routes of the others.
+				route := next.Shards[shard]
+				if err := route.update(name, entry); err != nil {
+					s.logger.Warn("ignoring an invalid route", "shard", shard, "error", err)
+				} else {
+					next.Shards[shard] = route
 				}
 			}
 		}

@@ -83,6 +83,10 @@ func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	lines := []string{fmt.Sprintf("fence the reachable nodes and continue from %s, which has %s",
 		report.Source, cmp.Or(report.History.String(), "no transactions"))}
 	lines = append(lines, describeLayoutChanges(shard, plan)...)
+	if source := shard.Health[report.Source].Status; source.Durable.IsUnusedRestore() && source.LoggedRule != "" && source.LoggedRule != plan.Layout.Rule {
+		lines = append(lines, fmt.Sprintf("warning: the backup was written under rule=%s, and the shard gets the cluster file's rule=%s; `cascade set-rule` changes it",
+			source.LoggedRule, plan.Layout.Rule))
+	}
 	if plan.AbandonedRule != "" {
 		lines = append(lines, fmt.Sprintf("warning: the survivors cannot meet the shard's rule=%s, so it changes to rule=%s", plan.AbandonedRule, plan.Layout.Rule))
 	}
