@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -30,8 +31,12 @@ type ackSetView struct {
 	blockedDuration time.Duration
 	primary         durability.Member
 	followers       []followerHealth
+	// plannedMembers holds the members of the present ack set that are voters and not drained.
+	plannedMembers []durability.Member
 	// isViable reports whether members may form an ack set under the planned rule.
 	isViable func(members []durability.Member) bool
+	// buildConfiguration applies the planned rule to members.
+	buildConfiguration func(members []durability.Member) durability.Configuration
 }
 
 // ackSetPolicy decides which members the ack set should have (A1). It does not
@@ -68,9 +73,49 @@ func (p *ackSetPolicy) selectMembers(view ackSetView) []durability.Member {
 		}
 	}
 	if !view.isViable(members) {
-		members = append(members, unplanned...)
+		members = addSubstitutes(view, members, unplanned)
 	}
-	return append(members, suspected...)
+	return append(members, slices.DeleteFunc(suspected, isAmong(members))...)
+}
+
+// addSubstitutes completes the working planned members with drained voters. Those may be
+// switched off at any time, so the failed members stay if the rule can commit without them, and
+// no more are added than leave the planned members able to commit and to elect by themselves.
+func addSubstitutes(view ackSetView, working, drained []durability.Member) []durability.Member {
+	if len(drained) == 0 {
+		return working
+	}
+	planned := slices.Concat(working, slices.DeleteFunc(slices.Clone(view.plannedMembers), func(member durability.Member) bool {
+		return slices.Contains(durability.ListIDs(working), member.ID)
+	}))
+	isNew := func(member durability.Member) bool {
+		return !slices.ContainsFunc(view.followers, func(f followerHealth) bool { return f.member == member && f.isMember })
+	}
+	if present := slices.Concat(working, slices.DeleteFunc(slices.Clone(drained), isNew)); !view.isViable(planned) && view.isViable(present) {
+		return present
+	}
+	isInsufficient := func(member durability.Member) bool { return !view.isViable(append(slices.Clip(working), member)) }
+	sufficient := slices.DeleteFunc(slices.Clone(drained), isInsufficient)
+	drained = slices.Concat(sufficient, slices.DeleteFunc(drained, isAmong(sufficient)))
+	for _, base := range [][]durability.Member{planned, working} {
+		var best []durability.Member
+		for count := 1; count <= len(drained); count++ {
+			available, members := slices.Concat(working, drained[:count]), slices.Concat(base, drained[:count])
+			configuration := view.buildConfiguration(members)
+			canSpareDrained := configuration.IsSatisfied(isAmong(planned)) && configuration.ListElectors().HasQuorum(isAmong(planned))
+			if view.isViable(available) && configuration.IsSatisfied(isAmong(available)) && (best == nil || canSpareDrained) {
+				best = members
+			}
+		}
+		if best != nil {
+			return best
+		}
+	}
+	return working
+}
+
+func isAmong(members []durability.Member) func(durability.Member) bool {
+	return func(member durability.Member) bool { return slices.Contains(members, member) }
 }
 
 // isLeftBehind reports whether the others have confirmed a round that began removalTimeout

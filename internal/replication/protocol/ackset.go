@@ -13,6 +13,12 @@ func (r *Replica) buildAckSetView() ackSetView {
 	view := ackSetView{
 		now: r.now, blockedDuration: r.getBlockedDuration(), primary: r.getMember(),
 		isViable: func(members []durability.Member) bool { return r.isViable(r.newConfiguration(r.options.ID, members)) },
+		plannedMembers: slices.DeleteFunc(slices.Clone(r.membership.Current.AckSet), func(member durability.Member) bool {
+			return !r.belongsInAckSet(member.ID)
+		}),
+		buildConfiguration: func(members []durability.Member) durability.Configuration {
+			return r.newConfiguration(r.options.ID, members)
+		},
 	}
 	for _, f := range l.followers {
 		view.followers = append(view.followers, followerHealth{

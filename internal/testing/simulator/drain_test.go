@@ -1,0 +1,33 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
+)
+
+func TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute(t *testing.T) {
+	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
+		t.Run(string(rule), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				voters := s.listVoters() // Their zones are a, b, c, a, b.
+				s.expect(s.primary == voters[0], "the first voter leads")
+				restarted, drained := voters[1], []*node{voters[2], voters[4]}
+				s.store.updatePlan(func(plan *shard.Plan) {
+					plan.Peers[drained[0].index].Drained, plan.Peers[drained[1].index].Drained = true, true
+				})
+				s.waitUntilAckSetHas(3)
+				restarted.powerOffIndefinitely()
+				s.runFor(4 * time.Second)
+				s.expectWriteWithin(time.Second)
+				for _, voter := range drained {
+					voter.powerOffIndefinitely()
+				}
+				restarted.restorePower()
+				s.expectWriteWithin(10 * time.Second)
+			}, useOnlyVoters, func(c *config) { c.rule = rule })
+		})
+	}
+}

@@ -1,0 +1,17 @@
+# Switching off drained hosts stopped the shard
+
+**Found** by a tester, which is a model. Two hosts were drained. While an undrained voter was down for 3 s they were switched off, and the shard
+stayed down after that voter had returned.
+
+**Cause.** When the working undrained voters could not meet the rule, the primary added every drained voter and dropped the failed one. The drained
+voters were then half of the ack set.
+
+**Fix.** The failed member stays if the rule can commit without it. Drained voters return only as far as the undrained members can still commit and
+elect by themselves, or else as few as the rule needs.
+
+**Wrong turns.** The first attempt took the failed members from the primary's followers, where a restarted voter replaces its old incarnation. The
+second still added every drained voter once `all` had dropped the failed one.
+
+**Test.** `TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute` fails without the fix, for `majority`, `cross_zone` and `all`.
+
+**Cost.** While drained voters substitute under `all`, a write has fewer copies than before.
