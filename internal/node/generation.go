@@ -26,8 +26,13 @@ const (
 // It asks for routes, which members give even to a node that the shard has removed.
 func (n *node) watchGeneration(ctx context.Context) {
 	for wakeup.Sleep(ctx, generationCheckInterval) {
-		i, election := n.instance.Load(), n.directory.State().Election
+		i, state := n.instance.Load(), n.directory.State()
+		election := state.Election
 		if i == nil || election == nil || !i.getProgress().IsVoter {
+			continue
+		}
+		if state.IsSuperseded() {
+			i.fenceBefore(state.PromisedEpoch)
 			continue
 		}
 		members := n.listOtherMembers()
@@ -56,7 +61,7 @@ func (n *node) listLaterEpochs(ctx context.Context, members []metadata.NodeSpec,
 // that no store has. It then takes part in nothing until a controller makes it adopt one.
 func (i *instance) fenceBefore(epoch gtid.Epoch) {
 	i.step(func(replica *protocol.Replica) {
-		if state := replica.GetStatus().Durable; state.Election != nil && state.PromisedEpoch.Generation() < epoch.Generation() {
+		if state := replica.GetStatus().Durable; state.Election != nil && state.Election.Origin.Epoch.Generation() < epoch.Generation() {
 			i.stop(lifecycle.RestartWithStore(shard.FormatSupersededStoreID(epoch), &state.Election.Origin, state.Incarnation))
 		}
 	})

@@ -124,3 +124,20 @@ func TestRecoveryDropsDrainsAndPauseOfRestoredStore(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithOldOriginIsFencedWhateverItsEpoch(t *testing.T) {
+	shardView, epoch := newElectingShard(), gtid.Epoch(1).NextGeneration()
+	oldOrigin := *shardView.Record.Origin
+	shardView.Record.StoreID, shardView.Record.Origin = "forced", &shard.Origin{StoreID: "forced", Epoch: epoch}
+	shardView.Record.Epoch, shardView.Record.PrimaryEpoch, shardView.Layout.RecoveryEpoch = epoch, epoch, epoch
+	for id := range shardView.Health {
+		shardView = changeHealth(setOrigin(shardView, id, *shardView.Record.Origin), id, func(health *Health) { health.Status.PrimaryEpoch = epoch })
+	}
+	shardView = changeHealth(setOrigin(shardView, "v2", oldOrigin), "v2", func(health *Health) {
+		status := &health.Status
+		status.State, status.PrimaryEpoch, status.Durable.PromisedEpoch, status.Durable.StoreID = shard.StateLeading, epoch+1, epoch+1, "rebuilt.5"
+	})
+	if primary, _ := shardView.FindElectedPrimary(); primary != "v1" || !MissedRecovery(shardView, "v2") {
+		t.Errorf("primary=%s and MissedRecovery(v2) = %t; expected v1 and true", primary, MissedRecovery(shardView, "v2"))
+	}
+}

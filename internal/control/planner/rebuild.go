@@ -20,7 +20,8 @@ const rebuildSeparator = "."
 func (s Shard) FindElectedPrimary() (id string, found bool) {
 	for nodeID, health := range s.Health {
 		status := health.Status
-		if health.Reachable && status.State == shard.StateLeading && status.Durable.Election != nil && status.PrimaryEpoch > s.Health[id].Status.PrimaryEpoch {
+		if health.Reachable && status.State == shard.StateLeading && status.Durable.Election != nil && !status.Durable.IsSuperseded() &&
+			status.PrimaryEpoch > s.Health[id].Status.PrimaryEpoch {
 			id = nodeID
 		}
 	}
@@ -72,7 +73,8 @@ func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
 	switch health := s.Health[node.ID]; {
 	case s.isInAckSet(node.ID):
 		return shard.RoleVoter
-	case node.Role == shard.RoleVoter && health.Status.Durable.PromisedEpoch != 0 && health.Status.Durable.PromisedEpoch.Generation() < s.Record.Epoch.Generation():
+	case node.Role == shard.RoleVoter && (s.hasEarlierOrigin(node.ID) ||
+		health.Status.Durable.PromisedEpoch != 0 && health.Status.Durable.PromisedEpoch.Generation() < s.Record.Epoch.Generation()):
 		return shard.RoleReader // The forced failover that it missed has replaced it.
 	case health.Reachable && health.Status.State == shard.StateStreaming:
 		return health.Status.Role

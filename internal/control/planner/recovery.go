@@ -81,7 +81,15 @@ func MissedRecovery(shard Shard, id string) bool {
 	seen := health.Status.Durable
 	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
 		!shard.hasUnrecordedHistory(shard.Layout.Nodes[id]) && seen.GetSupersedingEpoch().Generation() <= shard.Record.Epoch.Generation() &&
-		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.missedRebuild(id))
+		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.hasEarlierOrigin(id) || shard.missedRebuild(id))
+}
+
+// hasEarlierOrigin reports whether node id has, or has fenced itself with, an origin from before the record's
+// generation. Its epochs do not tell: a stream from the present primary raises them.
+func (s Shard) hasEarlierOrigin(id string) bool {
+	seen, generation := s.Health[id].Status.Durable, s.Record.Epoch.Generation()
+	isEarlier := seen.GetSupersedingEpoch() != 0 || seen.Election != nil && seen.Election.Origin.Epoch.Generation() < generation
+	return isEarlier && seen.PromisedEpoch.Generation() <= generation
 }
 
 // KeepEvidence returns the status of a fenced node, with what it knew before

@@ -23,3 +23,9 @@ func (s DurableState) GetSupersedingEpoch() gtid.Epoch {
 	}
 	return 0
 }
+
+// IsSuperseded reports whether the node has met an epoch of a forced failover, on a stream, but still has
+// the origin from before it. Such a node must take part in no election (S3).
+func (s DurableState) IsSuperseded() bool {
+	return s.Election != nil && s.PromisedEpoch.Generation() > s.Election.Origin.Epoch.Generation()
+}

@@ -29,7 +29,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 		r.send(from, Message{})
 		return false
 	default:
-		return own.IsSame(message.Origin)
+		return own.IsSame(message.Origin) && !r.state.IsSuperseded()
 	}
 }
 

@@ -13,6 +13,9 @@ type vote struct {
 
 // handleVoteRequest votes only by raising the promise, and so once in each epoch (E6).
 func (r *Replica) handleVoteRequest(candidate string, request VoteRequest) {
+	if request.Epoch.Generation() > r.getOrigin().Epoch.Generation() {
+		return // Only an operator's recovery starts a generation, and it makes a new origin (S3).
+	}
 	isRepeated := request.Epoch == r.elector.vote.request.Epoch && request.Incarnation == r.elector.vote.request.Incarnation
 	// The candidate's pre-votes concerned an older leader than this node's working one.
 	isOutdated := request.ReplacedEpoch < r.leader.epoch && r.leader.epoch == r.state.PromisedEpoch && !r.elector.hasPreVoted

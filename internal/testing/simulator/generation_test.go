@@ -1,0 +1,24 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+)
+
+// A stream from the primary of a forced failover raises an old voter's promise, but carries no origin.
+func TestOldVotersElectNobodyInLaterGeneration(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, generation := s.others[0], s.store.record.PrimaryEpoch.Generation()
+		directory := voter.process.directory
+		state := directory.State()
+		state.PromisedEpoch = state.PromisedEpoch.NextGeneration() + 100
+		s.expect(directory.SaveState(state) == nil, "the state can be saved")
+		voter.kill()
+		voter.start()
+		s.runFor(time.Second)
+		s.primary.powerOffIndefinitely()
+		s.expectThroughout(10*time.Second, "no epoch of a later generation is published", func() bool {
+			return s.store.record.PrimaryEpoch.Generation() == generation
+		})
+	}, useThreeVoters, useOnlyVoters)
+}
