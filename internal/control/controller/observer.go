@@ -99,6 +99,28 @@ func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func
 	return observed
 }
 
+// pollUnreachable polls the nodes of shards that did not answer last time, and gives them as long as a first poll.
+func (o *observer) pollUnreachable(ctx context.Context, shards fleet) {
+	ctx, cancel := context.WithTimeout(ctx, firstSilenceTimeout)
+	defer cancel()
+	var polls []*poll
+	o.mutex.Lock()
+	for _, shard := range shards {
+		for _, spec := range shard.Layout.Nodes {
+			if node := o.getNode(spec); !node.health.Reachable {
+				polls = append(polls, o.startPoll(spec, node))
+			}
+		}
+	}
+	o.mutex.Unlock()
+	for _, p := range polls {
+		select {
+		case <-p.done:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (o *observer) waitForPolls(ctx context.Context, polls []*poll) {
 	var answeredAt time.Time
 	for len(polls) > 0 && ctx.Err() == nil {

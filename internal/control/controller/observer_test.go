@@ -1,8 +1,14 @@
 package controller
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 )
@@ -13,5 +19,27 @@ func TestNodeOfAnotherClusterIsNoMember(t *testing.T) {
 		if (err == nil) != isMember {
 			t.Errorf("checkIdentity() = %v for cluster_id=%q", err, clusterID)
 		}
+	}
+}
+
+func TestRecoveryPlansWithDistantNodeThatHasJustReturned(t *testing.T) {
+	var isRunning atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if !isRunning.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		time.Sleep(4 * unreachableWait)
+		_ = json.NewEncoder(writer).Encode(nodeapi.NodeStatus{ID: "r1"})
+	}))
+	defer server.Close()
+	client := nodeapi.NewClient(server.Client(), func(string) string { return server.URL })
+	c := &controller{observer: newObserver(client, "", 2)}
+	stored := fleet{0: {Layout: metadata.NewLayout([]metadata.NodeSpec{{ID: "r1"}}, "")}}
+	c.observer.observe(t.Context(), stored, 0)
+	isRunning.Store(true)
+	shards, err := c.observeRequestedShards(t.Context(), adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0)}, stored)
+	if err != nil || !shards[0].Health["r1"].Reachable {
+		t.Errorf("observeRequestedShards() = %+v, %v; expected r1 to be reachable", shards, err)
 	}
 }

@@ -88,6 +88,9 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if err != nil {
 		return nil, err
 	}
+	if isRecovery(request) || request.Kind == adminapi.KindBootstrap { // A node that has just returned may hold the only copy.
+		c.observer.pollUnreachable(ctx, selectShards(stored, ids...))
+	}
 	return c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored)), nil
 }
 
