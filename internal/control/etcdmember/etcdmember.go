@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -124,6 +125,11 @@ func buildSettings(options Options, access *authorizer) (settings *embed.Config,
 		// The authority vouches for a peer. Its source address need not match its names.
 		settings.PeerTLSInfo.SkipClientSANVerify = true
 		settings.PeerTLSInfo.AllowedCNs = options.Cluster.ListControllerIDs()
+		// The authorizer sees only gRPC, and etcd would serve these paths to any certificate.
+		refuse := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, "the store serves no metrics or debug data", http.StatusForbidden)
+		})
+		settings.UserHandlers = map[string]http.Handler{"/metrics": refuse, "/debug/": refuse}
 		settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
 			grpc.ChainUnaryInterceptor(access.interceptCall), grpc.ChainStreamInterceptor(access.interceptStream),
 		}

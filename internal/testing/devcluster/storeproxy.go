@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 
 	"example.com/cascade/internal/base/network"
@@ -57,6 +58,10 @@ func (s *supervisor) startStoreProxy(target config.Controller) error {
 		return fmt.Errorf("start the store proxy of controller=%s: %w", target.ID, err)
 	}
 	s.serveHTTP(listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !s.isFromController(request) {
+			http.Error(writer, "only a controller may be a peer of the store", http.StatusForbidden)
+			return
+		}
 		_, senderAddress, _ := strings.Cut(request.Header.Get("X-PeerURLs"), "://")
 		proxy, isKnown := proxies[senderAddress]
 		if !isKnown {
@@ -66,4 +71,12 @@ func (s *supervisor) startStoreProxy(target config.Controller) error {
 		proxy.ServeHTTP(writer, request)
 	}))
 	return nil
+}
+
+// isFromController repeats etcd's check of its peers, because the proxy forwards with a controller's certificate.
+func (s *supervisor) isFromController(request *http.Request) bool {
+	if s.cluster.Security.TLSDirectory == "" {
+		return true
+	}
+	return request.TLS != nil && slices.Contains(s.cluster.ListControllerIDs(), network.GetIdentity(*request.TLS))
 }
