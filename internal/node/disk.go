@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
@@ -36,6 +37,9 @@ type diskUse struct {
 	// heldSequence, unless nil, is the last sequence that the log may purge.
 	heldSequence              atomic.Pointer[gtid.Sequence]
 	isDiskFull, areVotersFull atomic.Bool
+	// The next two imply those.
+	isDiskExhausted, areVotersExhausted atomic.Bool
+	logFS                               fsutil.SpaceWaiter
 }
 
 // openDisk opens the storage engine and a log that contains what it has applied.
@@ -48,21 +52,22 @@ func (n *node) openDisk() (disk, error) {
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
 	engine, err := storage.Open(storage.Options{
 		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
-		GetAvailableSize: func() int64 { return int64(n.diskReport.get().AvailableBytes) },
+		DiskSize: int64(usage.UsedBytes + usage.AvailBytes), GetAvailableSize: n.measureAvailableSize,
 		GetFormatVersion: n.FormatVersion,
 		SyncLog:          func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) },
 	})
 	if err != nil {
 		return disk{}, err
 	}
-	logOptions := wal.Options{CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: n.FS, Logger: n.Logger, MustYield: engine.IsReclaimUrgent}}
+	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
 	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
 		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
 	}
-	return disk{engine, log, &diskUse{}}, nil
+	return disk{engine, log, use}, nil
 }
 
 // getLogRetention returns how many bytes of log to keep on a file system of these sizes.
@@ -75,7 +80,10 @@ func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()
 // runMaintenance starts the disk's monitors. It
 // purges the log to its retention (T6) and settles discards (F6).
 func (i *instance) runMaintenance(ctx context.Context) error {
-	for _, task := range []func(context.Context) error{i.runRetention, i.runScrubs, i.runBudgetForecasts, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor} {
+	for _, task := range []func(context.Context) error{
+		i.runRetention, i.runScrubs, i.runBudgetForecasts, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor, i.waitForLogSpace,
+		i.runStagingCleanup,
+	} {
 		i.spawn(task)
 	}
 	ticker := time.NewTicker(maintainInterval)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
@@ -174,13 +175,55 @@ func (n *node) checkOtherVoters(ctx context.Context) error {
 
 // refillStorage installs a snapshot after RemoveStorage, while no instance runs.
 func (n *node) refillStorage(ctx context.Context) error {
-	if err := n.fetchSnapshot(ctx, n.listDonors, n.checkRoom); ctx.Err() != nil {
-		return nil //nolint:nilerr // The next start continues.
-	} else if err != nil {
+	if err := n.directory.RemoveStorage(); err != nil { // A crash may have interrupted it.
 		return err
 	}
-	if state := n.directory.State(); state.Errant || state.SnapshotFrom != 0 {
-		return n.directory.InstallStaging(state.Errant)
+	for {
+		if err := n.fetchSnapshot(ctx, n.listDonors, n.checkRoom); ctx.Err() != nil {
+			return nil //nolint:nilerr // The next start continues.
+		} else if err != nil {
+			return err
+		}
+		if state := n.directory.State(); state.Errant || state.SnapshotFrom != 0 {
+			return n.directory.InstallStaging(state.Errant)
+		}
+		if isTooOld, err := n.isStagingBeforeLog(); err != nil {
+			return err
+		} else if !isTooOld {
+			return n.directory.InstallStagedStorage()
+		}
+		n.Logger.Warn("the donor's snapshot precedes this node's log; fetching another")
+		wakeup.Sleep(ctx, rebuildRetryDelay)
 	}
-	return n.directory.InstallStagedStorage()
+}
+
+// isStagingBeforeLog reports whether the log lacks frames after the staged storage. Installing that would cost the node its log.
+func (n *node) isStagingBeforeLog() (bool, error) {
+	checkpoint, err := storage.ReadCheckpoint(n.FS, datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}.StoragePath())
+	if err != nil {
+		return false, err
+	}
+	log, err := audit.OpenLog(n.directory.Layout, n.directory.LogPath())
+	if err != nil {
+		return false, nil //nolint:nilerr // The next instance handles a damaged log.
+	}
+	return checkpoint.Position().Sequence < log.Base(), log.Close()
+}
+
+// runStagingCleanup removes the files of an abandoned snapshot. They stay while the node may want to resume it.
+func (i *instance) runStagingCleanup(ctx context.Context) error {
+	for wakeup.Sleep(ctx, rebuildRetryDelay) {
+		progress := i.getProgress()
+		if !progress.Readable || time.Since(progress.CurrentAt) > rebuildRetryDelay || i.engine.Damage() != nil || !i.stagingMutex.TryLock() {
+			continue
+		}
+		// A complete snapshot stops the instance before it unlocks the mutex.
+		if i.ctx.Err() == nil {
+			if err := i.directory.RemoveStaging(); err != nil {
+				i.Logger.Warn("remove an abandoned snapshot", "error", err)
+			}
+		}
+		i.stagingMutex.Unlock()
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 )
 
@@ -36,7 +37,7 @@ func (i *instance) runScrubs(ctx context.Context) error {
 		}
 		if err := errors.Join(storageErr, logErr); err == nil {
 			i.diskReport.update(func(status *nodeapi.DiskStatus) { status.ScrubbedAt = time.Now() })
-		} else if ctx.Err() == nil {
+		} else if ctx.Err() == nil || errors.Is(err, storage.ErrCorrupt) { // A repair may have ended the pass.
 			i.Logger.Error("the scrub has found an error", "error", err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/serving/executor"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	// A disk is full when no more than 1/reserveShare of it, up to maxReserveSize, is available.
 	reserveShare   = 20
 	maxReserveSize = 4 << 30
+	// It is exhausted when no more than exhaustedPercent of that reserve is.
+	exhaustedPercent = 40
 	// Its space is low when no more than 1/lowSpaceShare is.
 	lowSpaceShare = 5
 	// A level ends only once the available space exceeds its threshold by 1/hysteresisShare.
@@ -46,6 +49,25 @@ func (r *diskReport) update(edit func(*nodeapi.DiskStatus)) {
 }
 
 func getReserveSize(diskSize uint64) uint64 { return min(diskSize/reserveShare, maxReserveSize) }
+
+// isExhausted reports whether the remaining space is needed for the next flushes and the log.
+func isExhausted(status nodeapi.DiskStatus) bool {
+	return status.Space == nodeapi.SpaceFull && status.AvailableBytes <= getReserveSize(status.TotalBytes)/100*exhaustedPercent
+}
+
+// measureAvailableSize returns 0 after an error, which also ends runSpaceMonitor.
+func (n *node) measureAvailableSize() int64 {
+	usage, _ := n.FS.GetDiskUsage(n.directory.Path)
+	return int64(usage.AvailBytes)
+}
+
+// waitForLogSpace makes the log's writes wait for space until ctx ends. The node then counts as one whose disk hangs.
+func (i *instance) waitForLogSpace(ctx context.Context) error {
+	i.logFS.IsEnabled.Store(true)
+	defer i.logFS.IsEnabled.Store(false)
+	<-ctx.Done()
+	return nil
+}
 
 // classifySpace counts pendingSize, which storage has yet to write, as used.
 // Like df, it ignores the blocks that the file system keeps for others.
@@ -77,6 +99,7 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 		i.diskReport.update(func(status *nodeapi.DiskStatus) {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
 		})
+		i.isDiskExhausted.Store(isExhausted(i.diskReport.get()))
 		if space != previous {
 			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes)
 			previous = space
@@ -89,15 +112,19 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 // primary. A replica cannot refuse a frame, so only the primary can spare them.
 func (i *instance) runVoterSpaceMonitor(ctx context.Context) error {
 	for wakeup.Sleep(ctx, voterSpaceInterval) {
-		fullCount := 0
+		fullCount, exhaustedCount := 0, 0
 		if i.getProgress().LeaderEpoch != 0 {
 			for _, status := range i.pollOtherVoters(ctx) {
 				if status.Disk.Space == nodeapi.SpaceFull {
 					fullCount++
 				}
+				if isExhausted(status.Disk) {
+					exhaustedCount++
+				}
 			}
 		}
 		i.areVotersFull.Store(fullCount > toleratedFullVoterCount)
+		i.areVotersExhausted.Store(exhaustedCount > toleratedFullVoterCount)
 	}
 	return nil
 }
@@ -110,6 +137,8 @@ var (
 // checkSpace returns the reason to refuse writes that add data, or nil.
 func (i *instance) checkSpace() error {
 	switch {
+	case i.isDiskExhausted.Load() || i.areVotersExhausted.Load():
+		return executor.ErrNoSpaceForRemovals
 	case i.isDiskFull.Load():
 		return errDiskFull
 	case i.areVotersFull.Load():

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,8 +23,11 @@ import (
 var errCorrupt = errors.New("checksum mismatch")
 
 func isMissingOrCorrupt(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errCorrupt)
+	return errors.Is(err, fs.ErrNotExist) || isCorrupt(err)
 }
+
+// isCorrupt reports whether err, from a read, means a checksum mismatch or an unreadable sector.
+func isCorrupt(err error) bool { return errors.Is(err, errCorrupt) || errors.Is(err, syscall.EIO) }
 
 func formatChecksum(body []byte) string { return fmt.Sprintf("%016x", xxh3.Hash(body)) }
 

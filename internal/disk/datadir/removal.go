@@ -59,3 +59,11 @@ func (d *Directory) RemoveQuarantinedStorage() error {
 	}
 	return err
 }
+
+// RemoveStaging removes what an abandoned snapshot has left.
+func (d *Directory) RemoveStaging() error {
+	if exists, err := fsutil.Exists(d.FS, d.StagingPath()); !exists {
+		return err
+	}
+	return fsutil.RemoveAll(d.FS, d.StagingPath())
+}

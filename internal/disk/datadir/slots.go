@@ -1,10 +1,8 @@
 package datadir
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,7 +49,7 @@ func (l Layout) readSlots() (newest slotRecord, err error) {
 		if err == nil {
 			err = decodeRecord(l.join(slotsName), contents, &slot)
 		}
-		if err != nil && !errors.Is(err, errCorrupt) && !errors.Is(err, syscall.EIO) {
+		if err != nil && !isCorrupt(err) {
 			return newest, err
 		}
 		if slot.Generation > newest.Generation {

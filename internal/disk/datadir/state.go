@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,6 +59,14 @@ func (d *Directory) loadRecord() error {
 		d.logger.Warn("every copy of the state is unreadable; taking a new incarnation", "data_directory", d.Path)
 	} else if err != nil {
 		return err
+	}
+	// A write to part of an unreadable sector would fail, so such a copy gets a new file.
+	for _, name := range stateNames {
+		if errors.Is(d.readRecord(name, new(stateRecord)), syscall.EIO) {
+			if err := d.FS.Remove(d.join(name)); err != nil {
+				return err
+			}
+		}
 	}
 	if valid, index, err := d.readValidCopy(); err == nil {
 		// The last process may have died before it synced the valid copy.

@@ -3,6 +3,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -14,10 +15,10 @@ import (
 )
 
 // OpenLog opens the log of directory so that it contains what storage has
-// applied. It takes the sizes from options. If a synced frame is damaged, the
+// applied. It takes the sizes, and any file system, from options. If a synced frame is damaged, the
 // node loses its incarnation (D2, D3), and reportDamage is called.
 func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
-	options.FS, options.Directory, options.DiscardDirectory = directory.FS, directory.LogPath(), directory.DiscardPath()
+	options.FS, options.Directory, options.DiscardDirectory = cmp.Or(options.FS, directory.FS), directory.LogPath(), directory.DiscardPath()
 	options.VerifyAfter = applied.History.Last().Sequence
 	options.MustExist = directory.State().Incarnation != ""
 	options.OnDamage = func() error {

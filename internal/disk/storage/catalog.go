@@ -63,6 +63,8 @@ type diskContents struct {
 	horizons    writeset.Horizons
 	// blockedNodes cannot be compacted until damage is repaired. It is not stored.
 	blockedNodes []nodeID
+	// maxCompactionSize, unless zero, postpones compactions with larger inputs, for which the disk has no room. It is not stored.
+	maxCompactionSize int64
 }
 
 func (d *diskContents) listFiles() []*dataFile {

@@ -7,11 +7,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/writeset"
 )
 
 // runCompactions compacts nodes until the engine stops.
-func (e *Engine) runCompactions() error { return e.repeatOnChange(e.compactNextNode) }
+func (e *Engine) runCompactions() error {
+	return e.repeatOnChange(func() (hasProgress bool, err error) {
+		if hasProgress, err = e.compactNextNode(); err == nil && !hasProgress && e.current.Load().disk.schedule.minPostponedSize > 0 {
+			return wakeup.Sleep(e.ctx, fsutil.SpaceRetryInterval), nil
+		}
+		return hasProgress, err
+	})
+}
 
 // compaction merges the oldest runs of one node.
 type compaction struct {
@@ -27,7 +36,7 @@ type compaction struct {
 }
 
 func (e *Engine) newCompactionPacer() *pacer {
-	return e.newPacer(func(current *view) bool { return current.disk.schedule.backlog >= urgentBacklog })
+	return e.newPacer(func(current *view) bool { return current.disk.schedule.backlog >= urgentBacklog || e.IsReclaimUrgent() })
 }
 
 func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
@@ -36,6 +45,12 @@ func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
 	disk := e.acquireDisk()
 	defer disk.release()
 	next := disk.schedule.nextNode
+	if limit, isChanged := e.findCompactionLimit(disk.schedule); isChanged {
+		return true, e.changeDisk(func(contents *diskContents, _ *pebble.Batch) error {
+			contents.maxCompactionSize = limit
+			return nil
+		})
+	}
 	if next == nil {
 		return false, nil
 	}

@@ -24,8 +24,10 @@ type Engine struct {
 	files     *fileStore
 	catalog   *catalog
 	memtables memtablePool
+	// pebbleOptions is what Pebble wrote to its options file at Open.
+	pebbleOptions []byte
 	// spaceWaiter is options.FS.
-	spaceWaiter spaceWaiter
+	spaceWaiter fsutil.SpaceWaiter
 
 	// ctx ends at the first failure or at Close; its cause is the sticky error.
 	ctx    context.Context
@@ -38,6 +40,7 @@ type Engine struct {
 	current                        atomic.Pointer[view]
 	isClosed                       atomic.Bool
 	hasSummaries, hasRefilledCache atomic.Bool
+	isReclaimUrgent                atomic.Bool
 	// flushWaiterCount is the number of goroutines that wait for a flush.
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
@@ -74,7 +77,7 @@ func newEngine(options Options) *Engine {
 	e := &Engine{options: options.withDefaults(), cacheWorkDue: wakeup.New(), commitLock: make(chan struct{}, 1)}
 	e.gaps = make(chan elementGaps, gapQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.spaceWaiter.FS, e.spaceWaiter.logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
+	e.spaceWaiter.FS, e.spaceWaiter.Logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
 	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
 	e.changed.L = &e.mutex
 	e.memtables.arenaCapacity = e.options.tuning.memtableSize
@@ -123,7 +126,9 @@ func (e *Engine) open() error {
 	e.publishFirstView(contents)
 	if err == nil && !options.isReadOnly {
 		_, err = e.adjustSummaries()
-		err = errors.Join(err, e.files.removeOrphans(contents.listFiles()))
+		var readErr error
+		_, e.pebbleOptions, readErr = e.readPebbleFiles()
+		err = errors.Join(err, readErr, e.files.removeOrphans(contents.listFiles()))
 	}
 	if err != nil {
 		return errors.Join(err, e.releaseResources())

@@ -173,9 +173,26 @@ func (f *dataFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer fsutil.DropPageRange(f.handle, start, offset+int64(len(buffer))-start)
 	f.readAhead(offset+int64(len(buffer)), scanLeadSize)
 	if err := f.readAt(buffer, offset); err != nil {
-		return 0, err
+		return f.readIntactPrefix(buffer, offset), err
 	}
 	return len(buffer), nil
+}
+
+// readIntactPrefix reads up to the first unreadable sector, and returns the size read.
+func (f *dataFile) readIntactPrefix(buffer []byte, offset int64) (size int) {
+	for size < len(buffer) {
+		start := offset + int64(size)
+		end := min(size+int(sectorSize-start%sectorSize), len(buffer))
+		if readSize, _ := f.handle.ReadAt(buffer[size:end], start); size+readSize < end {
+			break
+		}
+		size = end
+	}
+	return size
+}
+
+func (f *dataFile) isReadableAt(offset int64) bool {
+	return f.readIntactPrefix(make([]byte, 1), offset) == 1
 }
 
 // reportCorruption marks the file as damaged and returns an error that wraps ErrCorrupt.

@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"time"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/wakeup"
 )
 
 // Flush makes everything that was applied before the call durable.
@@ -49,6 +53,11 @@ func (e *Engine) runFlushes() error {
 		e.mutex.Unlock()
 		if err != nil {
 			return err
+		}
+		for e.IsReclaimUrgent() && !e.isClosed.Load() {
+			if !wakeup.Sleep(e.ctx, fsutil.SpaceRetryInterval) {
+				return context.Cause(e.ctx)
+			}
 		}
 		if err := e.flushMemtable(current); err != nil {
 			return fmt.Errorf("flush storage to position=%s: %w", current.frozenCheckpoint.Position(), err)

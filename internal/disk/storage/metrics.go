@@ -32,7 +32,7 @@ type Metrics struct {
 // PendingSize returns the disk space that the next flushes and one compaction may need.
 func (e *Engine) PendingSize() uint64 {
 	current := e.current.Load()
-	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.schedule.maxInputSize)
+	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.schedule.maxInputSize)/3*4
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.

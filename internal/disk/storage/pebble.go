@@ -21,7 +21,9 @@ const elementFilter = bloom.FilterPolicy(10)
 // engine's directory, where it ignores the files that it does not know.
 func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(error)) (*pebble.DB, error) {
 	// Peek fails on a format that is too new, which must not count as damage.
-	if _, err := pebble.Peek(options.Directory, options.FS); err != nil {
+	if _, err := pebble.Peek(options.Directory, options.FS); isUnreadable(err) {
+		return nil, markCorruption(err)
+	} else if err != nil {
 		return nil, err
 	}
 	pebbleOptions := &pebble.Options{
@@ -53,10 +55,16 @@ func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(erro
 }
 
 func markCorruption(err error) error {
-	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || isUnreadable(err)) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
+}
+
+// isUnreadable reports whether a read has met a bad sector. A failed write or sync is no damage (D5).
+func isUnreadable(err error) bool {
+	failure, found := errors.AsType[*fs.PathError](err)
+	return found && failure.Op == "read" && errors.Is(failure, syscall.EIO)
 }
 
 const tableSuffix = ".sst"

@@ -11,13 +11,16 @@ import (
 )
 
 const (
-	// A record file is packed once 1/garbageShare of it is dead.
-	garbageShare = 4
+	// A record file is packed once 1/garbageShare of it is dead, or down to 1/maxGarbageShare on a filling disk.
+	garbageShare    = 4
+	maxGarbageShare = 32
 	// A file that has partly expired is packed if that frees 1/expiredShare of
 	// all records' space. Otherwise it waits for the rest, and is read only once.
 	expiredShare = 8
 	// Sealing the last file early must free 1/minReclaimShare of a full file's size.
 	minReclaimShare = 256
+	// A record file may grow to twice its limit, and packing it needs twice that. Less free space than urgentFileCount limits is the last.
+	urgentFileCount = 5
 	// minScanRate, in bytes read per second, applies when little is being applied.
 	minScanRate = 48 << 20
 )
@@ -28,12 +31,14 @@ func (e *Engine) runReclaims() error {
 		disk := e.acquireDisk()
 		defer disk.release()
 		file, err := e.chooseFileToPack(disk)
+		e.isReclaimUrgent.Store(err == nil && file != nil && e.options.GetAvailableSize() < urgentFileCount*e.options.tuning.recordFileSize)
 		if err == nil && file != nil {
 			if err = e.packFile(disk, file); err != nil {
 				err = fmt.Errorf("pack storage file=%s: %w", file.file.name, err)
 			}
 		}
 		if errors.Is(err, ErrCorrupt) {
+			e.isReclaimUrgent.Store(false)
 			return false, nil // Damage reports it.
 		}
 		return file != nil, err
@@ -48,11 +53,11 @@ func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
 	}
 	expired, err := d.findExpiredMark()
 	minSize, availableSize := e.options.tuning.recordFileSize/minReclaimShare, e.options.GetAvailableSize()
-	totalSize := d.recordFiles.getSize(recordFamily)
+	totalSize, share := d.recordFiles.getSize(recordFamily), d.getGarbageShare(availableSize)
 	for index := range d.recordFiles {
 		file := &d.recordFiles[index]
 		expiredSize := file.getSizeBefore(expired.EndAddress) - file.Packed.ExpiredSize
-		isDue := file.Garbage.Size*garbageShare >= file.Size-file.Packed.DroppedSize || file.DeletedSize*garbageShare >= file.getFileSize() ||
+		isDue := file.Garbage.Size*share >= file.Size-file.Packed.DroppedSize || file.DeletedSize*share >= file.getFileSize() ||
 			expiredSize > 0 && (expiredSize*expiredShare >= totalSize || expired.EndAddress >= file.Address+file.Size)
 		// A fingerprint takes about a tenth of a typical record.
 		freedSize := max(file.Garbage.Size, file.DeletedSize*9/10) + expiredSize*9/10

@@ -92,7 +92,7 @@ func (r *recordRepair) repairFile(ctx context.Context) error {
 	if err := r.file.file.verifySize(r.file.getFileSize()); err != nil {
 		return err
 	}
-	if r.file.file.verifyHeader() != nil {
+	if r.file.file.isReadableAt(0) && r.file.file.verifyHeader() != nil {
 		if err := r.engine.overwriteDamage(r.file.file, []byte(fileHeader), 0); err != nil {
 			return err
 		}
@@ -108,25 +108,45 @@ func (r *recordRepair) repairFile(ctx context.Context) error {
 		if !errors.Is(err, ErrCorrupt) || address == repairedAddress {
 			return err
 		}
-		if err := r.restoreRecord(ctx, address, previousHash); err != nil {
+		if err := r.restoreRecords(ctx, address, previousHash); err != nil {
 			return err
 		}
 	}
 }
 
-func (r *recordRepair) restoreRecord(ctx context.Context, address int64, previousHash uint64) error {
+// restoreRecords overwrites the record at address. A write to part of an unreadable
+// sector would fail, so it includes the following records up to a readable one.
+func (r *recordRepair) restoreRecords(ctx context.Context, address int64, previousHash uint64) error {
+	var data []byte
+	if address == r.file.Address {
+		data = []byte(fileHeader)
+	}
+	offset := fileHeaderSize + address - r.file.Address - int64(len(data))
+	for {
+		record, hash, err := r.fetchRecord(ctx, address, previousHash)
+		if err != nil {
+			return err
+		}
+		data, address, previousHash = append(data, record...), address+int64(len(record)), hash
+		if end := offset + int64(len(data)); end >= r.file.getFileSize() || r.file.file.isReadableAt(end-1) {
+			return r.engine.overwriteDamage(r.file.file, data, offset)
+		}
+	}
+}
+
+// fetchRecord returns the stored form of the record at address, and the hash of its key.
+func (r *recordRepair) fetchRecord(ctx context.Context, address int64, previousHash uint64) ([]byte, uint64, error) {
 	pointer, owner, err := r.findPointer(ctx, address, previousHash)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	// A run holds the newest state of each of its keys at its sequence.
 	record := r.source(ctx, pointer.hash, owner.Sequence)
 	var write writeset.Write
 	if len(record) != pointer.getLocation().size-checksumSize || write.Decode(record) != len(record) || r.hasher.hashKey(write.Key) != pointer.hash {
-		return fmt.Errorf("no other replica has the record with hash=%016x at address=%d", pointer.hash, address)
+		return nil, 0, fmt.Errorf("no other replica has the record with hash=%016x at address=%d", pointer.hash, address)
 	}
-	record = binary.LittleEndian.AppendUint32(record, computeCRC(uint64(address), record))
-	return r.engine.overwriteDamage(r.file.file, record, fileHeaderSize+address-r.file.Address)
+	return binary.LittleEndian.AppendUint32(record, computeCRC(uint64(address), record)), pointer.hash, nil
 }
 
 var errFound = errors.New("the search has ended")

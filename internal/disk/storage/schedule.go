@@ -1,6 +1,9 @@
 package storage
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// urgentBacklog suspends the pacing of compactions.
@@ -35,6 +38,8 @@ type schedule struct {
 	debtSize int64
 	// maxInputSize bounds what one compaction writes.
 	maxInputSize int64
+	// minPostponedSize is the least input of the compactions that wait for space, or 0.
+	minPostponedSize int64
 }
 
 // addNode adds the work in current and its descendants, and returns their number of entries.
@@ -57,19 +62,21 @@ func (s *schedule) addNode(current *node, contents *diskContents) (entryCount in
 	if current.hasManyDeletions {
 		priority = deletionPriority
 	}
-	var inputSize int64
-	for _, input := range current.selectInputs() {
-		inputSize += input.getFileSize()
-	}
-	backlog := current.getBacklog()
+	inputSize, backlog := current.getInputSize(), current.getBacklog()
 	if backlog >= fanOut || len(current.runs) >= fanOut && !current.isLeaf() {
 		priority, s.debtSize = fullPriority+backlog, s.debtSize+inputSize
+	}
+	s.maxInputSize = max(s.maxInputSize, inputSize)
+	// The runs of a postponed node accumulate, but stop no flush: deletions must reach the disk to free space.
+	if limit := contents.maxCompactionSize; priority > noPriority && limit > 0 && inputSize > limit {
+		s.minPostponedSize = min(cmp.Or(s.minPostponedSize, inputSize), inputSize)
+		return entryCount
 	}
 	// Among equals an ancestor comes first, because its runs are on more paths.
 	if priority > s.priority || priority == s.priority && priority > noPriority && current.Depth < s.nextNode.Depth {
 		s.nextNode, s.priority = current, priority
 	}
-	s.backlog, s.maxInputSize = max(s.backlog, backlog), max(s.maxInputSize, inputSize)
+	s.backlog = max(s.backlog, backlog)
 	return entryCount
 }
 
@@ -78,6 +85,13 @@ func (n *node) getBacklog() int {
 		return max(len(n.runs)-timedSpareRunCount, 0)
 	}
 	return len(n.runs)
+}
+
+func (n *node) getInputSize() (size int64) {
+	for _, input := range n.selectInputs() {
+		size += input.getFileSize()
+	}
+	return size
 }
 
 // selectInputs returns the runs that the node's next compaction merges, newest first.

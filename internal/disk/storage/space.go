@@ -1,23 +1,12 @@
 package storage
 
-import (
-	"context"
-	"errors"
-	"log/slog"
-	"sync/atomic"
-	"syscall"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
-const spaceRetryInterval = 250 * time.Millisecond
+import "context"
 
 // Supervise returns the engine's first failure as soon as it happens, or nil once
 // ctx has ended. Until then a full disk is no failure: background writes wait for space.
 func (e *Engine) Supervise(ctx context.Context) error {
-	e.spaceWaiter.isEnabled.Store(true)
-	defer e.spaceWaiter.isEnabled.Store(false)
+	e.spaceWaiter.IsEnabled.Store(true)
+	defer e.spaceWaiter.IsEnabled.Store(false)
 	select {
 	case <-ctx.Done():
 		return nil
@@ -26,49 +15,23 @@ func (e *Engine) Supervise(ctx context.Context) error {
 	}
 }
 
-// spaceWaiter is a file system that repeats a creation or a write that the disk
-// had no space for. It never repeats a sync, whose failure may have lost data (D5).
-type spaceWaiter struct {
-	vfs.FS
-	logger    *slog.Logger
-	isEnabled atomic.Bool
-}
-
-func (w *spaceWaiter) repeatWhileFull(operation func() error) error {
-	for attempt := 0; ; attempt++ {
-		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) || !w.isEnabled.Load() {
-			return err
-		}
-		if attempt == 0 {
-			w.logger.Warn("storage waits for disk space", "error", err)
-		}
-		time.Sleep(spaceRetryInterval)
+// findCompactionLimit returns a new diskContents.maxCompactionSize, if current needs one. A compaction must leave a quarter
+// of the free space. One that ran out would hold the last byte, and keep the log from growing and record files from being packed.
+func (e *Engine) findCompactionLimit(current schedule) (limit int64, isChanged bool) {
+	room := max(e.options.GetAvailableSize()/4*3, 1)
+	if current.nextNode != nil && current.nextNode.getInputSize() > room {
+		return room, true
 	}
+	return 0, current.minPostponedSize > 0 && current.minPostponedSize <= room
 }
 
-func (w *spaceWaiter) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file := spaceWaitingFile{waiter: w}
-	err := w.repeatWhileFull(func() (err error) {
-		file.File, err = w.FS.Create(path, category)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return file, nil
-}
+// IsReclaimUrgent is true while a record file is packed with the disk's last space. Flushes wait
+// meanwhile, and so should the log: without room for one packed copy, no space can ever be freed.
+func (e *Engine) IsReclaimUrgent() bool { return e.isReclaimUrgent.Load() }
 
-type spaceWaitingFile struct {
-	vfs.File
-	waiter *spaceWaiter
-}
-
-func (f spaceWaitingFile) Write(data []byte) (writtenSize int, err error) {
-	err = f.waiter.repeatWhileFull(func() error {
-		size, err := f.File.Write(data[writtenSize:])
-		writtenSize += size
-		return err
-	})
-	return writtenSize, err
+// getGarbageShare returns the inverse of the dead share at which a record file is packed. Deletions
+// take space until then, so that share falls with the free space.
+func (d *diskState) getGarbageShare(availableSize int64) int64 {
+	recordSize := d.recordFiles.getSize(recordFamily) + d.recordFiles.getSize(timedFamily)
+	return min(max(2*recordSize/max(availableSize, 1), garbageShare), maxGarbageShare)
 }

@@ -44,6 +44,9 @@ const (
 	DefaultMemoryBudget = 512 << 20
 	// MinMemoryBudget is the smallest Options.MemoryBudget.
 	MinMemoryBudget = 1 << 20
+	// A memtable or a record file is limited to 1/diskSizeShare of the disk, but not below minFileSizeLimit.
+	diskSizeShare    = 400
+	minFileSizeLimit = 64 << 10
 )
 
 var (
@@ -65,6 +68,8 @@ type Options struct {
 	// MemoryBudget bounds the engine's tables and caches, in bytes. Memory is
 	// allocated as the data grows.
 	MemoryBudget int64
+	// DiskSize, unless zero, bounds flushes and record files, so that a full disk's reserve has room to pack one.
+	DiskSize int64
 	// GetAvailableSize returns the free bytes of the disk. The default is no limit.
 	GetAvailableSize func() int64
 	// SyncLog, unless nil, returns once the log is durable up to sequence. A flush
@@ -111,11 +116,12 @@ func (o Options) withDefaults() Options {
 	if o.SyncLog == nil {
 		o.SyncLog = func(gtid.Sequence) error { return nil }
 	}
+	maxFileSize := max(cmp.Or(o.DiskSize, math.MaxInt64)/diskSizeShare, minFileSizeLimit)
 	o.tuning = tuning{
-		memtableSize:     cmp.Or(o.tuning.memtableSize, int(getMemtableSize(o.MemoryBudget))),
+		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(getMemtableSize(o.MemoryBudget), maxFileSize))),
 		flushInterval:    cmp.Or(o.tuning.flushInterval, 30*time.Second),
 		splitSize:        cmp.Or(o.tuning.splitSize, 32<<20),
-		recordFileSize:   cmp.Or(o.tuning.recordFileSize, 256<<20),
+		recordFileSize:   cmp.Or(o.tuning.recordFileSize, min(256<<20, maxFileSize)),
 		cacheSize:        cmp.Or(o.tuning.cacheSize, int(getReservedCacheSize(o.MemoryBudget))),
 		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, getElementCacheSize(o.MemoryBudget)),
 		keyHasher:        cmp.Or(o.tuning.keyHasher, math.MaxUint64),

@@ -71,7 +71,7 @@ func readExport(fs vfs.FS, directory string, read func(*Engine) error) (gtid.Che
 // allows. It continues past damage, which it returns and Damage reports.
 func (e *Engine) Scrub(ctx context.Context, limiter *rate.Limiter) error {
 	scan := verification{engine: e, ctx: ctx, limiter: limiter, bypassesCache: true}
-	return scan.verifyFiles(func(string) {})
+	return errors.Join(e.verifyManifest(ctx), scan.verifyFiles(func(string) {}))
 }
 
 // unlockedFS keeps Pebble from creating a lock file.
@@ -156,6 +156,9 @@ func (v *verification) verifyFile(name string) error {
 	}
 	defer file.release()
 	if v.bypassesCache {
+		if _, err := file.store.fs.Stat(file.store.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+			return file.reportContradiction("the file is missing")
+		}
 		fsutil.DropPageCache(file.handle)
 		if path.Ext(name) == packedSuffix {
 			defer fsutil.DropPageCache(file.handle) // Records are rarely read.
@@ -188,7 +191,7 @@ func (v *verification) verifyTable(name string) error {
 	files := v.engine.files
 	handle, err := files.fs.Open(files.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // Pebble has compacted it. Open checks that the live tables exist.
+		return v.checkTableIsObsolete(name)
 	} else if err != nil {
 		return err
 	}
@@ -203,6 +206,18 @@ func (v *verification) verifyTable(name string) error {
 	err = fmt.Errorf("%w: file=%s: %w", ErrCorrupt, files.getPath(name), err)
 	files.reportCatalogDamage(err)
 	return err
+}
+
+// checkTableIsObsolete reports a missing table, unless Pebble has compacted it.
+func (v *verification) checkTableIsObsolete(name string) error {
+	return v.engine.useDisk(func(*diskState) error {
+		names, err := listTables(v.engine.catalog.db)
+		if err == nil && slices.Contains(names, name) {
+			err = fmt.Errorf("%w: file=%s is missing", ErrCorrupt, v.engine.files.getPath(name))
+			v.engine.files.reportCatalogDamage(err)
+		}
+		return err
+	})
 }
 
 // pacedFile lends a file to a reader, and limits the rate of its reads.

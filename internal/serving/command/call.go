@@ -106,6 +106,11 @@ func (c *Call) MayReturnValues() bool {
 	}
 }
 
+// MayRemoveData reports whether the call has a removal of a client's data.
+func (c *Call) MayRemoveData() bool {
+	return c.spec.Flags&(flagRemoves|flagSession) == flagRemoves || slices.ContainsFunc(c.queued, (*Call).MayRemoveData)
+}
+
 // MayAddData reports whether the call has a write other than a removal.
 func (c *Call) MayAddData() bool {
 	return c.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)

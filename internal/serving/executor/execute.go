@@ -159,7 +159,7 @@ func (p *pipeline) executeTransaction(group *Group, request *request) error {
 	}
 	hasWrites := len(p.transaction.Pending()) > 0 || precomputation.HasUsedWrites()
 	err := p.transaction.reserveReplies()
-	if spaceErr := p.checkSpace(); spaceErr != nil && hasWrites && request.call.MayAddData() {
+	if spaceErr := p.checkSpace(); hasWrites && isRefusedForSpace(spaceErr, request.call) {
 		err = diskFullError{spaceErr}
 	} else if hasWrites && group.burst < group.Stream.firstWritableBurst.Load() {
 		err = errFollowsRejection

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/snapshot"
+	"example.com/cascade/internal/replication/snapshot/snapshottest"
+)
+
+// newRefillingNode returns a node without storage whose log ends at last and has no earlier frame.
+func newRefillingNode(t *testing.T, donor *snapshottest.Replica, frames ...frame.Frame) *node {
+	i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "node", nil)
+	checkpoint := i.log.Checkpoint()
+	for _, next := range frames {
+		checkpoint = next.Extend(checkpoint)
+	}
+	requireNoError(t, i.log.Reset(checkpoint))
+	i.stop(nil)
+	requireNoError(t, i.close())
+	requireNoError(t, i.directory.RemoveStorage())
+	i.Cluster.ID = snapshottest.ClusterID
+	i.view.Store(&metadata.ShardView{})
+	i.view.Load().Nodes = map[string]metadata.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}
+	return i.node
+}
+
+func TestRefillFinishesAnInterruptedRemoval(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	n := newRefillingNode(t, donor, donor.Commit(1, 2000))
+	requireNoError(t, fsutil.CreateDirectory(n.FS, n.directory.StoragePath()))
+	requireNoError(t, fsutil.WriteFile(n.FS, n.directory.StoragePath()+"/00000001.records", make([]byte, testDiskSize-1<<20)))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := n.refillStorage(ctx); err != nil || n.directory.IsStorageRemoved() {
+		t.Fatalf("refillStorage() = %v with is_storage_removed=%t, expected new storage", err, n.directory.IsStorageRemoved())
+	}
+}
+
+func TestRefillRefusesSnapshotFromBeforeItsLog(t *testing.T) {
+	donor, primary := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	first, second := primary.Commit(1, 10), primary.Commit(1, 10)
+	donor.Replicate(first)
+	n := newRefillingNode(t, donor, first, second)
+	var sessionCount atomic.Int32
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/sessions") && sessionCount.Add(1) == 2 {
+			donor.Replicate(second)
+		}
+		next.ServeHTTP(writer, request)
+	})
+	requireNoError(t, n.refillStorage(t.Context()))
+	refilled, err := n.openDisk()
+	requireNoError(t, err)
+	requireNoError(t, refilled.close())
+}
+
+func TestAbandonedSnapshotIsRemovedOnceTheNodeIsCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i := startDiskTasks(t, vfs.NewMem(), "node", (*instance).runMaintenance)
+		requireNoError(t, fsutil.CreateDirectory(i.FS, i.directory.StagingPath()+"/storage"))
+		for _, isCurrent := range []bool{false, true} {
+			for range 30 {
+				progress := shard.Progress{Readable: true}
+				if isCurrent {
+					progress.CurrentAt = time.Now()
+				}
+				appendFrame(t, i, 10, progress)
+				time.Sleep(time.Second)
+			}
+			if exists, err := fsutil.Exists(i.FS, i.directory.StagingPath()); err != nil || exists == isCurrent {
+				t.Errorf("staging exists=%t with is_current=%t: %v", exists, isCurrent, err)
+			}
+		}
+	})
+}
