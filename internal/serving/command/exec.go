@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -117,7 +118,10 @@ func (e *execution) abortLegs(queued []*Call, legs []paymentLeg, failure command
 	if last := &legs[len(legs)-1]; !slices.ContainsFunc(legs, func(leg paymentLeg) bool { return leg.refusal != "" }) {
 		last.refusal = e.declinePayment(queued[last.index], last.state, paymentAborted)
 	}
-	if slices.ContainsFunc(legs, func(leg paymentLeg) bool { return leg.refusal.isFinal() }) {
+	if declined := slices.IndexFunc(legs, func(leg paymentLeg) bool { return leg.refusal.isFinal() }); declined >= 0 {
+		if index := legs[declined].index; index != failure.index && queued[failure.index].HasPayment() {
+			failure.reply += replyError(fmt.Sprintf("; another TRANSFER, at index=%d, has the decline", index))
+		}
 		failure.reply += errorcode.FinalSuffix
 	}
 	return failure.formatAbort()

@@ -97,3 +97,13 @@ func TestFailedPaymentNeverPaysAtFormatVersion2(t *testing.T) {
 	expectReply(t, connection, "SET {s}b 0", "+OK")
 	expectReply(t, connection, "TRANSFER {s}p {s}a {s}b 1", "-EXPIRED ...")
 }
+
+func TestAbortNamesTheLegThatHasTheDecline(t *testing.T) {
+	connection := newConnection()
+	for _, request := range []string{"MSET {s}a 100 {s}b 0", "MULTI", "TRANSFER {s}p {s}a {s}b 5", "TRANSFER {s}p {s}a {s}b 50", "TRANSFER {s}q {s}a {s}b 5"} {
+		execute(t, connection, strings.Fields(request)...)
+	}
+	if reply := execute(t, connection, "EXEC"); !strings.Contains(reply, "index=1 code=CONFLICT") || !strings.Contains(reply, "at index=2, has the decline") {
+		t.Errorf("reply=%q", reply)
+	}
+}

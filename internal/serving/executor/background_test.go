@@ -27,3 +27,18 @@ func TestSecondLargeWriteKeepsLocksOfFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallRequestWaitsForOneLargeWriteOnly(t *testing.T) {
+	runOnPrimary(t, func(f *fixture) {
+		largeWrite := "MSET" + strings.Repeat(" {a} 1", maxInlineArgumentCount)
+		first := f.newClient().submit(largeWrite)
+		second := f.newClient().submit(largeWrite)
+		small := f.newClient().submit("INCR {a}")
+		f.Commit()
+		f.Apply()
+		first.expectReplies("OK")
+		f.Commit()
+		small.expectReplies("2")
+		second.expectNoReply()
+	})
+}

@@ -131,7 +131,11 @@ func (p *pipeline) executeDeferred() bool {
 	if len(p.queue) > 0 && p.now.Sub(p.deferred.lastExecutedAt) < deferredInterval {
 		return false
 	}
-	index := p.deferred.findReady(p.isDeferredReady)
+	// Those that have waited for one large request's keys do not also wait for the next one's.
+	index := p.deferred.findReady(func(group *Group) bool { return group.hasWaitedForKeys() && p.isDeferredReady(group) })
+	if index < 0 {
+		index = p.deferred.findReady(p.isDeferredReady)
+	}
 	if index < 0 {
 		return false
 	}
