@@ -15,3 +15,11 @@ It now conflicts with every large write (`TestRepeatedScanWaitsForLargeWrite`).
 **Test.** `TestSecondLargeWriteKeepsLocksOfFirst` fails without the fix at 512 KiB and 1,020 KiB. The testers' twelve scripts pass.
 
 **Cost.** Such a write waits for the previous large one.
+
+## The workload that CI lacked
+
+`test/mixed` sends seeded pipelines whose sizes cross each threshold, directly and through a gateway, beside payments. It takes the order of writes from the change feed,
+and checks that order against real time, and every reply against a model. Its first version passed two of three runs on 8207e64: it overwrote large values,
+whose size adds to a request's cost and so hid the gap between the thresholds.
+
+It also showed gateway timeouts on a healthy shard. A small request waited for every queued large write to its keys, and now goes before the next one (`TestSmallRequestWaitsForOneLargeWriteOnly`).

@@ -14,3 +14,5 @@ Before format version 3 a shard has no sessions or fences, because the builds th
 **Tests.** `finality_test.go` and `testdata/final_aborts.txt` in `internal/serving/command`. The tester's script passes.
 
 **Cost.** Format version 4 has the status `futureid`. Once any key was declined as occupied, each new payment tests a bit of a filter.
+
+Another tester (a model) found that `EXECABORT` could say "final for this payment_key" of a leg whose neighbor had the decline. It now names that leg (`TestAbortNamesTheLegThatHasTheDecline`).

@@ -62,10 +62,10 @@ func (n *node) startShardClock(engine *storage.Engine, isPrimary bool) {
 	}
 }
 
-// serveClock returns a zero Reading until the steady clock has started.
+// serveClock shows no steady clock until that has started.
 func (n *node) serveClock(*http.Request) (shardclock.Reading, error) {
 	if !n.shardClock.IsStarted() {
-		return shardclock.Reading{}, nil
+		return shardclock.Reading{Wall: n.shardClock.Read().Wall}, nil
 	}
 	return n.shardClock.Read(), nil
 }
@@ -100,6 +100,13 @@ func (n *node) synchronizeShardClock(ctx context.Context) {
 // applyClockReadings takes one reading, which may be zero, for each other voter.
 func (n *node) applyClockReadings(readings []shardclock.Reading, isVoter bool) {
 	voterCount := len(readings) + 1
+	var wallTimes []time.Time
+	for _, reading := range readings {
+		if !reading.Wall.IsZero() {
+			wallTimes = append(wallTimes, reading.Wall)
+		}
+	}
+	n.shardClock.CompareWallClocks(wallTimes, voterCount)
 	readings = slices.DeleteFunc(readings, func(r shardclock.Reading) bool { return r.Steady.IsZero() })
 	if len(readings) > 0 {
 		n.shardClock.Start(slices.MinFunc(readings, func(a, b shardclock.Reading) int { return a.Steady.Compare(b.Steady) }).Steady)

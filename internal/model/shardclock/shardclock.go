@@ -42,8 +42,9 @@ type Clock struct {
 	own       Reading
 	// earliest and latest are the bounds that other voters' readings have given, or zero.
 	earliest, latest time.Time
-	// Until isStarted, the steady clock shows the wall clock and supports no bound.
-	isStarted bool
+	// Until isStarted, the steady clock shows the wall clock plus startOffset, and supports no bound.
+	isStarted   bool
+	startOffset time.Duration
 }
 
 // New returns a Clock whose steady clock resumes at saved, the Reading.Steady of an
@@ -71,6 +72,18 @@ func (c *Clock) Start(limits ...time.Time) {
 	c.isStarted = true
 	for _, limit := range limits {
 		c.own.Steady = chooseEarlier(c.own.Steady, limit.Round(0))
+	}
+}
+
+// CompareWallClocks takes fresh wall times of other voters, out of voterCount with this one.
+// A steady clock that starts afterwards does so at a time that a majority supports.
+func (c *Clock) CompareWallClocks(others []time.Time, voterCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.advance()
+	if wallTimes, majority := append([]time.Time{c.own.Wall}, others...), voterCount/2+1; len(wallTimes) >= majority {
+		lowest, highest := findMajorityRange(wallTimes, majority)
+		c.startOffset = chooseEarlier(chooseLater(c.own.Wall, lowest), highest).Sub(c.own.Wall)
 	}
 }
 
@@ -149,7 +162,7 @@ func (c *Clock) advance() {
 		c.latest = c.latest.Add(elapsed)
 	}
 	if !c.isStarted {
-		c.own.Steady = wall
+		c.own.Steady = wall.Add(c.startOffset)
 	}
 }
 

@@ -144,3 +144,15 @@ func TestVoteCorrectsSlowWinnerAndSpreadsNoFastClock(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstPrimaryStartsAtTheTimeOfTheMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, offset := range []time.Duration{-day, day} {
+			clock := NewUnstarted(func() time.Time { return time.Now().Add(offset) })
+			clock.CompareWallClocks([]time.Time{time.Now(), time.Now(), time.Now()}, voterCount)
+			if clock.Start(); time.Until(clock.Read().Steady) != 0 {
+				t.Errorf("offset=%v: steady=%v, expected the true time", offset, clock.Read().Steady)
+			}
+		}
+	})
+}

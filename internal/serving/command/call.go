@@ -192,7 +192,7 @@ func (c *Call) parse() error {
 	if c.spec.parse != nil {
 		return c.spec.parse(c)
 	}
-	return nil
+	return c.checkCollisions()
 }
 
 func checkKeySize(key []byte) error {

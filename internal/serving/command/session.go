@@ -172,7 +172,7 @@ func (s *Session) finishTransaction(exec *Call) error {
 	if hasDroppedWatch && exec.IsWrite() && exec.slot == watchedSlot {
 		exec.watches = []*watchedKey{{isDropped: true}} // Forwarded or redirected, it would run without the watch.
 	}
-	return nil
+	return exec.checkCollisions()
 }
 
 // addWatches ignores a key that is already watched, whose first WATCH stays in force.
