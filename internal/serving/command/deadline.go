@@ -30,12 +30,17 @@ func runDeadline(e *execution, _ *Call) error {
 	return nil
 }
 
+// HasDeadline reports whether CASCADE.DEADLINE applies to the call. Only this node's clock can judge it.
+func (c *Call) HasDeadline() bool {
+	return c.fence.deadline != 0 && c.IsWrite() && c.spec != fenceSpec && c.spec != sessionSpec
+}
+
 // IsPastDeadline reports whether the call is a write that its connection's CASCADE.DEADLINE refuses.
 func (c *Call) IsPastDeadline() bool { return c.IsDeadlineWithin(0) }
 
 // IsDeadlineWithin reports whether IsPastDeadline will be true after delay.
 func (c *Call) IsDeadlineWithin(delay time.Duration) bool {
-	return c.fence.deadline != 0 && c.IsWrite() && c.spec != fenceSpec && c.spec != sessionSpec && readClock()+delay.Microseconds() >= c.fence.deadline
+	return c.HasDeadline() && readClock()+delay.Microseconds() >= c.fence.deadline
 }
 
 // IteratesElements reports whether the named command may reply with a range of a collection.

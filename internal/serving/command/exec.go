@@ -138,3 +138,11 @@ func runQueuedUnwatch(e *execution, _ *Call) error {
 	e.writeOK()
 	return nil
 }
+
+// GetLastQueued returns the last call that the open transaction has accepted, or nil.
+func (s *Session) GetLastQueued() *Call {
+	if len(s.queued) == 0 {
+		return nil
+	}
+	return s.queued[len(s.queued)-1]
+}

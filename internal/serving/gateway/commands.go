@@ -34,6 +34,7 @@ type localCommand struct {
 
 var localCommands = []localCommand{
 	{name: "auth", arity: -2, run: (*session).RunAuth, isAllowedBeforeAuthentication: true},
+	{name: "cascade.deadline", arity: 2, run: (*session).refuseDeadline},
 	{name: "client", arity: -2, run: (*session).RunClient},
 	{name: "cluster", arity: -2, run: (*session).runCluster},
 	{name: "command", arity: -1, run: (*session).forwardKeyless},
@@ -70,6 +71,10 @@ func (s *session) forwardKeyless([][]byte) {
 	keyless.shard, keyless.class, keyless.isKeyless = int(s.gateway.upstreams.keylessShard.Load()), classSharedRead, true
 	keyless.AppendCommand(s.call.Arguments)
 	s.addOperation(keyless)
+}
+
+func (s *session) refuseDeadline([][]byte) {
+	s.Replies.WriteError(errorcode.Generic.Sprintf("the gateway sets deadlines itself; send 'CASCADE.DEADLINE' to a primary"))
 }
 
 func (s *session) answerOK([][]byte) { s.Replies.WriteSimpleString("OK") }

@@ -17,6 +17,7 @@ func TestPipelineAcrossShardsKeepsOrder(t *testing.T) {
 		client.expectReplies("SET a $;SET b 2;PING;GETDEL a;BOGUS;INCR b", "+OK +OK +PONG $1 $ -ERR unknown command 'BOGUS', with args beginning with:  :3")
 		client.expectReplies("SCAN 0", "-ERR SCAN covers one shard")
 		client.expectReplies("CASCADE.SESSION", "-ERR the gateway numbers requests itself")
+		client.expectReplies("CASCADE.DEADLINE 1", "-ERR the gateway sets deadlines itself")
 		client.expectReplies("CLUSTER SLOTS", "*1 *3 :0 :16383 *3 $9 127.0.0.1")
 		client.expectReplies("CLIENT SETNAME x;CLIENT GETNAME;SELECT", "+OK $1 x -ERR wrong number of arguments")
 		_, _ = client.socket.Write([]byte("INCR b\r\n*x\r\n"))

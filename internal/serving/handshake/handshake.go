@@ -37,6 +37,8 @@ type Client struct {
 	Name    string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
+	// NeedsQueuedRedirect is set for valkey-go, which follows a MOVED of EXEC without the rest of the transaction.
+	NeedsQueuedRedirect bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -169,6 +171,9 @@ func (c *Client) RunClient(operands [][]byte) {
 	case isKeyword(subcommand, "capa") && len(operands) > 0:
 		// As in Valkey, unknown capabilities are ignored.
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
+		c.writeOK()
+	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
+		c.NeedsQueuedRedirect = isKeyword(operands[1], "valkey") || isKeyword(operands[1], "rueidis")
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.

@@ -250,6 +250,9 @@ func (c *connection) handleRequest() {
 	case c.session.Prepare(call, &c.replies):
 		c.router.routeCall(call, c.receivedAt)
 	default:
+		if c.session.NeedsQueuedRedirect {
+			c.router.redirectQueuedCall()
+		}
 		c.pipeline.acquirePermit(c.server.scheduler.local, false)
 	}
 }

@@ -264,3 +264,21 @@ func TestLostSessionRefusesLaterRequestsOfItsStream(t *testing.T) {
 		f.connect().send("CASCADE.RESUME", "CASCADE.NUMBERED 7 1 1 INCR {a}", "INCR {a}").expectReplies("OK", "-NOSESSION", "-TRYAGAIN")
 	})
 }
+
+func TestTransactionOfValkeyGoIsRedirectedWhileQueued(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connect().send("CLIENT SETINFO LIB-NAME valkey", "MULTI", "INCR {a}", "EXEC", "MULTI", "INCR {b}", "EXEC")
+		c.expectReplies("OK", "OK", "QUEUED", "[1]", "OK", movedToForeign, "-EXECABORT")
+		s.former.Follow(2, "other")
+		c.send("INCR {a}", "MULTI", "INCR {a}", "EXEC", "INCR {a}").expectReplies("1", "OK", movedToOther, "-EXECABORT", movedToOther)
+	})
+}
+
+func TestWriteWithDeadlineIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("CASCADE.DEADLINE 1")
+		c.takeReplies()
+		c.send("INCR {a}").expectReplies(movedToOther)
+	})
+}

@@ -58,6 +58,11 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	if q.isAborted || x.FollowsRefusal() {
 		return false
 	}
+	for call := range x.Calls() {
+		if call.HasDeadline() {
+			return false
+		}
+	}
 	// MOVED would make a library continue on another connection, without its watch.
 	if !x.followsWatch() && (q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
 		q.redirectedAfter = deposedAt

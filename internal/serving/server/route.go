@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -89,6 +90,33 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		call.RecordRefusal()
 		r.pipeline.stream.RecordRejection()
 		r.server.executor.WriteFailure(r.replies, err)
+	}
+}
+
+// redirectQueuedCall replaces the QUEUED of a call that another node must execute by MOVED, as Valkey does.
+func (r *router) redirectQueuedCall() {
+	const queuedReply = "+QUEUED\r\n"
+	call, routes := r.session.GetLastQueued(), r.getRoutes()
+	if call == nil || call.Slot() == command.NoSlot || routes == nil || r.session.IsWatching() || !bytes.HasSuffix(r.replies.Buffer, []byte(queuedReply)) {
+		return
+	}
+	isOwnShard := hashslot.FindShard(call.Slot(), len(routes.Shards)) == r.server.options.Shard
+	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.session.isReadOnly && !call.IsWrite()) {
+		return
+	}
+	r.replies.Buffer = r.replies.Buffer[:len(r.replies.Buffer)-len(queuedReply)]
+	if !r.checkSlot(call.Slot()) {
+		r.session.Abort()
+		return
+	}
+	r.pipeline.drain() // The transaction must not overtake a request that is being forwarded.
+	progress := r.getProgress()
+	if address := r.server.topology.findPeerAddress(progress.Primary); address != "" && progress.LeaderEpoch == 0 && !progress.PrimaryLost {
+		r.session.Abort()
+		r.pipeline.stream.RefuseBurst()
+		r.server.executor.WriteRedirect(r.replies, call.Slot(), address)
+	} else {
+		r.replies.Buffer = append(r.replies.Buffer, queuedReply...)
 	}
 }
 

@@ -1,0 +1,13 @@
+# Direct valkey-go transactions and node-redis commands failed at a switchover
+
+Found by a tester and a reviewer (models). valkey-go reported `EXEC without MULTI` hundreds of times, and node-redis `Disconnects client` once or twice.
+
+**Cause.** A node sent `MOVED` only for `EXEC`, and valkey-go then sends only `EXEC` to the new primary. node-redis destroys its connection to
+a node that is no longer a primary, with the commands in flight.
+
+**Fix.** A client that names itself `valkey` or `rueidis` gets `MOVED` for the queued command, as from Valkey. A change of primary between that command and a
+refused `EXEC` can still cause the error. Other libraries keep the forwarding of their transactions.
+
+The node-redis error is open. Listing the former primary as a replica would not help: without `useReplicas`, the library ignores replicas when it decides which connections to keep.
+
+**Test.** `TestTransactionOfValkeyGoIsRedirectedWhileQueued`, seen to fail without the fix. The valkey-go case now holds on real processes.
