@@ -10,16 +10,19 @@ At `SIGTERM` the gateway stopped reading in the middle of a pipeline, and reset 
 file, until the client has read the replies of its pipeline. If the connection or the process ends first, the next identical write gets `UNCERTAIN`, once the
 first can no longer execute. A dropped `WATCH` is recorded in the same way. A shutdown ends each connection between two pipelines, with a half-close.
 
-Three simpler rules were rejected on paper:
+Three simpler rules do not work:
 
-- "A reset is an unclean end." A client with `SO_LINGER` 0 resets every connection. Only unanswered or late pipelines count when the client closes.
+- "A reset is an unclean end." A client with `SO_LINGER` 0 resets every connection. The first version therefore counted only unanswered or late pipelines, and a tester got duplicates from a proxy's reset and from a paused application. A reset now leaves the last pipeline too, unless the client names itself Jedis.
 - "Input after all replies starts a new pipeline." Libraries flush a long pipeline in parts, and the gateway can catch up between them.
 - "The hang-up precedes the re-sent request." Behind a full receive buffer of a paused gateway it does not, so large input after a pause is not executed.
 
+That tester also lost an update when another client's transaction used up the record of a dropped `WATCH`, which now applies to every connection that opens within 3 s.
+The same tester had a 40 KB `APPEND` apply twice: a connection that hung up while it waited for the first attempt's outcome was let through. It now gets `UNCERTAIN`.
+
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
-second after 1 s. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
+second after 1 s, or 30 s for a connection's last request. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 
 **Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
 A shutdown can take a second longer. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
 
-**Test.** `replay_test.go` of package `gateway`, and the tests of `replayguard`. All but the test against false matches fail without the fix.
+**Test.** `replay_test.go` of package `gateway`, the tests of `replayguard`, and `TestLibraryRetriesRepeatNoWriteAndDropNoWatch` with five libraries on real processes. The first were seen to fail without the fix, except the one against false matches.

@@ -5,6 +5,7 @@ package compat
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -32,7 +33,12 @@ const (
 	batchingNone        batching = "none"
 	batchingPipeline    batching = "pipeline"
 	batchingTransaction batching = "transaction"
+	// batchingWatch increments the key of one command with WATCH, GET and a transaction that
+	// follows after watchDuration. Its reply is the new value. An abort is an error, or the reply "aborted".
+	batchingWatch batching = "watch"
 )
+
+const watchDuration = 5 * time.Millisecond
 
 // sendFunc sends commands, whose arguments are separated by spaces, and returns all items of the
 // replies, joined by spaces. A key is the first argument, or the third for FCALL and FCALL_RO.
@@ -65,6 +71,9 @@ func connectGoRedis(t *testing.T, mode settings, addresses []string) sendFunc {
 	cluster := redis.NewClusterClient(options)
 	t.Cleanup(func() { cluster.Close() })
 	return func(mode batching, commands ...string) (string, error) {
+		if mode == batchingWatch {
+			return formatReply(incrementWithGoRedis(t.Context(), cluster, strings.Fields(commands[0])[1]))
+		}
 		pipeline := cluster.Pipeline()
 		if mode == batchingTransaction {
 			pipeline = cluster.TxPipeline()
@@ -88,6 +97,31 @@ func connectGoRedis(t *testing.T, mode settings, addresses []string) sendFunc {
 	}
 }
 
+func incrementWithGoRedis(ctx context.Context, cluster *redis.ClusterClient, key string) (value int64, err error) {
+	err = cluster.Watch(ctx, func(watching *redis.Tx) (err error) {
+		if value, err = watching.Get(ctx, key).Int64(); err == nil {
+			time.Sleep(watchDuration)
+			_, err = watching.TxPipelined(ctx, func(queue redis.Pipeliner) error { return queue.Set(ctx, key, value+1, 0).Err() })
+		}
+		return err
+	}, key)
+	return value + 1, err
+}
+
+func incrementWithValkeyGo(ctx context.Context, cluster valkey.Client, key string) (value int64, err error) {
+	err = cluster.Dedicated(func(c valkey.DedicatedClient) (err error) {
+		if err := c.Do(ctx, c.B().Watch().Key(key).Build()).Error(); err != nil {
+			return err
+		}
+		if value, err = c.Do(ctx, c.B().Get().Key(key).Build()).AsInt64(); err != nil {
+			return err
+		}
+		time.Sleep(watchDuration)
+		return c.DoMulti(ctx, c.B().Multi().Build(), c.B().Set().Key(key).Value(fmt.Sprint(value+1)).Build(), c.B().Exec().Build())[2].Error()
+	})
+	return value + 1, err
+}
+
 func connectValkeyGo(t *testing.T, mode settings, addresses []string) sendFunc {
 	options := valkey.ClientOption{
 		InitAddress:    addresses,
@@ -103,6 +137,9 @@ func connectValkeyGo(t *testing.T, mode settings, addresses []string) sendFunc {
 	}
 	t.Cleanup(cluster.Close)
 	return func(mode batching, commands ...string) (string, error) {
+		if mode == batchingWatch {
+			return formatReply(incrementWithValkeyGo(t.Context(), cluster, strings.Fields(commands[0])[1]))
+		}
 		var requests valkey.Commands
 		for _, command := range commands {
 			requests = append(requests, buildValkeyCommand(cluster, strings.Fields(command)))
@@ -153,6 +190,7 @@ func newDriverConnector(interpreter, script string) func(*testing.T, settings, [
 			}
 		})
 		lines := bufio.NewScanner(output)
+		lines.Buffer(nil, 16<<20)
 		return func(mode batching, commands ...string) (string, error) {
 			if _, err := fmt.Fprintf(input, "%s;%s\n", mode, strings.Join(commands, ";")); err != nil || !lines.Scan() {
 				return "", fmt.Errorf("driver=%s has exited", script)

@@ -225,7 +225,8 @@ func (r *Reader) readArgument(request *Request, sizeLimit int, laterCount int64)
 	start := len(request.buffer)
 	if length > int64(sizeLimit-start) {
 		reason := fmt.Sprintf("bulk_length=%d exceeds the limit of %d bytes per request", length, MaxRequestSize)
-		return &ProtocolError{Reason: reason, IsOversized: true, bulkLength: length, argumentCount: laterCount}
+		const maxPlausibleLength = 4 << 30 // A greater length is taken for malformed input.
+		return &ProtocolError{Reason: reason, IsOversized: length <= maxPlausibleLength, bulkLength: length, argumentCount: laterCount}
 	}
 	err = r.readBulk(int(length), func(chunk []byte) { request.appendChunk(chunk, start+int(length)) })
 	if err != nil {

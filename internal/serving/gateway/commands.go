@@ -35,7 +35,7 @@ type localCommand struct {
 var localCommands = []localCommand{
 	{name: "auth", arity: -2, run: (*session).RunAuth, isAllowedBeforeAuthentication: true},
 	{name: "cascade.deadline", arity: 2, run: (*session).refuseDeadline},
-	{name: "client", arity: -2, run: (*session).RunClient},
+	{name: "client", arity: -2, run: (*session).runClient},
 	{name: "cluster", arity: -2, run: (*session).runCluster},
 	{name: "command", arity: -1, run: (*session).forwardKeyless},
 	{name: "config", arity: -2, run: (*session).forwardKeyless},
@@ -91,6 +91,12 @@ func (s *session) runReset([][]byte) {
 	s.resetAt.Store(new(time.Now()))
 	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
 	s.Replies.WriteSimpleString("RESET")
+}
+
+func (s *session) runClient(operands [][]byte) {
+	if s.RunClient(operands); s.ClosesByReset {
+		s.pipeline.history.ExpectReset()
+	}
 }
 
 func (s *session) runHello(operands [][]byte) {

@@ -95,13 +95,13 @@ func (c *connection) run() {
 		history.EndBatch()
 	case isClosedByGateway:
 		history.AbandonWatch()
-		history.Suspend(false)
+		history.Suspend(replayguard.EndingAbort)
 		c.pipeline.addReply(routing.EncodeError(err.Error()))
 	case errors.Is(err, io.EOF):
 		c.checkTimeouts(time.Now())
 	case err != nil && c.ctx.Err() == nil:
 		c.logWarning("cannot read from a client", "error", err)
-		c.handleHangUp()
+		c.advanceHistory(time.Now())
 		c.abortForClient()
 	}
 	c.quota.releaseInput()
@@ -112,7 +112,7 @@ func (c *connection) run() {
 	c.pipeline.close(c.ctx)
 	c.output.waitUntilEmpty()
 	if errors.Is(err, errShutdown) {
-		c.discardInput(history.HasRecords)
+		c.discardInput(history.MayHaveUnreadReplies)
 	}
 	history.SetWatch(0)
 	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && !errors.Is(err, errNoMemory))
@@ -134,13 +134,13 @@ func (c *connection) discardInput(shouldWait func() bool) {
 // abort discards the requests and replies of a client that has not asked for it.
 func (c *connection) abort() {
 	c.pipeline.history.AbandonWatch()
-	c.pipeline.history.Suspend(false)
+	c.pipeline.history.Suspend(replayguard.EndingAbort)
 	c.abortForClient()
 }
 
 // abortForClient is abort for a client that has left.
 func (c *connection) abortForClient() {
-	c.pipeline.history.Suspend(true)
+	c.pipeline.history.Suspend(replayguard.EndingReset)
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
 }
@@ -211,7 +211,7 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 	c.pipeline.history.BeginRead(c.pipeline.requestCount.Load(), c.isBetweenRequests)
 	count, err := c.transport.Read(buffer)
 	for idleSince := time.Now(); count == 0 && errors.Is(err, os.ErrDeadlineExceeded); count, err = c.transport.Read(buffer) {
-		if c.isBetweenRequests && (time.Since(idleSince) >= burstDuration || !c.pipeline.history.HasRecords() && c.advanceHistory(time.Now())) {
+		if c.isBetweenRequests && (time.Since(idleSince) >= burstDuration || !c.pipeline.history.MayHaveUnreadReplies() && c.advanceHistory(time.Now())) {
 			return 0, errShutdown
 		}
 	}

@@ -87,7 +87,8 @@ func (f *fixture) startGateway(options Options, identity routing.Identity) (wait
 	options.Cluster = routing.NewCluster(&routing.Dialer{Dial: f.Dial}, []string{"voter1:1"}, identity)
 	var serving errgroup.Group
 	poller, _ := eventlooptest.NewPoller() // It cannot fail.
-	serving.Go(func() error { return serve(ctx, pipeListener{ctx, f.sockets}, poller, options) })
+	listening, closeListener := context.WithCancel(ctx)
+	serving.Go(func() error { return serve(ctx, pipeListener{listening, closeListener, f.sockets}, poller, options) })
 	f.t.Cleanup(func() { _ = serving.Wait(); options.Cluster.Close() })
 	synctest.Wait()
 	return serving.Wait
@@ -95,6 +96,7 @@ func (f *fixture) startGateway(options Options, identity routing.Identity) (wait
 
 type pipeListener struct {
 	ctx     context.Context
+	close   context.CancelFunc
 	sockets chan net.Conn
 }
 
@@ -107,7 +109,7 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (pipeListener) Close() error   { return nil }
+func (l pipeListener) Close() error { l.close(); return nil }
 func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (f *fixture) setFaults(selectFault func(command []string) fault) {

@@ -95,3 +95,12 @@ func TestReadThatWouldBeCachedIsRefused(t *testing.T) {
 		f.connect().expectReplies("CLIENT CACHING YES;GET a;GET a", refusal+" "+refusal+" $-1")
 	})
 }
+
+func TestLastPartOfPipelineNeverInvitesRetry(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("INCR b", ":1")
+		f.startOutage()
+		client.expectReplies("INCR a", "-UNAVAILABLE")
+	})
+}

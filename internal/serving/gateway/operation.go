@@ -21,10 +21,8 @@ type operation struct {
 	isDataRead, isRecordable bool
 
 	receivedAt time.Time
-	// isPayment marks a TRANSFER outside a transaction, and followsWatch a request that relies on a WATCH.
-	isPayment, followsWatch bool
-	// isPipelined is set if the client may have written the request together with another.
-	isPipelined bool
+	// isPayment marks a TRANSFER outside a transaction.
+	isPayment bool
 	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.
 	isLargeWrite, isKeyless bool
 	// redirectCount counts the moves of a keyless operation to another shard.
@@ -48,9 +46,6 @@ func (o *operation) mayExecuteAgain() bool { return o.isDataRead && !o.RecordsRe
 
 // isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
 func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.RecordsReply }
-
-// forbidsLibraryRetry reports whether a library's own retry would repeat other requests, or omit a WATCH.
-func (o *operation) forbidsLibraryRetry() bool { return o.isPipelined || o.followsWatch }
 
 // isHarmlessToRepeat reports whether the reply shows that a library may send the finished write again.
 func (o *operation) isHarmlessToRepeat() bool {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -22,12 +23,13 @@ func TestOutageIsAnsweredBeforeLibrariesTimeOut(t *testing.T) {
 		start              func(*fixture)
 		requests, expected string
 	}{
-		"refused": {(*fixture).startOutage, "INCR a", "-CLUSTERDOWN"},
-		"silent":  {func(f *fixture) { f.Pause("voter1:2") }, "INCR a", "-UNCERTAIN"},
+		"refused":     {(*fixture).startOutage, "INCR a", "-UNAVAILABLE"},
+		"silent":      {func(f *fixture) { f.Pause("voter1:2") }, "INCR a", "-UNCERTAIN"},
+		"large write": {func(f *fixture) { f.injectFaults("SET", faultDropReplies) }, "SET a " + strings.Repeat("v", 40<<10), "-UNCERTAIN"},
 		"long silent": {func(f *fixture) {
 			f.Pause("voter1:2")
 			f.connect().expectReplies("INCR a", "-UNCERTAIN")
-		}, "INCR a", "-CLUSTERDOWN"},
+		}, "INCR a", "-UNAVAILABLE"},
 		"pipeline":      {(*fixture).startOutage, "INCR a;INCR a", "-UNAVAILABLE"},
 		"deep pipeline": {(*fixture).startOutage, repeatRequest("INCR a", 3*maxUnfinishedCount), "-UNAVAILABLE"},
 	} {
@@ -83,7 +85,7 @@ func TestAbandonedWriteNeverExecutes(t *testing.T) {
 		waiting.expectReplies("SET a 0", "+OK")
 		f.startOutage()
 		waiting.expectReplies("SET a timed-out",
-			`-CLUSTERDOWN the request was not executed: no primary of shard=1 answered within timeout=1.75s; last error: address="voter1:2": TRYAGAIN`)
+			`-UNAVAILABLE the request was not executed: no primary of shard=1 answered within timeout=1.75s; last error: address="voter1:2": TRYAGAIN`)
 		departing := f.connect().send("SET a disconnected")
 		time.Sleep(closedInputTimeout)
 		departing.socket.Close()
@@ -199,7 +201,7 @@ func (p halfClosablePipe) Read(buffer []byte) (int, error) { return p.input.Read
 
 // A slow AUTH stands for a pause of the gateway, during which INCR waits in the socket.
 func TestOldInputOfDepartedClientNeverExecutes(t *testing.T) {
-	for delay, expected := range map[time.Duration]string{closedInputTimeout / 2: ":2", time.Second: "-CLUSTERDOWN"} {
+	for delay, expected := range map[time.Duration]string{closedInputTimeout / 2: ":2", time.Second: "-UNAVAILABLE"} {
 		runGateway(t, Options{}, func(f *fixture) {
 			f.connect().expectReplies("INCR a", ":1")
 			f.Update(func(state *routingtest.State) { state.DialDelay = delay })
@@ -224,6 +226,23 @@ func TestRefusalOfBacklogSparesOtherShards(t *testing.T) {
 		const requestCount = 2 * maxUnfinishedCount
 		if replies := f.connect().send(repeatRequest("INCR a", requestCount) + ";INCR b").readReplies(requestCount + 1); !strings.HasSuffix(replies, " :1") {
 			f.t.Errorf("the replies end with %q, expected the healthy shard's result", replies[len(replies)-100:])
+		}
+	})
+}
+
+func TestLeaseOutlastsSlowLink(t *testing.T) {
+	const delay = 700 * time.Millisecond
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("INCR a", ":1")
+		countExecutions := f.countExecutions("INCR")
+		for index := range 5 {
+			time.Sleep(time.Second)
+			f.Update(func(state *routingtest.State) { state.PartitionEnd = time.Now().Add(delay) })
+			client.expectReplies("INCR a", fmt.Sprint(":", index+2))
+		}
+		if count := countExecutions(); count > 6 {
+			t.Errorf("attempt_count=%d, expected only the first write to come too late", count)
 		}
 	})
 }

@@ -49,6 +49,8 @@ type pipeline struct {
 	isAwaited bool
 	// operations starts with the oldest unfinished one.
 	operations []*operation
+	// addedCount counts all operations so far.
+	addedCount int
 	// waitingShards lists the shards that have unsent operations.
 	waitingShards []int
 	// These describe the unfinished operations.
@@ -84,15 +86,12 @@ func (p *pipeline) add(added *operation) {
 	if p.shards == nil {
 		p.shards = make([]shardState, p.upstreams.cluster.ShardCount())
 	}
-	if p.requestCount.Add(1); len(p.operations) > 0 {
-		added.isPipelined, p.operations[0].isPipelined = true, true
-	} else {
+	p.requestCount.Add(1)
+	if p.addedCount++; len(p.operations) == 0 {
 		p.hasPausedInput.Store(false)
 	}
 	if added.IsWrite {
-		if !added.isLargeWrite { // A large one keeps its place in the node's queue for its whole lease.
-			added.GetDeadline = func() time.Time { return p.getWaitingSince(added).Add(p.requestTimeout) }
-		}
+		added.GetDeadline = func() time.Time { return p.computeDeadline(added) }
 		p.recordUnsentReadsLocked(added.shard)
 		if !added.isPayment {
 			p.recordUnsentPaymentsLocked(added.shard)
@@ -140,6 +139,14 @@ func (p *pipeline) recordUnsentPaymentsLocked(shard int) {
 	}
 }
 
+// computeDeadline needs no mutex. Behind the large writes of other clients, one must keep its place in the node's queue.
+func (p *pipeline) computeDeadline(write *operation) time.Time {
+	if write.isLargeWrite && p.upstreams.listLargeWriteQueues()[write.shard].unfinishedCount.Load() > p.shards[write.shard].largeWriteCount.Load() {
+		return time.Now().Add(routing.MaxWriteLease)
+	}
+	return p.getWaitingSince(write).Add(p.requestTimeout)
+}
+
 // getWaitingSince returns when the timeout of an operation began. It needs no mutex.
 func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 	since := waiting.receivedAt
@@ -150,8 +157,8 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 	}
 	// A node executes large writes one at a time, so the answer to another client's is progress too.
 	if p.shards[waiting.shard].largeWriteCount.Load() > 0 && !p.hasClosedInput.Load() {
-		if executedAt, ok := p.upstreams.largeWriteTimes.Load(waiting.shard); ok && executedAt.(time.Time).After(since) {
-			since = executedAt.(time.Time)
+		if answeredAt := p.upstreams.listLargeWriteQueues()[waiting.shard].answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
+			since = *answeredAt
 		}
 	}
 	return since
@@ -167,6 +174,7 @@ func (p *pipeline) countLocked(unfinished *operation, sign int) {
 	p.unfinishedSize += sign * unfinished.size
 	if p.classCounts[unfinished.class] += sign; unfinished.isLargeWrite {
 		p.shards[unfinished.shard].largeWriteCount.Add(int32(sign))
+		p.upstreams.listLargeWriteQueues()[unfinished.shard].unfinishedCount.Add(int32(sign))
 	}
 }
 
@@ -203,13 +211,13 @@ func (p *pipeline) handleReply(answered *operation) {
 	switch routing.ParseErrorCode(answered.Reply) {
 	case errorcode.Uncertain, errorcode.Unavailable: // The stream has given up, so the shard may be silent.
 	case errorcode.WrongPassword, errorcode.NoAuth:
-		if answered.forbidsLibraryRetry() { // redis-py takes these codes for a lost connection.
+		if p.addedCount > 1 { // redis-py takes these codes for a lost connection, and repeats the pipeline.
 			answered.Reply = routing.EncodeError(errorcode.NoPermission.Sprintf(
 				"the primary of shard=%d refused the account: %s", answered.shard, bytes.TrimSpace(answered.Reply[1:])))
 		}
 	default:
 		if p.shards[answered.shard].repliedAt.Store(new(time.Now())); answered.isLargeWrite {
-			p.upstreams.largeWriteTimes.Store(answered.shard, time.Now())
+			p.upstreams.listLargeWriteQueues()[answered.shard].answeredAt.Store(new(time.Now()))
 		}
 	}
 	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
@@ -263,11 +271,8 @@ func (p *pipeline) redirectKeylessLocked(now time.Time) {
 
 // cancelLocked finishes an operation with an error. It returns false if its reply has just arrived.
 func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
-	// Libraries retry CLUSTERDOWN, and go-redis then repeats the executed requests of the same pipeline too.
-	code := errorcode.ClusterDown
-	if canceled.forbidsLibraryRetry() || canceled.receivedAt.Before(p.shards[canceled.shard].backlogRefusedUntil) {
-		code = errorcode.Unavailable
-	}
+	// After CLUSTERDOWN libraries repeat a whole pipeline, or omit a WATCH, and nothing shows that a request is not part of one.
+	const code = errorcode.Unavailable
 	if canceled.upstream == nil {
 		canceled.Abandon(code, reason)
 	} else if !canceled.upstream.Cancel(canceled.Request, code, reason) {

@@ -34,7 +34,7 @@ func (s *session) admitWrite(added *operation) bool {
 		}
 		return added.Reply == nil
 	}
-	hasLostWatch := added == s.transaction && s.watch == nil && s.gateway.ReplayGuard.TakeAbandonedWatch(s.digestWatch())
+	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayHaveLostWatch(s.digestWatch())
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {
 		if s.isInputSuspect {
@@ -93,7 +93,11 @@ func (c *connection) advanceHistory(now time.Time) (isIdle bool) {
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.
 func (c *connection) handleHangUp() {
 	c.advanceHistory(time.Now())
-	c.pipeline.history.Suspend(true)
+	if c.socket.IsReset() {
+		c.pipeline.history.Suspend(replayguard.EndingReset)
+	} else {
+		c.pipeline.history.Suspend(replayguard.EndingClose)
+	}
 }
 
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it

@@ -43,7 +43,7 @@ func TestWriteOfKilledGatewayIsNotRepeated(t *testing.T) {
 	runWithRestart(t, func(f *fixture, restart func()) {
 		client := f.connect()
 		client.expectReplies("INCR b", ":1")
-		time.Sleep(2 * libraryTimeout)
+		time.Sleep(time.Minute)
 		client.send("INCR a;INCR a;MULTI;INCRBY a 5;EXEC")
 		time.Sleep(dialDelay)
 		restart()
@@ -61,6 +61,7 @@ func TestTransactionIsRefusedAfterRestartHasDroppedItsWatch(t *testing.T) {
 		f.connect().expectReplies("WATCH a", "+OK")
 		restart()
 		client := f.connect()
+		f.connect().expectReplies("MULTI;SET a 2;EXEC", "+OK +QUEUED -UNAVAILABLE")
 		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
 		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
 	})

@@ -30,8 +30,6 @@ type session struct {
 	// call is the request being handled, which arrived at receivedAt.
 	call       *command.Call
 	receivedAt time.Time
-	// isPipelined is set if call began to arrive together with an earlier operation.
-	isPipelined bool
 	// isInputSuspect is set if the client may have left and re-sent call.
 	isInputSuspect bool
 	// isShuttingDown makes every operation fail.
@@ -74,7 +72,6 @@ func (s *session) serveRequest(reader *resp.Reader) error {
 		return err
 	}
 	s.handleRequest()
-	s.isPipelined = s.isPipelined && reader.Buffered() > 0
 	s.call.Reset()
 	s.call.Request.Reset()
 	callPool.Put(s.call)
@@ -215,10 +212,8 @@ func (s *session) addOperation(added *operation) {
 		}
 	default:
 		added.identity, added.receivedAt = s.identity, s.receivedAt
-		added.isPipelined, added.followsWatch, s.isPipelined = s.isPipelined, s.watch != nil, true
 		s.pipeline.add(added)
 		return
 	}
-	s.isPipelined = true
 	s.pipeline.addReply(added.Reply)
 }

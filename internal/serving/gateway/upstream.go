@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unique"
 
 	"example.com/cascade/internal/serving/routing"
@@ -58,6 +59,12 @@ func (u *upstream) release() {
 	}
 }
 
+// largeWriteQueue describes the large writes of all clients to one shard.
+type largeWriteQueue struct {
+	unfinishedCount atomic.Int32
+	answeredAt      atomic.Pointer[time.Time]
+}
+
 // upstreamPool opens upstreams, and owns the shared ones.
 type upstreamPool struct {
 	ctx     context.Context
@@ -67,15 +74,18 @@ type upstreamPool struct {
 
 	// keylessShard is asked first for the commands of a handshake.
 	keylessShard atomic.Int32
-	// largeWriteTimes maps a shard to the time.Time at which it last executed a large write of any client.
-	largeWriteTimes sync.Map
+	// listLargeWriteQueues is indexed by shard. The cluster must be connected.
+	listLargeWriteQueues func() []largeWriteQueue
 
 	mutex  sync.Mutex
 	shared map[upstreamKey]*upstream
 }
 
 func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPool {
-	return &upstreamPool{ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{}}
+	return &upstreamPool{
+		ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{},
+		listLargeWriteQueues: sync.OnceValue(func() []largeWriteQueue { return make([]largeWriteQueue, cluster.ShardCount()) }),
+	}
 }
 
 func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {

@@ -39,6 +39,8 @@ type Client struct {
 	AcceptsRedirect bool
 	// NeedsQueuedRedirect is set for valkey-go, which follows a MOVED of EXEC without the rest of the transaction.
 	NeedsQueuedRedirect bool
+	// ClosesByReset is set for Jedis, whose sockets have an SO_LINGER of 0.
+	ClosesByReset bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -174,6 +176,7 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.writeOK()
 	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
 		c.NeedsQueuedRedirect = isKeyword(operands[1], "valkey") || isKeyword(operands[1], "rueidis")
+		c.ClosesByReset = bytes.HasPrefix(operands[1], []byte("jedis"))
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.

@@ -131,21 +131,3 @@ func (g *Guard) HasOrphans() bool {
 	defer g.mutex.Unlock()
 	return len(g.orphans) > 0
 }
-
-// TakeAbandonedWatch reports whether History.AbandonWatch has left digest, and removes it once.
-func (g *Guard) TakeAbandonedWatch(digest Digest) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	taken := g.takeOrphanLocked(digest)
-	if taken != noSlot {
-		g.table.freeSlot(taken)
-	}
-	return taken != noSlot
-}
-
-func (g *Guard) countUnsettledLocked(index slot, count int) {
-	digest := g.table.getDigest(index)
-	if g.unsettledCounts[digest] += count; g.unsettledCounts[digest] == 0 {
-		delete(g.unsettledCounts, digest)
-	}
-}

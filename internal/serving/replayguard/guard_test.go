@@ -45,22 +45,23 @@ func countReplays(guard *Guard) (count int) {
 
 func TestOnlyWritesThatLibraryMayResendBecomeOrphans(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		size, count      int
-		latency          time.Duration
-		isClosedByClient bool
-		expected         int
+		size, count int
+		latency     time.Duration
+		ending      Ending
+		expected    int
 	}{
-		"single writes, closed by the gateway": {30, 50, 100 * time.Millisecond, false, 10},
-		"single writes, reset by the client":   {30, 50, 100 * time.Millisecond, true, 0},
-		"late reply, reset by the client":      {30, 1, libraryTimeout, true, 1},
-		"pipeline in parts":                    {minPartSize, 15, 100 * time.Millisecond, false, 15},
+		"single writes, closed by the gateway": {30, 50, 100 * time.Millisecond, EndingAbort, 10},
+		"single writes, closed by the client":  {30, 50, 100 * time.Millisecond, EndingClose, 0},
+		"single writes, reset by the client":   {30, 50, 100 * time.Millisecond, EndingReset, 1},
+		"late reply, closed by the client":     {30, 1, libraryTimeout, EndingClose, 1},
+		"pipeline in parts":                    {minPartSize, 15, 100 * time.Millisecond, EndingAbort, 15},
 	} {
 		guard := New()
 		client := newSender(guard)
 		for range testCase.count {
 			client.send(testCase.size, testCase.latency)
 		}
-		client.Suspend(testCase.isClosedByClient)
+		client.Suspend(testCase.ending)
 		if _, verdict := guard.NewHistory(libraryTimeout).RecordWrite(increment, 0, true); (verdict == VerdictUnsettled) != (testCase.expected > 0) {
 			t.Errorf("%s: verdict=%d before Settle", name, verdict)
 		}
@@ -94,5 +95,38 @@ func TestFileHasOneUserAtATime(t *testing.T) {
 	second.AdvanceClock(time.Second)
 	if count := countReplays(second); count != 1 {
 		t.Errorf("orphan_count=%d, expected 1", count)
+	}
+}
+
+func TestResetByPausedClientLeavesItsLastWrite(t *testing.T) {
+	for closesByReset, expected := range map[bool]int{false: 1, true: 0} {
+		guard := New()
+		client := newSender(guard)
+		if closesByReset {
+			client.ExpectReset()
+		}
+		client.send(30, 0)
+		guard.AdvanceClock(lastReadDelay / 2)
+		client.Advance(1, client.now.Add(lastReadDelay/2))
+		client.Suspend(EndingReset)
+		client.Settle(false)
+		if actual := countReplays(guard); actual != expected {
+			t.Errorf("closes_by_reset=%v: orphan_count=%d, expected %d", closesByReset, actual, expected)
+		}
+	}
+}
+
+func TestWriteOfSuspendedHistoryIsReplayOfAnotherOnly(t *testing.T) {
+	guard := New()
+	first, second := newSender(guard), newSender(guard)
+	first.Suspend(EndingClose)
+	second.Suspend(EndingClose)
+	for index, step := range []struct {
+		client   *sender
+		expected Verdict
+	}{{first, VerdictNew}, {first, VerdictNew}, {second, VerdictReplay}} {
+		if _, verdict := step.client.RecordWrite(increment, 0, true); verdict != step.expected {
+			t.Errorf("index=%d has verdict=%d, expected %d", index, verdict, step.expected)
+		}
 	}
 }

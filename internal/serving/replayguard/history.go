@@ -7,9 +7,13 @@ import (
 const (
 	// readDelay is how long a client may take to read a reply that the kernel has taken.
 	readDelay = time.Second
+	// lastReadDelay replaces it while the client has sent nothing since. It may be paused.
+	lastReadDelay = 30 * time.Second
 	// A library writes a long pipeline in parts of at least minPartSize, which can follow a shorter one within maxPartDelay.
 	minPartSize  = 4 << 10
 	maxPartDelay = 250 * time.Millisecond
+	// A library whose connection was closed opens another within maxReconnectDelay.
+	maxReconnectDelay = 3 * time.Second
 	// A history forgets its oldest record at maxRecordCount, or from guaranteedRecordCount on while half of the table is used.
 	maxRecordCount        = 1 << 20
 	guaranteedRecordCount = 128
@@ -41,7 +45,28 @@ type batch struct {
 	isAnswered bool
 	// isLate is set if the library may have timed out before that.
 	isLate bool
+	// isFollowed is set once a later batch has begun.
+	isFollowed bool
 }
+
+func (b *batch) getReadDelay() time.Duration {
+	if b.isFollowed {
+		return readDelay
+	}
+	return lastReadDelay
+}
+
+// Ending says how a connection ends.
+type Ending int
+
+const (
+	// EndingClose is the client's close, which shows that it has read all that reached it.
+	EndingClose Ending = iota
+	// EndingReset is the client's, or a proxy's, with replies unread.
+	EndingReset
+	// EndingAbort is the gateway's close.
+	EndingAbort
+)
 
 // Input describes the result of a read from the client.
 type Input struct {
@@ -62,6 +87,9 @@ type History struct {
 	records        []slot
 	forgottenCount RecordNumber
 	watch          slot
+	// openedAt is on the Guard's clock. isWatchRenewed is set once the client has sent a WATCH, or been told to.
+	openedAt       time.Duration
+	isWatchRenewed bool
 	// The first answeredCount of the ended batches are answered. current still takes input.
 	ended         []batch
 	answeredCount int
@@ -71,12 +99,18 @@ type History struct {
 	inputAt   time.Time
 	// isWaiting is set while all input is parsed, and isBetweenRequests if that ended with a whole request.
 	isWaiting, isBetweenRequests bool
-	isSuspended                  bool
+	// isMultiplexed is set once a batch has begun before the previous one was answered.
+	isMultiplexed, closesByReset bool
+	// While isSuspended, unsettledCounts is this history's share of the Guard's.
+	isSuspended     bool
+	unsettledCounts map[Digest]int
 }
 
 // NewHistory returns the History of a new connection. Settle must follow its last record.
 func (g *Guard) NewHistory(libraryTimeout time.Duration) *History {
-	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot, openedAt: g.clock}
 }
 
 // BeginRead precedes each read from the client, which has sent requestCount requests so far.
@@ -99,6 +133,9 @@ func (h *History) EndRead(input Input, now time.Time) (startsBatch bool) {
 	}
 	if startsBatch = h.current.startedAt.IsZero(); startsBatch {
 		h.current.startedAt = now
+		if last := len(h.ended) - 1; last >= 0 {
+			h.ended[last].isFollowed, h.isMultiplexed = true, h.isMultiplexed || !h.ended[last].isAnswered
+		}
 	}
 	h.current.isAnswered, h.current.isLate = false, h.current.isLate || input.FollowsPause
 	h.burstSize, h.inputAt, h.isWaiting = h.burstSize+input.Size, now, false
@@ -133,7 +170,7 @@ func (h *History) Advance(answeredCount uint64, now time.Time) {
 	if h.isWaiting && h.tryMarkAnsweredLocked(&h.current, answeredCount, now) && h.isBetweenRequests && now.Sub(h.current.startedAt) >= h.libraryTimeout {
 		h.endBatchLocked()
 	}
-	for ; !h.isSuspended && h.answeredCount > 0 && h.guard.clock-h.ended[0].answeredAt >= readDelay; h.answeredCount-- {
+	for ; !h.isSuspended && h.answeredCount > 0 && h.guard.clock-h.ended[0].answeredAt >= h.ended[0].getReadDelay(); h.answeredCount-- {
 		h.forgetThroughLocked(h.ended[0].lastRecord)
 		h.ended = h.ended[1:]
 	}
@@ -159,9 +196,8 @@ func (h *History) RecordWrite(digest Digest, maxLease time.Duration, canWait boo
 	g := h.guard
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// A suspended history would wait for itself.
-	isUnsettled := !h.isSuspended && (g.unsettledCounts[digest] > 0 || g.inherited[digest] && time.Since(g.openedAt) < maxLease)
-	if isUnsettled && canWait {
+	isUnsettled := g.unsettledCounts[digest] > h.unsettledCounts[digest] || g.inherited[digest] && time.Since(g.openedAt) < maxLease
+	if isUnsettled && canWait && !h.isSuspended { // Two suspended histories could wait for each other.
 		return 0, VerdictUnsettled
 	}
 	if len(h.records) >= maxRecordCount || len(h.records) >= guaranteedRecordCount && g.table.countUsed() >= maxSlotCount/2 {
@@ -175,11 +211,20 @@ func (h *History) RecordWrite(digest Digest, maxLease time.Duration, canWait boo
 		}
 	}
 	if h.isSuspended && recorded != noSlot {
-		g.countUnsettledLocked(recorded, 1)
+		h.countUnsettledLocked(recorded, 1)
 	}
 	h.records = append(h.records, recorded)
 	h.current.lastRecord = h.forgottenCount + RecordNumber(len(h.records))
 	return h.current.lastRecord, verdict
+}
+
+func (h *History) countUnsettledLocked(record slot, count int) {
+	digest := h.guard.table.getDigest(record)
+	for _, counts := range []map[Digest]int{h.unsettledCounts, h.guard.unsettledCounts} {
+		if counts[digest] += count; counts[digest] == 0 {
+			delete(counts, digest)
+		}
+	}
 }
 
 // Withdraw forgets a write that certainly had no effect.
@@ -195,7 +240,7 @@ func (h *History) withdrawLocked(number RecordNumber) {
 	}
 	if record := &h.records[number-h.forgottenCount-1]; *record != noSlot {
 		if h.isSuspended {
-			h.guard.countUnsettledLocked(*record, -1)
+			h.countUnsettledLocked(*record, -1)
 		}
 		h.guard.table.freeSlot(*record)
 		*record = noSlot
@@ -209,21 +254,45 @@ func (h *History) HasRecords() bool {
 	return len(h.records) > 0
 }
 
-// Suspend makes identical writes of other connections wait for Settle. It says that the connection is ending. A
-// client that isClosedByClient re-sends no pipeline that was answered in time. Only the first call before Settle counts.
-func (h *History) Suspend(isClosedByClient bool) {
+// MayHaveUnreadReplies reports whether some write is unanswered, or was answered within readDelay.
+func (h *History) MayHaveUnreadReplies() bool {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	last := &h.current
+	if last.lastRecord == 0 && len(h.ended) > 0 {
+		last = &h.ended[len(h.ended)-1]
+	}
+	return len(h.records) > 0 && (!last.isAnswered || h.guard.clock-last.answeredAt < readDelay)
+}
+
+// ExpectReset says that the client's library resets every connection that it closes.
+func (h *History) ExpectReset() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.closesByReset = true
+}
+
+// mayResend reports whether a library may re-send sent after the connection's ending.
+func (h *History) mayResend(sent batch, ending Ending) bool {
+	return ending == EndingAbort || !sent.isAnswered || sent.isLate ||
+		ending == EndingReset && !h.closesByReset && (h.isMultiplexed || !sent.isFollowed)
+}
+
+// Suspend makes identical writes of other connections wait for Settle. Only the first call before Settle counts.
+func (h *History) Suspend(ending Ending) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if h.isSuspended {
 		return
 	}
 	number := h.forgottenCount + 1
+	h.unsettledCounts = map[Digest]int{}
 	for _, earlier := range append(h.ended[:len(h.ended):len(h.ended)], h.current) {
 		for ; number <= earlier.lastRecord; number++ {
-			if isClosedByClient && earlier.isAnswered && !earlier.isLate {
+			if !h.mayResend(earlier, ending) {
 				h.withdrawLocked(number)
 			} else if record := h.records[number-h.forgottenCount-1]; record != noSlot {
-				h.guard.countUnsettledLocked(record, 1)
+				h.countUnsettledLocked(record, 1)
 			}
 		}
 	}
@@ -241,7 +310,7 @@ func (h *History) Settle(hasReadReplies bool) {
 		h.guard.addOrphansLocked(h.records...)
 		for index, record := range h.records {
 			if h.isSuspended && record != noSlot {
-				h.guard.countUnsettledLocked(record, -1)
+				h.countUnsettledLocked(record, -1)
 			}
 			h.records[index] = noSlot
 		}
@@ -258,7 +327,7 @@ func (h *History) SetWatch(digest Digest) {
 		h.guard.table.freeSlot(h.watch)
 	}
 	if h.watch = noSlot; digest != 0 {
-		h.watch = h.guard.table.allocateSlot(digest)
+		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
 	}
 }
 
@@ -268,4 +337,21 @@ func (h *History) AbandonWatch() {
 	defer h.guard.mutex.Unlock()
 	h.guard.addOrphansLocked(h.watch)
 	h.watch = noSlot
+}
+
+// MayHaveLostWatch reports, once, that a transaction may rely on an abandoned watch of digest. That is so on every
+// connection that was opened just after the abandonment, and on one other for each such watch.
+func (h *History) MayHaveLostWatch(digest Digest) bool {
+	g := h.guard
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	orphans := g.orphans[digest]
+	if len(orphans) == 0 || h.isWatchRenewed {
+		return false
+	}
+	h.isWatchRenewed = true
+	if delay := h.openedAt - (orphans[len(orphans)-1].expiresAt - orphanLifetime); delay < 0 || delay >= maxReconnectDelay {
+		g.table.freeSlot(g.takeOrphanLocked(digest))
+	}
+	return true
 }

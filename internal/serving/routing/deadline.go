@@ -2,6 +2,7 @@ package routing
 
 import (
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,6 +14,9 @@ const (
 	largeWriteLease = DefaultResponseTimeout
 	// MaxWriteLease bounds a lease, which grows whenever the node refuses the write after its end.
 	MaxWriteLease = 2 * largeWriteLease
+	// After a slow reply, leases last at least latencyFactor times as long as it took, for latencyLifetime.
+	latencyFactor   = 4
+	latencyLifetime = 10 * time.Second
 	// A node's clock may be slower than this one by one part in driftDivisor.
 	driftDivisor = 1000
 	// maxClockAge bounds the part of a lease that the allowance for drift takes.
@@ -20,6 +24,30 @@ const (
 	// Writes share one CASCADE.DEADLINE if it shortens their leases by at most one part in leaseSlackDivisor.
 	leaseSlackDivisor = 8
 )
+
+// leaseFloor keeps the leases of a shard's streams above its recent latency. It is safe for concurrent use.
+type leaseFloor struct {
+	current atomic.Pointer[learnedLease]
+}
+
+type learnedLease struct {
+	duration  time.Duration
+	expiresAt time.Time
+}
+
+func (f *leaseFloor) getDuration(now time.Time) time.Duration {
+	if learned := f.current.Load(); learned != nil && now.Before(learned.expiresAt) {
+		return learned.duration
+	}
+	return smallWriteLease
+}
+
+// recordLatency takes the time between sentAt and the present, in which a small request was answered.
+func (f *leaseFloor) recordLatency(sentAt time.Time) {
+	if duration := min(latencyFactor*time.Since(sentAt), largeWriteLease); duration > smallWriteLease && duration >= f.getDuration(time.Now())/2 {
+		f.current.Store(&learnedLease{duration, time.Now().Add(latencyLifetime)})
+	}
+}
 
 // nodeClock is a lower bound on a node's clock. It is zero if the node's build has no deadlines.
 type nodeClock struct {
@@ -54,16 +82,14 @@ func formatDeadline(reading int64) []string {
 }
 
 // computeLeaseEnd returns until when an attempt that is sent at now may execute, or zero if the node runs it as a read.
-func (r *Request) computeLeaseEnd(now time.Time) time.Time {
+func (r *Request) computeLeaseEnd(now time.Time, minLease time.Duration) time.Time {
 	switch {
 	case r.isFinished || !r.IsWrite && !r.RecordsReply:
 		return time.Time{}
-	case r.lease > 0:
 	case r.IsLargeWrite():
-		r.lease = largeWriteLease
-	default:
-		r.lease = smallWriteLease
+		minLease = largeWriteLease
 	}
+	r.lease = max(r.lease, minLease)
 	if r.GetDeadline == nil {
 		return now.Add(r.lease)
 	}

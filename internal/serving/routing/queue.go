@@ -61,9 +61,10 @@ type attempt struct {
 // and is safe for concurrent use.
 type queue struct {
 	// changed wakes the stream's goroutine.
-	changed wakeup.Signal
-	version resp.Version
-	fence   *fence
+	changed    wakeup.Signal
+	version    resp.Version
+	fence      *fence
+	leaseFloor *leaseFloor
 
 	mutex sync.Mutex
 	// requests includes finished ones that follow an unfinished one, or whose replies are still due.
@@ -258,7 +259,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	}
 	for a.measureSilence(now); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
-		leaseEnd := request.computeLeaseEnd(now)
+		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration(now))
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
 		case !leaseEnd.IsZero() && !now.Before(leaseEnd):
@@ -348,6 +349,9 @@ func (q *queue) handleReply(source *link, reply []byte) error {
 		return nil
 	}
 	reply, a.reply, a.hasReplied = a.reply, nil, true
+	if request.readsClock { // It precedes the writes, so it measures the link and the wait behind earlier requests.
+		q.leaseFloor.recordLatency(request.sentAt)
+	}
 	isRenumbered := q.updateSessionLocked(request, reply)
 	if q.updateAttemptLocked(request, reply); !request.isFinished && !isRenumbered {
 		// The fence stops earlier attempts. Had one executed, this one would need no space,

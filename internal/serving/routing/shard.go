@@ -37,6 +37,7 @@ type Shard struct {
 	route             atomic.Pointer[route]
 	refreshRequests   wakeup.Signal
 	fence             fence
+	leaseFloor        leaseFloor
 	sessions          sessionPool
 
 	mutex  sync.Mutex

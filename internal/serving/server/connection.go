@@ -43,6 +43,8 @@ type connection struct {
 	burstCount uint64
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
+	// isDiscarding is set while the rest of an oversized request is read.
+	isDiscarding bool
 	// replies holds the replies that the task has written since the last flush.
 	replies resp.Writer
 	// watchCalls is that of session at the last read.
@@ -172,7 +174,10 @@ func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 			isTimerSet = false
 		}
 		if err := reader.ReadRequest(&c.pipeline.call.Request); err != nil {
-			return err
+			if err = c.skipOversizedRequest(reader, err); err != nil {
+				return err
+			}
+			continue
 		}
 		if !c.admit() {
 			c.server.metrics.countRefusedConnection()
@@ -215,6 +220,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	// The parser copies a large request whenever it grows its buffer.
+	if c.isDiscarding {
+		return count, err
+	}
 	if c.unfinishedSize += count; c.unfinishedSize > freeInputSize {
 		c.socket.MoveTo(c.server.scheduler.local.pool)
 	}
@@ -223,7 +231,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 // readTransport lets the registry evict an idle connection while it waits.
 func (c *connection) readTransport(buffer []byte) (int, error) {
-	if c.unfinishedSize == 0 && !c.session.InTransaction() && !c.session.IsWatching() {
+	if c.unfinishedSize == 0 && !c.isDiscarding && !c.session.InTransaction() && !c.session.IsWatching() {
 		c.idleSince.Store(int64(c.server.clock.getUptime()))
 	}
 	count, err := c.transport.Read(buffer)
@@ -231,6 +239,22 @@ func (c *connection) readTransport(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return count, err
+}
+
+// skipOversizedRequest answers and discards the request that has failed with cause, or returns cause if the connection
+// must end. After a closed connection a library would repeat the executed requests of the same pipeline.
+func (c *connection) skipOversizedRequest(reader *resp.Reader, cause error) error {
+	oversized, ok := errors.AsType[*resp.ProtocolError](cause)
+	if !ok || !oversized.IsOversized || !c.session.IsAuthenticated() || !c.admit() {
+		return cause
+	}
+	c.session.Abort()
+	c.replies.WriteError(cause.Error())
+	c.pipeline.call.Request.Reset()
+	c.releaseInput()
+	c.isDiscarding = true
+	defer func() { c.isDiscarding = false }()
+	return reader.DiscardRequest(oversized)
 }
 
 func (c *connection) handleRequest() {

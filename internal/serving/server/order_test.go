@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -223,6 +224,14 @@ func TestResetWithdrawsForwardedRequests(t *testing.T) {
 				time.Sleep(forwardTimeout)
 				s.successor.connect().send("GET {a}").expectReplies("nil")
 			})
+		})
+	}
+}
+
+func TestOversizedRequestKeepsTheConnection(t *testing.T) {
+	for _, oversized := range []string{"DEL" + strings.Repeat(" {a}", resp.MaxArgumentCount), "SET {a} " + strings.Repeat("v", resp.MaxRequestSize) + " NX"} {
+		runServer(t, Options{}, func(f *fixture) {
+			f.connect().send("INCR {a}", "MULTI", oversized, "EXEC", "GET {a}").expectReplies("1", "OK", "-ERR Protocol error", "-EXECABORT", "1")
 		})
 	}
 }

@@ -9,11 +9,13 @@ export interface Command {
   isRead: boolean;
 }
 
-export type Library = Record<"none" | "pipeline" | "transaction", (...commands: Command[]) => Promise<unknown>>;
+export type Library = Record<"none" | "pipeline" | "transaction" | "watch", (...commands: Command[]) => Promise<unknown>>;
 
 const [settings, ...addresses] = process.argv.slice(2);
 
 export const isTuned = settings === "tuned";
+
+export const watchDurationMs = 5;
 
 export const seeds = addresses.map((address) => {
   const { hostname, port } = new URL(`redis://${address}`);

@@ -1,5 +1,6 @@
+import { setTimeout } from "node:timers/promises";
 import { type ChainableCommander, Cluster, type ClusterOptions } from "ioredis";
-import { type Command, isTuned, seeds, serveRequests } from "./driver.ts";
+import { type Command, isTuned, seeds, serveRequests, watchDurationMs } from "./driver.ts";
 
 const tunedOptions: ClusterOptions = {
   slotsRefreshInterval: 1000,
@@ -17,7 +18,15 @@ async function sendBatch(batch: ChainableCommander, commands: Command[]): Promis
   });
 }
 
+async function incrementWatched({ key }: Command): Promise<unknown> {
+  await cluster.watch(key);
+  const value = Number(await cluster.get(key)) + 1;
+  await setTimeout(watchDurationMs);
+  return (await cluster.multi().set(key, value).exec()) ? value : "aborted";
+}
+
 await serveRequests({
+  watch: incrementWatched,
   none: ({ name, operands }) => cluster.call(name.toLowerCase(), operands),
   pipeline: (...commands) => sendBatch(cluster.pipeline(), commands),
   transaction: (...commands) => sendBatch(cluster.multi(), commands),

@@ -1,5 +1,6 @@
+import { setTimeout } from "node:timers/promises";
 import { createCluster } from "redis";
-import { type Command, isTuned, seeds, serveRequests } from "./driver.ts";
+import { type Command, isTuned, seeds, serveRequests, watchDurationMs } from "./driver.ts";
 
 const tunedOptions = {
   topologyRefreshOnReconnectionAttemptStrategy: 100,
@@ -23,7 +24,17 @@ function buildBatch(commands: Command[]) {
   return batch;
 }
 
+async function incrementWatched({ key }: Command): Promise<unknown> {
+  const client = await cluster.getNodeClientForKey(key);
+  await client.watch(key);
+  const value = Number(await client.get(key)) + 1;
+  await setTimeout(watchDurationMs);
+  await client.multi().set(key, value).exec();
+  return value;
+}
+
 await serveRequests({
+  watch: incrementWatched,
   none: ({ name, operands, key, isRead }) => cluster.sendCommand(key, isRead, [name, ...operands]),
   pipeline: (...commands) => buildBatch(commands).execAsPipeline(),
   transaction: (...commands) => buildBatch(commands).exec(),

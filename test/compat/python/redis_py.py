@@ -1,11 +1,13 @@
 """Drives redis-py with the line protocol that test/compat/library_test.go describes."""
 
 import sys
+import time
 from typing import Any
 
 from redis.cluster import ClusterNode, LoadBalancingStrategy, RedisCluster
-from redis.exceptions import RedisClusterException, RedisError
+from redis.exceptions import RedisClusterException, RedisError, WatchError
 
+WATCH_DURATION_S = 0.005
 TUNED_OPTIONS: dict[str, Any] = {"socket_timeout": 2, "socket_connect_timeout": 2}
 
 
@@ -19,7 +21,24 @@ def connect_cluster(settings: str, addresses: list[str]) -> RedisCluster:
     )
 
 
+def increment_watched(cluster: RedisCluster, key: str) -> Any:
+    pipeline: Any
+    with cluster.pipeline(transaction=True) as pipeline:
+        pipeline.watch(key)
+        value = int(pipeline.get(key)) + 1
+        time.sleep(WATCH_DURATION_S)
+        pipeline.multi()
+        pipeline.set(key, value)
+        try:
+            pipeline.execute()
+        except WatchError:
+            return "aborted"
+        return value
+
+
 def send_commands(cluster: RedisCluster, batching: str, *commands: str) -> Any:
+    if batching == "watch":
+        return increment_watched(cluster, commands[0].split()[1])
     if batching == "none":
         return cluster.execute_command(*commands[0].split())
     with cluster.pipeline(transaction=batching == "transaction") as pipeline:

@@ -13,8 +13,15 @@ import (
 // ends, and returns the loopback address that it serves.
 func StartGateway(t testing.TB, addresses []string, flags ...string) string {
 	t.Helper()
+	address, _ := StartGatewayProcess(t, addresses, flags...)
+	return address
+}
+
+// StartGatewayProcess is StartGateway for a test that sends signals. A --listen among flags replaces the ephemeral port.
+func StartGatewayProcess(t testing.TB, addresses []string, flags ...string) (address string, gateway *exec.Cmd) {
+	t.Helper()
 	arguments := []string{"gateway", "--listen", "127.0.0.1:0", "--address", strings.Join(addresses, ",")}
-	gateway := exec.CommandContext(t.Context(), BuildBinary(t), append(arguments, flags...)...)
+	gateway = exec.CommandContext(t.Context(), BuildBinary(t), append(arguments, flags...)...)
 	log, err := gateway.StderrPipe()
 	if err := errors.Join(err, gateway.Start()); err != nil {
 		t.Fatal(err)
@@ -25,5 +32,5 @@ func StartGateway(t testing.TB, addresses []string, flags ...string) string {
 	if match == nil {
 		t.Fatalf("the gateway did not start: output=%q", line)
 	}
-	return match[1]
+	return match[1], gateway
 }
