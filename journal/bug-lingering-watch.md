@@ -4,10 +4,10 @@
 
 **Cause.** A watching connection never got `MOVED`, because libraries follow it without their watch. Nothing ended that state but `EXEC` or `UNWATCH`.
 
-**Fix.** The protection only keeps a watch from being dropped *without the application's knowledge*. Once the client has seen one `UNAVAILABLE` for it, later requests are redirected. `EXEC` on that connection still aborts.
+**Fix.** The protection only keeps a watch from being dropped *without the application's knowledge*. Once the watch is a minute old and the client has seen one `UNAVAILABLE` for it, later requests are redirected. `EXEC` on that connection still aborts.
 
-**Rejected.** A time limit would lose the update of a slow transaction silently.
+**What failed.** The first fix needed only the error. The same tester then lost an update: on the shared connection of ioredis, another caller took the error, and its retry moved the watcher too. A time limit alone would lose the update of a slow transaction silently, so both are required.
 
 **Test.** `TestConnectionIsRedirectedOnceItKnowsThatItsWatchIsLost` fails without the fix.
 
-**Cost.** Such a client sees one error, so the original reproduction, which allows none, still reports it. If all its requests are small, they are forwarded until the connection closes.
+**Cost.** The large requests of such a client fail for up to a minute, so the original reproduction, which allows none, still reports it. If all its requests are small, they are forwarded until the connection closes.

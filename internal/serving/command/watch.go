@@ -2,6 +2,7 @@ package command
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,6 +11,10 @@ import (
 
 // maxWatchTableSize bounds the watch table to about 10 MB.
 const maxWatchTableSize = 200_000
+
+// A watch counts as abandoned only at minAbandonedWatchAge, because a library that
+// shares its connection may give the error that reports its loss to another caller.
+const minAbandonedWatchAge = time.Minute
 
 // watchedKey is one key of one WATCH call.
 type watchedKey struct {
@@ -35,6 +40,8 @@ type watchOutcomes struct {
 	refusedCount atomic.Int64
 	// reportedCount includes the calls of which an error has said that they cannot be served.
 	reportedCount atomic.Int64
+	// lastCallAt is a reading of readClock.
+	lastCallAt atomic.Int64
 }
 
 // add counts a WATCH call, and returns those before it.
@@ -42,6 +49,7 @@ func (w *WatchCalls) add() WatchCalls {
 	if w.outcomes == nil {
 		w.outcomes = new(watchOutcomes)
 	}
+	w.outcomes.lastCallAt.Store(readClock())
 	earlier := *w
 	w.count++
 	return earlier
@@ -61,7 +69,9 @@ func (c *Call) FollowsWatch() bool {
 // RecordLostWatch must precede an error reply that tells the application to repeat its transaction.
 // The call must be one that FollowsWatch. The next EXEC stays guarded. Any goroutine may call it.
 func (c *Call) RecordLostWatch() {
-	c.earlierWatches.outcomes.reportedCount.Store(c.earlierWatches.count)
+	if outcomes := c.earlierWatches.outcomes; readClock()-outcomes.lastCallAt.Load() >= minAbandonedWatchAge.Microseconds() {
+		outcomes.reportedCount.Store(c.earlierWatches.count)
+	}
 }
 
 // RecordRefusal must precede an error reply that says that the call was not executed. Any goroutine may call it.

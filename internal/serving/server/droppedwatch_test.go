@@ -1,6 +1,9 @@
 package server
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestTransactionAfterRedirectedWatchIsNotForwarded(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
@@ -22,6 +25,10 @@ func TestConnectionIsRedirectedOnceItKnowsThatItsWatchIsLost(t *testing.T) {
 		c := f.connect()
 		c.send("WATCH {a}").expectReplies("OK")
 		f.Follow(2, "other")
+		for range 2 {
+			c.send("GET {a}").expectReplies("-UNAVAILABLE") // It may reach another caller than the one that watches.
+		}
+		time.Sleep(time.Minute)
 		c.send("GET {a}", "GET {a}").expectReplies("-UNAVAILABLE", "-UNAVAILABLE")
 		c.send("GET {a}").expectReplies(movedToOther)
 		c.send("WATCH {a}").expectReplies(movedToOther)
