@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
 )
@@ -64,6 +66,18 @@ func (h *harness) copyStore() (restore func()) {
 func (h *harness) writeKey(key string) {
 	h.Helper()
 	reply, _ := h.connect().Write(h.ctx, "SET", key, "value")
+	h.check(reply.Error())
+}
+
+// writeKeyInEast keeps its client away from the old voters, as the runbook demands while they are cut off.
+func (h *harness) writeKeyInEast(key string) {
+	h.Helper()
+	relay, err := h.Config.FindNode("s0-relay1")
+	h.check(err)
+	connected, err := client.Connect(h.ctx, client.Options{Addresses: []string{relay.Client.Address}})
+	h.check(err)
+	defer connected.Close()
+	reply, _ := connected.Write(h.ctx, "SET", key, "value")
 	h.check(reply.Error())
 }
 
@@ -211,4 +225,30 @@ func TestRestoredStoreDoesNotRepeatCanceledOperation(t *testing.T) {
 	if _, found := h.getShard(0).FindNode("s0-reader2"); !found {
 		t.Error("the canceled replacement removed s0-reader2")
 	}
+}
+
+func TestForcedFailoverCommitsWithVoterOfLostBranch(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	oldPrimary := h.getShard(0).Primary
+	h.forceFailoverFromHome()
+	h.writeKeyInEast("kept")
+	h.waitForReplication("s0-relay1")
+	// An election among the old voters commits frames that the shard does not have.
+	var commit gtid.Sequence
+	h.waitForNode(oldPrimary, "answers", func(status nodeapi.NodeStatus) bool {
+		commit = status.History.Last().Sequence
+		return true
+	})
+	h.check(h.Stop(oldPrimary))
+	h.check(h.StartProcesses(oldPrimary))
+	for _, id := range homeVoterIDs {
+		h.waitForNode(id, "has committed a lost frame", func(status nodeapi.NodeStatus) bool { return status.AppliedGTID.Sequence > commit })
+	}
+	h.check(h.Kill("s0-reader1", "s0-reader2", "s0-reader3"))
+	h.check(h.Heal())
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
+	h.run("force-failover 0 --accept-data-loss")
+	h.writeKey("later")
+	h.expectKey("kept")
 }

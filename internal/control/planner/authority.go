@@ -21,16 +21,20 @@ var ErrLogUnknown = errors.New("its log is unknown; wait for it, or stop it to c
 // Only a voter's report counts, or those of two other nodes, so that a reader cannot prevent its own removal.
 func (s Shard) IsStoreRefused() bool {
 	witnesses := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return s.Record.StoreID != "" && (s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID || s.followsLaterRebuild(node.ID))
+		return s.Record.StoreID != "" && (s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID || s.followsLaterStore(node.ID))
 	})
 	return isCredible(witnesses)
 }
 
-// followsLaterRebuild reports whether node id follows a store that was rebuilt, after this one, for the same history.
-func (s Shard) followsLaterRebuild(id string) bool {
-	origin := s.getDataOrigin(id)
-	return origin != nil && (origin.IsSame(s.Record.Origin) || origin.StoreID == s.Record.StoreID) &&
-		getRebuildNumber(s.Health[id].Status.LayoutStoreID) > getRebuildNumber(s.Record.StoreID)
+// followsLaterStore reports whether node id follows the store of a later forced failover, or
+// one that was rebuilt after this one for the same history.
+func (s Shard) followsLaterStore(id string) bool {
+	origin, storeID := s.getDataOrigin(id), s.Health[id].Status.LayoutStoreID
+	if origin == nil || storeID == "" || storeID == s.Record.StoreID {
+		return false
+	}
+	isSameHistory := origin.IsSame(s.Record.Origin) || origin.StoreID == s.Record.StoreID
+	return origin.Epoch.Generation() > s.Record.Epoch.Generation() || isSameHistory && getRebuildNumber(storeID) > getRebuildNumber(s.Record.StoreID)
 }
 
 // cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the

@@ -141,3 +141,23 @@ func TestNodeWithOldOriginIsFencedWhateverItsEpoch(t *testing.T) {
 		t.Errorf("primary=%s and MissedRecovery(v2) = %t; expected v1 and true", primary, MissedRecovery(shardView, "v2"))
 	}
 }
+
+func TestReturnToEarlierGenerationPromisesNoTime(t *testing.T) {
+	shardView, epoch := setCondition(newElectingShard(), Down, voterIDs...), gtid.Epoch(1).NextGeneration()
+	shardView.Record.Epoch, shardView.Record.Origin = epoch, &shard.Origin{StoreID: shardView.Record.StoreID, Epoch: epoch}
+	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if risk := describeRisk(plan.Report); err != nil || strings.Contains(risk, "is kept") || !strings.Contains(risk, "since that failover") {
+		t.Errorf("risk=%q, %v; expected the loss of the whole generation", risk, err)
+	}
+}
+
+func TestCopyFromBeforeForcedFailoverIsRefused(t *testing.T) {
+	shardView := newElectingShard()
+	for _, id := range []string{"east-reader0", "east-reader1"} {
+		shardView = setOrigin(shardView, id, shard.Origin{StoreID: "forced", Epoch: gtid.Epoch(1).NextGeneration()})
+		shardView = changeHealth(shardView, id, func(health *Health) { health.Status.LayoutStoreID = "forced" })
+	}
+	if !shardView.IsStoreRefused() {
+		t.Error("commands would change a store that lacks a forced failover")
+	}
+}

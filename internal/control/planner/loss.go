@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
@@ -31,7 +32,27 @@ func (s Shard) assessLoss(sourceID string, marks shard.Marks) adminapi.Recovery 
 	}
 	report.KnownLostCount = uint64(committed - min(committed, source.History.Last().Sequence))
 	report.MissingVoters, report.RestartedVoters = s.listUnprovenVoters()
+	// The times and sequences of different generations are unrelated.
+	if epoch := s.findLatestUsedEpoch(marks); epoch.Generation() > source.History.Last().Epoch.Generation() && describeRisk(report) != "" {
+		report.LostEpoch, report.CurrentAt, report.KnownLostCount = epoch, time.Time{}, 0
+	}
 	return report
+}
+
+// findLatestUsedEpoch returns the latest epoch in whose generation the shard may have acknowledged a write.
+func (s Shard) findLatestUsedEpoch(marks shard.Marks) (epoch gtid.Epoch) {
+	if s.Record.Origin != nil {
+		epoch = s.Record.Origin.Epoch
+	}
+	for _, mark := range marks {
+		epoch = max(epoch, mark.Committed.Epoch)
+	}
+	for _, health := range s.Health {
+		if epoch = max(epoch, health.Status.Durable.GetSupersedingEpoch()); health.Status.Durable.IsSuperseded() {
+			epoch = max(epoch, health.Status.Durable.PromisedEpoch)
+		}
+	}
+	return epoch
 }
 
 // listUnprovenVoters returns the voters that may have acknowledged a write that no other one holds.
@@ -41,7 +62,7 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 	restartedZones, hasVerifiedVoter := make(map[[2]string]bool), false
 	for _, id := range s.listPossibleVoters() {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
-		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0 || status.Durable.GetSupersedingEpoch() != 0:
+		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0 || status.Durable.GetSupersedingEpoch() != 0 || status.Durable.IsSuperseded():
 			missing = append(missing, id)
 		case !status.HasCaughtUp():
 			restarted = append(restarted, id)
@@ -124,6 +145,10 @@ func describeRisk(report adminapi.Recovery) string {
 	}
 	if report.KnownLostCount > 0 {
 		causes = append(causes, fmt.Sprintf("no reachable node has the last %d transactions that are known to exist", report.KnownLostCount))
+	}
+	if report.LostEpoch != 0 {
+		causes = append(causes, fmt.Sprintf("%s has missed the forced failover that led to epoch=%d", report.Source, report.LostEpoch))
+		return strings.Join(causes, ", and ") + ", so every write acknowledged since that failover may be lost, and writes that it discarded may return"
 	}
 	if len(causes) == 0 {
 		return ""

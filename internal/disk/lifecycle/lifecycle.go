@@ -88,7 +88,14 @@ func RestartUnchanged(reason string) error {
 // ends at last (T4, T6). A log that is more advanced stays, unless errant: an election may need it.
 func RestartWithSnapshot(last gtid.GTID) error {
 	return &RestartError{Reason: "install a snapshot", KeepsIncarnation: true, Change: func(directory *datadir.Directory) error {
-		if directory.State().Errant {
+		if state := directory.State(); state.Errant {
+			// A log from before the origin holds nothing that the node has acknowledged since. It keeps its
+			// incarnation, without which the first primary of a forced failover may never commit.
+			if state.Election != nil && last.Epoch.Generation() < state.Election.Origin.Epoch.Generation() {
+				if err := updateState(directory, func(state *shard.DurableState) { state.Errant, state.SnapshotFrom = false, 1 }); err != nil {
+					return err
+				}
+			}
 			return directory.InstallStaging(true)
 		}
 		staging := datadir.Layout{FS: directory.FS, Path: directory.StagingPath()}

@@ -23,7 +23,7 @@ func (r *Replica) handleSuspicion(from string, suspicion Suspicion) {
 func (r *Replica) isSuspecting() bool {
 	ballots := r.elector.preVotes.ListBallots()
 	switch {
-	case r.elector.campaign != nil || r.truncation != nil || r.isSecondProcess:
+	case r.elector.campaign != nil || r.truncation != nil || r.isSecondProcess || r.state.IsSuperseded():
 		return false
 	case r.leadership != nil:
 		return r.leadership.requestsFailover && r.log.Synced() == r.log.Last().Sequence // It could vote.
