@@ -10,6 +10,6 @@
 
 A read through the client's routing was rejected as the confirmation: the node that routing names afterwards need not be the one that answered.
 
-**Tests.** The three in `test/changes/bounds_test.go` fail without the fix.
+**Tests.** The three in `test/changes/bounds_test.go` fail without the fix. The testers' three scripts pass.
 
 **Cost.** An export needs a primary. A feed without a token opens one connection to each member, and waits for a silent one unless another has the start of the history.

@@ -8,6 +8,6 @@
 The writes that it refers to are charged to the connection. Refusing the line would stop every consumer at that transaction for good,
 and refusing the write would not help with existing logs. The line keeps its size, so a consumer still needs that memory.
 
-**Tests.** `TestLongLineIsEncodedInParts`, and `TestFeedDeliversLongLineBetweenOthers` for the framing.
+**Tests.** `TestLongLineIsEncodedInParts`, and `TestFeedDeliversLongLineBetweenOthers` for the framing. In the testers' scripts a node now peaks at 103 and 245 MiB, but they still fail for the line's size.
 
 **Cost.** Long lines are encoded twice.

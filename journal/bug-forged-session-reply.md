@@ -9,6 +9,6 @@ The gateway then acknowledged a payment that never ran.
 Earlier builds ignore the new field, so this needs no format version. The first account to use a session of theirs becomes its owner, which can cost the opener a `NOSESSION`, but no forged reply.
 A fence rises by at most 65,536 in one call, so nobody can exhaust its tokens.
 
-**Test.** `TestSessionBelongsToItsAccount`.
+**Test.** `TestSessionBelongsToItsAccount`. The tester's script now stops in its setup, because the search for the id gets `NOSESSION` for every candidate.
 
 **Cost.** Up to 10 bytes in each numbered write.

@@ -8,6 +8,6 @@
 What else a replica refuses is an encoding that the builder cannot produce, or a frame over 32 MiB. The primary only estimated that size: `INCRBYFLOAT` can write more than it reserves.
 It now checks the real size before it accepts a transaction.
 
-**Tests.** `TestReplayedDeclineStoresNothingUnderAnInvalidKey`, `TestTimedRecordWithoutKeyTimeHasNoEffect` and `TestNoFrameExceedsThePayloadLimit`. The tester's script passes.
+**Tests.** `TestReplayedDeclineStoresNothingUnderAnInvalidKey`, `TestTimedRecordWithoutKeyTimeHasNoEffect` and `TestNoFrameExceedsThePayloadLimit`. The tester's script passes, and a cluster that it had poisoned under 8207e64 starts and passes `verify`.
 
 **Cost.** A SHA-256 of each `IDEMPOTENT` request, and 16 bytes in its record.

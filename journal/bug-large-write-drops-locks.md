@@ -20,6 +20,7 @@ It now conflicts with every large write (`TestRepeatedScanWaitsForLargeWrite`).
 
 `test/mixed` sends seeded pipelines whose sizes cross each threshold, directly and through a gateway, beside payments. It takes the order of writes from the change feed,
 and checks that order against real time, and every reply against a model. Its first version passed two of three runs on 8207e64: it overwrote large values,
-whose size adds to a request's cost and so hid the gap between the thresholds.
+whose size adds to a request's cost and so hid the gap between the thresholds. It now failed in five of six runs on 8207e64, since the overlap depends on timing, and in none of 14 on this code.
 
 It also showed gateway timeouts on a healthy shard. A small request waited for every queued large write to its keys, and now goes before the next one (`TestSmallRequestWaitsForOneLargeWriteOnly`).
+Timeouts remain when several clients send large writes to the same keys, because pacing alone may take 1.5 s of the gateway's 1.75 s.

@@ -12,7 +12,7 @@ Starting an empty voter from its snapshot was rejected: that can hold new record
 
 That first fix was incomplete, as another tester (a model) showed: a slow first primary started every steady clock 2 h behind, and so stamped records as old again.
 They expired 9% early, or at once after a restore. A stamp is now also at least the time that a majority of the wall clocks has not passed, and votes carry that bound
-(`TestSlowClockStampsNothingAsOldWhileSteadyClocksAreBehind`). Records then expired 2 h late instead, so a steady clock also starts at a wall time that a majority supports.
+(`TestSlowClockStampsNothingAsOldWhileSteadyClocksAreBehind`). Records then expired 2 h late instead, so a steady clock also starts at a wall time that a majority supports. In that tester's script, a record now expires after 153 s of 150.
 
 **Tests.** The four in `internal/node/shardclock_test.go`, and `TestSlowClockStampsNothingAsOldWithBareMajority`, failed without the fix. In the tester's case, 0 of 1,000 records now expire.
 The second case was not run on real processes.
