@@ -26,6 +26,9 @@ func (q *QuorumMonitor) Tick(now, elapsed time.Duration, hasAnswered func(since 
 	}
 }
 
+// ResetSilence forgets how long the leader has waited so far.
+func (q *QuorumMonitor) ResetSilence() { q.silence = 0 }
+
 // GetWait returns how long a commit or a confirmation takes now.
 func (q *QuorumMonitor) GetWait(now time.Duration) time.Duration {
 	return max(q.commitLag.Get(now), q.roundLag.Get(now))

@@ -38,7 +38,9 @@ type Performance struct {
 type StepDown struct {
 	minTenure, tenure          time.Duration
 	slowDuration, fastDuration time.Duration
-	usage, throughput          rateMeter
+	// rampDuration is the part of slowDuration from the present slow period, which began at tenure slowSince, that was not discounted.
+	rampDuration, slowSince time.Duration
+	usage, throughput       rateMeter
 }
 
 // Restart begins a tenure of at least minTenure.
@@ -54,6 +56,7 @@ func (s *StepDown) Tick(elapsed, timeout time.Duration, p Performance) (latency 
 		latency = max(latency, p.CommitWait)
 	}
 	if latency <= timeout {
+		s.rampDuration, s.slowSince = 0, s.tenure
 		s.usage.acceptAsUsual(elapsed)
 		s.throughput.acceptAsUsual(elapsed)
 		s.slowDuration = max(s.slowDuration-elapsed/recoveryRatio, 0)
@@ -65,7 +68,13 @@ func (s *StepDown) Tick(elapsed, timeout time.Duration, p Performance) (latency 
 	// A handover delays every client, so a latency just above the timeout must last longer.
 	elapsed = time.Duration(float64(elapsed) * min(float64(latency)/float64(timeout)-1, 1))
 	if s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual) && p.Latency.Writing <= timeout {
-		elapsed /= overloadDiscount
+		// The average takes up to burstWindow to show an overload that began with the slowness.
+		if s.tenure-s.slowSince <= burstWindow {
+			s.slowDuration, elapsed = max(s.slowDuration-s.rampDuration, 0), elapsed+s.rampDuration
+		}
+		s.rampDuration, elapsed = 0, elapsed/overloadDiscount
+	} else {
+		s.rampDuration += elapsed
 	}
 	s.slowDuration, s.fastDuration = min(s.slowDuration+elapsed, slowTimeoutCount*timeout), 0
 	return latency

@@ -45,7 +45,11 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 	} else if slices.ContainsFunc(l.followers, func(f *follower) bool { return f.condition.WasHealthy && r.isReachable(f) }) {
 		p.healthyFollowerUntil = max(p.healthyFollowerUntil, r.now+timerResolution) // That was before this epoch began.
 	}
-	p.timeout = r.chooseTimeout()
+	previousTimeout := p.timeout
+	if p.timeout = r.chooseTimeout(); p.timeout < previousTimeout {
+		p.quorum.ResetSilence() // Pings were too rare for the new timeout.
+		p.ping = pacer{}
+	}
 
 	// A promise to a failed candidate keeps a node from following until there is a new epoch.
 	isSuperseded := r.elector.highestEpoch > l.epoch
