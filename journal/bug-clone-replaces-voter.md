@@ -6,3 +6,5 @@ A tester, which is a model, showed this on real processes. After a pause of 1 s 
 - **Fix:** The leader asks that address for its incarnation, admits that process, and adds no other to the ack set. A refused process says why in its status, and suspects no primary.
 - **Test:** `TestSecondProcessDoesNotReplacePausedVoter`.
 - **Cost:** A new incarnation joins the ack set up to 50 ms and a round trip later. Voters of earlier releases name no incarnation, and keep the old behaviour.
+
+The first version cleared that status only on a control message, which can overtake the refusal. Seed 2388 showed it; see `TestAdmittedVoterForgetsRefusalAsDuplicate`.

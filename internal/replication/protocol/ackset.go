@@ -66,8 +66,9 @@ func (r *Replica) chooseRule() (durability.Rule, durability.PlanVersion) {
 	planned, logged := durability.PlanVersion{StoreID: r.plan.StoreID, Revision: r.plan.LayoutRevision}, r.membership.RuleSource
 	isCurrent := planned.Revision >= logged.Revision
 	if planned.StoreID != logged.StoreID && logged.StoreID != "" {
-		// The plan's store is the later one if it has recorded this leader's own epoch.
-		isCurrent = planned.StoreID == r.record.StoreID && r.leadership != nil && r.record.PrimaryEpoch == r.leadership.epoch
+		// The plan's store is the later one if the log's is the origin's, or if it has recorded this leader's own epoch.
+		hasOwnEpoch := r.leadership != nil && r.record.PrimaryEpoch == r.leadership.epoch
+		isCurrent = planned.StoreID == r.record.StoreID && (hasOwnEpoch || logged.StoreID == r.getOrigin().StoreID)
 	}
 	if !isCurrent {
 		return r.membership.Current.Rule, logged

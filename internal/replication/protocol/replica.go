@@ -113,7 +113,7 @@ type Replica struct {
 	inherited []string
 	// addressOwners holds the last MarkReport.Responder of each node (D3).
 	addressOwners map[string]string
-	// isSecondProcess is true from a RefusalDuplicate until a message shows that this process has the node's address.
+	// isSecondProcess is true from a RefusalDuplicate until the leader admits this process, or a message shows that it has the node's address.
 	isSecondProcess bool
 
 	leader     leader      // whom this node follows

@@ -109,7 +109,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		s.progressAt, s.stamp = r.now, shipment.Stamp
 	}
 	if s.mode == ModeTail {
-		s.heartbeat, s.progressAt = shipment.FeedState, r.now
+		s.heartbeat, s.progressAt, r.isSecondProcess = shipment.FeedState, r.now, false
 		r.followLeader(s.parent, s.epoch)
 		r.observeHeartbeat(s.heartbeat)
 	}

@@ -90,3 +90,20 @@ func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
 		s.expectWriteWithin(100 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
 }
+
+// The leader's query can overtake its refusal.
+func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter := s.others[0]
+		s.network.interceptMessage = func(_, to *node, _ protocol.Message) bool { return to == voter }
+		for _, c := range s.primary.process.feeds {
+			if c.child.node == voter {
+				voter.process.step(func() {
+					voter.process.replica.HandleRefusal(c.streamID, protocol.Refusal{Reason: protocol.RefusalDuplicate})
+				})
+			}
+		}
+		s.runFor(time.Second)
+		s.expect(voter.getStatus().Detail != string(protocol.RefusalDuplicate), "the voter no longer counts as a second process")
+	}, useOnlyVoters)
+}

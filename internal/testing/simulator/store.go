@@ -81,7 +81,9 @@ func (p *process) watchStore() {
 			return
 		}
 		p.isWatchDue = false
-		p.store.plan.StoreID = p.store.record.StoreID
+		if !p.store.isRestored { // A real node keeps the plan of its own store until a recovery.
+			p.store.plan.StoreID = p.store.record.StoreID
+		}
 		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
 		p.replica.HandlePlan(p.store.plan)
 		p.replica.HandleRecord(p.store.record)
