@@ -5,10 +5,12 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -58,10 +60,11 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 	t.Cleanup(cancel)
 	c.ctx, c.releaseFormatVersion = ctx, rollingFormatVersions[commit]
 	if commit == previousRelease {
-		// It would refuse ports that this process has reserved.
-		devtest.Prepare(t, devcluster.Options{Directory: c.directory, IsSecure: true, HasNoDelay: true})
+		// It would refuse ports that this process has reserved, and its own reservation ends when it exits.
+		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", "0")
+		shiftPorts(t, filepath.Join(c.directory, config.FileName), reservePorts(t))
 	} else {
-		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", reservePorts(t))
+		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", strconv.Itoa(reservePorts(t)))
 	}
 	file, err := config.Load(filepath.Join(c.directory, config.FileName))
 	requireNoError(t, err)
@@ -87,11 +90,23 @@ func (c *mixedCluster) formatVersionConflict() string {
 }
 
 // reservePorts returns the base port for a cluster of an earlier release, which ignores the reservations of other clusters.
-func reservePorts(t *testing.T) string {
-	cluster := devtest.Prepare(t, devcluster.Options{Directory: t.TempDir()})
-	_, port, err := net.SplitHostPort(cluster.Nodes[0].Client.Address)
+func reservePorts(t *testing.T) int {
+	return parsePort(devtest.Prepare(t, devcluster.Options{Directory: t.TempDir()}).Nodes[0].Client.Address)
+}
+
+func parsePort(address string) int { return int(netip.MustParseAddrPort(address).Port()) }
+
+// shiftPorts makes the ports of the cluster file at path start at basePort, and changes nothing else in it.
+func shiftPorts(t *testing.T, path string, basePort int) {
+	cluster, err := config.Load(path)
 	requireNoError(t, err)
-	return port
+	contents, err := os.ReadFile(path)
+	requireNoError(t, err)
+	offset := basePort - parsePort(cluster.Nodes[0].Client.Address)
+	shifted := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(string(contents), func(address string) string {
+		return fmt.Sprint("127.0.0.1:", parsePort(address)+offset)
+	})
+	requireNoError(t, os.WriteFile(path, []byte(shifted), 0o600))
 }
 
 // installBinary takes effect at the next start of process id.

@@ -17,6 +17,9 @@ var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the 
 // takes a new version and a new fixture, and leaves the old fixtures in place.
 func TestOpenEveryFormatVersion(t *testing.T) {
 	t.Parallel()
+	if fixtures, err := filepath.Glob("testdata/version*"); err != nil || len(fixtures) > int(maxDirectoryVersion) {
+		t.Fatalf("fixtures=%v error=%v, expected none above version=%d", fixtures, err, maxDirectoryVersion)
+	}
 	for version := shard.FormatVersion1; version <= maxDirectoryVersion; version++ {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { testFixture(t, version) })
 	}

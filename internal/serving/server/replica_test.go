@@ -23,6 +23,11 @@ func TestReplicaServesOnlyReadsThatAllowIt(t *testing.T) {
 		c.send("READONLY", "GET {a}", "SET {a} 2", "GET {b}").send("MULTI", "GET {a}", "EXEC", "WATCH {a}").
 			expectReplies("OK", "1", movedToOther, movedToForeign, "OK", "QUEUED", "[1]", movedToOther)
 		c.send("READWRITE", "GET {a}").expectReplies("OK", movedToOther)
+
+		// Within one pipeline, no read of the shard executes after a redirect.
+		f.connect().send("GET {a}", "SCAN 0").expectReplies(movedToOther, "-UNAVAILABLE An earlier request")
+		f.connect().send("READONLY", "GET {a}", "SET {a} 2", "GET {b}", "MULTI", "GET {a}", "EXEC", "WATCH {a}").
+			expectReplies("OK", "1", movedToOther, movedToForeign, "OK", "QUEUED", movedToOther, movedToOther)
 	})
 }
 
