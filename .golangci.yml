@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [compat, faults, browser, upgrade, mutants]
+  build-tags: [compat, faults, browser, upgrade, mutants, knownissues]
   allow-parallel-runners: true
 
 linters:

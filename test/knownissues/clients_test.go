@@ -1,0 +1,135 @@
+//go:build knownissues
+
+package knownissues
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	goredis "github.com/redis/go-redis/v9"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+// The two connections send what ioredis Cluster sends if it reloads the topology between WATCH and EXEC.
+func TestTransactionKeepsWatchAcrossTopologyReload(t *testing.T) {
+	f := startFixture(t)
+	watching := f.dialPrimary()
+	watching.expectReply("OK", "SET balance 100")
+	watching.expectReply("OK", "WATCH balance")
+	watching.expectReply("100", "GET balance")
+	f.switchOver()
+	other, reloaded := f.dialPrimary(), f.dialPrimary()
+	other.expectReply("OK", "SET balance 500")
+
+	reloaded.expectReply("OK", "MULTI")
+	reloaded.expectReply("QUEUED", "SET balance 101")
+	reply := reloaded.sendCommand("EXEC")
+	balance := other.sendCommand("GET balance")
+	expectFailure(t, reply == "[OK]" && balance == "101", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
+}
+
+// ioredis Cluster sends UNWATCH to a random node, so the watch stays on this connection.
+func TestLargeRequestIsRedirectedDespiteLingeringWatch(t *testing.T) {
+	f := startFixture(t)
+	watching, control := f.dialPrimary(), f.dialPrimary()
+	watching.expectReply("OK", "WATCH balance")
+	f.switchOver()
+	request := "MGET" + strings.Repeat(" key", 5000)
+	if reply := control.sendCommand(request); !strings.HasPrefix(reply, "MOVED ") {
+		t.Fatalf("a connection without a watch got reply=%.80q, expected MOVED", reply)
+	}
+	reply := watching.sendCommand(request)
+	expectFailure(t, strings.HasPrefix(reply, "UNAVAILABLE The connection watches keys"), "reply=%.80q, expected MOVED or the values", reply)
+}
+
+func TestDirectWriteAppliesOnceAcrossCrash(t *testing.T) {
+	f := startFixture(t)
+	crashPrimary := func() {
+		primary := f.getPrimary()
+		f.runOperation(adminapi.KindResume)
+		requireNoError(t, f.Kill(primary.ID))
+		requireNoError(t, f.StartProcesses(primary.ID))
+		requireNoError(t, f.WaitUntilHealthy(f.ctx))
+		f.runOperation(adminapi.KindPause)
+		requireNoError(t, f.WaitUntilHealthy(f.ctx))
+	}
+	library := goredis.NewClusterClient(&goredis.ClusterOptions{
+		Addrs: []string{f.getPrimary().Client.Address},
+		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialed, err := new(net.Dialer).DialContext(ctx, network, address)
+			return lossyConnection{dialed, crashPrimary}, err
+		},
+	})
+	defer library.Close()
+	f.expectRepeatedIncrement(library)
+}
+
+// The dialer stands for a load balancer, which loses one reply and then chooses the other gateway.
+func TestWriteAppliesOnceAcrossGateways(t *testing.T) {
+	f := startFixture(t)
+	var addresses [2]string
+	for index := range addresses {
+		addresses[index] = devtest.StartGateway(t, f.ListClientAddresses(), "--state-dir", t.TempDir())
+		f.dialAddress(addresses[index]).expectReply("OK", "SET counter 0")
+	}
+	var gatewayIndex atomic.Int32
+	library := goredis.NewClient(&goredis.Options{
+		Dialer: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			dialed, err := new(net.Dialer).DialContext(ctx, network, addresses[gatewayIndex.Load()])
+			return lossyConnection{dialed, func() { gatewayIndex.Store(1) }}, err
+		},
+	})
+	defer library.Close()
+	f.expectRepeatedIncrement(library)
+}
+
+func (f *fixture) expectRepeatedIncrement(library goredis.Cmdable) {
+	f.t.Helper()
+	err := library.Incr(f.ctx, "counter").Err()
+	counter := f.dialPrimary().sendCommand("GET counter")
+	expectFailure(f.t, err == nil && counter == "2", "one INCR returned error=%v and left counter=%s, expected 1", err, counter)
+}
+
+// Failover must be on here. A needless one hides the bug from one client, so the next is cut off from the new primary.
+func TestClientWritesWhileOnlyOthersReachPrimary(t *testing.T) {
+	const (
+		observedDuration = 5 * time.Second
+		maxClientCount   = 10
+	)
+	f := startFixture(t)
+	f.runOperation(adminapi.KindResume)
+	other := f.connectClient(client.Options{})
+	for range maxClientCount {
+		primary := f.getPrimary()
+		var refusedCount atomic.Int32
+		cutOff := f.connectClient(client.Options{RetryTimeout: observedDuration, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == primary.Client.Address {
+				refusedCount.Add(1)
+				return nil, syscall.EHOSTUNREACH
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}})
+		result := make(chan error, 1)
+		go func() {
+			reply, _ := cutOff.Write(f.ctx, "SET", "key", "1")
+			result <- reply.Error()
+		}()
+		for ; len(result) == 0; time.Sleep(pollInterval) {
+			reply, _ := other.Write(f.ctx, "SET", "key", "2")
+			requireNoError(t, reply.Error())
+		}
+		if err := <-result; err != nil && f.getPrimary().ID == primary.ID {
+			expectFailure(t, refusedCount.Load() > 0, "primary=%s kept its role for %s, and the write got error=%v", primary.ID, observedDuration, err)
+		}
+		cutOff.Close()
+	}
+	expectFailure(t, false, "each of %d clients wrote, or saw the primary change", maxClientCount)
+}

@@ -1,0 +1,148 @@
+//go:build knownissues
+
+package knownissues
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gomodule/redigo/redis"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/devcluster/devtest"
+)
+
+const (
+	scenarioTimeout = 90 * time.Second
+	pollInterval    = 20 * time.Millisecond
+)
+
+// expectFailure ends a test: it skips the test if hasBug, and fails it otherwise.
+// hasBug must describe the bug's exact symptom, so that no other error counts as it.
+func expectFailure(t *testing.T, hasBug bool, format string, arguments ...any) {
+	t.Helper()
+	observation := fmt.Sprintf(format, arguments...)
+	if !hasBug {
+		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update README.md", observation)
+	}
+	t.Skipf("expected failure: %s", observation)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fixture is a cluster whose automatic failover is paused, so that only the test changes its primary.
+type fixture struct {
+	*devcluster.Cluster
+	t   *testing.T
+	ctx context.Context
+}
+
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{Cluster: cluster, t: t, ctx: ctx}
+	f.runOperation(adminapi.KindPause)
+	return f
+}
+
+func (f *fixture) runOperation(kind adminapi.Kind) {
+	f.t.Helper()
+	requireNoError(f.t, f.ExecuteUntilDone(f.ctx, adminapi.Request{Kind: kind, Shard: new(0)}))
+}
+
+func (f *fixture) getPrimary() config.Node {
+	f.t.Helper()
+	primary, err := f.WaitForPrimary(f.ctx, 0)
+	requireNoError(f.t, err)
+	return primary
+}
+
+// switchOver returns once the former primary redirects to its successor.
+func (f *fixture) switchOver() {
+	f.t.Helper()
+	former := f.dialPrimary()
+	f.runOperation(adminapi.KindSwitchover)
+	former.expectReply("OK", "CLIENT CAPA redirect")
+	for !strings.HasPrefix(former.sendCommand("GET key"), "MOVED ") {
+		requireNoError(f.t, f.ctx.Err())
+		time.Sleep(pollInterval)
+	}
+}
+
+func (f *fixture) connectClient(options client.Options) *client.Client {
+	f.t.Helper()
+	options.Addresses = f.ListClientAddresses()
+	connected, err := client.Connect(f.ctx, options)
+	requireNoError(f.t, err)
+	f.t.Cleanup(connected.Close)
+	return connected
+}
+
+// connection neither retries nor follows redirects.
+type connection struct {
+	redis.Conn
+	t *testing.T
+}
+
+func (f *fixture) dialAddress(address string) connection {
+	f.t.Helper()
+	dialed, err := redis.DialContext(f.ctx, "tcp", address, redis.DialReadTimeout(scenarioTimeout))
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = dialed.Close() })
+	return connection{dialed, f.t}
+}
+
+func (f *fixture) dialPrimary() connection { return f.dialAddress(f.getPrimary().Client.Address) }
+
+// sendCommand takes arguments that are separated by spaces, and returns the text of the reply, which may be an error.
+func (c connection) sendCommand(command string) string {
+	c.t.Helper()
+	words := strings.Split(command, " ")
+	reply, err := c.Do(words[0], redis.Args{}.AddFlat(words[1:])...)
+	if refusal, isReply := errors.AsType[redis.Error](err); isReply {
+		return string(refusal)
+	}
+	requireNoError(c.t, err)
+	if value, isBulk := reply.([]byte); isBulk {
+		return string(value)
+	}
+	return fmt.Sprint(reply)
+}
+
+func (c connection) expectReply(expected, command string) {
+	c.t.Helper()
+	if actual := c.sendCommand(command); actual != expected {
+		c.t.Fatalf("command=%.60q got reply=%q, expected %q", command, actual, expected)
+	}
+}
+
+// lossyConnection discards the reply to a counter's first increment, calls onLoss, and ends.
+type lossyConnection struct {
+	net.Conn
+	onLoss func()
+}
+
+func (c lossyConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if string(buffer[:count]) == ":1\r\n" {
+		c.onLoss()
+		return 0, io.EOF
+	}
+	return count, err
+}
