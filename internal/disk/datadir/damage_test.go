@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"path"
 	"syscall"
 	"testing"
@@ -57,5 +58,34 @@ func TestDamageToOneSmallFileLosesNothing(t *testing.T) {
 				requireNoError(t, directory.Close())
 			}
 		}
+	}
+}
+
+func TestDamageToOneSectorOfTheIdentityLosesNothing(t *testing.T) {
+	memory := vfs.NewMem()
+	options := newOptions(memory)
+	createUsedDirectory(t, options)
+	identityPath := path.Join(options.Path, identityName)
+	// Each start must repair one copy, or the damage to the next loses both.
+	for index, offset := range []int64{0, blockSize, 0, blockSize, 0} {
+		if options.FS = memory; index < 2 {
+			options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+				if operation.Path == identityPath && isRead && operation.Offset == offset {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		} else {
+			file, err := memory.OpenReadWrite(identityPath, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = file.WriteAt([]byte("garbage"), offset)
+			requireNoError(t, errors.Join(err, file.Close()))
+		}
+		directory := openDirectory(t, options)
+		if directory.State() != savedState || readData(directory.Layout) != "old,old" {
+			t.Fatalf("after fault=%d: state=%+v data=%q, expected %+v and the old data", index, directory.State(), readData(directory.Layout), savedState)
+		}
+		requireNoError(t, directory.Close())
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -138,10 +139,12 @@ func (d *Directory) load(options Options) error {
 	if expected.MachineID == "" {
 		expected.MachineID = readMachineID(d.FS)
 	}
-	recorded, isOriginal, err := d.readIdentity()
-	if err != nil && !isMissingOrCorrupt(err) {
+	stored, err := d.readIdentity()
+	// If no copy is readable, the whole disk may be failing for now, which is no reason to move data.
+	if err != nil && !isMissingOrCorrupt(err) || errors.Is(err, syscall.EIO) {
 		return err
 	}
+	recorded, isOriginal := stored.Identity, stored.isOriginal
 	if err != nil || recorded.ClusterID != expected.ClusterID || recorded.Shard != expected.Shard {
 		if err := d.quarantineForeignData(recorded); err != nil {
 			return err
@@ -151,8 +154,12 @@ func (d *Directory) load(options Options) error {
 		}
 		return d.writeIdentity(expected)
 	}
-	if err := d.loadRecord(); err != nil || isOriginal && recorded == expected {
+	isOwn := isOriginal && recorded == expected
+	if err := d.loadRecord(); err != nil || isOwn && stored.isRedundant {
 		return err
+	}
+	if isOwn {
+		return d.writeIdentity(expected)
 	}
 	d.logger.Warn("data directory is a copy or belongs to another node or machine; taking a new incarnation",
 		"data_directory", d.Path, "is_copy", !isOriginal, "recorded_node", recorded.NodeID,

@@ -2,6 +2,9 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,24 +28,50 @@ type identityRecord struct {
 	Fingerprint string `json:"fingerprint"`
 }
 
-// ReadIdentity returns the directory's owner. It needs no lock.
-func (l Layout) ReadIdentity() (Identity, error) {
-	identity, _, err := l.readIdentity()
-	return identity, err
+// identityCopyCount copies of the record each have a block of the file. Earlier releases write and read only the first.
+const identityCopyCount = 2
+
+// storedIdentity is the result of reading the identity file.
+type storedIdentity struct {
+	Identity
+	// isOriginal is false in a copy of the file, and isRedundant if a record in it is missing or damaged.
+	isOriginal, isRedundant bool
 }
 
-func (l Layout) readIdentity() (identity Identity, isOriginal bool, err error) {
-	var record identityRecord
-	if err := l.readRecord(identityName, &record); err != nil {
-		return Identity{}, false, err
-	}
-	file, err := l.FS.Open(l.join(identityName))
+// ReadIdentity returns the directory's owner. It needs no lock.
+func (l Layout) ReadIdentity() (Identity, error) {
+	stored, err := l.readIdentity()
+	return stored.Identity, err
+}
+
+func (l Layout) readIdentity() (storedIdentity, error) {
+	file, err := l.FS.Open(l.join(identityName), vfs.RandomReadsOption)
 	if err != nil {
-		return Identity{}, false, err
+		return storedIdentity{}, err
 	}
 	defer file.Close()
+	var records []identityRecord
+	var unreadableErr error
+	for index := range int64(identityCopyCount) {
+		var record identityRecord
+		contents, err := fsutil.ReadRange(file, index*blockSize, blockSize)
+		if err == nil {
+			err = decodeRecord(l.join(identityName), contents, &record)
+		}
+		switch {
+		case err == nil:
+			records = append(records, record)
+		case !isCorrupt(err):
+			return storedIdentity{}, err
+		case !errors.Is(err, errCorrupt):
+			unreadableErr = err
+		}
+	}
+	if len(records) == 0 {
+		return storedIdentity{}, cmp.Or(unreadableErr, fmt.Errorf("read path=%s: %w", l.join(identityName), errCorrupt))
+	}
 	fingerprint, err := fsutil.GetFingerprint(file)
-	return record.Identity, fingerprint == record.Fingerprint, err
+	return storedIdentity{records[0].Identity, fingerprint == records[0].Fingerprint, len(records) == identityCopyCount}, err
 }
 
 func (l Layout) writeIdentity(identity Identity) error {
@@ -53,7 +82,7 @@ func (l Layout) writeIdentity(identity Identity) error {
 		}
 		encoded, err := encodeRecord(shard.FormatVersion1, identityRecord{identity, fingerprint})
 		if err == nil {
-			_, err = file.Write(encoded)
+			_, err = file.Write(bytes.Repeat(padRecord(encoded, blockSize), identityCopyCount))
 		}
 		return err
 	})
