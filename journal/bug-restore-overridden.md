@@ -6,3 +6,4 @@
 - **Cause:** Only unused restores were compared with each other, and the reader won by its later epoch.
 - **Fix:** While any node is an unused restore, a recovery refuses every node with other data, and names it.
 - **Test:** `TestRecoveryContinuesOnlyFromTheRestoredTarget`. The original script now stops at that refusal.
+  Once the named nodes are emptied, it ends with the right balance.
