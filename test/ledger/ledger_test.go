@@ -49,15 +49,20 @@ func isFailover(err error) bool {
 }
 
 // runScript sends each line "request -> text", and expects a reply that contains text.
-// After a failover it repeats the request, or its whole transaction.
+// After a failover it repeats the request, or its whole transaction. Only after
+// UNCERTAIN may the repetition of a payment that is expected to be "ok" be a duplicate.
 func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 	t.Helper()
 	connection, lines := dialPrimary(t, cluster), strings.Split(strings.TrimSpace(script), "\n")
+	uncertainIndex := -1
 	for index, retryIndex, retryCount := 0, 0, 0; index < len(lines); index++ {
 		request, expected, _ := strings.Cut(strings.TrimSpace(lines[index]), " -> ")
 		words := strings.Fields(request)
 		reply, err := connection.Do(words[0], redis.Args{}.AddFlat(words[1:])...)
 		if isFailover(err) && retryCount < 100 {
+			if strings.HasPrefix(err.Error(), "UNCERTAIN") {
+				uncertainIndex = index
+			}
 			connection, index, retryCount = dialPrimary(t, cluster), retryIndex-1, retryCount+1
 			continue
 		}
@@ -67,7 +72,11 @@ func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 		if err != nil {
 			reply = err
 		}
-		if actual := formatReply(reply); !strings.Contains(actual, expected) {
+		actual := formatReply(reply)
+		if index == uncertainIndex && !strings.Contains(expected, "duplicate") {
+			actual = strings.ReplaceAll(actual, "duplicate", "ok")
+		}
+		if !strings.Contains(actual, expected) {
 			t.Errorf("%s: reply=%q, expected %q", request, actual, expected)
 		}
 	}
