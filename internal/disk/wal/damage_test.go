@@ -27,6 +27,7 @@ func TestLossOfSyncedTailIsDamage(t *testing.T) {
 	// Each stop reports whether the unsynced data survives it.
 	stops := map[string]func(*Log) (bool, error){
 		"close":                     func(log *Log) (bool, error) { return false, log.Close() },
+		"power loss":                func(*Log) (bool, error) { return false, nil },
 		"process crash":             func(*Log) (bool, error) { return true, nil },
 		"power loss after Maintain": func(log *Log) (bool, error) { return false, log.Maintain(0) },
 	}
@@ -93,8 +94,11 @@ func losePowerAfterSync(t *testing.T, payloadSize int) (crashed *vfs.MemFS, path
 	payload := append(bytes.Repeat([]byte("x"), payloadSize), make([]byte, 100)...)
 	last = frame.Build(log.Last(), frame.Header{Kind: frame.KindTransactions, Epoch: 1, Count: 2, Time: time.Unix(1, 0)}, payload)
 	requireNoError(t, log.Append(last))
-	requireNoError(t, log.Sync())
-	return disk.CrashClone(vfs.CrashCloneCfg{}), log.getPath(log.writer.segment.number), last
+	oldSyncPoint, err := fsutil.ReadFile(disk, log.getSyncPointPath())
+	requireNoError(t, errors.Join(err, log.Sync()))
+	crashed = disk.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(t, fsutil.WriteFile(crashed, log.getSyncPointPath(), oldSyncPoint)) // The power failed between the two fsyncs.
+	return crashed, log.getPath(log.writer.segment.number), last
 }
 
 func TestBitFlipAfterPowerLossIsNotATornTail(t *testing.T) {
@@ -174,31 +178,18 @@ func TestCorruptHeaderOfAppliedSegmentIsNotAPurge(t *testing.T) {
 	}
 }
 
-// failOnceFile fails its first sync, and then reverts to durableContents.
-type failOnceFile struct {
-	vfs.File
-	durableContents []byte
-	syncCount       int
-}
+type unsyncableFile struct{ vfs.File }
 
-func (f *failOnceFile) SyncData() error {
-	if f.syncCount++; f.syncCount > 1 {
-		return f.File.SyncData()
-	}
-	_, err := f.WriteAt(f.durableContents, 0)
-	return errors.Join(syscall.EIO, err)
-}
+func (unsyncableFile) SyncData() error { return syscall.EIO }
 
-func TestSyncPointSurvivesFailedSync(t *testing.T) {
+func TestFrameIsNotSyncedWithoutItsSyncPoint(t *testing.T) {
 	log := openLog(t, newOptions(vfs.NewMem()))
-	file := &failOnceFile{File: log.syncPointFile, durableContents: log.syncPoint.encode()}
-	appendFrames(t, log, 1, 1)
-	requireNoError(t, log.Sync())
-	log.syncPointFile = file
-	requireError(t, log.Maintain(0), syscall.EIO)
-	requireNoError(t, log.Maintain(0))
-	if actual, err := log.readSyncPoint(); err != nil || actual != log.syncPoint || file.syncCount != 2 {
-		t.Errorf("sync_point=%v error=%v after sync_count=%d, expected %v after 2", actual, err, file.syncCount, log.syncPoint)
+	synced := appendFrames(t, log, 1, 1)[0].Position()
+	log.syncPointFile = unsyncableFile{log.syncPointFile}
+	requireNoError(t, log.Append(buildFrame(synced, 1, 100)))
+	requireError(t, log.Sync(), syscall.EIO)
+	if log.Synced() != synced.Sequence {
+		t.Errorf("synced=%d, expected %d", log.Synced(), synced.Sequence)
 	}
 }
 

@@ -110,14 +110,8 @@ type Log struct {
 	// syncPointFile is nil in a read-only or closed log.
 	syncPointFile vfs.File
 
-	// syncPointMutex serializes the writes to that file, and guards syncPoint, the last one written.
-	syncPointMutex sync.Mutex
-	syncPoint      syncPoint
-
-	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close, and guards the next field.
+	// maintenanceMutex serializes Maintain, FinalizeDiscards and Close.
 	maintenanceMutex sync.Mutex
-	// needsSyncPointRetry is true if the last Maintain failed to sync the sync point.
-	needsSyncPointRetry bool
 
 	// writeMutex serializes writes, and guards the next two fields.
 	writeMutex sync.Mutex

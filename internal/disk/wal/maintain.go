@@ -55,7 +55,7 @@ func (l *Log) Maintain(limit gtid.Sequence) error {
 	if err := l.getError(); err != nil {
 		return err
 	}
-	if err := errors.Join(l.persistSyncPoint(), l.purge(limit), l.releasePageCache(), l.fillSpares()); err != nil {
+	if err := errors.Join(l.purge(limit), l.releasePageCache(), l.fillSpares()); err != nil {
 		return fmt.Errorf("maintain log in directory=%s: %w", l.options.Directory, err)
 	}
 	return nil

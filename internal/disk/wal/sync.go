@@ -89,7 +89,7 @@ func (l *Log) Close() error {
 	var err error
 	if l.getError() == nil {
 		if err = l.syncTail(); err == nil {
-			err = errors.Join(l.writer.file.SyncData(), l.syncPointFile.SyncData(), l.removeSpares())
+			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
 		}
 	}
 	err = errors.Join(err, l.closeFiles())
@@ -211,10 +211,7 @@ func (l *Log) startSegment(base gtid.Checkpoint, keepPrefix bool) error {
 	if _, err := l.writer.commit(nil); err != nil {
 		return err
 	}
-	if err := l.writeSyncPoint(); err != nil {
-		return err
-	}
-	return l.syncPointFile.SyncData()
+	return l.writeSyncPoint()
 }
 
 // replaceWriter replaces the writer with one for a new segment after base.

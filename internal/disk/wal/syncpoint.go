@@ -17,8 +17,8 @@ import (
 //
 //	number(8) offset(8) checksum(8)
 //
-// It is overwritten after each sync. It is itself synced before a segment gets
-// its first frame, by Maintain and by Close.
+// It is overwritten and synced after each sync of a segment, before the frames count as
+// synced. In the other order, or both at once, a torn write would pass for damage.
 const (
 	syncPointName           = "synced"
 	syncPointChecksumOffset = 16
@@ -71,30 +71,11 @@ func (l *Log) openSyncPoint() error {
 	return err
 }
 
-// writeSyncPoint records the writer's last commit, whose marker is not yet durable.
+// writeSyncPoint durably records the writer's last commit, whose marker is not yet durable.
 func (l *Log) writeSyncPoint() error {
-	l.syncPointMutex.Lock()
-	defer l.syncPointMutex.Unlock()
-	l.syncPoint = syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}
-	_, err := l.syncPointFile.WriteAt(l.syncPoint.encode(), 0)
-	return err
-}
-
-// persistSyncPoint syncs the file if it has changed since the last Maintain.
-func (l *Log) persistSyncPoint() error {
-	l.mutex.Lock()
-	isChanged := l.activity.syncCount > 0
-	l.mutex.Unlock()
-	if !isChanged && !l.needsSyncPointRetry {
-		return nil
+	point := syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}
+	if _, err := l.syncPointFile.WriteAt(point.encode(), 0); err != nil {
+		return err
 	}
-	syncErr := l.syncPointFile.SyncData()
-	if l.needsSyncPointRetry = syncErr != nil; syncErr == nil {
-		return nil
-	}
-	// A failed fsync drops the write, and an idle log would never repeat it.
-	l.syncPointMutex.Lock()
-	defer l.syncPointMutex.Unlock()
-	_, err := l.syncPointFile.WriteAt(l.syncPoint.encode(), 0)
-	return errors.Join(syncErr, err)
+	return l.syncPointFile.SyncData()
 }

@@ -84,13 +84,14 @@ func (n *node) drawLogFile() (file *inode, syncedSize int) {
 	return directory.entries[name], getSyncedSize(name)
 }
 
-// zeroLogTail erases the end of a log file after a shutdown that has flushed the page cache.
+// zeroLogTail erases the end of a log file after a power loss, or a shutdown that has flushed the page cache.
 func (n *node) zeroLogTail(duration time.Duration) bool {
-	if n.getRunningProcess() == nil {
-		return false // After a power loss, the result would equal a torn write byte for byte.
+	if n.drawChance(0.5) {
+		n.losePower(duration)
+	} else {
+		n.kill()
+		n.schedule(duration, n.start)
 	}
-	n.kill()
-	n.schedule(duration, n.start)
 	n.disk.replaceContents(n.disk.root)
 	file, syncedSize := n.drawLogFile()
 	if file == nil {
