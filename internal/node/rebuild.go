@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/datadir"
@@ -40,6 +42,11 @@ func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, ch
 		}
 		return urls
 	}
+	isDistant := func(url string) bool {
+		return n.spec.Role == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool {
+			return n.Network.URL(member.AdminAddress) == url && member.Region != n.spec.Region
+		})
+	}
 	report := func(err error) error {
 		n.diskReport.update(func(status *nodeapi.DiskStatus) { status.RebuildError = formatError(err) })
 		return err
@@ -47,7 +54,7 @@ func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, ch
 	defer func() { _ = report(nil) }()
 	for {
 		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
-			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: n.newDonorClient(), DonorURLs: listDonorURLs,
+			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: n.newDonorClient(), DonorURLs: listDonorURLs, IsDistant: isDistant,
 			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger,
 			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})

@@ -89,6 +89,10 @@ func (r *Replica) advanceFeeds() {
 		if f.Mode == ModeTail && r.isCampaigning(f.Epoch) {
 			continue // The voter subscribed as it voted (E6).
 		}
+		if f.Mode == ModeCommitted && r.needsSnapshot() {
+			r.refuseFeed(f, Refusal{Reason: RefusalRebuilding})
+			continue
+		}
 		if !r.canServe(f) {
 			r.refuseFeed(f, Refusal{Reason: RefusalUnavailable})
 			continue

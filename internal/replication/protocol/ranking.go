@@ -41,30 +41,32 @@ const (
 // A reader tries the readers of its region that precede it by ID before it leaves
 // the region. Without relays, only the first live one then uses the long link.
 func (t treeView) rankParents(random *rand.Rand) []string {
-	getRank := func(peer shard.Peer) int {
-		isNearby, isReader := peer.Region == t.self.Region, t.self.Role == shard.RoleReader
-		switch {
-		case peer.ID == t.primary:
-			return rankPrimary
-		case peer.Role == shard.RoleVoter && isNearby:
-			return rankNearbyVoter
-		case peer.Role == shard.RoleVoter:
-			return rankDistantVoter
-		case !isNearby:
-			return rankDistantNode
-		case isReader && peer.Role == shard.RoleRelay:
-			return rankNearbyRelay
-		case isReader && peer.ID < t.self.ID:
-			return rankPrecedingReader
-		}
-		return rankNearbyNode
-	}
+	getRank := t.getParentRank
 	return t.rankPeers(random, func(a, b shard.Peer) int {
 		if getRank(a) == rankPrecedingReader && getRank(b) == rankPrecedingReader {
 			return cmp.Compare(a.ID, b.ID)
 		}
 		return cmp.Compare(getRank(a), getRank(b))
 	})
+}
+
+func (t treeView) getParentRank(peer shard.Peer) int {
+	isNearby, isReader := peer.Region == t.self.Region, t.self.Role == shard.RoleReader
+	switch {
+	case peer.ID == t.primary:
+		return rankPrimary
+	case peer.Role == shard.RoleVoter && isNearby:
+		return rankNearbyVoter
+	case peer.Role == shard.RoleVoter:
+		return rankDistantVoter
+	case !isNearby:
+		return rankDistantNode
+	case isReader && peer.Role == shard.RoleRelay:
+		return rankNearbyRelay
+	case isReader && peer.ID < t.self.ID:
+		return rankPrecedingReader
+	}
+	return rankNearbyNode
 }
 
 // rankDonors orders the other nodes as sources of a snapshot: nearby first,

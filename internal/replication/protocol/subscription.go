@@ -123,6 +123,7 @@ const (
 	// RefusalBehind is repeated until the parent has passed the child (T3).
 	RefusalBehind      RefusalReason = "parent is behind"
 	RefusalUnavailable RefusalReason = "parent is unavailable"
+	RefusalRebuilding  RefusalReason = "parent is fetching a snapshot"
 	RefusalPurged      RefusalReason = "parent has purged the next frame"
 	RefusalFarBehind   RefusalReason = "catch up from another voter first"
 	RefusalConflict    RefusalReason = "histories conflict"

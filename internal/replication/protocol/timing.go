@@ -73,6 +73,10 @@ const (
 	// stallTimeout is parentTimeout for a parent that sends only heartbeats. It
 	// outlasts a failover, so that one reconnects nothing (T2).
 	stallTimeout = 3 * time.Second
+	// regionSnapshotWait is how long a reader gives a node above it in its region to start fetching a snapshot, or to
+	// restart with it. maxRegionSnapshotWait bounds the whole wait, since that node may never finish.
+	regionSnapshotWait    = 10 * time.Second
+	maxRegionSnapshotWait = 6 * time.Hour
 	// reconnectInterval paces attempts to reach the planned parent without a
 	// working stream, and returnInterval with one.
 	reconnectInterval = 100 * time.Millisecond

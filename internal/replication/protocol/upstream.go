@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // streamDialer opens and closes the streams that an upstream selects.
@@ -51,6 +52,10 @@ type parentSearch struct {
 	// tried lists the parents that were asked, and purged those that no
 	// longer had the next frame.
 	tried, purged []string
+	// purgedAt is the time of the first such answer.
+	purgedAt time.Duration
+	// awaitedUntil holds, for each node that lacks the next frame too, until when it may still fetch a snapshot.
+	awaitedUntil map[string]time.Duration
 	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
 	failedPassCount int
 	nextPassAt      time.Duration
@@ -78,7 +83,7 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	}
 	u.advanceSecondary(now, tree, isWorking)
 	for index := len(u.candidateStreams) - 1; index >= 0; index-- {
-		u.expireCandidateStream(now, u.candidateStreams[index], isWorking)
+		u.expireCandidateStream(now, u.candidateStreams[index], isWorking, tree.isVoter)
 	}
 	if len(u.candidateStreams) > 0 {
 		return false
@@ -117,10 +122,13 @@ func (u *upstream) retryNow() { u.retry = pacer{} }
 // working stream, a planned parent that is behind may take as long as it needs.
 //
 // Opening a stream takes up to three round trips, which on a congested link
-// exceed parentTimeout. Only a node's first search uses that short timeout.
-func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking bool) {
-	timeout := slowLinkTimeout
-	if !isWorking && u.search.failedPassCount == 0 {
+// exceed parentTimeout. Only a node's first search uses that short timeout, and only
+// a voter, for which writes may be waiting, lets it decide on a snapshot.
+func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking, isVoter bool) {
+	timeout, progressTimeout := slowLinkTimeout, parentTimeout
+	if len(u.search.purged) > 0 && !isVoter {
+		progressTimeout = slowLinkTimeout
+	} else if !isWorking && u.search.failedPassCount == 0 {
 		timeout = parentTimeout
 	}
 	switch {
@@ -129,7 +137,10 @@ func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking
 	case now-s.heardAt >= timeout:
 		u.failStream(s, "no reply")
 		u.retry.dueAt = now + returnInterval
-	case !isWorking && now-s.openedAt >= parentTimeout && s.heardAt > s.openedAt:
+	case !isWorking && now-s.openedAt >= progressTimeout && s.heardAt > s.openedAt:
+		if len(u.search.purged) > 0 {
+			u.search.awaitNode(s.parent, u.search.purgedAt+regionSnapshotWait)
+		}
 		u.failStream(s, "parent makes no progress")
 		u.retry.dueAt = now + returnInterval
 		u.search.hasStalledParent = true
@@ -187,7 +198,26 @@ func (u *upstream) continueSearch(now time.Duration, tree treeView) (isPurged bo
 	}
 	s.tried, s.nextPassAt = nil, now+returnInterval
 	s.failedPassCount++
-	return len(s.purged) > 0
+	return len(s.purged) > 0 && !s.awaitsRegionSnapshot(now, tree)
+}
+
+func (s *parentSearch) awaitNode(id string, until time.Duration) {
+	if s.awaitedUntil == nil {
+		s.awaitedUntil = map[string]time.Duration{}
+	}
+	s.awaitedUntil[id] = max(s.awaitedUntil[id], until)
+}
+
+// awaitsRegionSnapshot reports whether a reader should wait to copy the
+// snapshot of a node above it, instead of fetching its own from another region (T6).
+func (s *parentSearch) awaitsRegionSnapshot(now time.Duration, tree treeView) bool {
+	hasNearbyDonor := slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
+		return peer.Region == tree.self.Region && slices.Contains(s.purged, peer.ID)
+	})
+	return !hasNearbyDonor && now-s.purgedAt < maxRegionSnapshotWait && slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
+		rank := tree.getParentRank(peer)
+		return (rank == rankNearbyRelay || rank == rankPrecedingReader) && now < s.awaitedUntil[peer.ID]
+	})
 }
 
 // handleRefusal ends s, unless its parent only asks it to wait.
@@ -199,7 +229,11 @@ func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 	}
 	u.failStream(s, string(reason))
 	if reason == RefusalPurged && !slices.Contains(u.search.purged, s.parent) {
-		u.search.purged = append(u.search.purged, s.parent)
+		if u.search.purged = append(u.search.purged, s.parent); len(u.search.purged) == 1 {
+			u.search.purgedAt = now
+		}
+	} else if reason == RefusalRebuilding {
+		u.search.awaitNode(s.parent, now+regionSnapshotWait)
 	}
 	u.search.isRedirected = u.search.isRedirected || reason == RefusalFarBehind
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -221,5 +222,40 @@ func TestParentWithoutThePurgedFrameDoesNotEndTheSearch(t *testing.T) {
 	s.deliver("relay1", false)
 	if s.wait(parentTimeout); !s.needsSnapshot {
 		t.Errorf("streams=%v, expected a snapshot", s.parents)
+	}
+}
+
+func TestDistantNodeGetsTimeToDeliverPurgedFrame(t *testing.T) {
+	s := newUpstreamScript(t, "relay1", "voter2")
+	s.refuse(RefusalPurged, "voter2")
+	s.wait(2 * parentTimeout)
+	s.deliver("voter1", true)
+	s.expectStreams("voter1", "voter2")
+}
+
+func TestReaderWaitsForSnapshotOfItsRelay(t *testing.T) {
+	s := newUpstreamScript(t, "reader1", "relay1")
+	answerFor := func(duration time.Duration, relayReason RefusalReason) {
+		for end := s.now + duration; s.now < end && !s.needsSnapshot; {
+			s.wait(reconnectInterval)
+			for _, parent := range slices.Sorted(maps.Values(s.parents)) {
+				switch {
+				case s.needsSnapshot:
+				case parent == "relay1":
+					s.refuse(relayReason, parent)
+				case strings.HasPrefix(parent, "voter"):
+					s.refuse(RefusalPurged, parent)
+				default:
+					s.refuse(RefusalUnavailable, parent)
+				}
+			}
+		}
+	}
+	if answerFor(time.Minute, RefusalRebuilding); s.needsSnapshot {
+		t.Fatalf("the reader takes a snapshot at time=%v, while its relay fetches one", s.now)
+	}
+	answerFor(2*time.Second, RefusalPurged)
+	if donors := s.upstream.rankDonors(s.tree); !s.needsSnapshot || donors[0] != "relay1" {
+		t.Errorf("needs_snapshot=%t with donors=%v; expected a snapshot from relay1", s.needsSnapshot, donors)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
@@ -63,6 +64,8 @@ type FetchOptions struct {
 	HTTPClient *http.Client
 	// DonorURLs returns the base URLs of the current candidates, best first.
 	DonorURLs func() []string
+	// IsDistant, unless nil, marks the donors that are not asked while a nearer one is only busy.
+	IsDistant func(url string) bool
 	ClusterID string
 	Shard     int
 	// MakeRoom, unless nil, is called with the bytes that a transfer is about to
@@ -83,13 +86,21 @@ func Fetch(ctx context.Context, options FetchOptions) error {
 	}
 	lastErr := errors.New("no donor is available")
 	for delay, exportTimeout := minPassDelay, minExportTimeout; ; delay, exportTimeout = min(2*delay, maxPassDelay), min(2*exportTimeout, callTimeout) {
+		isNearbyDonorBusy := false
 		for _, url := range options.rankDonors() {
+			isDistant := options.IsDistant != nil && options.IsDistant(url)
+			if isDistant && isNearbyDonorBusy {
+				continue
+			}
 			err := options.fetchFromDonor(ctx, url, exportTimeout)
 			if err == nil || errors.Is(err, errNoRoom) {
 				return err
 			}
 			if ctx.Err() != nil {
 				break
+			}
+			if response, found := errors.AsType[*jsonhttp.Error](err); found && response.StatusCode == http.StatusTooManyRequests && !isDistant {
+				isNearbyDonorBusy = true
 			}
 			lastErr = err
 			options.Logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)

@@ -150,3 +150,23 @@ func TestRestartedFetchReplacesItsAbandonedSession(t *testing.T) {
 	require(t, fetch(t.Context(), disk, donor.URL, newUnusedDonor(t)))
 	requireCopy(t, disk, donor)
 }
+
+func TestFetchWaitsForBusyNearbyDonor(t *testing.T) {
+	donor, distantURL := snapshottest.NewReplica(t, snapshot.DonorOptions{}), newUnusedDonor(t)
+	donor.Commit(1, 100)
+	var requestCount atomic.Int32
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if requestCount.Add(1) <= 2 {
+			writer.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	disk := vfs.NewCrashableMem()
+	require(t, snapshot.Fetch(t.Context(), snapshot.FetchOptions{
+		FS: disk, Directory: "/staging", HTTPClient: http.DefaultClient, ClusterID: snapshottest.ClusterID,
+		DonorURLs: func() []string { return []string{donor.URL, distantURL} },
+		IsDistant: func(url string) bool { return url == distantURL },
+	}))
+	requireCopy(t, disk, donor)
+}

@@ -1,0 +1,9 @@
+# Each node of a region fetched a snapshot over the long link
+
+A tester, which is a model, showed this on real processes: 6 and 8 of 12 nodes did so after a partition. Over a round trip of 240 ms, a relay also
+took a snapshot although 16 nodes had its next frame.
+
+- **Cause:** A reader could not tell a relay that was fetching a snapshot from a useless one, and left a busy donor for any other. After one `purged`, every node had 1 s to deliver, handshakes included.
+- **Fix:** A node says that it is fetching a snapshot, and the readers below it wait. They also wait for a busy donor of their region. Relays and readers give the search 3 s.
+- **Test:** `TestReaderWaitsForSnapshotOfItsRelay`, `TestFetchWaitsForBusyNearbyDonor` and `TestDistantNodeGetsTimeToDeliverPurgedFrame`.
+- **Cost:** A region's readers return one transfer later than its relays. If a relay cannot finish, as for lack of space, they wait until it is stopped, or for 6 hours.
