@@ -73,6 +73,14 @@ func (f *freshness) observe(end historyEnd, commit gtid.Sequence) {
 
 func (r *Replica) readClock() Instant { return ClockOrigin.add(r.options.ReadClock()) }
 
+// getStaleness returns the age of the committed log at the last Tick, or 0 if it has never been current.
+func (r *Replica) getStaleness() time.Duration {
+	if r.freshness.currentAt == 0 {
+		return 0
+	}
+	return r.tickClock.subtract(r.freshness.currentAt)
+}
+
 // observeHistoryEnd takes the time at which the sender of shipment was last current.
 func (r *Replica) observeHistoryEnd(shipment Shipment) {
 	at := shipment.CurrentAt

@@ -24,7 +24,8 @@ func (r *Replica) getTreeView() treeView {
 	return treeView{
 		self: r.self, peers: r.plan.Peers, primary: r.leader.id, hasHistory: r.leader.epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
-		canChain: r.savedState.FormatVersion >= shard.FormatVersion3,
+		staleness: r.getStaleness(),
+		canChain:  r.savedState.FormatVersion >= shard.FormatVersion3,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/shard"
 )
@@ -20,6 +21,8 @@ type treeView struct {
 	isVoter bool
 	// isVerified is true if the log has matched a primary's history since the process started.
 	isVerified bool
+	// staleness is the age of the committed log (T7).
+	staleness time.Duration
 	// canChain is true if every node supports ModeChained.
 	canChain bool
 }

@@ -47,6 +47,8 @@ type stream struct {
 	openedAt, heardAt, progressAt time.Duration
 	// isSuperseded is true once a second stream from the same source has been requested.
 	isSuperseded bool
+	// isTrial marks a candidate stream that competes with a slow current one.
+	isTrial bool
 }
 
 func (s *stream) isSilent(now time.Duration) bool { return now-s.heardAt >= parentTimeout }

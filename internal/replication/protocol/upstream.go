@@ -44,6 +44,7 @@ type upstream struct {
 	secondaryRetry   pacer
 
 	search parentSearch
+	lag    lagMonitor
 }
 
 // parentSearch is what a node has learned since it last had a working stream.
@@ -101,6 +102,8 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	case isSearchDue:
 		u.search.isNext = false
 		return u.continueSearch(now, tree)
+	case isWorking && !tree.isVoter && u.lag.isTrialDue(now, tree.staleness):
+		u.openTrialStream(now, tree)
 	}
 	return false
 }
@@ -132,7 +135,8 @@ func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking
 		timeout = parentTimeout
 	}
 	switch {
-	case isWorking && (s.source != u.planned || u.current.source == u.planned):
+	case isWorking && s.isTrial && now-s.openedAt < slowLinkTimeout:
+	case isWorking && (s.isTrial || s.source != u.planned || u.current.source == u.planned):
 		u.closeStream(s)
 	case now-s.heardAt >= timeout:
 		u.failStream(s, "no reply")
@@ -152,6 +156,15 @@ func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking
 // that is more current than this node was. For the planned parent, isRecent
 // suffices: it is about as current as this node.
 func (u *upstream) considerCandidateStream(now time.Duration, candidate *stream, isRecent bool) bool {
+	if u.isCandidateStream(candidate) && candidate.isTrial && u.current != nil {
+		if !u.hasWonTrial(now, candidate) {
+			return false
+		}
+		u.recordFailure(u.current, "parent is too slow")
+		u.retry.dueAt = now + slowParentPenalty
+		u.adoptCandidateStream(now, candidate)
+		return true
+	}
 	isBetter := candidate.stamp.isAfter(candidate.startStamp) || candidate.source == u.planned && isRecent
 	if !u.isCandidateStream(candidate) || candidate.mode != ModeTail && u.current != nil && !u.current.isSilent(now) && !isBetter {
 		return false
@@ -162,12 +175,16 @@ func (u *upstream) considerCandidateStream(now time.Duration, candidate *stream,
 	if candidate.mode != ModeTail && len(u.search.purged) > 0 && candidate.received == candidate.start {
 		return false // The next frame exists, and only a parent that delivers it may end the search (T6).
 	}
+	u.adoptCandidateStream(now, candidate)
+	return true
+}
+
+func (u *upstream) adoptCandidateStream(now time.Duration, candidate *stream) {
 	u.closeStreams(func(s *stream) bool { return s != candidate && s != u.secondary })
 	u.current, u.candidateStreams, candidate.progressAt = candidate, nil, now
 	if candidate.source == u.planned {
 		u.plannedError = ""
 	}
-	return true
 }
 
 // shouldSearch reports whether to look beyond the planned parent. A voter

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
@@ -242,4 +244,37 @@ func TestReaderCannotUseUpEpochs(t *testing.T) {
 		p.step(func() { p.replica.HandleMessage("reader1", message) })
 		s.expectNoEvent(shard.EventDeposed, func() { s.runFor(time.Second) })
 	})
+}
+
+// slowCursor gives one frame at each interval.
+type slowCursor struct {
+	protocol.Cursor
+	simulation      *simulation
+	interval, dueAt time.Duration
+}
+
+func (c *slowCursor) Next(limit gtid.Sequence, _ int) ([]frame.Frame, error) {
+	if c.simulation.now < c.dueAt {
+		return nil, nil
+	}
+	c.dueAt = c.simulation.now + c.interval
+	return c.Cursor.Next(limit, 1)
+}
+
+func TestRelayLeavesSlowParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		relay := s.findNode("relay1")
+		slowParent := s.findNode(relay.getStatus().Parent)
+		for _, c := range slowParent.process.feeds {
+			if c.child.node == relay {
+				c.shipper.Cursor = &slowCursor{Cursor: c.shipper.Cursor, simulation: s.simulation, interval: 200 * time.Millisecond}
+			}
+		}
+		s.runFor(10 * time.Second)
+		expected := s.checker.getLastCommitted().Sequence
+		s.runFor(time.Second)
+		s.expect(relay.process.log.Last().Sequence >= expected, "the relay has caught up")
+		s.expectRecovery()
+		s.expect(relay.getStatus().Parent == slowParent.id, "the relay returns to its planned parent")
+	}, func(c *config) { c.relayCount = 1 })
 }
