@@ -1,21 +1,34 @@
 package shard
 
-import "fmt"
+import (
+	"fmt"
+	"hash/crc32"
+)
 
 // incarnationFormat holds a random number and a lineage. The incarnations of
 // earlier releases and of restores have no lineage.
 const incarnationFormat = "%016x-%04x-%d"
+
+// ancestryFormat follows it, except in the incarnations of earlier releases, which ignore it.
+const ancestryFormat = "-%016x"
 
 // lineage relates an incarnation to its predecessors: those that have a lineage
 // have the same diskID and a lower startCount (E10).
 type lineage struct {
 	diskID     uint16
 	startCount uint64
+	// ancestry holds hashIncarnation of the last eight starts before this one, the latest in
+	// the lowest byte, or 0 for an unknown one. A rollback reuses start counts, but not these.
+	ancestry uint64
+}
+
+func hashIncarnation(incarnation string) uint8 {
+	return uint8(crc32.ChecksumIEEE([]byte(incarnation))%255 + 1)
 }
 
 func parseLineage(incarnation string) (parsed lineage, found bool) {
-	_, err := fmt.Sscanf(incarnation, incarnationFormat, new(uint64), &parsed.diskID, &parsed.startCount)
-	return parsed, err == nil
+	count, _ := fmt.Sscanf(incarnation, incarnationFormat+ancestryFormat, new(uint64), &parsed.diskID, &parsed.startCount, &parsed.ancestry)
+	return parsed, count >= 3
 }
 
 // NewIncarnation names a process that starts with predecessors, oldest first.
@@ -24,18 +37,26 @@ func NewIncarnation(predecessors []Predecessor, random uint64) string {
 	for _, predecessor := range predecessors {
 		if parsed, found := parseLineage(predecessor.Incarnation); found {
 			newest = parsed
+			newest.ancestry = parsed.ancestry<<8 | uint64(hashIncarnation(predecessor.Incarnation))
 		}
 	}
-	return fmt.Sprintf(incarnationFormat, random, newest.diskID, newest.startCount+1)
+	return fmt.Sprintf(incarnationFormat+ancestryFormat, random, newest.diskID, newest.startCount+1, newest.ancestry)
 }
 
 // MayPrecede reports whether the process of mark may have answered for p (E12). It cannot
-// have if it ran on another disk, started no later, or never reached p's last epoch.
+// have if it ran on another disk, started no later, descends from another start, or never reached p's last epoch.
 func (p Predecessor) MayPrecede(mark Mark) bool {
 	if mark.Reached.Epoch < p.EndEpoch {
 		return false
 	}
 	own, hasOwn := parseLineage(p.Incarnation)
 	other, hasOther := parseLineage(mark.Incarnation)
-	return !hasOwn || !hasOther || own.diskID == other.diskID && own.startCount < other.startCount
+	if !hasOwn || !hasOther {
+		return true
+	}
+	if own.diskID != other.diskID || own.startCount >= other.startCount {
+		return false
+	}
+	ancestor := uint8(other.ancestry >> (8 * min(other.startCount-own.startCount-1, 8)))
+	return ancestor == 0 || ancestor == hashIncarnation(p.Incarnation)
 }

@@ -21,6 +21,8 @@ func TestMayPrecede(t *testing.T) {
 		{"start after a restore", Predecessor{Incarnation: RestoredPrefix + "A"}, first, true},
 		{"earlier start", second, first, false},
 		{"other start from the same copy of the disk", second, start(3, first), false},
+		{"two starts that a rollback has undone", second, start(4, start(3, first)), false},
+		{"start of a release without ancestry", second, Predecessor{Incarnation: "0000000000000009-0001-3"}, true},
 		{"later start on another disk", first, start(4, start(3)), false},
 	}
 	for _, testCase := range testCases {
