@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"flag"
 	"slices"
 	"testing"
@@ -44,25 +45,29 @@ func useOnlyVoters(c *config) { c.relayCount, c.readerCount = 0, 0 }
 // runScenario runs script on a converged shard.
 func runScenario(t *testing.T, script func(*scenario), edits ...func(*config)) {
 	t.Helper()
+	for seed := range *scenarioSeedCount {
+		if err := runScenarioSeed(seed, script, edits...); err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
+func runScenarioSeed(seed uint64, script func(*scenario), edits ...func(*config)) error {
 	config := newScenarioConfig()
 	for _, edit := range edits {
 		edit(&config)
 	}
-	for seed := range *scenarioSeedCount {
-		s := &scenario{simulation: newSimulation(config, newRandom(seed), getTrace())}
-		err := s.run(func() {
-			s.expectRecovery()
-			s.primary, s.epoch = s.getPrimary(), s.checker.commitEpoch
-			s.others = removeNodes(s.listVoters(), s.primary)
-			script(s)
-		})
-		if s.statistics["unmarked_rollback"] > 0 {
-			t.Fatalf("seed=%d: the script ended early, since a voter inherited on an old disk", seed)
-		}
-		if err != nil {
-			t.Fatalf("seed=%d: %v", seed, err)
-		}
+	s := &scenario{simulation: newSimulation(config, newRandom(seed), getTrace())}
+	err := s.run(func() {
+		s.expectRecovery()
+		s.primary, s.epoch = s.getPrimary(), s.checker.commitEpoch
+		s.others = removeNodes(s.listVoters(), s.primary)
+		script(s)
+	})
+	if s.statistics["unmarked_rollback"] > 0 {
+		return errors.New("the script ended early, since a voter inherited on an old disk")
 	}
+	return err
 }
 
 func removeNodes(nodes []*node, removed ...*node) []*node {
