@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -98,4 +99,12 @@ func TestRepeatedScanWaitsForLargeWrite(t *testing.T) {
 		f.Confirm()
 		scan.expectReplies("[0 [{a}]]")
 	})
+}
+
+func TestRefusalOfCollidingKeyNamesItsCause(t *testing.T) {
+	var replies resp.Writer
+	New(Options{}).WriteFailure(&replies, fmt.Errorf("read key: %w", storage.ErrHashCollisions))
+	if !strings.Contains(string(replies.Buffer), "use another key") {
+		t.Errorf("reply=%q", replies.Buffer)
+	}
 }

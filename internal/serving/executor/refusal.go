@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/base/memorybudget"
+	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -244,6 +245,8 @@ func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
 		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
 		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
+	case errors.Is(err, storage.ErrHashCollisions):
+		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("The request was not executed: %v", storage.ErrHashCollisions))
 	default:
 		e.logLimiter.Do(func() { e.logger.Error("storage read failed", "error", err) })
 		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("The request was not executed: a storage read failed; see the node's log"))
