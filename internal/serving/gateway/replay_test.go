@@ -73,6 +73,7 @@ func TestPipelineThatTimedOutIsNotRepeated(t *testing.T) {
 		client.expectReplies("INCR b", ":1")
 		client.send(pipeline).readReplies(2)
 		client.socket.Close()
+		synctest.Wait() // A kernel reports the hang-up before the input of a later connection. The in-memory poller has no such order.
 		client = f.connect()
 		client.expectReplies(pipeline, "-UNCERTAIN")
 		client.expectReplies("GET a;INCR b", "$1 1 :2")
