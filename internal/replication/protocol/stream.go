@@ -82,6 +82,11 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	if s.mode == ModeCommitted && slices.Contains(shipment.Ancestors, r.options.ID) {
 		return fmt.Errorf("parent descends from this node through %v", shipment.Ancestors)
 	}
+	// A parent that has never been current has no stamp. It may be on either side of a forced failover.
+	precedesOrigin := shipment.Stamp.Epoch.Generation() < r.getOrigin().Epoch.Generation()
+	if epoch := shipment.Stamp.Epoch; s.mode == ModeCommitted && epoch != 0 && precedesOrigin {
+		return fmt.Errorf("parent follows epoch=%d, which a forced failover has replaced", epoch)
+	}
 	for _, f := range shipment.Frames {
 		if s.mode == ModeCopy && !r.copy.chosen.History.MayContain(f.Position().GTID) {
 			break // The source's log has changed since it was chosen (F3).
@@ -103,7 +108,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
 		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
 		r.observeHistoryEnd(shipment)
-		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind {
+		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind && !precedesOrigin {
 			r.markCurrent(shipment.Stamp)
 		}
 	}

@@ -22,3 +22,21 @@ func TestOldVotersElectNobodyInLaterGeneration(t *testing.T) {
 		})
 	}, useThreeVoters, useOnlyVoters)
 }
+
+// The other nodes are the old voters' side of a forced failover, which only the reader has joined.
+func TestSurvivorTakesNoFrameFromEarlierGeneration(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader := removeNodes(s.nodes, s.listVoters()...)[0]
+		directory := reader.process.directory
+		state := directory.State()
+		election := *state.Election
+		election.Origin.Epoch = election.Origin.Epoch.NextGeneration()
+		state.Election = &election
+		s.expect(directory.SaveState(state) == nil, "the state can be saved")
+		reader.kill()
+		reader.start()
+		s.waitUntilBooted(reader)
+		last := reader.getStatus().History.Last()
+		s.expectThroughout(5*time.Second, "the reader's log does not grow", func() bool { return reader.getStatus().History.Last() == last })
+	})
+}
