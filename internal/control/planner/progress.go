@@ -39,7 +39,11 @@ func ListWarnings(shard Shard) []string {
 
 func (s Shard) listVotersFirst() []metadata.NodeSpec {
 	isVoter := func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter }
-	return append(s.selectNodes(isVoter), slices.DeleteFunc(s.Layout.ListNodes(), isVoter)...)
+	// An unreachable node precedes the children whose trouble it causes.
+	others := slices.DeleteFunc(s.Layout.ListNodes(), isVoter)
+	reachable := slices.DeleteFunc(slices.Clone(others), func(node metadata.NodeSpec) bool { return !s.Health[node.ID].Reachable })
+	unreachable := slices.DeleteFunc(others, func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	return slices.Concat(s.selectNodes(isVoter), unreachable, reachable)
 }
 
 // IsFarBehind reports whether node id lags too far to serve.

@@ -112,3 +112,10 @@ func TestFirewalledVotersMayStillCommit(t *testing.T) {
 		t.Error("writes are reported as refused while the voters feed current relays")
 	}
 }
+
+func TestDeadRelayIsNamedBeforeItsReaders(t *testing.T) {
+	shardView := changeHealth(setCondition(newShard(0), Down, "east-relay1"), "east-reader0", func(health *Health) { health.Status.State = shard.StateConnecting })
+	if warnings := ListWarnings(shardView); warnings[0] != "east-relay1 is unreachable" {
+		t.Errorf("warnings=%q; expected the relay first", warnings)
+	}
+}
