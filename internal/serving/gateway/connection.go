@@ -69,7 +69,7 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 		c.transport = tls.Server(socket, g.TLS)
 	}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.quota.initialize(g.memory)
+	c.quota.initialize(g.memory, &g.admission)
 	c.output = output{
 		loop: g.loop, abort: c.abortForClient,
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},

@@ -75,6 +75,7 @@ type gateway struct {
 	Options
 	loop          *eventloop.Loop
 	memory        *memorybudget.Budget
+	admission     sync.Mutex
 	upstreams     *upstreamPool
 	authenticator *authenticator
 	acceptedCount atomic.Int64

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,14 +26,16 @@ const (
 type quota struct {
 	budget  *memorybudget.Budget
 	account *memorybudget.Account
+	// admission is shared by all clients. Requests that were admitted together could leave no memory for their replies.
+	admission *sync.Mutex
 	// input covers a large unfinished request or transaction, and belongs to the socket's
 	// task. inputSince is the time of its admission, or nil if there is none.
 	input      memorybudget.Reservation
 	inputSince atomic.Pointer[time.Time]
 }
 
-func (q *quota) initialize(budget *memorybudget.Budget) {
-	q.budget, q.account = budget, budget.NewAccount()
+func (q *quota) initialize(budget *memorybudget.Budget, admission *sync.Mutex) {
+	q.budget, q.account, q.admission = budget, budget.NewAccount(), admission
 	q.input.Account = q.account
 }
 
@@ -48,6 +51,8 @@ func (q *quota) tryReserveInput(size int, isLarge bool) bool {
 		size = max(size, resp.MaxRequestSize)
 	}
 	if q.input.Size() < min(size, resp.MaxRequestSize) {
+		q.admission.Lock()
+		defer q.admission.Unlock()
 		if q.budget.IsUnderPressure() {
 			return false
 		}
