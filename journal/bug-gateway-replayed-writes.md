@@ -19,6 +19,9 @@ Three simpler rules do not work:
 That tester also lost an update when another client's transaction used up the record of a dropped `WATCH`, which now applies to every connection that opens within 3 s.
 The same tester had a 40 KB `APPEND` apply twice: a connection that hung up while it waited for the first attempt's outcome was let through. It now gets `UNCERTAIN`.
 
+Another tester dropped a `WATCH` in three more ways: a re-sent payment transaction was not checked, the record named a slot instead of a shard, and a
+further `WATCH` hid the lost one. `TestRestartDropsNoPartOfWatch` has all three.
+
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s, or 30 s for a connection's last request. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 

@@ -21,9 +21,9 @@ func (s *session) digestAccount() replayguard.Digest {
 	return replayguard.Digest(0).Add([]byte(s.gateway.Cluster.GetID())).Add([]byte(s.identity.Value().User))
 }
 
-// digestWatch identifies a WATCH, or a transaction that may have lost one, by its hash slot.
+// digestWatch identifies a WATCH, or a transaction that may have lost one, by its shard.
 func (s *session) digestWatch() replayguard.Digest {
-	return s.digestAccount().Add(binary.BigEndian.AppendUint16(nil, uint16(s.call.Slot())))
+	return s.digestAccount().Add(binary.BigEndian.AppendUint16(nil, uint16(s.findShard())))
 }
 
 // admitWrite records the prepared write. If it must not execute, admitWrite sets the reply of added and returns false.
@@ -42,12 +42,17 @@ func (s *session) admitWrite(added *operation) bool {
 			return false
 		}
 		added.record, verdict = s.recordWrite(added)
+	} else if added == s.transaction { // It is harmless to repeat, unless its first attempt had a WATCH.
+		var number replayguard.RecordNumber
+		if number, verdict = s.recordWrite(added); verdict == replayguard.VerdictNew {
+			s.pipeline.history.Withdraw(number)
+		}
 	}
 	switch {
 	case verdict == replayguard.VerdictReplay:
 		added.refuseAsReplay("a connection that sent an identical one ended before it had read the reply")
 	case hasLostWatch:
-		added.Abandon(errorcode.Unavailable, "the gateway closed a connection that watched a key of this transaction's slot; start again at WATCH")
+		added.Abandon(errorcode.Unavailable, "the gateway closed a connection that watched a key of this transaction's shard; start again at WATCH")
 	}
 	return added.Reply == nil
 }

@@ -119,3 +119,23 @@ func TestShutdownAnswersWholePipeline(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartDropsNoPartOfWatch(t *testing.T) {
+	const payment = "MULTI;TRANSFER {a}p {a}from {a}to 1;EXEC"
+	for _, testCase := range []struct{ before, after, expected string }{
+		{"WATCH a;" + payment, payment, "+OK +QUEUED -UNCERTAIN"},
+		{"WATCH d", payment, "+OK +QUEUED -UNAVAILABLE"}, // The key is in another slot of the same shard.
+		{"WATCH a", "WATCH {a}from;" + payment, "+OK +OK +QUEUED *-1"},
+	} {
+		runWithRestart(t, func(f *fixture, restart func()) {
+			f.connect().expectReplies("MSET {a}from 1 {a}to 0", "+OK")
+			f.startOutage()
+			f.connect().send(testCase.before)
+			time.Sleep(dialDelay)
+			restart()
+			time.Sleep(2 * DefaultRequestTimeout)
+			f.injectFaults("")
+			f.connect().expectReplies(testCase.after, testCase.expected)
+		})
+	}
+}

@@ -149,6 +149,9 @@ func (s *session) addWatch() {
 	if s.watch == nil {
 		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
 		if s.shardCount > 0 {
+			if s.pipeline.history.MayHaveLostWatch(s.digestWatch()) {
+				s.watch.Invalidate() // This WATCH may add to one of the client's previous connection.
+			}
 			s.pipeline.history.SetWatch(s.digestWatch())
 		}
 	}
