@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/gtid"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 	clientRecoveryDuration = 3 * time.Second
 	// Clients leave 1/descriptorReserveDivisor of the file descriptors unused.
 	descriptorReserveDivisor = 8
+	// A node that was a full primary within fullnessMemory before its election keeps the role for minFullTenure.
+	fullnessMemory = 10 * time.Minute
+	minFullTenure  = time.Minute
 )
 
 // clientHealth decides from probes whether clients can use the node.
@@ -54,8 +58,30 @@ func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
 	return h.failureCount >= failedProbeCount && h.cause.Swap(&err) == nil
 }
 
+// fullnessHistory paces the handovers of primaries that are full because their clients follow the role.
+type fullnessHistory struct {
+	// epoch is the one that the node leads, or 0.
+	epoch               gtid.Epoch
+	fullAt, exemptUntil time.Time
+}
+
+// recordFullness reports whether the node should count as unusable.
+func (h *fullnessHistory) recordFullness(now time.Time, leaderEpoch gtid.Epoch, isFull bool) bool {
+	if leaderEpoch != h.epoch {
+		h.epoch, h.exemptUntil = leaderEpoch, time.Time{}
+		if leaderEpoch != 0 && now.Sub(h.fullAt) < fullnessMemory {
+			h.exemptUntil = now.Add(minFullTenure)
+		}
+	}
+	if isFull && leaderEpoch != 0 {
+		h.fullAt = now
+	}
+	return isFull && !now.Before(h.exemptUntil)
+}
+
 // watchClientHealth probes the node as a client would use it.
 func (i *instance) watchClientHealth(ctx context.Context) error {
+	var history fullnessHistory
 	for ctx.Err() == nil {
 		limitErr, portErr := i.limitConnections(), errors.Join(i.probeClientPort(ctx), i.executor.CheckProgress())
 		now := time.Now()
@@ -67,11 +93,12 @@ func (i *instance) watchClientHealth(ctx context.Context) error {
 			}
 		}
 		// Connections that a new client can replace deserve a warning, but no handover.
-		if !i.server.IsFull() {
+		leaderEpoch := i.executor.Progress().LeaderEpoch
+		if !history.recordFullness(now, leaderEpoch, i.server.IsFull()) {
 			limitErr = nil
 		}
 		i.admissionHealth.recordProbe(now, errors.Join(portErr, limitErr))
-		if i.executor.Progress().LeaderEpoch != 0 {
+		if leaderEpoch != 0 {
 			wakeup.Sleep(ctx, primaryProbeInterval)
 		} else {
 			i.waitForElection(ctx, replicaProbeInterval)
