@@ -6,5 +6,3 @@ A reviewer, which is a model, found this in the journal: readers had lagged by u
 - **Fix:** A node that keeps falling behind opens a second stream, and keeps it if it delivers twice as much.
 - **Test:** `TestRelayLeavesSlowParent`.
 - **Cost:** If the node's own link is what is slow, it carries a second stream for 3 s, at intervals that grow to a minute.
-
-A move under a parent that is far behind is still accepted. It waits, with the old stream in use, and fails at its timeout with `parent is behind`.
