@@ -238,11 +238,14 @@ func TestErrantReaderWithHigherEpochIsRebuilt(t *testing.T) {
 
 func TestReaderCannotUseUpEpochs(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		ballot := election.Ballot{Epoch: s.epoch.NextGeneration() - 1}
-		state, p := s.primary.getStatus().Durable, s.primary.process
-		message := protocol.Message{StoreID: state.StoreID, Origin: &state.Election.Origin, Suspicion: &protocol.Suspicion{Ballot: ballot}}
-		p.step(func() { p.replica.HandleMessage("reader1", message) })
-		s.expectNoEvent(shard.EventDeposed, func() { s.runFor(time.Second) })
+		state := s.primary.getStatus().Durable
+		for _, distance := range []gtid.Epoch{1000, 1} {
+			suspicion := &protocol.Suspicion{Ballot: election.Ballot{Epoch: s.epoch.NextGeneration() - distance}}
+			s.expectNoEvent(shard.EventDeposed, func() {
+				s.primary.deliverMessage("reader1", protocol.Message{StoreID: state.StoreID, Origin: &state.Election.Origin, Suspicion: suspicion})
+				s.runFor(time.Second)
+			})
+		}
 	})
 }
 
