@@ -90,7 +90,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
-	status.ClusterID = n.Cluster.ID
+	status.ClusterID, status.CertificateIssueTime = n.Cluster.ID, n.Network.GetOwnIssueTime()
 	n.viewFilter.describeViews(&status)
 	status.IsSyncStalled = n.syncStall.isStalled.Load()
 	status.OutdatedReader = n.outdatedReader.getBuild()

@@ -40,7 +40,7 @@ func listPermittedCallers(path string) []callerRole {
 	return []callerRole{callerController}
 }
 
-func (n *node) getCallerRole(identity string) callerRole {
+func (n *node) getCallerRole(identity string, issueTime int64) callerRole {
 	_, isMember := n.getMembers()[identity]
 	switch {
 	case identity == network.AdminIdentity:
@@ -49,7 +49,7 @@ func (n *node) getCallerRole(identity string) callerRole {
 		return callerBackup
 	case slices.Contains(n.Cluster.ListControllerIDs(), identity):
 		return callerController
-	case isMember:
+	case isMember && issueTime >= n.view.Load().MinIssueTimes[identity]:
 		return callerMember
 	}
 	return callerOther
@@ -82,7 +82,7 @@ func (n *node) checkCaller(request *http.Request) error {
 	if identity == "" {
 		return jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
 	}
-	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity)) {
+	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity, network.GetIssueTime(*request.TLS))) {
 		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q may not request path=%.128q from a node of shard=%d", identity, path, n.spec.Shard)
 	}
 	return nil

@@ -90,7 +90,7 @@ func (n *node) listPeers(view *metadata.ShardView, memberIDs []string) map[strin
 	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
 		peers[id] = peer.Peer{
-			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region,
+			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, MinIssueTime: view.MinIssueTimes[id],
 			MayVote: metadata.MayVote(spec, view.Record) || slices.Contains(memberIDs, id),
 			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
 		}

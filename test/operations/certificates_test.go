@@ -26,6 +26,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/tools/provision"
 )
 
 // useCertificate returns access to the cluster with the certificate of identity.
@@ -227,5 +228,36 @@ func (h *harness) checkStorePermissions(prefix string) {
 	h.check(err)
 	if _, err := stream.Recv(); status.Code(err) != codes.PermissionDenied {
 		h.Errorf("a voter's request for a snapshot of the store returned %v; expected a refusal", err)
+	}
+}
+
+func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
+	const id = "s0-reader1"
+	h := startHarness(t, devcluster.Options{IsSecure: true})
+	tlsDirectory, leakedDirectory := h.Config.Security.TLSDirectory, t.TempDir()
+	h.check(os.CopyFS(leakedDirectory, os.DirFS(tlsDirectory)))
+	h.run("remove-node " + id)
+	h.check(h.Stop(id))
+	time.Sleep(time.Second) // A certificate's times have whole seconds.
+	h.check(os.Remove(network.NewFiles(tlsDirectory, id).Certificate))
+	_, err := provision.IssueCertificates(h.Config, false)
+	h.check(err)
+	h.check(h.StartProcesses(id))
+	h.run("add-node " + id)
+
+	voter, err := h.Config.FindNode("s0-voter1")
+	h.check(err)
+	defer func() { h.Config.Security.TLSDirectory = tlsDirectory }()
+	for _, directory := range []string{tlsDirectory, leakedDirectory} {
+		h.Config.Security.TLSDirectory = directory
+		for access, isAllowed := range map[string]bool{
+			"open a stream":  h.subscribeAs(id, id, voter, protocol.ModeCommitted)(1),
+			"read status":    h.requestAs(id, http.MethodGet, voter.Admin.Address+"/v1/status") == http.StatusOK,
+			"read the store": h.isAllowedInStore(id, clientv3.OpGet("/cascade/v1/"+h.Config.ID+"/shards/0/record")),
+		} {
+			if isAllowed != (directory == tlsDirectory) {
+				t.Errorf("the certificate with is_leaked=%t may %s: %t", directory == leakedDirectory, access, isAllowed)
+			}
+		}
 	}
 }

@@ -138,8 +138,9 @@ func NewAccessPolicy(cluster *config.Cluster, readKey func(ctx context.Context, 
 	}
 }
 
-// FindGrant returns an error if nodeID is not a member of any shard.
-func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string) (Grant, error) {
+// FindGrant returns an error if nodeID is not a member of any shard, or its certificate,
+// which was issued at the Unix time issueTime, is revoked.
+func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, issueTime int64) (Grant, error) {
 	p.mutex.Lock()
 	likelyShard := p.likelyShards[nodeID]
 	p.mutex.Unlock()
@@ -151,6 +152,9 @@ func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string) (Grant, err
 			return Grant{}, err
 		}
 		if node, isMember := layout.Nodes[nodeID]; isMember {
+			if issueTime < layout.MinIssueTimes[nodeID] {
+				return Grant{}, errors.New("has a certificate that the node's removal has revoked")
+			}
 			return p.buildGrant(ctx, node)
 		}
 		if layout.Revision == 0 && isConfigured && configuredShard == shardID {

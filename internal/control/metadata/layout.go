@@ -22,6 +22,7 @@ package metadata
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"example.com/cascade/internal/model/durability"
@@ -78,9 +79,15 @@ type Layout struct {
 	// Unfenced holds the nodes that a recovery could not reach, as they were before it, until they
 	// adopt its store. They may serve a lost history. A voter's entry outlasts its removal.
 	Unfenced map[string]NodeSpec `json:"unfenced,omitempty"`
+	// MinIssueTimes maps each ID that has ever been removed to the Unix time before which
+	// its certificates are revoked. That is AllRevoked until the ID's new node has answered.
+	MinIssueTimes map[string]int64 `json:"min_issue_times,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
+
+// AllRevoked is the value of Layout.MinIssueTimes that no certificate meets.
+const AllRevoked = math.MaxInt64
 
 // NewLayout returns a layout in which every node streams from the primary.
 func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
@@ -94,7 +101,7 @@ func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
 // Clone returns a copy whose maps are not nil and may be changed.
 func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
-	l.Unfenced = cloneMap(l.Unfenced)
+	l.Unfenced, l.MinIssueTimes = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes)
 	return l
 }
 
@@ -106,10 +113,11 @@ func cloneMap[V any](source map[string]V) map[string]V {
 
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
-	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced)
+	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
+		maps.Equal(l.MinIssueTimes, other.MinIssueTimes)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents and Unfenced,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced and MinIssueTimes,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
@@ -154,4 +162,6 @@ type ShardView struct {
 	Record shard.Record
 	Plan   shard.Plan
 	Nodes  map[string]NodeSpec
+	// MinIssueTimes is that of the Layout.
+	MinIssueTimes map[string]int64 `json:",omitempty"`
 }

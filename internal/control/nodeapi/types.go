@@ -42,6 +42,8 @@ type NodeStatus struct {
 	shard.Build
 	// ClusterID is empty in the status of a release before format version 4.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// CertificateIssueTime is the result of network.Network.GetOwnIssueTime.
+	CertificateIssueTime int64 `json:"certificate_issue_time,omitempty"`
 	// OutdatedReader is an older build that has recently read the log or a snapshot.
 	OutdatedReader *shard.Build `json:"outdated_reader,omitempty"`
 

@@ -131,8 +131,21 @@ func buildRemoval(isSelected selector) Stage {
 			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
 		}
 		delete(shard.Layout.Nodes, node.ID)
+		shard.Layout.MinIssueTimes[node.ID] = metadata.AllRevoked
 		return nil
 	})}
+}
+
+// AdmitCertificates returns the layout in which each ID that was added again accepts
+// the certificate of the node that answers at its address, and no earlier one.
+func AdmitCertificates(shard Shard) metadata.Layout {
+	layout := shard.Layout.Clone()
+	for id, health := range shard.Health {
+		if health.Reachable && layout.MinIssueTimes[id] == metadata.AllRevoked {
+			layout.MinIssueTimes[id] = health.Status.CertificateIssueTime
+		}
+	}
+	return layout
 }
 
 // matchNamed selects the nodes that request names by ID or by host.

@@ -64,6 +64,8 @@ type Peer struct {
 	MayVote bool
 	// IsWarm keeps a control connection open, so that a failover dials nothing.
 	IsWarm bool
+	// MinIssueTime is the Unix time before which the node's certificates are revoked.
+	MinIssueTime int64
 }
 
 // Transport connects one replica to the other nodes of its shard.
