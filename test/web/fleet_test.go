@@ -83,7 +83,7 @@ func TestLargeFleetShowsCausesHostsAndOlderEvents(t *testing.T) {
 	page.saveScreenshot("fleet.png")
 
 	page.waitForCount("#events tr", 25)
-	page.click("#older-events")
+	page.clickAtomically("#older-events")
 	page.waitForText("#events", "request 0.")
 	page.waitForText("#events", "There are no older events.")
 	page.saveScreenshot("hosts.png")
@@ -97,7 +97,7 @@ func TestLargeFleetShowsCausesHostsAndOlderEvents(t *testing.T) {
 
 	t.Log("a link scrolls to its target")
 	page.run("shrink the window", chromedp.EmulateViewport(1440, 400))
-	page.click(`#attention a[href="#shard=7"]`)
+	page.clickAtomically(`#attention a[href="#shard=7"]`)
 	page.waitForText("#shard h2", "Shard 7")
 	page.expectTrue(`(({ top }) => top >= 0 && top < innerHeight)(document.querySelector("#shard h2").getBoundingClientRect())`)
 

@@ -112,6 +112,19 @@ func (p page) click(selector string) {
 	p.run("click "+selector, chromedp.Click(chromedp.CSS(selector)))
 }
 
+// clickAtomically clicks an element that a refresh may move. click locates it and presses the mouse in
+// separate steps, and misses it then. The element must still be the topmost one at its center.
+func (p page) clickAtomically(selector string) {
+	p.t.Helper()
+	p.expectTrue(fmt.Sprintf(`((element) => {
+		element.scrollIntoView({ block: "center" });
+		const { left, top, width, height } = element.getBoundingClientRect();
+		const target = document.elementFromPoint(left + width / 2, top + height / 2);
+		target.click();
+		return target === element;
+	})(document.querySelector(%q))`, selector))
+}
+
 func (p page) choose(value string) {
 	p.t.Helper()
 	p.run("choose "+value, chromedp.SetValue(chromedp.CSS("#operation-choice"), value))
