@@ -16,16 +16,19 @@ Three simpler rules do not work:
 - "Input after all replies starts a new pipeline." Libraries flush a long pipeline in parts, and the gateway can catch up between them.
 - "The hang-up precedes the re-sent request." Behind a full receive buffer of a paused gateway it does not, so large input after a pause is not executed.
 
-That tester also lost an update when another client's transaction used up the record of a dropped `WATCH`, which now applies to every connection that opens within 3 s.
+That tester also lost an update when another client's transaction used up the record of a dropped `WATCH`, which now applies once to every connection for a minute. A limit of 3 s did not cover ioredis's back-off.
 The same tester had a 40 KB `APPEND` apply twice: a connection that hung up while it waited for the first attempt's outcome was let through. It now gets `UNCERTAIN`.
 
 Another tester dropped a `WATCH` in three more ways: a re-sent payment transaction was not checked, the record named a slot instead of a shard, and a
-further `WATCH` hid the lost one. `TestRestartDropsNoPartOfWatch` has all three.
+further `WATCH` hid the lost one. `TestRestartDropsNoPartOfWatch` has all three. That tester also got duplicates when replies were dropped for 6 s:
+a close now counts as clean only if the client has acknowledged all replies (`TestWriteWhoseReplyWasNotDeliveredIsNotRepeated`). That alone did not fix the case,
+since the loss delays the close too. The writes of an idle connection whose replies are still being retransmitted after 1.75 s now count as unread
+(`TestWriteIsNotRepeatedWhileItsConnectionLosesPackets`).
 
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s, or 30 s for a connection's last request. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 
 **Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
-A shutdown can take a second longer. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
+A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
 
 **Test.** `replay_test.go` of package `gateway`, the tests of `replayguard`, and `TestLibraryRetriesRepeatNoWriteAndDropNoWatch` with five libraries on real processes. The first were seen to fail without the fix, except the one against false matches.

@@ -41,6 +41,8 @@ type Descriptor interface {
 	GetInputAge() time.Duration
 	// IsOutputAcknowledged reports whether the connection is open, and the peer's kernel has taken all output.
 	IsOutputAcknowledged() bool
+	// IsRetransmitting reports whether the network has lost output, and has not recovered.
+	IsRetransmitting() bool
 }
 
 // Event is an edge-triggered change of a socket.

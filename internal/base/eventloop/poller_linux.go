@@ -154,6 +154,12 @@ func (d *descriptor) IsOutputAcknowledged() bool {
 	return err == nil && info.State != unix.BPF_TCP_CLOSE && info.Unacked == 0 && info.Notsent_bytes == 0
 }
 
+func (d *descriptor) IsRetransmitting() bool {
+	info, err := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO)
+	// Without a route the kernel sends nothing, although the peer has room.
+	return err == nil && (info.Retransmits > 0 || info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss)
+}
+
 func (d *descriptor) Close() error {
 	d.poller.mutex.Lock()
 	delete(d.poller.sockets, d.key)

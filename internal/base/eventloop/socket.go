@@ -125,8 +125,11 @@ func (s *Socket) Interrupt() {
 // task of any socket reads input that arrived later. It must not block.
 func (s *Socket) SetHangUpHandler(handle func()) { s.onHangUp.Store(&handle) }
 
-// IsOutputAcknowledged tells the task whether the connection is open, and the peer's kernel has taken all flushed output.
+// IsOutputAcknowledged tells the task or its hang-up handler whether the connection is open, and the peer's kernel has taken all flushed output.
 func (s *Socket) IsOutputAcknowledged() bool { return s.descriptor.IsOutputAcknowledged() }
+
+// IsRetransmitting reports whether the network has lost output, and has not recovered. The answer is arbitrary once the task has ended.
+func (s *Socket) IsRetransmitting() bool { return s.descriptor.IsRetransmitting() }
 
 // CountBursts tells the task how often it has read input after having read all earlier input.
 func (s *Socket) CountBursts() uint64 { return s.burstCount }

@@ -59,6 +59,7 @@ type connection struct {
 	isBetweenRequests bool
 	// isHalfClosed is set once a client that has hung up has shown that it still reads.
 	isHalfClosed bool
+	delivery     deliveryCheck
 	// shutdownAt is nil until the gateway shuts down.
 	shutdownAt atomic.Pointer[time.Time]
 }

@@ -183,6 +183,7 @@ func (g *gateway) checkTimeouts(now time.Time) {
 	g.ReplayGuard.AdvanceClock(timeoutCheckInterval)
 	for c := range g.connections.Range {
 		c.(*connection).checkTimeouts(now)
+		c.(*connection).checkDelivery(now)
 	}
 }
 

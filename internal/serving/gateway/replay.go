@@ -95,14 +95,35 @@ func (c *connection) advanceHistory(now time.Time) (isIdle bool) {
 	return false
 }
 
+// checkDelivery takes the writes of an idle connection for orphans if the network has lost their replies. The client's
+// hang-up would be delayed too, and so follow the re-sent request. Only the gateway's timeout checks call it.
+func (c *connection) checkDelivery(now time.Time) {
+	answeredCount := c.pipeline.answeredCount.Load()
+	if answeredCount != c.delivery.answeredCount || answeredCount != c.pipeline.requestCount.Load() {
+		c.delivery = deliveryCheck{answeredCount: answeredCount, dueAt: now.Add(c.gateway.RequestTimeout)}
+	} else if !c.delivery.dueAt.IsZero() && !now.Before(c.delivery.dueAt) {
+		if c.delivery.dueAt = (time.Time{}); c.pipeline.history.HasRecords() && c.socket.IsRetransmitting() {
+			c.pipeline.history.Settle(false)
+		}
+	}
+}
+
+// deliveryCheck is the next check of the first answeredCount replies. dueAt is zero once it has run.
+type deliveryCheck struct {
+	answeredCount uint64
+	dueAt         time.Time
+}
+
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.
 func (c *connection) handleHangUp() {
 	c.advanceHistory(time.Now())
+	ending := replayguard.EndingClose
 	if c.socket.IsReset() {
-		c.pipeline.history.Suspend(replayguard.EndingReset)
-	} else {
-		c.pipeline.history.Suspend(replayguard.EndingClose)
+		ending = replayguard.EndingReset
+	} else if !c.socket.IsOutputAcknowledged() {
+		ending = replayguard.EndingAbort
 	}
+	c.pipeline.history.Suspend(ending)
 }
 
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it

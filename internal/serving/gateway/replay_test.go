@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -60,8 +62,9 @@ func TestTransactionIsRefusedAfterRestartHasDroppedItsWatch(t *testing.T) {
 	runWithRestart(t, func(f *fixture, restart func()) {
 		f.connect().expectReplies("WATCH a", "+OK")
 		restart()
-		client := f.connect()
+		time.Sleep(10 * time.Second)
 		f.connect().expectReplies("MULTI;SET a 2;EXEC", "+OK +QUEUED -UNAVAILABLE")
+		client := f.connect()
 		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
 		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
 	})
@@ -138,4 +141,36 @@ func TestRestartDropsNoPartOfWatch(t *testing.T) {
 			f.connect().expectReplies(testCase.after, testCase.expected)
 		})
 	}
+}
+
+func TestWriteWhoseReplyWasNotDeliveredIsNotRepeated(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		input, requests := io.Pipe()
+		replies, output := net.Pipe()
+		defer replies.Close()
+		f.sockets <- halfClosablePipe{output, input}
+		_, _ = requests.Write([]byte("INCR a\r\n"))
+		time.Sleep(libraryTimeout)
+		requests.Close()
+		synctest.Wait()
+		f.connect().expectReplies("INCR a;GET a", "-UNCERTAIN")
+	})
+}
+
+// lossyPipe reports that the network loses its output.
+type lossyPipe struct{ net.Conn }
+
+func (lossyPipe) IsRetransmitting() bool { return true }
+
+func TestWriteIsNotRepeatedWhileItsConnectionLosesPackets(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		socket, gatewaySide := net.Pipe()
+		defer socket.Close()
+		f.sockets <- lossyPipe{gatewaySide}
+		_, _ = socket.Write([]byte("INCR a\r\n"))
+		time.Sleep(2 * libraryTimeout)
+		client := f.connect()
+		client.expectReplies("INCR a", "-UNCERTAIN")
+		client.expectReplies("INCR a", ":2")
+	})
 }

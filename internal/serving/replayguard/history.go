@@ -12,8 +12,6 @@ const (
 	// A library writes a long pipeline in parts of at least minPartSize, which can follow a shorter one within maxPartDelay.
 	minPartSize  = 4 << 10
 	maxPartDelay = 250 * time.Millisecond
-	// A library whose connection was closed opens another within maxReconnectDelay.
-	maxReconnectDelay = 3 * time.Second
 	// A history forgets its oldest record at maxRecordCount, or from guaranteedRecordCount on while half of the table is used.
 	maxRecordCount        = 1 << 20
 	guaranteedRecordCount = 128
@@ -64,7 +62,7 @@ const (
 	EndingClose Ending = iota
 	// EndingReset is the client's, or a proxy's, with replies unread.
 	EndingReset
-	// EndingAbort is the gateway's close.
+	// EndingAbort is the gateway's close, or any end while the client's kernel has not acknowledged all replies.
 	EndingAbort
 )
 
@@ -87,8 +85,7 @@ type History struct {
 	records        []slot
 	forgottenCount RecordNumber
 	watch          slot
-	// openedAt is on the Guard's clock. isWatchRenewed is set once the client has sent a WATCH, or been told to.
-	openedAt       time.Duration
+	// isWatchRenewed is set once the client has sent a WATCH, or been told to.
 	isWatchRenewed bool
 	// The first answeredCount of the ended batches are answered. current still takes input.
 	ended         []batch
@@ -108,9 +105,7 @@ type History struct {
 
 // NewHistory returns the History of a new connection. Settle must follow its last record.
 func (g *Guard) NewHistory(libraryTimeout time.Duration) *History {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot, openedAt: g.clock}
+	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot}
 }
 
 // BeginRead precedes each read from the client, which has sent requestCount requests so far.
@@ -339,19 +334,12 @@ func (h *History) AbandonWatch() {
 	h.watch = noSlot
 }
 
-// MayHaveLostWatch reports, once, that a transaction may rely on an abandoned watch of digest. That is so on every
-// connection that was opened just after the abandonment, and on one other for each such watch.
+// MayHaveLostWatch reports, once for each connection, that a transaction may rely on an abandoned
+// watch of digest. Nothing shows which connection belongs to that client, so none uses the watch up.
 func (h *History) MayHaveLostWatch(digest Digest) bool {
-	g := h.guard
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	orphans := g.orphans[digest]
-	if len(orphans) == 0 || h.isWatchRenewed {
-		return false
-	}
-	h.isWatchRenewed = true
-	if delay := h.openedAt - (orphans[len(orphans)-1].expiresAt - orphanLifetime); delay < 0 || delay >= maxReconnectDelay {
-		g.table.freeSlot(g.takeOrphanLocked(digest))
-	}
-	return true
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	mayHaveLost := len(h.guard.orphans[digest]) > 0 && !h.isWatchRenewed
+	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost
+	return mayHaveLost
 }

@@ -143,6 +143,12 @@ func (d *descriptor) GetInputAge() time.Duration {
 
 func (d *descriptor) IsOutputAcknowledged() bool { return !d.isSending.Load() && !d.hasFailed.Load() }
 
+// IsRetransmitting asks the connection, if that has such a method.
+func (d *descriptor) IsRetransmitting() bool {
+	lossy, ok := d.connection.(interface{ IsRetransmitting() bool })
+	return ok && lossy.IsRetransmitting()
+}
+
 // CloseWrite closes both directions, once the peer has read the output.
 func (d *descriptor) CloseWrite() error {
 	if !d.isWriteClosed.Swap(true) {
