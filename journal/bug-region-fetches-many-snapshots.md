@@ -7,3 +7,6 @@ took a snapshot although 16 nodes had its next frame.
 - **Fix:** A node says that it is fetching a snapshot, and the readers below it wait. They also wait for a busy donor of their region. Relays and readers give the search 3 s.
 - **Test:** `TestReaderWaitsForSnapshotOfItsRelay`, `TestFetchWaitsForBusyNearbyDonor` and `TestDistantNodeGetsTimeToDeliverPurgedFrame`.
 - **Cost:** A region's readers return one transfer later than its relays. If a relay cannot finish, as for lack of space, they wait until it is stopped, or for 6 hours.
+
+The first version also waited for a preceding reader that the plan puts below the waiting one. With a short log that reader never caught up without its
+parent, and rebuilt in a loop. Seed 2363 showed it; see `TestReaderWaitsForNoSnapshotOfItsDescendant`.

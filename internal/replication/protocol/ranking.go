@@ -72,6 +72,18 @@ func (t treeView) getParentRank(peer shard.Peer) int {
 	return rankNearbyNode
 }
 
+// isPlannedDescendant reports whether the plan has peer stream through this node.
+func (t treeView) isPlannedDescendant(peer shard.Peer) bool {
+	for range t.peers {
+		index := slices.IndexFunc(t.peers, func(other shard.Peer) bool { return other.ID == peer.Parent })
+		if index < 0 || peer.Parent == t.self.ID {
+			return index >= 0
+		}
+		peer = t.peers[index]
+	}
+	return false
+}
+
 // rankDonors orders the other nodes as sources of a snapshot: nearby first,
 // sparing the voters, and the primary last (T6).
 func (t treeView) rankDonors(random *rand.Rand) []string {

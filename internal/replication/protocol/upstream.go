@@ -233,7 +233,7 @@ func (s *parentSearch) awaitsRegionSnapshot(now time.Duration, tree treeView) bo
 	})
 	return !hasNearbyDonor && now-s.purgedAt < maxRegionSnapshotWait && slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
 		rank := tree.getParentRank(peer)
-		return (rank == rankNearbyRelay || rank == rankPrecedingReader) && now < s.awaitedUntil[peer.ID]
+		return (rank == rankNearbyRelay || rank == rankPrecedingReader) && now < s.awaitedUntil[peer.ID] && !tree.isPlannedDescendant(peer)
 	})
 }
 

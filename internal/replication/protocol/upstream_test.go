@@ -259,3 +259,13 @@ func TestReaderWaitsForSnapshotOfItsRelay(t *testing.T) {
 		t.Errorf("needs_snapshot=%t with donors=%v; expected a snapshot from relay1", s.needsSnapshot, donors)
 	}
 }
+
+func TestReaderWaitsForNoSnapshotOfItsDescendant(t *testing.T) {
+	s := newUpstreamScript(t, "reader3", "voter2")
+	s.tree.peers[0].Parent, s.tree.peers[1].Parent = "reader2", "reader3"
+	s.refuse(RefusalPurged, "voter2")
+	s.refuse(RefusalRebuilding, "reader1", "reader2")
+	if s.wait(slowLinkTimeout); !s.needsSnapshot {
+		t.Errorf("streams=%v, expected a snapshot", s.parents)
+	}
+}
