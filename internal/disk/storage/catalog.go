@@ -52,6 +52,7 @@ func getPrefixRange(prefix string) elementRange {
 type catalog struct {
 	db    *pebble.DB
 	files *fileStore
+	guard *compactionGuard
 }
 
 // diskContents is what the catalog lists.
@@ -233,10 +234,10 @@ func (c *catalog) commit(ctx context.Context, previous, next *diskContents, batc
 	return c.flush(ctx)
 }
 
-// waitForCompactions bounds the sublevels of Pebble's L0, each of which a read consults.
+// waitForCompactions bounds the sublevels of Pebble's L0, each of which a read consults, unless the disk has no room to compact them.
 func (c *catalog) waitForCompactions(ctx context.Context) error {
 	const maxSublevelCount, pollInterval = 24, 10 * time.Millisecond
-	for c.db.Metrics().Levels[0].Sublevels >= maxSublevelCount {
+	for c.db.Metrics().Levels[0].Sublevels >= maxSublevelCount && !c.guard.isStarved.Load() {
 		if !wakeup.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}

@@ -116,12 +116,15 @@ func (e *Engine) open() error {
 	if err != nil {
 		return err
 	}
-	db, err := openPebble(options, lock, e.fail, e.files.reportCatalogDamage)
+	guard := &compactionGuard{FS: options.FS, direct: e.spaceWaiter.FS, ctx: e.ctx, hasRoom: func() bool {
+		return options.GetAvailableSize() >= flushReserveCount*int64(options.tuning.memtableSize)
+	}}
+	db, err := openPebble(options, guard, lock, e.fail, e.files.reportCatalogDamage)
 	if err != nil {
 		return errors.Join(err, lock.Close())
 	}
 	e.lock = lock
-	e.catalog = &catalog{db, e.files}
+	e.catalog = &catalog{db, e.files, guard}
 	contents, err := e.catalog.load(e.ctx)
 	e.publishFirstView(contents)
 	if err == nil && !options.isReadOnly {

@@ -31,8 +31,13 @@ type Metrics struct {
 
 // PendingSize returns the disk space that the next flushes and one compaction may need.
 func (e *Engine) PendingSize() uint64 {
-	current := e.current.Load()
-	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(current.disk.schedule.maxInputSize)/3*4
+	current, err := e.acquireView()
+	if err != nil {
+		return 0
+	}
+	defer current.release()
+	compactionSize := max(current.disk.schedule.maxInputSize/3*4, getTableCompactionSize(e.catalog.db, e.options.getMaxFileSize()))
+	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(compactionSize)
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.

@@ -19,7 +19,7 @@ const elementFilter = bloom.FilterPolicy(10)
 
 // openPebble opens the store of elements and of the catalog. It shares the
 // engine's directory, where it ignores the files that it does not know.
-func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(error)) (*pebble.DB, error) {
+func openPebble(options Options, guard *compactionGuard, lock *pebble.Lock, fail, reportDamage func(error)) (*pebble.DB, error) {
 	// Peek fails on a format that is too new, which must not count as damage.
 	if _, err := pebble.Peek(options.Directory, options.FS); isUnreadable(err) {
 		return nil, markCorruption(err)
@@ -29,7 +29,7 @@ func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(erro
 	pebbleOptions := &pebble.Options{
 		ReadOnly:           options.isReadOnly,
 		Lock:               lock,
-		FS:                 options.FS,
+		FS:                 guard,
 		Logger:             pebbleLogger{options.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Every batch is flushed at once, so a log and large memtables have no use.
@@ -42,9 +42,11 @@ func openPebble(options Options, lock *pebble.Lock, fail, reportDamage func(erro
 		L0StopWritesThreshold:       math.MaxInt32,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { fail(markCorruption(err)) },
+			CompactionEnd:   guard.observeCompaction,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { reportDamage(fmt.Errorf("%w: %w", ErrCorrupt, info.Details)) },
 		},
 	}
+	limitTableSizes(pebbleOptions, options.getMaxFileSize())
 	pebbleOptions.Levels[0].FilterPolicy = elementFilter
 	db, err := pebble.Open(options.Directory, pebbleOptions)
 	if errno := syscall.Errno(0); err != nil && !errors.As(err, &errno) {

@@ -44,9 +44,10 @@ const (
 	DefaultMemoryBudget = 512 << 20
 	// MinMemoryBudget is the smallest Options.MemoryBudget.
 	MinMemoryBudget = 1 << 20
-	// A memtable or a record file is limited to 1/diskSizeShare of the disk, but not below minFileSizeLimit.
+	// A memtable or a record file is limited to 1/diskSizeShare of the disk, within the next two bounds.
 	diskSizeShare    = 400
 	minFileSizeLimit = 64 << 10
+	maxFileSizeLimit = 256 << 20
 )
 
 var (
@@ -116,17 +117,21 @@ func (o Options) withDefaults() Options {
 	if o.SyncLog == nil {
 		o.SyncLog = func(gtid.Sequence) error { return nil }
 	}
-	maxFileSize := max(cmp.Or(o.DiskSize, math.MaxInt64)/diskSizeShare, minFileSizeLimit)
+	maxFileSize := o.getMaxFileSize()
 	o.tuning = tuning{
 		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(getMemtableSize(o.MemoryBudget), maxFileSize))),
 		flushInterval:    cmp.Or(o.tuning.flushInterval, 30*time.Second),
 		splitSize:        cmp.Or(o.tuning.splitSize, 32<<20),
-		recordFileSize:   cmp.Or(o.tuning.recordFileSize, min(256<<20, maxFileSize)),
+		recordFileSize:   cmp.Or(o.tuning.recordFileSize, maxFileSize),
 		cacheSize:        cmp.Or(o.tuning.cacheSize, int(getReservedCacheSize(o.MemoryBudget))),
 		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, getElementCacheSize(o.MemoryBudget)),
 		keyHasher:        cmp.Or(o.tuning.keyHasher, math.MaxUint64),
 	}
 	return o
+}
+
+func (o *Options) getMaxFileSize() int64 {
+	return min(max(cmp.Or(o.DiskSize, math.MaxInt64)/diskSizeShare, minFileSizeLimit), maxFileSizeLimit)
 }
 
 // getSharedSize returns the part of the budget that the cache and the summaries share.
