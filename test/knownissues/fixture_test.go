@@ -51,9 +51,11 @@ type fixture struct {
 	ctx context.Context
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startConfiguredFixture(t, nil) }
+
+func startConfiguredFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Configure: configure})
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{Cluster: cluster, t: t, ctx: ctx}
