@@ -5,8 +5,9 @@ took a snapshot although 16 nodes had its next frame.
 
 - **Cause:** A reader could not tell a relay that was fetching a snapshot from a useless one, and left a busy donor for any other. After one `purged`, every node had 1 s to deliver, handshakes included.
 - **Fix:** A node says that it is fetching a snapshot, and the readers below it wait. They also wait for a busy donor of their region. Relays and readers give the search 3 s.
+- **What failed:** At first a relay without room for the snapshot also told its readers to wait, and a second tester saw them serve nothing. It now answers that it is unavailable (`TestNodeWithoutRoomForSnapshotKeepsNoChildWaiting`).
 - **Test:** `TestReaderWaitsForSnapshotOfItsRelay`, `TestFetchWaitsForBusyNearbyDonor` and `TestDistantNodeGetsTimeToDeliverPurgedFrame`.
-- **Cost:** A region's readers return one transfer later than its relays. If a relay cannot finish, as for lack of space, they wait until it is stopped, or for 6 hours.
+- **Cost:** A region's readers return one transfer later than its relays. If a relay cannot finish for another cause than space, they wait until it is stopped, or for 6 hours.
 
 The first version also waited for a preceding reader that the plan puts below the waiting one. With a short log that reader never caught up without its
 parent, and rebuilt in a loop. Seed 2363 showed it; see `TestReaderWaitsForNoSnapshotOfItsDescendant`.

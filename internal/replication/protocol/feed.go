@@ -90,7 +90,11 @@ func (r *Replica) advanceFeeds() {
 			continue // The voter subscribed as it voted (E6).
 		}
 		if f.Mode == ModeCommitted && r.needsSnapshot() {
-			r.refuseFeed(f, Refusal{Reason: RefusalRebuilding})
+			reason := RefusalRebuilding
+			if r.options.IsRebuildBlocked != nil && r.options.IsRebuildBlocked() {
+				reason = RefusalUnavailable // The child must not wait for this snapshot.
+			}
+			r.refuseFeed(f, Refusal{Reason: reason})
 			continue
 		}
 		if !r.canServe(f) {

@@ -35,6 +35,8 @@ type Options struct {
 	GetApplied func() gtid.Sequence
 	// GetService is called at every tick.
 	GetService func() election.Service
+	// IsRebuildBlocked, unless nil, reports whether the node has no room for the snapshot that it needs.
+	IsRebuildBlocked func() bool
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
