@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/test/faulttest"
 )
@@ -215,6 +216,10 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	if lines := r.SearchLog(voter, "panic"); len(lines) > 0 {
 		t.Fatalf("the voter logged %q", lines)
 	}
+	r.WaitUntil("the voter has exited, so that it can be started again", func() bool {
+		process, err := r.GetProcess(voter)
+		return err == nil && process.State != devcluster.StateRunning
+	})
 	r.Require(os.Remove(disk.getFillerPath()))
 	r.Finish()
 	checkIncarnation()
