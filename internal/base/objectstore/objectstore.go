@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -37,6 +39,13 @@ type Store interface {
 func IsNotFound(err error) bool {
 	var response minio.ErrorResponse
 	return errors.Is(err, fs.ErrNotExist) || errors.As(err, &response) && response.Code == minio.NoSuchKey
+}
+
+// IsFull reports whether err, from Put, means that the store has no space or quota left.
+func IsFull(err error) bool {
+	var response minio.ErrorResponse
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
+		errors.As(err, &response) && (response.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(response.Code, "QuotaExceeded"))
 }
 
 // Open returns the store at location, which is the path of a directory or

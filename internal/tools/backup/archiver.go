@@ -53,9 +53,11 @@ type Archiver struct {
 	mutex sync.Mutex
 	state archiveState
 
-	// auditMutex serializes audits and pruning, and guards recentScope.
+	// auditMutex serializes audits and pruning, and guards recentScope and observed.
 	auditMutex  sync.Mutex
 	recentScope catalogScope
+	observed    observedSnapshot
+	writeFailed wakeup.Signal
 
 	// exportedAt is when this process began its last stored snapshot, by the monotonic clock.
 	exportedAt time.Time
@@ -89,7 +91,7 @@ func NewArchiver(ctx context.Context, options Options) (*Archiver, error) {
 	var catalog Catalog
 	err := catalog.readGenerations(ctx, options.Repository)
 	generation, _ := catalog.FindGeneration(catalog.highestNumber)
-	return &Archiver{options: options, state: archiveState{generation: generation, highestNumber: catalog.highestNumber}}, err
+	return &Archiver{options: options, writeFailed: wakeup.New(), state: archiveState{generation: generation, highestNumber: catalog.highestNumber}}, err
 }
 
 func (a *Archiver) getState() archiveState {
@@ -101,8 +103,12 @@ func (a *Archiver) getState() archiveState {
 // BackUp takes a snapshot and archives the log up to now.
 func (a *Archiver) BackUp(ctx context.Context) error {
 	for _, runStep := range []func(context.Context) error{a.extendGeneration, a.audit, a.addSnapshot, a.archiveAndReport} {
-		if err := runStep(ctx); err != nil {
-			return err
+		err := runStep(ctx)
+		if isLocationError(err) && a.freeSpace(ctx) {
+			err = runStep(ctx)
+		}
+		if err != nil {
+			return errors.Join(err, a.discardUploadIfFull(ctx, err))
 		}
 	}
 	return nil
@@ -115,6 +121,7 @@ func (a *Archiver) Follow(ctx context.Context) {
 	loops.Go(func() { a.repeatStep(ctx, "archive the log", 1, 1, a.archiveAndReport) })
 	loops.Go(func() { a.repeatStep(ctx, "audit the location", auditIntervalCount, 1, a.audit) })
 	loops.Go(func() { a.repeatStep(ctx, "take a snapshot", 1, auditIntervalCount, a.addSnapshotIfDue) })
+	loops.Go(func() { a.freeSpaceAfterFailures(ctx) })
 	loops.Wait()
 }
 
@@ -125,6 +132,7 @@ func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount, m
 		nextAt := time.Now().Add(time.Duration(intervalCount) * a.options.ArchiveInterval)
 		err := runStep(ctx)
 		if isLocationError(err) {
+			a.writeFailed.Notify()
 			retryCount = min(2*retryCount, maxRetryCount)
 		} else {
 			retryCount = 1
@@ -177,7 +185,8 @@ func (a *Archiver) addSnapshotIfDue(ctx context.Context) error {
 		}
 		defer limit.Release(1)
 	}
-	return a.addSnapshot(ctx)
+	err := a.addSnapshot(ctx)
+	return errors.Join(err, a.discardUploadIfFull(ctx, err))
 }
 
 // addSnapshot stores a snapshot, audits the whole repository, and then deletes what has passed the retention.

@@ -31,9 +31,9 @@ func (a *Archiver) audit(ctx context.Context) error {
 	return err
 }
 
-func (a *Archiver) auditLocked(ctx context.Context) (*Catalog, error) {
-	repository := a.options.Repository
-	catalog, err := repository.readCatalog(ctx, a.recentScope)
+// readVerifiedCatalog lists a.recentScope, and reads the objects that are due. It writes nothing. The caller holds auditMutex.
+func (a *Archiver) readVerifiedCatalog(ctx context.Context) (*Catalog, error) {
+	catalog, err := a.options.Repository.readCatalog(ctx, a.recentScope)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +42,17 @@ func (a *Archiver) auditLocked(ctx context.Context) (*Catalog, error) {
 		return nil, err
 	}
 	catalog.classifyObjects(damagedNames)
+	if count := len(catalog.Snapshots); count > 0 && catalog.Snapshots[count-1].ID != a.observed.id {
+		a.observed = observedSnapshot{catalog.Snapshots[count-1].ID, time.Now()}
+	}
+	return catalog, nil
+}
+
+func (a *Archiver) auditLocked(ctx context.Context) (*Catalog, error) {
+	catalog, err := a.readVerifiedCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, damage := range catalog.Damage {
 		a.options.Logger.Warn("the backup location is damaged", "damage", damage)
 	}

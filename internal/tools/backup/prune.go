@@ -12,8 +12,12 @@ import (
 // catalog must be of the whole repository. It deletes a description before the objects described,
 // so an interruption leaves only garbage.
 func (r Repository) prune(ctx context.Context, catalog *Catalog, retention, snapshotInterval time.Duration) error {
+	return r.deleteObjects(ctx, r.listExpiredObjects(catalog, retention, snapshotInterval))
+}
+
+// listExpiredObjects returns the names that prune deletes, in order. catalog must have a snapshot.
+func (r Repository) listExpiredObjects(catalog *Catalog, retention, snapshotInterval time.Duration) (names []string) {
 	oldest := findOldestNeeded(catalog.Snapshots, retention, snapshotInterval)
-	var names []string
 	isUsed := map[string]bool{}
 	for _, s := range catalog.listedSnapshots {
 		if compareSnapshots(s, oldest) < 0 {
@@ -43,6 +47,10 @@ func (r Repository) prune(ctx context.Context, catalog *Catalog, retention, snap
 			names = append(names, object.Name)
 		}
 	}
+	return names
+}
+
+func (r Repository) deleteObjects(ctx context.Context, names []string) error {
 	for _, name := range names {
 		if err := r.Store.Delete(ctx, name); err != nil {
 			return err

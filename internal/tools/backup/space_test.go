@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/base/objectstore"
+)
+
+// limitedStore refuses an object that would take its contents beyond capacity bytes.
+type limitedStore struct {
+	objectstore.Store
+	mutex    sync.Mutex
+	capacity int64
+}
+
+func (s *limitedStore) measureSize(ctx context.Context) (size int64, err error) {
+	objects, err := s.List(ctx, ".", "")
+	for _, object := range objects {
+		size += object.Size
+	}
+	return size, err
+}
+
+func (s *limitedStore) Put(ctx context.Context, name string, size int64, contents io.Reader) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if usedSize, err := s.measureSize(ctx); err != nil || usedSize+size > s.capacity {
+		return errors.Join(err, syscall.ENOSPC)
+	}
+	return s.Store.Put(ctx, name, size, contents)
+}
+
+func (f *fixture) limitLocation(availableSize int64) {
+	store := &limitedStore{Store: f.repository.Store}
+	usedSize, err := store.measureSize(f.t.Context())
+	require(f.t, err)
+	store.capacity, f.repository.Store = usedSize+availableSize, store
+}
+
+// newFullFixture returns a full location with eight snapshots, which lacks the last 10 of 90 transactions.
+func newFullFixture(t *testing.T) *fixture {
+	f := newFixture(t, t.TempDir())
+	for range 8 {
+		f.Commit(1, 10)
+		f.backUp()
+	}
+	f.Commit(1, 10)
+	f.limitLocation(0)
+	return f
+}
+
+func TestFullLocationIsPruned(t *testing.T) {
+	const retention = 100 * time.Millisecond
+	f := newFullFixture(t)
+	time.Sleep(2 * retention)
+	archiver := f.newArchiver()
+	archiver.options.Retention = retention
+	require(t, archiver.BackUp(t.Context()))
+	f.requireRestore(Target{}, newGTID(1, 90))
+}
+
+func TestFullLocationIsPrunedWhileFollowing(t *testing.T) {
+	f := newFullFixture(t)
+	archiver := f.newArchiver()
+	archiver.options.Retention = time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var follower sync.WaitGroup
+	follower.Go(func() { archiver.Follow(ctx) })
+	for archiver.getState().generation.getSequence() < 90 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	cancel()
+	follower.Wait()
+	f.requireRestore(Target{}, newGTID(1, 90))
+}
+
+func TestFullLocationKeepsItsRetention(t *testing.T) {
+	f := newFullFixture(t)
+	archiver := f.newArchiver()
+	archiver.options.Retention = time.Hour
+	if err := archiver.BackUp(t.Context()); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("BackUp returned %v, expected ENOSPC", err)
+	}
+	f.requireRestore(Target{GTID: newGTID(1, 11)}, newGTID(1, 11))
+	f.requireRestore(Target{}, newGTID(1, 80))
+}
+
+func TestSnapshotThatDoesNotFitLeavesNoParts(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.Commit(1, 10)
+	f.backUp()
+	f.Commit(1, 5000)
+	f.runInterval()
+	partCount := len(f.listObjects(filesDirectory))
+	f.repository.Store = hookedStore{Store: f.repository.Store, beforePut: func(name string) error {
+		if strings.HasPrefix(name, snapshotsDirectory) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	if err := f.newArchiver().BackUp(t.Context()); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("BackUp returned %v, expected ENOSPC", err)
+	}
+	if actual := len(f.listObjects(filesDirectory)); actual != partCount {
+		t.Errorf("part_count=%d after the failed snapshot, expected %d", actual, partCount)
+	}
+	f.requireRestore(Target{}, newGTID(1, 5010))
+}
