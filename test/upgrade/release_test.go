@@ -59,22 +59,31 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	c.ctx, c.releaseFormatVersion = ctx, rollingFormatVersions[commit]
-	if commit == previousRelease {
+	c.prepareRelease()
+	c.startCluster(c.release, false)
+	return c
+}
+
+// prepareRelease lets the release write a cluster's files to c.directory.
+func (c *mixedCluster) prepareRelease() {
+	if c.release == findRelease(c.t, previousRelease) {
 		// It would refuse ports that this process has reserved, and its own reservation ends when it exits.
 		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", "0")
-		shiftPorts(t, filepath.Join(c.directory, config.FileName), reservePorts(t))
+		shiftPorts(c.t, filepath.Join(c.directory, config.FileName), reservePorts(c.t))
 	} else {
-		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", strconv.Itoa(reservePorts(t)))
+		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", strconv.Itoa(reservePorts(c.t)))
 	}
+}
+
+func (c *mixedCluster) startCluster(binary string, skipWait bool) {
 	file, err := config.Load(filepath.Join(c.directory, config.FileName))
-	requireNoError(t, err)
+	requireNoError(c.t, err)
 	for _, process := range file.ListProcesses() {
-		c.installBinary(c.release, process.ID)
+		c.installBinary(binary, process.ID)
 	}
-	c.Cluster = devtest.Start(t, devcluster.Options{Directory: c.directory, CommandPrefix: func(process config.Process) []string {
+	c.Cluster = devtest.Start(c.t, devcluster.Options{Directory: c.directory, SkipWait: skipWait, CommandPrefix: func(process config.Process) []string {
 		return []string{"sh", "-c", `shift; exec "$0" "$@"`, filepath.Join(c.linkDirectory, process.ID)}
 	}})
-	return c
 }
 
 // runOnRollingReleases runs test on a cluster of each release that upgrades without a stop.

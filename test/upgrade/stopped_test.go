@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/testing/devcluster"
@@ -84,6 +85,37 @@ func TestBackupOfReleaseIsRestored(t *testing.T) {
 			c.restoreAndCompare(location)
 		})
 	}
+}
+
+func TestRestoredClusterRollsBackWhileFormatIsHeld(t *testing.T) {
+	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
+		location := t.TempDir()
+		c.backUpSampleData(c.release, location, "snapshot")
+		c.Close()
+		c.directory = t.TempDir()
+		c.prepareRelease()
+		c.startCluster(c.current, true)
+		for _, node := range c.Config.Nodes {
+			requireNoError(t, c.Kill(node.ID))
+			c.eraseData(node.ID)
+		}
+		c.runCommand(c.current, "restore", "--from", location)
+		for status, _ := c.Admin.GetStatus(c.ctx); status.Leader == ""; status, _ = c.Admin.GetStatus(c.ctx) {
+			requireNoError(t, c.ctx.Err())
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.runCommand(c.current, "hold-format")
+		requireNoError(t, c.StartProcesses(devcluster.TargetAll))
+		requireNoError(t, c.Bootstrap(c.ctx))
+		c.waitForDelay("on hold")
+		c.writeSampleData("restored")
+		expected := c.readKeys("*")
+
+		c.rollOut(c.release)
+		c.failOver()
+		c.expectKeys("*", expected)
+		c.runCommand(c.release, "verify")
+	})
 }
 
 func TestBackupOfReleaseIsContinued(t *testing.T) {

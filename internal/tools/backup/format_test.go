@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/base/objectstore"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
@@ -26,6 +28,23 @@ func TestRestoreFromEachFormatVersion(t *testing.T) {
 		result, err := plan.Restore(t.Context(), newNodeOptions(vfs.NewMem()), snapshottest.MemoryBudget)
 		if err != nil || result.Hash != expectedHash || len(plan.chunks) == 0 {
 			t.Errorf("location=%s with chunk_count=%d gave %+v, %v; expected hash=%s", location, len(plan.chunks), result, err, expectedHash)
+		}
+	}
+}
+
+func TestRestoreKeepsFormatVersionOfBackup(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.Commit(1, 10)
+	f.backUp()
+	for version := shard.FormatVersion1; version <= shard.MaxFormatVersion; version++ {
+		_, err := f.newArchiver().confirmHistory(t.Context(), Donor{URL: f.URL, FormatVersion: version})
+		require(t, err)
+		options := newNodeOptions(vfs.NewMem())
+		_, err = f.restore(options.FS, Target{})
+		require(t, err)
+		state, err := datadir.Layout{FS: options.FS, Path: options.Path}.ReadState()
+		if expected := max(version, shard.FormatVersion2); err != nil || state.FormatVersion != expected {
+			t.Errorf("restored format_version=%d with error %v, expected %d", state.FormatVersion, err, expected)
 		}
 	}
 }
