@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -162,9 +162,17 @@ func isAudited(event shard.Event) bool {
 	return false
 }
 
+// isFirstPromotion takes the history of the node's last poll, which may precede the first frame.
+func isFirstPromotion(event shard.Event, history gtid.Set) bool {
+	if history.Last().Sequence == 0 {
+		return event.Kind == shard.EventFailover && event.PreviousPrimary == ""
+	}
+	return event.Kind == shard.EventFailover && event.Epoch == history.EpochAt(1)
+}
+
 func convertNodeEvent(view planner.Shard, node metadata.NodeSpec, event shard.Event) adminapi.Event {
 	kind := string(event.Kind)
-	if event.Kind == shard.EventFailover && event.Epoch == cmp.Or(view.Health[node.ID].Status.History.EpochAt(1), 1) {
+	if isFirstPromotion(event, view.Health[node.ID].Status.History) {
 		kind = adminapi.EventFirstPrimary
 	}
 	return adminapi.Event{

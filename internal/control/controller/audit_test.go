@@ -7,6 +7,8 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -33,6 +35,29 @@ func TestElectionsNeverDisplaceOperatorsEvents(t *testing.T) {
 		events, err := audit.list(t.Context(), adminapi.EventFilter{Limit: limit})
 		if err != nil || !slices.EqualFunc(events, expected, func(event adminapi.Event, epoch gtid.Epoch) bool { return event.Epoch == epoch }) {
 			t.Errorf("limit=%d gave events=%+v with error %v, expected epochs=%v", limit, events, err, expected)
+		}
+	}
+}
+
+func TestFirstPrimaryIsRecognizedBeforeItsStatusShowsAFrame(t *testing.T) {
+	for _, test := range []struct {
+		history, previousPrimary, expectedKind string
+	}{
+		{"", "", adminapi.EventFirstPrimary},
+		{"", "b", string(shard.EventFailover)},
+		{"700:1-5", "", adminapi.EventFirstPrimary},
+		{"600:1-5", "", string(shard.EventFailover)},
+	} {
+		history, err := gtid.ParseSet(test.history)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var health planner.Health
+		health.Status.History = history
+		view := planner.Shard{Health: map[string]planner.Health{"a": health}}
+		event := shard.Event{Kind: shard.EventFailover, Epoch: 700, PreviousPrimary: test.previousPrimary}
+		if kind := convertNodeEvent(view, metadata.NodeSpec{ID: "a"}, event).Kind; kind != test.expectedKind {
+			t.Errorf("kind=%s for %+v", kind, test)
 		}
 	}
 }
