@@ -13,5 +13,9 @@ Refusing plain writes on direct connections is sound, but breaks programs that f
 
 **Why no node can fix the wait.** A library that has no timeout reads from one socket. Only the silent host can write to it or close it.
 
-**What is fixed.** No reply or close of a live node [invites a repetition](../docs/serving.md#refusals). `TRANSFER` and `IDEMPOTENT` are safe to repeat, and the `payments` role
+**Fixed while the primary stays.** The argument needs the first node's death, but a reset, a library's timeout or a paused application repeated writes on a healthy primary too.
+A node now keeps the gateway's history, in memory, for connections that name themselves go-redis, redis-py or ioredis, from their first plain write or transaction on. `replay_test.go` of package `server`
+was seen to fail without it. The cost is an `UNCERTAIN` for a new, identical write after a reset. The throughput was not measured; a connection that only pays has no history.
+
+**What else is fixed.** No reply or close of a live node [invites a repetition](../docs/serving.md#refusals). `TRANSFER` and `IDEMPOTENT` are safe to repeat, and the `payments` role
 allows no other cumulative write. The gateway and the Go client number their requests, and leave a silent primary at once.

@@ -9,5 +9,7 @@ a node that is no longer a primary, with the commands in flight.
 refused `EXEC` can still cause the error. Other libraries keep the forwarding of their transactions.
 
 The node-redis error is open. Listing the former primary as a replica would not help: without `useReplicas`, the library ignores replicas when it decides which connections to keep.
+Listing it as the primary of an empty slot range would keep the connection, by reading the library. But node-redis then also sends it the commands that go to every primary, such as `SCAN`, until a reload that may never come: duplicate keys in place of an error.
+No timing of `MOVED` helps, because the application sends on the old connection until the instant at which the library destroys it. Never redirecting only moves the error to the node's shutdown, and keeps a drain from finishing.
 
 **Test.** `TestTransactionOfValkeyGoIsRedirectedWhileQueued`, seen to fail without the fix. The valkey-go case now holds on real processes.

@@ -26,9 +26,9 @@ since the loss delays the close too. The writes of an idle connection whose repl
 (`TestWriteIsNotRepeatedWhileItsConnectionLosesPackets`).
 
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
-second after 1 s, or 30 s for a connection's last request. It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
+second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 
 **Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
-A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
+A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. That is now limited to connections with the watcher's library name (`TestDroppedWatchFailsNoTransactionOfAnotherLibrary`); nothing else identifies the watcher's next connection. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
 
 **Test.** `replay_test.go` of package `gateway`, the tests of `replayguard`, and `TestLibraryRetriesRepeatNoWriteAndDropNoWatch` with five libraries on real processes. The first were seen to fail without the fix, except the one against false matches.

@@ -11,6 +11,22 @@
 
 **Rejected.** `MOVED` in place of null: the stale map lists only three replicas, so the library may already have closed the connection with the watch. Delaying `MOVED` until the route is published: no node knows when all others have seen it.
 
-**The second is open.** The new primary receives a plain transaction on a connection that never sent `WATCH`, exactly as from a client that wants none. No reply of Cascade is involved, and after a crash nobody knows what was watched. The gateway avoids it, because the library then has one connection.
+**Fix of the second.** It was first left open, because the new primary receives a plain transaction, and after a crash nobody knows what was watched. Two facts were overlooked: ioredis
+names itself with `CLIENT SETINFO`, and it has one connection to a node, so only a connection's first transaction can rely on a watch elsewhere.
 
-**Cost.** An unrelated transaction on the same slot and connection can get null once, if it follows a redirected `WATCH` without `UNWATCH`.
+- An account's first `WATCH` with ioredis commits a marker. For 20 minutes, the primary of any later epoch executes no first transaction of that account's ioredis connections. Linux gives up on a silent primary after 15.
+- ioredis's transactions are redirected, not forwarded, because only the primary's own connection can check that.
+- A connection that ends with a watch has the same effect for a minute, as in the [gateway](bug-gateway-replayed-writes.md). A reset or a stale topology reply lost the watch without any change of primary.
+
+The reply is an error unless the connection has a watch: an application that sent none would ignore null. With a watch the transaction aborts too, because the first of two `WATCH` commands may be the lost one.
+
+**Rejected.** Refusing `WATCH` from direct ioredis is complete, but stops programs that follow the released manual. Without the marker, every user of ioredis transactions would get an error at each switchover.
+A marker for each slot misses a watch on another slot of the shard. Without a time limit, a program that connects for one transaction would never succeed.
+
+**What remains.** While the first connection looks open, the second is exactly another client's plain transaction on a watched key, which must execute. A library without a name cannot be told from
+those that keep their connection. `TestTransactionKeepsWatchAcrossUnnoticedDisconnect` shows the first.
+
+**Test.** `detachedwatch_test.go` of package `server`, and `TestIORedisSendsNoTransactionPastItsWatch` with the real library, seen to fail without the fix.
+`TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers` runs all five libraries. It showed that a node client of node-redis never follows `MOVED`, so its driver sends a cluster command after that error.
+
+**Cost.** One error or abort for each such connection after a change of primary. An unrelated transaction on the same slot and connection can get null once, if it follows a redirected `WATCH` without `UNWATCH`.

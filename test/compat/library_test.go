@@ -24,6 +24,8 @@ type settings string
 const (
 	settingsDefault settings = "default"
 	settingsTuned   settings = "tuned"
+	// settingsPrimary is settingsDefault without reads from replicas.
+	settingsPrimary settings = "primary"
 )
 
 // batching selects the library's interface for sending commands.
@@ -63,7 +65,7 @@ func formatReply(reply any, err error) (string, error) {
 }
 
 func connectGoRedis(t *testing.T, mode settings, addresses []string) sendFunc {
-	options := &redis.ClusterOptions{Addrs: addresses, ReadOnly: true}
+	options := &redis.ClusterOptions{Addrs: addresses, ReadOnly: mode != settingsPrimary}
 	if mode == settingsTuned {
 		options.DialTimeout, options.ReadTimeout = 2*time.Second, 2*time.Second
 		options.ClusterStateReloadInterval = time.Second
@@ -125,7 +127,7 @@ func incrementWithValkeyGo(ctx context.Context, cluster valkey.Client, key strin
 func connectValkeyGo(t *testing.T, mode settings, addresses []string) sendFunc {
 	options := valkey.ClientOption{
 		InitAddress:    addresses,
-		SendToReplicas: func(command valkey.Completed) bool { return command.IsReadOnly() },
+		SendToReplicas: func(command valkey.Completed) bool { return command.IsReadOnly() && mode != settingsPrimary },
 	}
 	if mode == settingsTuned {
 		options.Dialer.Timeout, options.ConnWriteTimeout = 2*time.Second, 2*time.Second

@@ -75,6 +75,32 @@ func (a *incrementer) runWatches(ctx context.Context, t *testing.T, writers *syn
 	}
 }
 
+// startIncrementers runs pipelines and watches with each library, until stop is called.
+func startIncrementers(t *testing.T, mode settings, addresses []string) (applications []*incrementer, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	var writers sync.Map
+	for _, l := range libraries {
+		pipelining := &incrementer{name: l.name + "/pipeline", send: l.connect(t, mode, addresses)}
+		watching := &incrementer{name: l.name + "/watch", send: l.connect(t, mode, addresses)}
+		running.Go(func() { pipelining.runPipelines(ctx, t) })
+		running.Go(func() { watching.runWatches(ctx, t, &writers) })
+		applications = append(applications, pipelining, watching)
+	}
+	return applications, func() { cancel(); running.Wait() }
+}
+
+func waitForSuccesses(t *testing.T, applications []*incrementer, faultName string) {
+	for _, a := range applications {
+		expectedCount, start := a.successCount.Load()+2, time.Now()
+		waitUntil(t, a.name+" succeeds after "+faultName, func() bool { return t.Failed() || a.successCount.Load() >= expectedCount })
+		if elapsed := time.Since(start); elapsed > time.Second {
+			t.Logf("%s took elapsed=%v after %s", a.name, elapsed, faultName)
+		}
+	}
+}
+
 // chooseGatewayAddress returns a loopback host of this test's own, whose port therefore stays free during a restart.
 func chooseGatewayAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(250)))
@@ -100,18 +126,9 @@ func TestLibraryRetriesRepeatNoWriteAndDropNoWatch(t *testing.T) {
 	execute := newSocketConnector("tcp", address)(t, resp.Version2)
 	waitUntil(t, "the counter exists", func() bool { return mustExecute(t, execute, "SET", "{b}watched", "0") == "+OK\r\n" })
 
-	ctx, stop := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	var applications []*incrementer
-	var writers sync.Map
-	for _, l := range libraries {
-		pipelining := &incrementer{name: l.name + "/pipeline", send: l.connect(t, settingsDefault, []string{address})}
-		watching := &incrementer{name: l.name + "/watch", send: l.connect(t, settingsDefault, []string{address})}
-		running.Go(func() { pipelining.runPipelines(ctx, t) })
-		running.Go(func() { watching.runWatches(ctx, t, &writers) })
-		applications = append(applications, pipelining, watching)
-	}
+	ctx := t.Context()
+	applications, stop := startIncrementers(t, settingsDefault, []string{address})
+	defer stop()
 	for _, fault := range []struct {
 		name   string
 		inject func()
@@ -135,14 +152,6 @@ func TestLibraryRetriesRepeatNoWriteAndDropNoWatch(t *testing.T) {
 		}},
 	} {
 		fault.inject()
-		for _, a := range applications {
-			expectedCount, start := a.successCount.Load()+2, time.Now()
-			waitUntil(t, a.name+" succeeds after "+fault.name, func() bool { return t.Failed() || a.successCount.Load() >= expectedCount })
-			if elapsed := time.Since(start); elapsed > time.Second {
-				t.Logf("%s took elapsed=%v after %s", a.name, elapsed, fault.name)
-			}
-		}
+		waitForSuccesses(t, applications, fault.name)
 	}
-	stop()
-	running.Wait()
 }

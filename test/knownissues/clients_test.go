@@ -18,24 +18,6 @@ import (
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
-// The two connections send what ioredis Cluster sends if it reloads the topology between WATCH and EXEC.
-func TestTransactionKeepsWatchAcrossTopologyReload(t *testing.T) {
-	f := startFixture(t)
-	watching := f.dialPrimary()
-	watching.expectReply("OK", "SET balance 100")
-	watching.expectReply("OK", "WATCH balance")
-	watching.expectReply("100", "GET balance")
-	f.switchOver()
-	other, reloaded := f.dialPrimary(), f.dialPrimary()
-	other.expectReply("OK", "SET balance 500")
-
-	reloaded.expectReply("OK", "MULTI")
-	reloaded.expectReply("QUEUED", "SET balance 101")
-	reply := reloaded.sendCommand("EXEC")
-	balance := other.sendCommand("GET balance")
-	expectFailure(t, reply == "[OK]" && balance == "101", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
-}
-
 // ioredis Cluster sends UNWATCH to a random node, so the watch stays on this connection.
 func TestLargeRequestIsRedirectedDespiteLingeringWatch(t *testing.T) {
 	f := startFixture(t)
@@ -48,6 +30,22 @@ func TestLargeRequestIsRedirectedDespiteLingeringWatch(t *testing.T) {
 	}
 	reply := watching.sendCommand(request)
 	expectFailure(t, strings.HasPrefix(reply, "UNAVAILABLE The connection watches keys"), "reply=%.80q, expected MOVED or the values", reply)
+}
+
+// The two connections send what ioredis sends if the network delays its close between WATCH and EXEC.
+func TestTransactionKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {
+	f := startFixture(t)
+	watching, reconnected, other := f.dialPrimary(), f.dialPrimary(), f.dialPrimary()
+	watching.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
+	watching.expectReply("OK", "WATCH balance")
+	other.expectReply("OK", "SET balance 500")
+
+	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
+	reconnected.expectReply("OK", "MULTI")
+	reconnected.expectReply("QUEUED", "SET balance 1")
+	reply := reconnected.sendCommand("EXEC")
+	balance := other.sendCommand("GET balance")
+	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
 }
 
 func TestDirectWriteAppliesOnceAcrossCrash(t *testing.T) {

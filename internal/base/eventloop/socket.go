@@ -128,6 +128,9 @@ func (s *Socket) SetHangUpHandler(handle func()) { s.onHangUp.Store(&handle) }
 // IsOutputAcknowledged tells the task or its hang-up handler whether the connection is open, and the peer's kernel has taken all flushed output.
 func (s *Socket) IsOutputAcknowledged() bool { return s.descriptor.IsOutputAcknowledged() }
 
+// HasUnreadOutput reports whether the peer is on this host, and has not read all that has reached it. Any goroutine may call it.
+func (s *Socket) HasUnreadOutput() bool { return hasUnreadInput(s.RemoteAddr(), s.LocalAddr()) }
+
 // IsRetransmitting reports whether the network has lost output, and has not recovered. The answer is arbitrary once the task has ended.
 func (s *Socket) IsRetransmitting() bool { return s.descriptor.IsRetransmitting() }
 

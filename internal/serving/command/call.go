@@ -40,6 +40,8 @@ type Call struct {
 	watches     []*watchedKey  // WATCH and EXEC
 	// earlierWatches describes the WATCH calls that precede this call.
 	earlierWatches WatchCalls
+	// detachable is that of the session.
+	detachable *detachableWatch
 }
 
 // Name returns the name of the innermost command, in lower case.

@@ -88,6 +88,8 @@ type primaryState struct {
 	Settings
 	epoch   gtid.Epoch
 	watches watchTable
+	// startedAt is readClock at the first call of epoch.
+	startedAt int64
 	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
 	idempotencyHorizon int64
 	// fences caches the stored fences by index.
@@ -115,7 +117,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	precomputation.resetUse()
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
-		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
+		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, startedAt: readClock(), fences: map[uint16]uint64{}}
 	}
 	err := e.checkFence(call)
 	if err == nil {

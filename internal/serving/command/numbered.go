@@ -51,7 +51,9 @@ type sessionRecord struct {
 }
 
 // SetAccount names the account that has sent the call. It must precede the execution of one that UsesSession.
-func (c *Call) SetAccount(name string) { c.account = xxh3.HashString(name) | 1 }
+func (c *Call) SetAccount(name string) { c.account = hashAccount(name) }
+
+func hashAccount(name string) uint64 { return xxh3.HashString(name) | 1 }
 
 func (c *Call) isNumbered() bool { return c.number.sessionID != 0 }
 

@@ -22,10 +22,13 @@ func locateScoredMembers(operands [][]byte) ([][]byte, int) {
 // recent value, or nil, of Keys()[keyIndex]. A wrong prediction only costs time.
 func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 	var elementKeys [][]byte
-	if c.isNumbered() {
+	switch {
+	case c.isNumbered():
 		elementKeys = append(elementKeys, appendSessionKey(nil, c.number.sessionID))
-	} else if c.spec == fenceSpec {
+	case c.spec == fenceSpec:
 		elementKeys = append(elementKeys, appendFenceKey(nil, c.fence.index))
+	case c.MayHaveDetachedWatch(), c.detachable != nil && c.spec == watchSpec:
+		elementKeys = append(elementKeys, c.detachable.appendMarkerKey(nil))
 	}
 	if c.spec != execSpec {
 		return c.appendElementKeys(elementKeys, getValue, 0)

@@ -25,6 +25,8 @@ type Session struct {
 	// library may have repeated that WATCH on another node, and may still send its transaction here.
 	hasDroppedWatch bool
 	fence           fencingToken
+	// detachable is nil until GuardDetachedWatches.
+	detachable *detachableWatch
 }
 
 // InTransaction reports whether the connection is between MULTI and EXEC.
@@ -57,7 +59,7 @@ func (s *Session) Size() int {
 // refusing a command that was not passed to Prepare.
 func (s *Session) Abort() {
 	if s.isInTransaction {
-		*s = Session{isInTransaction: true, isAborted: true, fence: s.fence}
+		*s = Session{isInTransaction: true, isAborted: true, fence: s.fence, detachable: s.detachable}
 	}
 }
 
@@ -66,6 +68,7 @@ func (s *Session) Abort() {
 // appended the reply. It keeps no reference to call.
 func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) {
 	call.fence, call.earlierWatches = s.fence, s.watchCalls
+	call.detachable = s.detachable
 	err := call.parse()
 	status := ""
 	if err != nil {
@@ -115,7 +118,7 @@ func (s *Session) applyCallInTransaction(call *Call) (status string, err error) 
 	case execSpec:
 		return "", s.finishTransaction(call)
 	case discardSpec:
-		*s = Session{fence: s.fence}
+		*s = Session{fence: s.fence, detachable: s.detachable}
 		return "OK", nil
 	}
 	if err := s.queueCall(call); err != nil {
@@ -155,7 +158,7 @@ func (s *Session) finishTransaction(exec *Call) error {
 	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
 	exec.argumentCount = s.queuedArgumentCount
 	watchedSlot, hasDroppedWatch := s.watchedSlot, s.hasDroppedWatch
-	*s = Session{fence: s.fence}
+	*s = Session{fence: s.fence, detachable: s.detachable}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	}

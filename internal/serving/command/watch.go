@@ -76,6 +76,9 @@ func (c *Call) RecordLostWatch() {
 
 // RecordRefusal must precede an error reply that says that the call was not executed. Any goroutine may call it.
 func (c *Call) RecordRefusal() {
+	if c.MayHaveDetachedWatch() {
+		c.detachable.recordRefusal(c)
+	}
 	if earlier := c.earlierWatches; c.spec == watchSpec {
 		earlier.outcomes.refusedCount.CompareAndSwap(earlier.count, earlier.count+1)
 		earlier.outcomes.reportedCount.CompareAndSwap(earlier.count, earlier.count+1)
@@ -130,7 +133,9 @@ func (t *watchTable) isUnmodified(watch *watchedKey) bool {
 
 func runWatch(e *execution, call *Call) error {
 	e.primary.watches.register(call.watches, e.gtid)
-	e.writeOK()
+	if e.writeOK(); call.detachable != nil {
+		return e.putWatchMarker(call.detachable)
+	}
 	return nil
 }
 

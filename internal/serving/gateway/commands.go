@@ -96,6 +96,8 @@ func (s *session) runReset([][]byte) {
 func (s *session) runClient(operands [][]byte) {
 	if s.RunClient(operands); s.ClosesByReset {
 		s.pipeline.history.ExpectReset()
+	} else if s.IsMultiplexing {
+		s.pipeline.history.ExpectMultiplexing()
 	}
 }
 

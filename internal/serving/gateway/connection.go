@@ -78,6 +78,7 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 	socket.OnWritable = &c.output
 	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
 	c.pipeline.history = g.ReplayGuard.NewHistory(g.RequestTimeout)
+	c.pipeline.history.HasUnreadOutput = socket.HasUnreadOutput
 	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
 	c.session.initialize()
 	return c
@@ -112,11 +113,13 @@ func (c *connection) run() {
 	c.socket.Detach()
 	c.pipeline.close(c.ctx)
 	c.output.waitUntilEmpty()
+	hasReadReplies := !errors.Is(err, errNoMemory)
 	if errors.Is(err, errShutdown) {
 		c.discardInput(history.MayHaveUnreadReplies)
+		hasReadReplies = !c.socket.HasUnreadOutput()
 	}
 	history.SetWatch(0)
-	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && !errors.Is(err, errNoMemory))
+	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && hasReadReplies)
 	if isClosedByGateway && !errors.Is(err, errShutdown) {
 		defer time.AfterFunc(stallTimeout, c.abort).Stop()
 		c.discardInput(func() bool { return true })
@@ -258,10 +261,10 @@ func (c *connection) waitForCapacity() error {
 		case <-c.ctx.Done():
 		}
 	}
-	pollUntil(c.ctx, c.quota.isBacklogBelowLimit)
+	wakeup.PollUntil(c.ctx, c.quota.isBacklogBelowLimit)
 	ctx, cancel := context.WithTimeoutCause(c.ctx, c.gateway.RequestTimeout, errNoMemory)
 	defer cancel()
-	pollUntil(ctx, c.tryReserveInput)
+	wakeup.PollUntil(ctx, c.tryReserveInput)
 	return context.Cause(ctx)
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -128,7 +129,7 @@ type replyMemory struct {
 
 func (m replyMemory) Add(size int) { m.pipeline.quota.account.Add(size) }
 
-func (m replyMemory) WaitForCapacity(ctx context.Context) { pollUntil(ctx, m.hasCapacity) }
+func (m replyMemory) WaitForCapacity(ctx context.Context) { wakeup.PollUntil(ctx, m.hasCapacity) }
 
 func (m replyMemory) hasCapacity() bool {
 	p := m.pipeline

@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/memorybudget"
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -16,9 +14,6 @@ const (
 	guaranteedSize = 32 << 10
 	// freeInputSize is the unfinished input that counts as a connection's fixed overhead.
 	freeInputSize = 64 << 10
-	// Clients poll for memory, because waking thousands on every release would cost more.
-	minPollDelay = time.Millisecond
-	maxPollDelay = 32 * time.Millisecond
 )
 
 // quota is one client's share of the gateway's memory. Requests wait once half
@@ -91,14 +86,4 @@ func (q *quota) canHold(size int) bool {
 // causesPressure reports whether the client holds memory that others are waiting for.
 func (q *quota) causesPressure() bool {
 	return q.account.Used() > guaranteedSize && q.budget.IsUnderPressure()
-}
-
-// pollUntil reports whether condition became true before ctx ended.
-func pollUntil(ctx context.Context, condition func() bool) bool {
-	for delay := minPollDelay; !condition(); delay = min(2*delay, maxPollDelay) {
-		if !wakeup.Sleep(ctx, delay) {
-			return false
-		}
-	}
-	return true
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
@@ -21,9 +22,9 @@ func (s *session) digestAccount() replayguard.Digest {
 	return replayguard.Digest(0).Add([]byte(s.gateway.Cluster.GetID())).Add([]byte(s.identity.Value().User))
 }
 
-// digestWatch identifies a WATCH, or a transaction that may have lost one, by its shard.
+// digestWatch identifies a WATCH, or a transaction that may have lost one, by its library and shard.
 func (s *session) digestWatch() replayguard.Digest {
-	return s.digestAccount().Add(binary.BigEndian.AppendUint16(nil, uint16(s.findShard())))
+	return s.digestAccount().Add([]byte(s.LibraryName)).Add(binary.BigEndian.AppendUint16(nil, uint16(s.findShard())))
 }
 
 // admitWrite records the prepared write. If it must not execute, admitWrite sets the reply of added and returns false.
@@ -59,27 +60,14 @@ func (s *session) admitWrite(added *operation) bool {
 
 // recordWrite waits for the outcome of an identical write of a connection that is ending.
 func (s *session) recordWrite(added *operation) (number replayguard.RecordNumber, verdict replayguard.Verdict) {
-	digest, maxLease := s.digestAccount(), s.gateway.RequestTimeout
+	digest, maxLease := s.digestAccount().AddCommands(s.call.VisitCommands), s.gateway.RequestTimeout
 	if added.isLargeWrite {
 		maxLease = routing.MaxWriteLease
 	}
-	s.call.VisitCommands(func(arguments [][]byte) {
-		for _, argument := range arguments {
-			digest = digest.Add(argument)
-		}
-	})
-	tryRecord := func(canWait bool) bool {
-		number, verdict = s.pipeline.history.RecordWrite(digest, maxLease, canWait)
-		return verdict != replayguard.VerdictUnsettled
-	}
-	if !tryRecord(true) {
+	if number, verdict = s.pipeline.history.RecordWrite(digest, maxLease, true); verdict == replayguard.VerdictUnsettled {
 		s.pipeline.dispatch()
 		s.socket.Detach()
-		ctx, cancel := context.WithDeadline(context.Background(), s.receivedAt.Add(maxLease))
-		defer cancel()
-		if !pollUntil(ctx, func() bool { return tryRecord(true) }) {
-			tryRecord(false)
-		}
+		number, verdict = s.pipeline.history.WaitAndRecordWrite(digest, maxLease, s.receivedAt.Add(maxLease))
 		s.receivedAt = time.Now()
 	}
 	return number, verdict
@@ -117,13 +105,7 @@ type deliveryCheck struct {
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.
 func (c *connection) handleHangUp() {
 	c.advanceHistory(time.Now())
-	ending := replayguard.EndingClose
-	if c.socket.IsReset() {
-		ending = replayguard.EndingReset
-	} else if !c.socket.IsOutputAcknowledged() {
-		ending = replayguard.EndingAbort
-	}
-	c.pipeline.history.Suspend(ending)
+	c.pipeline.history.Suspend(replayguard.ClassifyHangUp(c.socket))
 }
 
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it
@@ -134,10 +116,10 @@ func (c *connection) verifyHalfClose() {
 	}
 	c.socket.Detach()
 	c.pipeline.dispatch()
-	pollUntil(c.ctx, func() bool { return c.socket.IsReset() || c.advanceHistory(time.Now()) })
+	wakeup.PollUntil(c.ctx, func() bool { return c.socket.IsReset() || c.advanceHistory(time.Now()) })
 	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
 	defer cancel()
-	pollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
+	wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
 	if c.isHalfClosed = c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
 		c.pipeline.history.Settle(true)
 	} else {

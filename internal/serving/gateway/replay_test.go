@@ -174,3 +174,12 @@ func TestWriteIsNotRepeatedWhileItsConnectionLosesPackets(t *testing.T) {
 		client.expectReplies("INCR a", ":2")
 	})
 }
+
+func TestDroppedWatchFailsNoTransactionOfAnotherLibrary(t *testing.T) {
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies("CLIENT SETINFO LIB-NAME ioredis;WATCH a", "+OK +OK")
+		restart()
+		f.connect().expectReplies("CLIENT SETINFO LIB-NAME redis-py;MULTI;SET a 1;EXEC", "+OK +OK +QUEUED *1 +OK")
+		f.connect().expectReplies("CLIENT SETINFO LIB-NAME ioredis;MULTI;SET a 2;EXEC", "+OK +OK +QUEUED -UNAVAILABLE")
+	})
+}

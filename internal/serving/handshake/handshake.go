@@ -35,12 +35,20 @@ type Client struct {
 	Replies *resp.Writer
 	ID      int64
 	Name    string
+	// LibraryName is the start of the value of CLIENT SETINFO LIB-NAME.
+	LibraryName string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
 	// NeedsQueuedRedirect is set for valkey-go, which follows a MOVED of EXEC without the rest of the transaction.
 	NeedsQueuedRedirect bool
 	// ClosesByReset is set for Jedis, whose sockets have an SO_LINGER of 0.
 	ClosesByReset bool
+	// ResendsWrites is set for go-redis, redis-py and ioredis, which repeat any command after a lost connection.
+	ResendsWrites bool
+	// DetachesWatch is set for ioredis, which does not tie a transaction to the connection of its WATCH.
+	DetachesWatch bool
+	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
+	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
 }
@@ -58,6 +66,10 @@ func (c *Client) RefuseCachedCommand(name []byte) bool {
 
 func isKeyword(argument []byte, keyword string) bool {
 	return bytes.EqualFold(argument, []byte(keyword))
+}
+
+func hasAnyPrefix(name []byte, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(name, []byte(prefix)) })
 }
 
 func (c *Client) writeOK() { c.Replies.WriteSimpleString("OK") }
@@ -175,8 +187,12 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
 		c.writeOK()
 	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
+		c.LibraryName = string(operands[1][:min(len(operands[1]), maxNameSize)])
 		c.NeedsQueuedRedirect = isKeyword(operands[1], "valkey") || isKeyword(operands[1], "rueidis")
-		c.ClosesByReset = bytes.HasPrefix(operands[1], []byte("jedis"))
+		c.ClosesByReset = hasAnyPrefix(operands[1], "jedis")
+		c.DetachesWatch = hasAnyPrefix(operands[1], "ioredis", "iovalkey")
+		c.IsMultiplexing = c.DetachesWatch
+		c.ResendsWrites = c.DetachesWatch || hasAnyPrefix(operands[1], "go-redis", "redis-py", "valkey-py")
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.

@@ -22,7 +22,17 @@ const orphanLifetime = time.Minute
 type Digest uint64
 
 // Add returns the digest of the request so far, followed by part.
-func (d Digest) Add(part []byte) Digest { return Digest(xxh3.HashSeed(part, uint64(d)) | 1) }
+func (d Digest) Add(part []byte) Digest { return Digest(xxh3.HashSeed(part, uint64(d)) | activeBit) }
+
+// AddCommands is Add for each argument of the commands that visitCommands lists.
+func (d Digest) AddCommands(visitCommands func(visit func(arguments [][]byte))) Digest {
+	visitCommands(func(arguments [][]byte) {
+		for _, argument := range arguments {
+			d = d.Add(argument)
+		}
+	})
+	return d
+}
 
 type orphan struct {
 	slot      slot

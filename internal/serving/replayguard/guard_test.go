@@ -130,3 +130,37 @@ func TestWriteOfSuspendedHistoryIsReplayOfAnotherOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestResetLeavesLastWriteAfterAnyPause(t *testing.T) {
+	for ending, expected := range map[Ending]int{EndingReset: 1, EndingAbort: 0, EndingClose: 0} {
+		guard := New()
+		client := newSender(guard)
+		client.send(30, 0)
+		for range 60 {
+			client.now = client.now.Add(time.Minute)
+			guard.AdvanceClock(time.Minute)
+			client.Advance(1, client.now)
+		}
+		client.Suspend(ending)
+		client.Settle(false)
+		if actual := countReplays(guard); actual != expected {
+			t.Errorf("ending=%d: orphan_count=%d, expected %d", ending, actual, expected)
+		}
+	}
+}
+
+func TestWritesAreKeptWhileTheirRepliesAreUnread(t *testing.T) {
+	for unreadCount, expected := range map[int]int{50: 50, 49: 10} {
+		guard := New()
+		client := newSender(guard)
+		client.HasUnreadOutput = func() bool { return client.requestCount <= uint64(unreadCount) }
+		for range 50 {
+			client.send(30, 100*time.Millisecond)
+		}
+		client.Suspend(EndingAbort)
+		client.Settle(false)
+		if actual := countReplays(guard); actual != expected {
+			t.Errorf("unread_count=%d: orphan_count=%d, expected %d", unreadCount, actual, expected)
+		}
+	}
+}

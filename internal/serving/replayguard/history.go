@@ -1,13 +1,16 @@
 package replayguard
 
 import (
+	"context"
 	"time"
+
+	"example.com/cascade/internal/base/wakeup"
 )
 
 const (
-	// readDelay is how long a client may take to read a reply that the kernel has taken.
+	// readDelay is how long a client may take to read a reply that the kernel has taken, unless HasUnreadOutput shows more.
 	readDelay = time.Second
-	// lastReadDelay replaces it while the client has sent nothing since. It may be paused.
+	// lastReadDelay replaces it while the client has sent nothing since. It may be paused, so the records then become dormant.
 	lastReadDelay = 30 * time.Second
 	// A library writes a long pipeline in parts of at least minPartSize, which can follow a shorter one within maxPartDelay.
 	minPartSize  = 4 << 10
@@ -45,6 +48,8 @@ type batch struct {
 	isLate bool
 	// isFollowed is set once a later batch has begun.
 	isFollowed bool
+	// isDormant is set if only a reset, and neither a kill nor an abort, makes the records orphans.
+	isDormant bool
 }
 
 func (b *batch) getReadDelay() time.Duration {
@@ -62,9 +67,27 @@ const (
 	EndingClose Ending = iota
 	// EndingReset is the client's, or a proxy's, with replies unread.
 	EndingReset
-	// EndingAbort is the gateway's close, or any end while the client's kernel has not acknowledged all replies.
+	// EndingAbort is the server's close, or any end while the client's kernel has not acknowledged all replies.
 	EndingAbort
 )
+
+// Socket is a connection whose client has hung up.
+type Socket interface {
+	IsReset() bool
+	IsOutputAcknowledged() bool
+}
+
+// ClassifyHangUp returns the Ending of socket.
+func ClassifyHangUp(socket Socket) Ending {
+	switch {
+	case socket.IsReset():
+		return EndingReset
+	case !socket.IsOutputAcknowledged():
+		return EndingAbort
+	default:
+		return EndingClose
+	}
+}
 
 // Input describes the result of a read from the client.
 type Input struct {
@@ -77,6 +100,11 @@ type Input struct {
 
 // History holds the writes that the client of one connection could still re-send.
 type History struct {
+	// HasUnreadOutput, unless nil, reports whether the client is known not to have read some reply. Set it before any call.
+	HasUnreadOutput func() bool
+	// HasUnreadOutput was last called at probedAt, and last false at readAt, on the Guard's clock.
+	probedAt, readAt time.Duration
+
 	guard *Guard
 	// libraryTimeout is a lower bound on the time after which a library gives up on a reply.
 	libraryTimeout time.Duration
@@ -165,10 +193,39 @@ func (h *History) Advance(answeredCount uint64, now time.Time) {
 	if h.isWaiting && h.tryMarkAnsweredLocked(&h.current, answeredCount, now) && h.isBetweenRequests && now.Sub(h.current.startedAt) >= h.libraryTimeout {
 		h.endBatchLocked()
 	}
-	for ; !h.isSuspended && h.answeredCount > 0 && h.guard.clock-h.ended[0].answeredAt >= h.ended[0].getReadDelay(); h.answeredCount-- {
+	for ; !h.isSuspended && h.answeredCount > 0 && h.isReadLocked(&h.ended[0]) && !h.tryKeepDormantLocked(&h.ended[0]); h.answeredCount-- {
 		h.forgetThroughLocked(h.ended[0].lastRecord)
 		h.ended = h.ended[1:]
 	}
+}
+
+func (h *History) isReadLocked(answered *batch) bool {
+	now := h.guard.clock
+	if now-answered.answeredAt < answered.getReadDelay() {
+		return false
+	}
+	if h.readAt <= answered.answeredAt && h.probedAt < now {
+		if h.probedAt = now; h.HasUnreadOutput == nil || !h.HasUnreadOutput() {
+			h.readAt = now
+		}
+	}
+	return h.readAt > answered.answeredAt
+}
+
+// tryKeepDormantLocked keeps the last batch of an idle connection for as long as the table has room.
+func (h *History) tryKeepDormantLocked(oldest *batch) bool {
+	if oldest.isFollowed || h.guard.table.countUsed() >= maxSlotCount/4 {
+		return false
+	}
+	if !oldest.isDormant {
+		oldest.isDormant = true
+		for _, record := range h.records {
+			if record != noSlot {
+				h.guard.table.markDormant(record)
+			}
+		}
+	}
+	return true
 }
 
 func (h *History) tryMarkAnsweredLocked(marked *batch, answeredCount uint64, now time.Time) bool {
@@ -211,6 +268,15 @@ func (h *History) RecordWrite(digest Digest, maxLease time.Duration, canWait boo
 	h.records = append(h.records, recorded)
 	h.current.lastRecord = h.forgottenCount + RecordNumber(len(h.records))
 	return h.current.lastRecord, verdict
+}
+
+// WaitAndRecordWrite follows VerdictUnsettled. It blocks until another verdict is known, or until deadline.
+func (h *History) WaitAndRecordWrite(digest Digest, maxLease time.Duration, deadline time.Time) (number RecordNumber, verdict Verdict) {
+	wakeup.PollUntil(context.Background(), func() bool {
+		number, verdict = h.RecordWrite(digest, maxLease, time.Now().Before(deadline))
+		return verdict != VerdictUnsettled
+	})
+	return number, verdict
 }
 
 func (h *History) countUnsettledLocked(record slot, count int) {
@@ -267,9 +333,16 @@ func (h *History) ExpectReset() {
 	h.closesByReset = true
 }
 
+// ExpectMultiplexing says that a request of the client does not show that it has read earlier replies.
+func (h *History) ExpectMultiplexing() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.isMultiplexed = true
+}
+
 // mayResend reports whether a library may re-send sent after the connection's ending.
 func (h *History) mayResend(sent batch, ending Ending) bool {
-	return ending == EndingAbort || !sent.isAnswered || sent.isLate ||
+	return !sent.isDormant && (ending == EndingAbort || !sent.isAnswered || sent.isLate) ||
 		ending == EndingReset && !h.closesByReset && (h.isMultiplexed || !sent.isFollowed)
 }
 

@@ -18,7 +18,9 @@ const (
 	slotSize     = 8
 	maxSlotCount = 4 << 20
 	// growthSize is how many bytes of the file are allocated at a time.
-	growthSize        = 64 << 10
+	growthSize = 64 << 10
+	// activeBit is set in every Digest. A dormant slot lacks it, and ends with the process.
+	activeBit         = 1
 	lockRetryInterval = 5 * time.Millisecond
 )
 
@@ -68,8 +70,8 @@ func openTable(ctx context.Context, path string) (_ table, err error) {
 	t := table{file: file, slotCount: int(status.Size) / slotSize}
 	t.data = mapping[:t.slotCount*slotSize]
 	for index := range slot(t.slotCount) {
-		if t.getDigest(index) == 0 {
-			t.freeSlots = append(t.freeSlots, index)
+		if t.data[index*slotSize]&activeBit == 0 {
+			t.freeSlot(index)
 		}
 	}
 	return t, nil
@@ -117,6 +119,12 @@ func (t *table) freeSlot(index slot) {
 	t.freeSlots = append(t.freeSlots, index)
 }
 
+func (t *table) markDormant(index slot) { t.data[index*slotSize] &^= activeBit }
+
+// getDigest returns 0 for a free slot.
 func (t *table) getDigest(index slot) Digest {
-	return Digest(binary.LittleEndian.Uint64(t.data[index*slotSize:]))
+	if stored := binary.LittleEndian.Uint64(t.data[index*slotSize:]); stored != 0 {
+		return Digest(stored | activeBit)
+	}
+	return 0
 }

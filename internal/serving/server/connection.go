@@ -15,6 +15,7 @@ import (
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/replayguard"
 )
 
 const authenticationTimeout = 30 * time.Second
@@ -38,9 +39,12 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// receivedAt and burstCount describe the last read.
+	// These three describe the last read.
 	receivedAt time.Time
 	burstCount uint64
+	lastInput  replayguard.Input
+	// isBetweenRequests is set while no byte of the next request has been read.
+	isBetweenRequests bool
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	// isDiscarding is set while the rest of an oversized request is read.
@@ -52,6 +56,11 @@ type connection struct {
 	// idleSince is the uptime from which the task has waited for a request outside any transaction or watch, or 0, or idleEvicted.
 	idleSince  atomic.Int64
 	isAdmitted bool
+	// history is nil until getHistory.
+	history          atomic.Pointer[replayguard.History]
+	hasRecordedWatch bool
+	// hasCheckedWatch is set at the first WATCH or transaction. Only that can continue one of an earlier connection.
+	hasCheckedWatch bool
 
 	session  session
 	router   router
@@ -113,6 +122,7 @@ func (c *connection) run() {
 	c.session.reset()
 	c.releaseInput()
 	c.output.waitUntilIdle()
+	c.settleHistory()
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.discardInput()
 	}
@@ -120,6 +130,11 @@ func (c *connection) run() {
 
 // abort closes the connection without executing its held requests or sending its outstanding replies.
 func (c *connection) abort() {
+	if c.socket.IsReset() {
+		c.suspendHistory(replayguard.EndingReset)
+	} else {
+		c.suspendHistory(replayguard.EndingAbort)
+	}
 	c.pipeline.stream.RefuseBurst()
 	c.pipeline.forwardQueue.abort()
 	c.cancel()
@@ -173,6 +188,7 @@ func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 			authenticationTimer.Stop()
 			isTimerSet = false
 		}
+		c.isBetweenRequests = reader.Buffered() == 0
 		if err := reader.ReadRequest(&c.pipeline.call.Request); err != nil {
 			if err = c.skipOversizedRequest(reader, err); err != nil {
 				return err
@@ -185,6 +201,7 @@ func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 		}
 		c.pipeline.beginRequest(reader.Buffered())
 		c.handleRequest()
+		c.releaseRecordedWatch()
 		c.admit() // The request may have authenticated. Without room, the next one gets the error.
 		c.releaseInput()
 		if c.pipeline.isFull() {
@@ -207,12 +224,15 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if err := c.pipeline.waitForCapacity(); err != nil {
 		return 0, err
 	}
+	c.beginHistoryRead()
+	c.isBetweenRequests = false
 	c.quota.startInputWait()
 	c.pipeline.stream.SetAwaitingInput(true)
 	count, err := c.readTransport(buffer)
 	c.pipeline.stream.SetAwaitingInput(false)
 	c.quota.stopInputWait()
 	c.receivedAt = time.Now()
+	c.endHistoryRead(replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != c.burstCount})
 	if burstCount := c.socket.CountBursts(); burstCount != c.burstCount {
 		c.burstCount = burstCount
 		if c.pipeline.stream.BeginBurst(); !c.pipeline.stream.IsResumable() {
@@ -268,11 +288,15 @@ func (c *connection) handleRequest() {
 		writeErrorf(&c.replies, "Command '%s' not allowed inside a transaction", local.name)
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
-		local.execute(c, call.Arguments)
+		if local.execute(c, call.Arguments); c.session.DetachesWatch {
+			c.session.GuardDetachedWatches(c.session.user)
+		}
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()
 	case c.session.Prepare(call, &c.replies):
-		c.router.routeCall(call, c.receivedAt)
+		if c.admitCall(call) {
+			c.router.routeCall(call, c.receivedAt)
+		}
 	default:
 		if c.session.NeedsQueuedRedirect {
 			c.router.redirectQueuedCall()

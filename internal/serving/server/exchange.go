@@ -25,6 +25,8 @@ type exchange struct {
 	submittedSize int
 	usesOverlay   bool
 	isComplete    atomic.Bool
+	// precedingCount is pipeline.flushedCount before the group.
+	precedingCount uint64
 	// trailer holds the local replies that follow the group's.
 	trailer []byte
 }

@@ -28,6 +28,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/replayguard"
 )
 
 // The defaults of Options.
@@ -92,6 +93,7 @@ type Server struct {
 	scheduler   *scheduler
 	forwarder   *forwarder
 	connections registry
+	replays     replayTracker
 }
 
 // New returns a Server. Options that are zero take their defaults.
@@ -125,6 +127,7 @@ func New(options Options) *Server {
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
 	s.forwarder = newForwarder(s)
+	s.replays.guard = replayguard.New()
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
 	}
@@ -149,6 +152,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
 	s.forwarder.ctx = ctx
+	go s.replays.advanceHistories(ctx)
 	loop := eventloop.Start(poller)
 	defer loop.Close()
 	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}

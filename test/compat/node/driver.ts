@@ -15,6 +15,8 @@ const [settings, ...addresses] = process.argv.slice(2);
 
 export const isTuned = settings === "tuned";
 
+export const usesReplicas = settings !== "primary";
+
 export const watchDurationMs = 5;
 
 export const seeds = addresses.map((address) => {
@@ -32,7 +34,7 @@ export async function serveRequests(library: Library): Promise<never> {
     const [batching, ...commands] = line.split(";");
     try {
       const reply = await library[batching as keyof Library](...commands.map(parseCommand));
-      console.log(`+${[reply].flat(2).join(" ")}`);
+      console.log(`+${[reply].flat(2).join(" ").trim()}`);
     } catch (error) {
       console.log(`-${String(error).replaceAll("\n", " ")}`);
     }

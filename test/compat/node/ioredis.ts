@@ -1,13 +1,13 @@
 import { setTimeout } from "node:timers/promises";
 import { type ChainableCommander, Cluster, type ClusterOptions } from "ioredis";
-import { type Command, isTuned, seeds, serveRequests, watchDurationMs } from "./driver.ts";
+import { type Command, isTuned, seeds, serveRequests, usesReplicas, watchDurationMs } from "./driver.ts";
 
 const tunedOptions: ClusterOptions = {
   slotsRefreshInterval: 1000,
   redisOptions: { socketTimeout: 2000, connectTimeout: 2000 },
 };
 
-const cluster = new Cluster(seeds, { scaleReads: "slave", ...(isTuned ? tunedOptions : {}) });
+const cluster = new Cluster(seeds, { scaleReads: usesReplicas ? "slave" : "master", ...(isTuned ? tunedOptions : {}) });
 cluster.on("error", (error: Error) => console.error(error.message));
 
 async function sendBatch(batch: ChainableCommander, commands: Command[]): Promise<unknown> {

@@ -1,6 +1,6 @@
 import { setTimeout } from "node:timers/promises";
 import { createCluster } from "redis";
-import { type Command, isTuned, seeds, serveRequests, watchDurationMs } from "./driver.ts";
+import { type Command, isTuned, seeds, serveRequests, usesReplicas, watchDurationMs } from "./driver.ts";
 
 const tunedOptions = {
   topologyRefreshOnReconnectionAttemptStrategy: 100,
@@ -12,7 +12,7 @@ const tunedOptions = {
 
 const cluster = createCluster({
   rootNodes: seeds.map((socket) => ({ socket })),
-  useReplicas: true,
+  useReplicas: usesReplicas,
   ...(isTuned ? tunedOptions : {}),
 });
 cluster.on("error", (error: Error) => console.error(error.message));
@@ -26,7 +26,10 @@ function buildBatch(commands: Command[]) {
 
 async function incrementWatched({ key }: Command): Promise<unknown> {
   const client = await cluster.getNodeClientForKey(key);
-  await client.watch(key);
+  await client.watch(key).catch(async (error: unknown) => {
+    await cluster.get(key); // Only a command of the cluster client follows MOVED and reloads the topology.
+    throw error;
+  });
   const value = Number(await client.get(key)) + 1;
   await setTimeout(watchDurationMs);
   await client.multi().set(key, value).exec();

@@ -16,7 +16,7 @@ def connect_cluster(settings: str, addresses: list[str]) -> RedisCluster:
     return RedisCluster(
         startup_nodes=nodes,
         decode_responses=True,
-        load_balancing_strategy=LoadBalancingStrategy.ROUND_ROBIN_REPLICAS,
+        load_balancing_strategy=None if settings == "primary" else LoadBalancingStrategy.ROUND_ROBIN_REPLICAS,
         **(TUNED_OPTIONS if settings == "tuned" else {}),
     )
 

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func (c *client) expectIncrement(expected string) {
+	c.t.Helper()
+	c.send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", "QUEUED", expected)
+}
+
+func (f *fixture) connectIORedis() *client { return f.connect().nameLibrary("ioredis") }
+
+func TestTransactionDoesNotPassWatchOfEarlierEpoch(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		earlier := f.connectIORedis()
+		earlier.expectIncrement("[1]")
+		f.connectIORedis().send("WATCH {a}").expectReplies("OK")
+		f.connectIORedis().expectIncrement("[2]")
+		f.Depose()
+		f.Promote(2)
+		f.connect().nameLibrary("go-redis").expectIncrement("[3]")
+		time.Sleep(16 * time.Minute)
+
+		earlier.expectIncrement("-UNAVAILABLE")
+		c := f.connectIORedis()
+		c.expectIncrement("-UNAVAILABLE")
+		c.expectIncrement("[4]")
+		c = f.connectIORedis()
+		for _, expected := range []string{"nil", "[5]"} {
+			c.send("WATCH {a}other").expectReplies("OK")
+			c.expectIncrement(expected)
+		}
+		time.Sleep(4 * time.Minute)
+		f.connectIORedis().expectIncrement("[6]")
+	})
+}
+
+func TestChangeOfPrimaryFailsNoTransactionOfAccountWithoutDetachableWatch(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.connect().nameLibrary("go-redis").send("WATCH {a}").expectReplies("OK")
+		f.Depose()
+		f.Promote(2)
+		f.connectIORedis().expectIncrement("[1]")
+	})
+}
+
+func TestTransactionDoesNotPassWatchOfClosedConnection(t *testing.T) {
+	for lastRequest, expected := range map[string]string{"READWRITE": "-UNAVAILABLE", "UNWATCH": "[3]", "QUIT": "[3]"} {
+		runServer(t, Options{}, func(f *fixture) {
+			other, watching := f.connectIORedis(), f.connectIORedis()
+			other.expectIncrement("[1]")
+			watching.send("WATCH {a}", lastRequest).expectReplies("OK", "OK")
+			watching.closeSocket()
+			other.expectIncrement("[2]")
+			f.connectIORedis().expectIncrement(expected)
+		})
+	}
+}
+
+func TestTransactionThatMayHaveDetachedWatchIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		s.former.connectIORedis().expectIncrement(movedToOther)
+	})
+}

@@ -1,0 +1,153 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/replayguard"
+)
+
+// This file keeps a library that has lost a connection to this node from repeating a write or omitting
+// a WATCH on its next one. Package replayguard has the rules. A connection has a history only from
+// its first plain write or transaction on, and only if its library is known to re-send.
+
+const (
+	// minResendDelay is below the shortest timeout after which a library re-sends a request.
+	minResendDelay = forwardTimeout
+	// historyInterval is the resolution of a history's times.
+	historyInterval = 100 * time.Millisecond
+)
+
+// replayTracker holds what the connections share. It is safe for concurrent use.
+type replayTracker struct {
+	guard *replayguard.Guard
+	// connections has a key for each *connection with a history.
+	connections sync.Map
+}
+
+func (t *replayTracker) advanceHistories(ctx context.Context) {
+	for wakeup.Sleep(ctx, historyInterval) {
+		t.guard.AdvanceClock(historyInterval)
+		for c := range t.connections.Range {
+			c.(*connection).advanceHistory()
+		}
+	}
+}
+
+// getHistory starts the history if the connection has none.
+func (c *connection) getHistory() *replayguard.History {
+	if c.history.Load() == nil {
+		history := c.server.replays.guard.NewHistory(minResendDelay)
+		if history.HasUnreadOutput = c.socket.HasUnreadOutput; c.session.IsMultiplexing {
+			history.ExpectMultiplexing()
+		}
+		history.EndRead(c.lastInput, c.receivedAt)
+		c.history.Store(history)
+		c.server.replays.connections.Store(c, nil)
+		if c.socket.SetHangUpHandler(c.handleHangUp); c.socket.InputContext().Err() != nil {
+			c.handleHangUp()
+		}
+	}
+	return c.history.Load()
+}
+
+// beginHistoryRead must follow a flush.
+func (c *connection) beginHistoryRead() {
+	if history := c.history.Load(); history != nil {
+		history.BeginRead(c.pipeline.flushedCount.Load(), c.isBetweenRequests)
+	}
+}
+
+func (c *connection) endHistoryRead(input replayguard.Input) {
+	if c.lastInput = input; input.Size > 0 && c.history.Load() != nil {
+		c.advanceHistory()
+		c.history.Load().EndRead(input, c.receivedAt)
+	}
+}
+
+// advanceHistory may be called on any goroutine.
+func (c *connection) advanceHistory() {
+	if answeredCount, isKnown := c.output.countAnswered(c.pipeline.flushedCount.Load()); isKnown && c.ctx.Err() == nil {
+		c.history.Load().Advance(answeredCount, time.Now())
+	}
+}
+
+// admitCall records the prepared call. If it must not execute, admitCall replies and returns false.
+func (c *connection) admitCall(call *command.Call) bool {
+	startsWatch, isTransaction := c.session.DetachesWatch && call.Name() == "watch", call.IsWrite() && call.Name() == "exec"
+	if !c.session.ResendsWrites || call.UsesSession() || call.IsIdempotent() && !isTransaction && !startsWatch {
+		return true
+	}
+	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
+	hasLostWatch := false
+	if (startsWatch || call.MayHaveDetachedWatch()) && !c.hasCheckedWatch {
+		c.hasCheckedWatch, hasLostWatch = true, history.MayHaveLostWatch(account)
+	}
+	if startsWatch {
+		if history.SetWatch(account); hasLostWatch {
+			c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
+		}
+		c.hasRecordedWatch = true
+		return true
+	}
+	digest := account.AddCommands(call.VisitCommands)
+	number, verdict := history.RecordWrite(digest, 0, true)
+	if verdict == replayguard.VerdictUnsettled {
+		c.pipeline.detach()
+		number, verdict = history.WaitAndRecordWrite(digest, 0, c.receivedAt.Add(minResendDelay))
+	}
+	switch {
+	case verdict == replayguard.VerdictReplay:
+		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical write ended before it had read the reply; that write may have been committed")
+		return false
+	case hasLostWatch:
+		history.Withdraw(number)
+		c.server.executor.WriteRefusal(&c.replies, "watch", command.ErrDetachedWatch.Error())
+		return false
+	case call.IsIdempotent(): // It is harmless to repeat, unless its first attempt had a WATCH.
+		history.Withdraw(number)
+	}
+	return true
+}
+
+// releaseRecordedWatch follows each request.
+func (c *connection) releaseRecordedWatch() {
+	if c.hasRecordedWatch && (!c.session.IsWatching() || c.session.isQuitting) {
+		c.hasRecordedWatch = false
+		c.history.Load().SetWatch(0)
+	}
+}
+
+// handleHangUp runs before the loop reads any request that the client has sent again on another connection.
+func (c *connection) handleHangUp() {
+	c.advanceHistory()
+	c.suspendHistory(replayguard.ClassifyHangUp(c.socket))
+}
+
+// suspendHistory abandons the watch whoever closes: ioredis does so by itself when a topology reply omits the node.
+func (c *connection) suspendHistory(ending replayguard.Ending) {
+	if history := c.history.Load(); history != nil {
+		history.AbandonWatch()
+		history.Suspend(ending)
+	}
+}
+
+// settleHistory follows the last reply. A client that acknowledges it was still reading.
+func (c *connection) settleHistory() {
+	history := c.history.Load()
+	if history == nil {
+		return
+	}
+	if history.AbandonWatch(); history.HasRecords() && c.ctx.Err() == nil {
+		c.socket.Detach()
+		ctx, cancel := context.WithTimeout(c.ctx, closeTimeout)
+		defer cancel()
+		wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
+	}
+	c.server.replays.connections.Delete(c)
+	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged())
+}

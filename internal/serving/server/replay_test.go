@@ -1,0 +1,73 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (f *fixture) connectResetting() *client {
+	local, remote := net.Pipe()
+	f.pipes.sockets <- resettingPipe{remote}
+	return f.startClient(local).startReading()
+}
+
+func (c *client) nameLibrary(name string) *client {
+	c.t.Helper()
+	c.send("CLIENT SETINFO LIB-NAME " + name).expectReplies("OK")
+	return c
+}
+
+func (c *client) closeSocket() {
+	c.socket.Close()
+	synctest.Wait()
+}
+
+func TestWriteIsNotRepeatedAfterReset(t *testing.T) {
+	for _, library := range []string{"go-redis(,go1.26)", "redis-py", "ioredis"} {
+		for _, pauseDuration := range []time.Duration{0, 5 * time.Minute} {
+			runServer(t, Options{}, func(f *fixture) {
+				c := f.connectResetting().nameLibrary(library)
+				c.send("INCR {a}").expectReplies("1")
+				time.Sleep(5 * time.Second)
+				c.send("INCR {a}", "INCR {a}").expectReplies("2", "3")
+				time.Sleep(pauseDuration)
+				c.closeSocket()
+				f.connect().nameLibrary(library).send("INCR {a}", "INCR {a}", "INCR {a}").expectReplies("-UNCERTAIN", "-UNCERTAIN", "4")
+			})
+		}
+	}
+}
+
+func TestWriteIsNotRepeatedAfterLibraryTimeout(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		resume := f.pauseReplication()
+		c := f.connect().nameLibrary("go-redis").send("INCR {a}")
+		time.Sleep(batchTimeout)
+		c.closeSocket()
+		c = f.connect().nameLibrary("go-redis").send("INCR {a}", "GET {a}")
+		resume()
+		time.Sleep(minResendDelay)
+		c.expectReplies("-UNCERTAIN", "1")
+	})
+}
+
+func TestIdenticalRequestExecutesUnlessItMayBeRepeatedWrite(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect().nameLibrary("go-redis")
+		c.send("INCR {a}", "SET {a}to 0").expectReplies("1", "OK")
+		time.Sleep(5 * time.Second)
+		c.closeSocket()
+		f.connect().nameLibrary("go-redis").send("INCR {a}").expectReplies("2")
+		for range 2 {
+			c = f.connectResetting().nameLibrary("go-redis")
+			replies := c.send("TRANSFER {a}p {a} {a}to 1", "MULTI", "TRANSFER {a}q {a} {a}to 1", "EXEC").takeReplies()
+			if len(replies) != 4 || slices.ContainsFunc(replies, func(reply string) bool { return reply[0] == '-' }) {
+				f.t.Errorf("replies=%q, expected four without an error", replies)
+			}
+			c.closeSocket()
+		}
+	})
+}
