@@ -72,6 +72,7 @@ func (d *Directory) replaceData(intent replacement, kind string) (err error) {
 		}
 	}
 	state := d.record.State
+	state.UnsealedFrom = 0
 	if !intent.Install || state.Errant || state.SnapshotFrom == 0 {
 		state.Incarnation, state.Errant = "", false
 	}

@@ -25,11 +25,25 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 		reportDamage()
 		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })
 	}
+	options.OnUnsealed = func(sealed gtid.Sequence, isForeign bool) error {
+		if !directory.State().SealsLog {
+			return nil // An earlier release may have acknowledged the frames.
+		}
+		if !isForeign {
+			sealed = max(sealed, options.VerifyAfter) // Storage can flush a committed frame before the log has synced it.
+		}
+		return updateState(directory, func(state *shard.DurableState) {
+			state.UnsealedFrom = min(cmp.Or(state.UnsealedFrom, math.MaxUint64), sealed+1)
+		})
+	}
 	log, err := wal.Open(options)
 	if err != nil {
 		return nil, err
 	}
-	if err := log.Align(applied); err != nil {
+	if err = log.Align(applied); err == nil && !directory.State().SealsLog {
+		err = updateState(directory, func(state *shard.DurableState) { state.SealsLog = true })
+	}
+	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	return log, nil

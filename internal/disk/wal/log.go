@@ -78,6 +78,9 @@ type Options struct {
 	// OnDamage, unless nil, is called before Open repairs a damaged log, which
 	// erases the evidence. A voter durably drops its incarnation there (D2).
 	OnDamage func() error
+	// OnUnsealed is set only by the log's own node, whose syncs then seal the log. Open calls it before it seals
+	// frames after the sequence sealed. isForeign is true if another writer has synced the log; otherwise a crash may have left them.
+	OnUnsealed func(sealed gtid.Sequence, isForeign bool) error
 }
 
 func (o Options) applyDefaults() Options {

@@ -72,6 +72,9 @@ func (l *Log) open() error {
 			return err
 		}
 	}
+	if err := l.reportUnsealedFrames(); err != nil {
+		return err
+	}
 	if err := l.openSyncPoint(); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ type syncPoint struct {
 }
 
 func (p syncPoint) encode() []byte {
-	encoded := order.AppendUint64(make([]byte, 0, syncPointSize), uint64(p.number))
+	encoded := order.AppendUint64(make([]byte, 0, syncPointSize+sealSize), uint64(p.number))
 	encoded = order.AppendUint64(encoded, uint64(p.offset))
 	return order.AppendUint64(encoded, xxh3.Hash(encoded))
 }
@@ -73,8 +73,11 @@ func (l *Log) openSyncPoint() error {
 
 // writeSyncPoint durably records the writer's last commit, whose marker is not yet durable.
 func (l *Log) writeSyncPoint() error {
-	point := syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}
-	if _, err := l.syncPointFile.WriteAt(point.encode(), 0); err != nil {
+	encoded := syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}.encode()
+	if l.options.OnUnsealed != nil {
+		encoded = appendSeal(encoded, l.writer.end.position.Sequence)
+	}
+	if _, err := l.syncPointFile.WriteAt(encoded, 0); err != nil {
 		return err
 	}
 	return l.syncPointFile.SyncData()

@@ -93,6 +93,7 @@ func (r *Replica) advanceElection() {
 		r.advancePrimary()
 	}
 	r.advancePreVote()
+	r.advanceUnsealedSuffix()
 	r.advanceVote()
 	r.advanceCampaign()
 	r.measureLags()

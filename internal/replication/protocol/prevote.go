@@ -25,6 +25,8 @@ func (r *Replica) isSuspecting() bool {
 	switch {
 	case r.elector.campaign != nil || r.truncation != nil || r.isSecondProcess || r.state.IsSuperseded():
 		return false
+	case r.hasUnsealedStorage():
+		return false // It could not vote (D6).
 	case r.leadership != nil:
 		return r.leadership.requestsFailover && r.log.Synced() == r.log.Last().Sequence // It could vote.
 	case !r.isVoter():
@@ -118,6 +120,8 @@ func (r *Replica) describeFailover() string {
 		return fmt.Sprintf("the primary is lost; failover cannot count voters %v, whose logs conflict or are unreadable", c.Comparison.Excluded)
 	case c != nil:
 		ballots = c.Votes
+	case r.isVoter() && r.hasUnsealedStorage():
+		return fmt.Sprintf("another program wrote the transactions from sequence=%d; this voter counts once a primary has checked or replaced them", r.state.UnsealedFrom)
 	case !r.elector.hasPreVoted || !r.isVoter() || !r.elector.detector.IsSuspecting():
 		return ""
 	case r.isFailoverPaused():

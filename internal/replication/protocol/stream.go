@@ -96,6 +96,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		}
 	}
 	s.isAccepted, s.heardAt = true, r.now
+	r.state.UnsealedFrom = 0 // The parent has these frames too (D6).
 	// A frame of the leader's epoch proves that all before it are the leader's too (C2).
 	if tail := r.upstream.current; s.mode == ModeChained && s.received.Epoch == s.epoch && r.upstream.isFollowingLeader() && s.received.Sequence > tail.received.Sequence {
 		tail.received = s.received
@@ -104,7 +105,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		return nil
 	}
 	// Nothing has verified a candidate's log or commit sequence before publication.
-	if s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch {
+	if r.isLogSealed() && (s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch) {
 		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
 		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
 		r.observeHistoryEnd(shipment)
@@ -213,7 +214,7 @@ func (r *Replica) HandleStreamClosed(id StreamID) {
 // acknowledge reports what is both durable and known to be the leader's (C2).
 // On any stream it renews the parent's sample of this node's clock (T7).
 func (r *Replica) acknowledge(s *stream) {
-	if s == nil || !s.isAccepted {
+	if s == nil || !s.isAccepted || !r.isLogSealed() {
 		return
 	}
 	ack := Ack{Clock: s.lastAck.Clock}

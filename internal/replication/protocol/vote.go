@@ -33,6 +33,9 @@ func (r *Replica) advanceVote() {
 	if !v.isPending || !r.isPromiseSaved() || r.truncation != nil || r.log.Synced() < r.log.Last().Sequence {
 		return
 	}
+	if !r.isLogSealed() {
+		return
+	}
 	v.isPending = false
 	reply := Vote{Ballot: r.buildBallot(), Candidate: v.request.Incarnation, Frames: r.log.ListFramesAfter(v.request.Last, maxVoteFramesSize)}
 	if clock := r.options.ShardClock; clock != nil {

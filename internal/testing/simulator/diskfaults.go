@@ -131,6 +131,7 @@ func (n *node) forgeFrames(duration time.Duration) bool {
 	}
 	n.kill()
 	n.schedule(duration, n.start)
+	n.leavesSeal = n.drawChance(0.3)
 	return n.appendForgedFrames(1+n.random.IntN(8), n.drawChance(0.5))
 }
 
@@ -145,6 +146,9 @@ func (n *node) appendForgedFramesInEpoch(minEpoch gtid.Epoch, frameCount int, is
 	options := n.config.getLogOptions()
 	options.FS, options.Directory, options.DiscardDirectory = n.disk, n.getLayout().LogPath(), n.getLayout().DiscardPath()
 	options.OnDamage = func() error { return wal.ErrCorrupt }
+	if !n.leavesSeal {
+		options.OnUnsealed = func(gtid.Sequence, bool) error { return nil }
+	}
 	log, err := wal.Open(options)
 	if err != nil || log.Last().Sequence == 0 {
 		return false

@@ -41,20 +41,6 @@ func TestRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
 	}, useOnlyVoters)
 }
 
-// The dead primary could have acknowledged such frames with this voter alone.
-func TestErrantFramesOfNeededVoterAreNotAdopted(t *testing.T) {
-	runFailingScenario(t, "scenario", func(s *scenario) {
-		errant := s.others[0]
-		s.waitUntilIdle(s.primary)
-		s.primary.powerOffIndefinitely()
-		errant.kill()
-		isForged := errant.appendForgedFrames(5, false)
-		errant.start()
-		s.runFor(resumeTimeout)
-		s.expect(!isForged || s.checker.adoptedFrameCount == 0, "the forged frames are not in the history")
-	}, useThreeVoters, useOnlyVoters)
-}
-
 // The dead voter of the third zone stays a member, so the two survivors are a minority.
 func TestTwoVotersElectLongAfterLossOfThirdZone(t *testing.T) {
 	runFailingScenario(t, "scenario", func(s *scenario) {

@@ -44,6 +44,8 @@ type node struct {
 	rollbacks []rollback
 	// These faults can stay hidden through a change of incarnation.
 	hasLostData, hasForgedDisk, hasDamagedLog bool
+	// leavesSeal makes appendForgedFrames act as another program would. Otherwise it forges the node's seal too (D6).
+	leavesSeal bool
 	// wasErrant is true once the log has been found errant (T4).
 	wasErrant bool
 	// image is an earlier copy of the disk.

@@ -1,0 +1,61 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// plantErrantFrames stops the primary for good, and lets another program extend the log of a voter that the failover needs.
+func (s *scenario) plantErrantFrames(isApplied bool) (errant *node) {
+	errant = s.others[0]
+	s.waitUntilIdle(s.primary)
+	s.primary.powerOffIndefinitely()
+	errant.kill()
+	errant.leavesSeal = true
+	s.expect(errant.appendForgedFrames(5, isApplied), "frames can be forged")
+	return errant
+}
+
+func TestErrantFramesOfNeededVoterAreNotAdopted(t *testing.T) {
+	for restartCount := range 3 {
+		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				errant := s.plantErrantFrames(false)
+				for range restartCount {
+					s.interruptAtEvent(shard.EventBooted, errant.start, (*node).kill)
+					s.runFor(time.Millisecond)
+				}
+				errant.start()
+				s.runFor(resumeTimeout)
+				s.expectWriteWithin(time.Second)
+				s.expect(s.checker.adoptedFrameCount == 0, "the forged frames are not in the history")
+			}, useThreeVoters, useOnlyVoters)
+		})
+	}
+}
+
+func TestVoterWithErrantStorageDoesNotVote(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.plantErrantFrames(true).start()
+		s.expectNoWriteFor(resumeTimeout)
+		s.expectRecovery()
+		s.expect(s.checker.adoptedFrameCount == 0, "the forged frames are not in the history")
+	}, useThreeVoters, useOnlyVoters)
+}
+
+// An earlier release seals nothing, and may have acknowledged what it appended.
+func TestFramesOfEarlierReleaseAreKept(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		directory := s.others[0].process.directory
+		s.waitUntil("the state is saved", s.others[0].process.stateWorker.isIdle)
+		voter := s.plantErrantFrames(false)
+		state := directory.State()
+		state.SealsLog = false
+		s.expect(directory.SaveState(state) == nil, "the state can be saved")
+		voter.start()
+		s.waitUntil("the frames are committed", func() bool { return s.checker.adoptedFrameCount == 5 })
+	}, useThreeVoters, useOnlyVoters)
+}
