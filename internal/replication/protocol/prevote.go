@@ -109,6 +109,19 @@ func (r *Replica) scheduleCampaign(winnableAt time.Duration, self election.Succe
 	return start + delay
 }
 
+// isBestSurvivor reports whether this voter lacks a primary, and has the log that a forced failover chose, or its most
+// advanced continuation. The next election may need a voter of the lost branch, which first needs a donor (T6).
+func (r *Replica) isBestSurvivor() bool {
+	ballots, origin := r.elector.preVotes.ListBallots(), r.getOrigin()
+	if !r.elector.hasPreVoted || len(ballots) == 0 || !r.isActive() || r.needsSnapshot() || origin.Epoch.Generation() == 0 {
+		return false
+	}
+	if last := r.log.Last(); last.Epoch >= origin.Epoch {
+		return ballots.FindMostAdvanced().Log.Position() == last
+	}
+	return slices.ContainsFunc(origin.Configuration.AckSet, r.getVoter().AnswersFor)
+}
+
 func (r *Replica) isFailoverPaused() bool {
 	return r.plan.FailoverPaused && r.membership.Current.Primary != ""
 }

@@ -20,7 +20,7 @@ func (r *Replica) publish() {
 		Verified:      r.isVerified,
 		Readable:      r.isReadable,
 		ReadableFrom:  r.readableFrom,
-		CanDonate:     r.isReadable || r.isChosen,
+		CanDonate:     r.isReadable || r.isChosen || r.isBestSurvivor(),
 		CurrentAt:     r.convertToTime(r.freshness.currentAt),
 	}
 	state := FeedState{

@@ -88,3 +88,19 @@ func TestRecoveredShardIgnoresMajorityWithoutItsSource(t *testing.T) {
 		s.expectRecovery()
 	}, useOnlyVoters, func(c *config) { c.rule = durability.CrossZone })
 }
+
+// The voter of the lost branch can vote only after its rebuild, for which the restarted primary is the only donor.
+func TestRecoveredShardSurvivesRestartDuringRebuild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.store.restore(s.store.takeBackup())
+		s.store.startFencing()
+		s.waitUntil("the recovery has a source", func() bool { return s.store.record.RecoverySource != nil })
+		source := s.findNode(s.store.record.RecoverySource.ID)
+		others := removeNodes(s.nodes, source)
+		others[0].powerOffIndefinitely()
+		others[1].kill()
+		s.expect(others[1].appendForgedFrames(50, true), "frames can be forged")
+		s.interruptAtEvent(shard.EventErrant, others[1].start, func(*node) { source.losePower(time.Second) })
+		s.expectWriteWithin(resumeTimeout)
+	}, useThreeVoters, useOnlyVoters)
+}
