@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/node"
+	"example.com/cascade/internal/replication/hostmark"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -19,6 +20,7 @@ func newNodeCommand() *cobra.Command {
 
 func serveNode(ctx context.Context, process serveContext) error {
 	options := node.Options{Cluster: process.cluster, NodeID: process.id, Network: process.network, FS: vfs.Default, Logger: process.logger}
+	options.HostMarkPath = hostmark.GetPath(process.cluster.ID, process.id)
 	if process.emulation != nil {
 		emulatedFS := process.emulation.NewFS(process.id)
 		emulatedFS.HandlePowerLoss(process.logger)

@@ -128,6 +128,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		GetService:       i.getService,
 		GetApplied:       d.engine.AppliedSequence,
 		State:            n.directory.State(),
+		HostMarks:        n.getHostMarks(),
 		OwnsIncarnation:  n.ownsIncarnation,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		FailureTimeout:   cmp.Or(settings.FailureTimeout, protocol.DefaultFailureTimeout),

@@ -24,6 +24,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/serving/discovery"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	Network *network.Network
 	FS      vfs.FS
 	Logger  *slog.Logger
+	// HostMarkPath, unless empty, is a file in memory for package hostmark.
+	HostMarkPath string
 }
 
 type node struct {
@@ -48,6 +51,8 @@ type node struct {
 	store     *metadata.Store
 	records   recordStore
 	limiter   *rate.Limiter
+	// hostMark is nil if the machine cannot keep one. The instance's mutex guards it.
+	hostMark *hostmark.File
 
 	shardClock *shardclock.Clock
 
@@ -103,6 +108,8 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	n.openHostMark()
+	defer n.closeHostMark()
 	n.shardClock = n.loadShardClock()
 	return errors.Join(n.serve(ctx), n.directory.Close())
 }

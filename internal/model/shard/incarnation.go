@@ -43,6 +43,13 @@ func NewIncarnation(predecessors []Predecessor, random uint64) string {
 	return fmt.Sprintf(incarnationFormat+ancestryFormat, random, newest.diskID, newest.startCount+1, newest.ancestry)
 }
 
+// SharesDiskWith reports whether the names show that the process of mark ran on p's disk.
+func (p Predecessor) SharesDiskWith(mark Mark) bool {
+	own, hasOwn := parseLineage(p.Incarnation)
+	other, hasOther := parseLineage(mark.Incarnation)
+	return p.Incarnation == mark.Incarnation || hasOwn && hasOther && own.diskID == other.diskID
+}
+
 // MayPrecede reports whether the process of mark may have answered for p (E12). It cannot
 // have if it ran on another disk, started no later, descends from another start, or never reached p's last epoch.
 func (p Predecessor) MayPrecede(mark Mark) bool {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
@@ -88,6 +89,10 @@ func (r *Replica) startIncarnation(stateLoss string) {
 		r.replaceLostIncarnation(stateLoss)
 	}
 	r.setPredecessors(predecessors)
+	// The mark of a disk that a restore has replaced belongs to another history.
+	if slices.ContainsFunc(r.options.HostMarks, latest.SharesDiskWith) {
+		r.eraseRolledBack(r.options.HostMarks)
+	}
 }
 
 // resumeIncarnation keeps the identity by which a record without an origin names

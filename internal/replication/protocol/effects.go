@@ -38,6 +38,8 @@ type Effects interface {
 
 	// SaveState makes state durable, then calls HandleStateSaved.
 	SaveState(state shard.DurableState)
+	// SaveHostMark has put mark into the machine's memory, outside the process, when it returns (E15).
+	SaveHostMark(mark shard.Mark)
 	// TruncateLog durably discards the frames after sequence, keeping them for
 	// audit, then calls HandleTruncated.
 	TruncateLog(sequence gtid.Sequence)

@@ -37,6 +37,19 @@ func (r *Replica) observeMarks(marks shard.Marks) {
 	r.markStore.merge(marks)
 }
 
+// saveHostMark must run between reading what is durable and letting it count (E15).
+func (r *Replica) saveHostMark() {
+	reached := gtid.GTID{Epoch: r.savedState.PromisedEpoch, Sequence: r.log.Synced()}
+	if reached == r.hostMarked {
+		return
+	}
+	r.hostMarked = reached
+	if !r.log.History().Contains(reached) {
+		reached.Sequence = 0
+	}
+	r.effects.SaveHostMark(shard.Mark{Node: r.options.ID, Incarnation: r.state.Incarnation, Reached: reached})
+}
+
 func (r *Replica) handleMarkQuery(from string, query MarkQuery) {
 	r.recordProgress()
 	r.send(from, Message{MarkReport: &MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation}})

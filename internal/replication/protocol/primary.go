@@ -54,6 +54,7 @@ func (r *Replica) advancePrimary() {
 	// Holders of an older epoch's frame do not commit it: a later leader could still discard it.
 	if commit := durability.FindJointWatermark(r.membership, r.getSynced); commit >= l.epochStart {
 		r.advanceCommit(commit)
+		r.saveHostMark()
 		if !l.isEpochCommitted {
 			r.startLeading()
 			r.reportPromotion(r.primary.previous.ID, r.primary.isSwitchover)

@@ -43,6 +43,8 @@ type Options struct {
 	ShardClock *shardclock.Clock
 	// State is the durable state found at start.
 	State shard.DurableState
+	// HostMarks holds the argument of the last SaveHostMark, unless the machine has restarted since.
+	HostMarks shard.Marks
 	// OwnsIncarnation is true if State is that of an earlier Replica in this process, which has since installed a snapshot.
 	OwnsIncarnation bool
 	Random          *rand.Rand
@@ -111,6 +113,8 @@ type Replica struct {
 	primary      primaryState
 	markStore    markStore
 	inheritance  inheritance
+	// hostMarked holds the promise and the synced sequence of the last SaveHostMark.
+	hostMarked gtid.GTID
 	// inherited lists the predecessors that this process answers for (E12).
 	inherited []string
 	// addressOwners holds the last MarkReport.Responder of each node (D3).

@@ -225,6 +225,7 @@ func (r *Replica) acknowledge(s *stream) {
 		ack.Synced = min(r.log.Synced(), s.received.Sequence)
 		ack.Round, ack.InheritedCount = s.heartbeat.Round, len(r.inherited)
 		ack.Penalty, ack.Condition = r.getPenalty(), r.elector.health.GetCondition()
+		r.saveHostMark()
 		if r.upstream.measureChain(r.getExactTime()) {
 			ack.Chained = s.received
 		}

@@ -41,5 +41,6 @@ func (r *Replica) advanceVote() {
 	if clock := r.options.ShardClock; clock != nil {
 		reply.SteadyUnixNano = clock.GetStampBound().UnixNano()
 	}
+	r.saveHostMark()
 	r.send(v.candidate, Message{Vote: &reply})
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/testing/emulation"
 )
 
@@ -291,6 +292,7 @@ func (c *child) cutPower() error {
 	if !current.transition(StatePowerLost, StateRunning, StatePaused) {
 		return nil
 	}
+	defer c.removeHostMark()
 	defer current.signal(syscall.SIGSTOP)
 	if c.kind == KindController || c.supervisor.isUnemulated {
 		return nil // The process does not write through the emulated filesystem.
@@ -311,4 +313,9 @@ func (c *child) cutPower() error {
 		current.signal(emulation.PowerLossSignal) // A starting process may have had no handler yet.
 	}
 	return nil
+}
+
+// removeHostMark clears the memory of the child's machine.
+func (c *child) removeHostMark() {
+	_ = os.Remove(hostmark.GetPath(c.supervisor.cluster.ID, c.process.ID)) // A controller has none.
 }

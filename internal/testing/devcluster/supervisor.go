@@ -190,6 +190,9 @@ func (s *supervisor) close() {
 			_ = server.Close()
 		}
 		_ = runOnAll(s.children, (*child).retire)
+		for _, child := range s.children {
+			child.removeHostMark()
+		}
 		_ = os.Remove(filepath.Join(s.directory, supervisorFileName))
 		unlockDirectory(s.lockFile)
 	})

@@ -34,6 +34,9 @@ type node struct {
 	savedPlan   shard.Plan
 	savedRecord shard.Record
 
+	// hostMarks is in the machine's memory (E15).
+	hostMarks shard.Marks
+
 	// incarnation is that of the last process to boot. destroyedIncarnation is
 	// the last one whose data a fault has removed or changed.
 	incarnation, destroyedIncarnation string
@@ -109,7 +112,7 @@ func (n *node) kill() {
 // powerOff ends the process without closing its connections, and tears its unsynced writes.
 func (n *node) powerOff() {
 	n.endProcess()
-	n.isPoweredOff = true
+	n.isPoweredOff, n.hostMarks = true, nil
 	n.disk.losePower()
 }
 

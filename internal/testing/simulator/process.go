@@ -166,7 +166,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
-		GetApplied: p.storage.getApplied, State: p.directory.State(), OwnsIncarnation: ownsIncarnation, Random: p.random,
+		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
@@ -221,6 +221,9 @@ func (p *process) maintainData() error {
 func (p *process) SaveState(state shard.DurableState) {
 	p.stateWorker.submit(func() error { return p.directory.SaveState(state) }, func() { p.replica.HandleStateSaved(state) })
 }
+
+// SaveHostMark implements protocol.Effects.
+func (p *process) SaveHostMark(mark shard.Mark) { p.hostMarks = shard.Marks{mark} }
 
 // TruncateLog implements protocol.Effects.
 func (p *process) TruncateLog(sequence gtid.Sequence) {

@@ -1,0 +1,72 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// rollBackVolume restores the node's image while its machine keeps running.
+func (n *node) rollBackVolume() {
+	marks := n.hostMarks
+	n.replaceDisk(n.image.root, 0)
+	n.hostMarks = marks
+}
+
+func TestVolumeRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
+	for index, role := range []string{"primary", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				follower := s.findVoterInOtherZone(s.primary)
+				holders := []*node{s.primary, follower, removeNodes(s.others, follower)[0]}
+				rolledBack, lagging := holders[index], removeNodes(s.others, holders...)
+				for _, n := range lagging {
+					s.separate(n, s.nodes...)
+				}
+				s.separateFromStore(s.primary)
+				s.captureImage(rolledBack)
+				s.expectWrites()
+				for _, n := range removeNodes(holders, rolledBack) {
+					n.powerOffIndefinitely()
+				}
+				rolledBack.rollBackVolume()
+				for _, n := range lagging {
+					n.losePower(0) // Otherwise the frames in flight would arrive.
+				}
+				s.network.heal()
+				s.expectNoWriteFor(resumeTimeout)
+				s.expectRecovery()
+			}, useOnlyVoters)
+		})
+	}
+}
+
+func TestVolumeRollbackPastUndeliveredVoteIsNoticed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		candidate, voter := s.others[0], s.others[1]
+		s.allowPromotionOf(candidate)
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.Vote != nil }
+		s.clients.isStopped = true
+		s.waitUntilIdle(s.primary)
+		s.captureImage(voter)
+		s.interruptAtEvent(shard.EventAbandoned, s.primary.powerOffIndefinitely, func(*node) {})
+		count := s.statistics[string(shard.EventNewIncarnation)]
+		voter.rollBackVolume()
+		s.runFor(100 * time.Millisecond)
+		s.expect(s.statistics[string(shard.EventNewIncarnation)] > count, "the old disk is refused")
+	})
+}
+
+func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.kill()
+			n.hostMarks = shard.Marks{{Node: n.id, Incarnation: "restored", Reached: gtid.GTID{Epoch: s.epoch.NextGeneration()}}}
+			n.start()
+		}
+		s.expectWriteWithin(time.Second)
+	}, useOnlyVoters)
+}
