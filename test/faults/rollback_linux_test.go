@@ -19,9 +19,9 @@ func TestRolledBackVolumeIsNoticedWithoutOtherHolders(t *testing.T) {
 	holders := []string{primary.ID, rolledBack, holder}
 	path, copyPath := r.GetNode(rolledBack).DataDirectory, filepath.Join(r.Directory, "snapshot")
 	r.Require(r.Partition(holders, nil))
-	r.Require(r.Kill(rolledBack))
+	r.Require(r.Pause(rolledBack))
 	r.Require(os.CopyFS(copyPath, os.DirFS(path)))
-	r.Require(r.StartProcesses(rolledBack))
+	r.Require(r.Resume(rolledBack))
 	r.SendToPrimary("SET", "{rollback}key", "kept")
 	r.WaitForPrimary()
 	r.Require(r.Kill(devcluster.TargetNodes))
