@@ -1,18 +1,27 @@
-# A rolled-back disk can vote, and errant frames can be adopted
+# A rolled-back disk can vote
 
-A reviewer, which is a model, found both in the journal. Both remain open, and the simulator shows them as expected failures.
+A reviewer, which is a model, found this in the journal. It is fixed for a volume that is rolled back while its machine runs. It remains open if the machine restarts too.
 
-## A rollback that no running node knows of
+**How it shows.** P, V and X hold a write. P and X die, and V returns from a snapshot that is newer than any mark that has left P. V, Y and Z elect a primary without the write.
 
-`TestRollbackIsNoticedWithoutOtherHolders`: P, V and X hold a write. P and X die, and V returns from a snapshot that is newer than
-any mark that has left P. V, Y and Z then see exactly what they see if the write never happened and V merely restarted, where they must
-elect within 30 s. Any rule loses the write in the first run or blocks in the second.
+**Cause.** All evidence of V's last 2 s was on V's disk and in P.
 
-An attempt made every election that depends on a restarted voter wait 20 s for the missing members. It was withdrawn. The write was still lost
-unless P or X returned within those 20 s, while every power loss with a zone missing took 20 s instead of about one, and five tests needed longer limits.
+## The part that is fixed
 
-## Errant frames that nothing contradicts
+- **Fix:** A voter writes its own mark to `/dev/shm` before each vote, acknowledgement and commit (E15). That outlives the process, and is in no snapshot of a disk.
+- **Tests:** `TestRolledBackVolumeIsNoticedWithoutOtherHolders` on real processes, which release 8207e64 fails; `TestVolumeRollback...` in the simulator, and the mutant `E15-no-host-mark`.
+- **Cost:** One write to memory for each sync of a voter's log. It is on the commit path, and was not measured.
+- **Wrong turn:** The first version trusted any mark in the file. A restore on the same machine would then have lost its vote to the mark of the replaced history (`TestHostMarkOfOtherDiskIsIgnored`).
 
-`TestErrantFramesOfNeededVoterAreNotAdopted`: a failover needs a voter whose log ends in well-formed frames that no other voter has. The
-dead primary may have acknowledged them, so they must be kept. Only a primary's signature on each frame would tell them apart.
-[One part](bug-log-compared-with-early-votes.md) is fixed.
+## Why the rest has no fix
+
+`TestRollbackIsNoticedWithoutOtherHolders` is an expected failure. After V's machine restarts, the memory and the disks of V, Y, Z and the store are bit for bit those of a run in which the
+write never happened and V only lost power. There, three intact voters in two zones run, and P4 demands an election. Any rule breaks P1 in the first run or P4 in the second.
+
+| attempt | result |
+|---|---|
+| Wait 20 s for the missing members. | The write is still lost unless P or X returns by then, and every power loss with a zone missing takes 20 s. |
+| Refuse: unless every member has voted, the votes must win without any one restarted voter. | Twelve existing scenarios and 6 seeds among the first 75 then block for good. Three voters no longer survive one dead member and one restart. Two rolled-back disks would still lose the write. Refusing those too would block every whole-shard power loss after which one machine stays down. The operator's only way out is a forced failover, which chooses the same log. |
+| Let a fourth node hear of each write before it commits. | Not built. With two of five voters lost, there is no fourth. The change to an ack set of three is itself a write that only P, V and X hold. |
+
+A counter in hardware that no snapshot restores would tell the runs apart, but would have to advance with each commit.

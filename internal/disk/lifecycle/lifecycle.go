@@ -30,7 +30,7 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 			return nil // An earlier release may have acknowledged the frames.
 		}
 		if !isForeign {
-			sealed = max(sealed, options.VerifyAfter) // Storage can flush a committed frame before the log has synced it.
+			sealed = max(sealed, options.VerifyAfter) // A crash in Align leaves the log at the storage's position, unsealed.
 		}
 		return updateState(directory, func(state *shard.DurableState) {
 			state.UnsealedFrom = min(cmp.Or(state.UnsealedFrom, math.MaxUint64), sealed+1)

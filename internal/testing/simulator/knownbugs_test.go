@@ -18,7 +18,7 @@ func runFailingScenario(t *testing.T, check string, script func(*scenario), edit
 	t.Skipf("expected failure: %v", err)
 }
 
-// The three running voters see exactly what they would if the write had never happened.
+// The rolled-back machine has restarted too, so the three running voters see exactly what they would if the write had never happened.
 func TestRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
 	runFailingScenario(t, "durability", func(s *scenario) {
 		rolledBack := s.findVoterInOtherZone(s.primary)
