@@ -1,6 +1,6 @@
 // Package errorcode is the table of the codes that start error replies. The
 // server writes them, and the Go client and the gateway decide by them whether a
-// request was executed. The text after a code is for people, except FinalSuffix.
+// request was executed. The text after a code is for people, except FinalSuffix and FencedText.
 package errorcode
 
 import (
@@ -47,6 +47,9 @@ const (
 // FinalSuffix ends the reply to a payment whose decline is stored. The code cannot
 // tell: WRONGTYPE has other causes, and format version 2 stores no NOACCOUNT.
 const FinalSuffix = "; the decline is final for this payment_key"
+
+// FencedText follows TryAgain if a working primary refuses a write for its fence or deadline.
+const FencedText = "The write's fence was raised, or its deadline has passed; the request was not executed"
 
 // Outcome is what an error reply says about its request.
 type Outcome int

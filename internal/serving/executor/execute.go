@@ -133,7 +133,10 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	switch {
 	case errors.Is(err, errNeedsPrecomputation), errors.Is(err, command.ErrStalePrecomputation):
 		return false
-	case errors.Is(err, errFollowsRejection), errors.Is(err, command.ErrFenced):
+	case errors.Is(err, command.ErrFenced):
+		group.Stream.RefuseBurst()
+		p.writeRefusal(group, refusalFenced)
+	case errors.Is(err, errFollowsRejection):
 		group.Stream.RefuseBurst()
 		p.writeRefusal(group, refusalOrder)
 	default:

@@ -25,6 +25,7 @@ var (
 	refusalNoPrimary     = refusal{"no_primary", errorcode.ClusterDown, "The shard has no primary that can commit; the request was not executed"}
 	refusalOverload      = refusal{"overload", errorcode.TryAgain, "The primary is overloaded; the request was not executed"}
 	refusalOrder         = refusal{"order", errorcode.TryAgain, "An earlier request of the pipeline was refused; the request was not executed"}
+	refusalFenced        = refusal{"order", errorcode.TryAgain, errorcode.FencedText}
 	refusalPrecedesWrite = refusal{"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"}
 	refusalWatching      = refusal{"watch", errorcode.Unavailable, "The connection watches keys on a node that cannot serve it; the request was not executed; send UNWATCH and repeat the transaction"}
 	refusalUncertain     = refusal{"uncertain", errorcode.Uncertain, "The write was sent to replicas and its outcome is unknown; it may have been committed"}

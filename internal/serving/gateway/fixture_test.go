@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/eventloop/eventlooptest"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/routing"
@@ -180,7 +181,7 @@ func (f *fixture) executeLocked(c *fakeConnection, command []string) string {
 	}
 	reply, err := c.Execute(command...)
 	if err != nil { // The in-memory store never fails, so the request is fenced.
-		selected = faultRefuse
+		selected, c.isRefusing, reply = faultNone, true, "-TRYAGAIN "+errorcode.FencedText+"\r\n"
 	}
 	c.isRefusing = c.isRefusing || strings.HasPrefix(reply, "-NOSESSION")
 	switch selected {

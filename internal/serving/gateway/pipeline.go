@@ -150,7 +150,7 @@ func (p *pipeline) computeDeadline(write *operation) time.Time {
 // getWaitingSince returns when the timeout of an operation began. It needs no mutex.
 func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 	since := waiting.receivedAt
-	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), p.shards[waiting.shard].repliedAt.Load()} {
+	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), p.shards[waiting.shard].repliedAt.Load(), waiting.GetRenewalTime()} {
 		if renewedAt != nil && renewedAt.After(since) {
 			since = *renewedAt
 		}

@@ -28,6 +28,7 @@ const (
 // leaseFloor keeps the leases of a shard's streams above its recent latency. It is safe for concurrent use.
 type leaseFloor struct {
 	current atomic.Pointer[learnedLease]
+	latency atomic.Int64
 }
 
 type learnedLease struct {
@@ -35,17 +36,26 @@ type learnedLease struct {
 	expiresAt time.Time
 }
 
-func (f *leaseFloor) getDuration(now time.Time) time.Duration {
-	if learned := f.current.Load(); learned != nil && now.Before(learned.expiresAt) {
+func (f *leaseFloor) getDuration() time.Duration {
+	if learned := f.current.Load(); learned != nil {
 		return learned.duration
 	}
 	return smallWriteLease
 }
 
+// getLatency returns the last recorded latency.
+func (f *leaseFloor) getLatency() time.Duration { return time.Duration(f.latency.Load()) }
+
 // recordLatency takes the time between sentAt and the present, in which a small request was answered.
+// Only such a reply lowers the floor, because an idle link is no faster than it was.
 func (f *leaseFloor) recordLatency(sentAt time.Time) {
-	if duration := min(latencyFactor*time.Since(sentAt), largeWriteLease); duration > smallWriteLease && duration >= f.getDuration(time.Now())/2 {
-		f.current.Store(&learnedLease{duration, time.Now().Add(latencyLifetime)})
+	now := time.Now()
+	latency := min(now.Sub(sentAt), largeWriteLease/latencyFactor)
+	f.latency.Store(int64(latency))
+	if duration := latencyFactor * latency; duration > smallWriteLease && duration >= f.getDuration()/2 {
+		f.current.Store(&learnedLease{duration, now.Add(latencyLifetime)})
+	} else if learned := f.current.Load(); learned != nil && now.After(learned.expiresAt) {
+		f.current.CompareAndSwap(learned, nil)
 	}
 }
 
@@ -95,6 +105,37 @@ func (r *Request) computeLeaseEnd(now time.Time, minLease time.Duration) time.Ti
 	}
 	return now.Add(min(r.lease, r.GetDeadline().Sub(now)))
 }
+
+// lacksTime reports whether an attempt of a write that is sent at now would arrive after its caller has given up.
+func (r *Request) lacksTime(now time.Time) bool {
+	return r.minLease > 0 && r.GetDeadline != nil && r.GetDeadline().Sub(now) < r.minLease
+}
+
+// recordFencedLocked follows an attempt's first refusal, if its cause is the fence or the lease of refused. The
+// primary works, and refuses the later requests only for their order, so all get the time for another attempt.
+func (q *queue) recordFencedLocked(refused *Request) {
+	// If the caller's timeout has cut the lease short, the next writes of a backlog are about as late. Each
+	// would fail an attempt, during which the following ones become as late too. They must not be sent.
+	latency := time.Since(refused.sentAt)
+	if refused.isFinished || refused.GetDeadline != nil && time.Until(refused.GetDeadline()) < latency/leaseSlackDivisor {
+		q.attempt.nextMinLease = latency + latency/2
+	}
+	q.attempt.stopCause = errFenced
+	q.renewRequestsLocked()
+}
+
+// renewRequestsLocked runs again at the end of the attempt, for the requests that have waited for its last replies.
+func (q *queue) renewRequestsLocked() {
+	now := time.Now()
+	for _, queued := range q.requests {
+		queued.minLease = q.attempt.nextMinLease
+		queued.renewedAt.CompareAndSwap(nil, &now)
+	}
+}
+
+// GetRenewalTime returns when a fence or a lease first delayed the request, or nil. A caller whose timeout
+// is meant for a silent primary may restart it then. Any goroutine may call GetRenewalTime.
+func (r *Request) GetRenewalTime() *time.Time { return r.renewedAt.Load() }
 
 // needsDeadline reports whether the link's deadline does not suit a write that may execute until leaseEnd.
 func (a *attempt) needsDeadline(now, leaseEnd time.Time) bool {

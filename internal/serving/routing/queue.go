@@ -19,7 +19,7 @@ import (
 const (
 	// maxBatchSize is the size at which no further request joins a write.
 	maxBatchSize = 32 << 10
-	// A primary that has been silent for stallDuration gets no further requests
+	// A primary that has been silent for stallDuration beyond its latency gets no further requests
 	// until it replies, so that their outcome stays certain.
 	stallDuration = 250 * time.Millisecond
 	// A link is reset if a canceled request is unanswered recallTimeout after it was sent. That
@@ -55,6 +55,8 @@ type attempt struct {
 	// stopCause ends the attempt once every sent request is answered.
 	stopCause    error
 	hasSucceeded bool
+	// nextMinLease is the Request.minLease of the next attempt.
+	nextMinLease time.Duration
 }
 
 // queue holds a stream's requests in order, and decides what to send. It does no I/O,
@@ -228,6 +230,9 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 	var finished []*Request
 	q.mutex.Lock()
 	hasSucceeded = q.attempt != nil && q.attempt.hasSucceeded
+	if errors.Is(cause, errFenced) {
+		q.renewRequestsLocked()
+	}
 	q.attempt, q.lastError = nil, cause
 	q.requests = slices.DeleteFunc(q.requests, func(request *Request) bool {
 		if request.pendingReplyCount > 0 && !request.isFinished {
@@ -257,12 +262,12 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	if a.answeredCount == a.sentCount && a.stopCause != nil {
 		return batch, a.stopCause
 	}
-	for a.measureSilence(now); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
+	for a.measureSilence(now, q.leaseFloor.getLatency()); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
-		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration(now))
+		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
-		case !leaseEnd.IsZero() && !now.Before(leaseEnd):
+		case !leaseEnd.IsZero() && (!now.Before(leaseEnd) || request.lacksTime(now)):
 			if request.Abandon(errorcode.Unavailable, "its timeout expired before a primary could take it"); !request.deferCompletionLocked() {
 				aborted = append(aborted, request)
 			}
@@ -291,11 +296,11 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	return batch, nil
 }
 
-func (a *attempt) measureSilence(now time.Time) {
+func (a *attempt) measureSilence(now time.Time, latency time.Duration) {
 	if a.hasReplied || a.answeredCount == a.sentCount {
 		a.waitingSince, a.hasReplied = now, false
 	}
-	a.isStalled = now.Sub(a.waitingSince) >= stallDuration
+	a.isStalled = now.Sub(a.waitingSince) >= stallDuration+latency
 }
 
 func (a *attempt) canSend() bool {
@@ -395,8 +400,10 @@ func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 	a := q.attempt
 	switch outcome := classifyReply(reply); {
 	case outcome == errorcode.OutcomeRetryable || outcome == errorcode.OutcomeUnknown:
-		if a.stopCause == nil {
-			a.stopCause = errors.New(getErrorMessage(reply))
+		if message := getErrorMessage(reply); a.stopCause == nil && message == errFenced.Error() {
+			q.recordFencedLocked(request)
+		} else if a.stopCause == nil {
+			a.stopCause = errors.New(message)
 		}
 	case request == a.fenceRequest:
 		if stored, err := DecodeReply(reply).AsInt64(); err == nil {

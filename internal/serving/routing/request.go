@@ -48,6 +48,9 @@ type Request struct {
 	// leaseEnd is zero if the node has no deadlines.
 	lease                  time.Duration
 	leaseEnd, lostLeaseEnd time.Time
+	// The next attempt is not sent if the caller gives up within minLease.
+	minLease  time.Duration
+	renewedAt atomic.Pointer[time.Time]
 	// completion is set if OnComplete waits for the end of a lease.
 	completion              *time.Timer
 	isAbandoned, readsClock bool

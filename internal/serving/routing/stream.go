@@ -24,6 +24,7 @@ const (
 )
 
 var (
+	errFenced         = errors.New(errorcode.TryAgain.Sprintf(errorcode.FencedText))
 	errNoPrimary      = errors.New("no primary is known")
 	errMalformedReply = errors.New("the length of the node's reply differs from its header")
 	errRecalled       = errors.New("a canceled request stayed unanswered")
@@ -117,6 +118,10 @@ func (s *Stream) run() {
 		hasSucceeded := s.queue.endAttempt(fmt.Errorf("address=%q: %w", route.address, err))
 		if rejection, ok := errors.AsType[*RejectionError](err); ok {
 			s.queue.finishEach(func(request *Request) { request.recordReply(rejection.Reply) })
+		}
+		if errors.Is(err, errFenced) { // The primary works, and a probe would cost the requests another round trip.
+			failedRoute, delay = nil, 0
+			continue
 		}
 		if hasSucceeded || route != failedRoute {
 			failedRoute, delay = route, 0

@@ -38,6 +38,8 @@ type State struct {
 	IsPaused map[string]bool
 	// A command that is sent before PartitionEnd arrives then, unless its connection has been closed.
 	PartitionEnd time.Time
+	// LinkDelay is the time that a command takes to arrive.
+	LinkDelay time.Duration
 	// DialDelay is the time that connecting takes.
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
@@ -102,13 +104,18 @@ func (c *Cluster) Dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	c.Update(func(state *State) { state.DialCount++ })
 	clientEnd, nodeEnd := net.Pipe()
-	commands := make(chan []string, 1024) // Stands in for the socket buffer.
+	commands := make(chan sentCommand, 1024) // Stands in for the socket buffer.
 	go readCommands(c.ctx, nodeEnd, commands)
 	go c.serveCommands(address, nodeEnd, commands)
 	return clientEnd, nil
 }
 
-func readCommands(ctx context.Context, socket net.Conn, commands chan<- []string) {
+type sentCommand struct {
+	arguments []string
+	sentAt    time.Time
+}
+
+func readCommands(ctx context.Context, socket net.Conn, commands chan<- sentCommand) {
 	defer close(commands)
 	var request resp.Request
 	for reader := resp.NewReader(socket); reader.ReadRequest(&request) == nil; {
@@ -117,20 +124,20 @@ func readCommands(ctx context.Context, socket net.Conn, commands chan<- []string
 			command = append(command, string(argument))
 		}
 		select {
-		case commands <- command:
+		case commands <- sentCommand{command, time.Now()}:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan []string) {
+func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan sentCommand) {
 	defer socket.Close()
 	handle := c.newHandler()
 	for command := range commands {
-		if !c.crossPartition(socket) {
+		if !c.crossPartition(socket, command.sentAt) {
 			return
 		}
-		reply, isPaused := c.answer(address, command, handle), false
+		reply, isPaused := c.answer(address, command.arguments, handle), false
 		if c.Update(func(state *State) { isPaused = state.IsPaused[address] }); reply == StaySilent || isPaused {
 			<-c.ctx.Done()
 			return
@@ -145,9 +152,9 @@ func (c *Cluster) serveCommands(address string, socket net.Conn, commands <-chan
 }
 
 // crossPartition reports whether a command on socket reaches the node.
-func (c *Cluster) crossPartition(socket net.Conn) bool {
+func (c *Cluster) crossPartition(socket net.Conn, sentAt time.Time) bool {
 	var delay time.Duration
-	c.Update(func(state *State) { delay = time.Until(state.PartitionEnd) })
+	c.Update(func(state *State) { delay = max(time.Until(state.PartitionEnd), state.LinkDelay-time.Since(sentAt)) })
 	// Setting a deadline fails once either end of a pipe is closed.
 	return delay <= 0 || wakeup.Sleep(c.ctx, delay) && socket.SetDeadline(time.Time{}) == nil
 }

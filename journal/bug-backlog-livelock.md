@@ -1,0 +1,14 @@
+# After an outage, a backlog of expiring writes failed every later one
+
+Found by a tester (a model). With 70 ms to the primary and 200 payments a second, a gateway completed none in the 38 s after an outage of 3 s. So did a Go client whose calls had timeouts. Release 8207e64 recovers at once.
+
+**Cause.** A [lease](bug-late-abandoned-write.md) ends with its caller's timeout. The oldest write of a backlog therefore had less than a round trip left, the node refused it, and that refused all requests behind it. By the next attempt another write was as old.
+
+**Fix.** When a node refuses a write whose caller's time is up, the stream takes the duration of that attempt as the time that a write needs. It fails the queued writes that have less than 1.5 times that left, without sending them, and sends the others at once.
+The gateway, the Go client and a forwarding node share this code.
+
+**Rejected.** A running estimate of the round trip is wrong just after a pause or a failover, and would fail writes that have enough time. Letting later requests pass a late one would give up the order of a connection.
+
+**Test.** `TestBacklogOfOutageFailsNoLaterWrite`, seen to fail without the fix. Both of the tester's cases now recover within a second.
+
+**Cost.** One more round trip after such an outage. A Go call can fail shortly before its deadline.
