@@ -12,4 +12,8 @@ generation.
 
 **Test.** `TestRepeatedBootstrapDiscardsNoHistory` and `TestNodeOfAnotherHistoryIsNeverOverwritten` fail on 8207e64.
 
-**Cost.** A majority of empty voters can still start a second history. Both are kept, status names them, and an operator must stop the wrong one.
+**Second fix.** A majority of empty voters could still start a second history, which acknowledged writes and denied every earlier payment. `bootstrap`
+took silence for an empty disk. It now waits until every node of the shard, readers included, has reported an empty log, since one reader may hold the only copy.
+A quorum would not do for the same reason. `TestRepeatedBootstrapDiscardsNoHistory` required the second history, and now requires that none starts.
+
+**Cost.** A shard can no longer be created before its nodes run. A node that the controllers' cluster file omits cannot be asked; it keeps its data.

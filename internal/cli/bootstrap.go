@@ -11,7 +11,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 )
 
-// firstElectionTimeout bounds the wait for primaries, because nodes may be started after the bootstrap.
+// firstElectionTimeout bounds the wait for primaries, and for controllers that may be started after the bootstrap.
 const firstElectionTimeout = 10 * time.Second
 
 func newBootstrapCommand() *cobra.Command {
@@ -19,9 +19,9 @@ func newBootstrapCommand() *cobra.Command {
 		Use:   "bootstrap",
 		Short: "Create the shards of a new cluster",
 		Long: `Create, in the store, each shard of the controllers' cluster file that it lacks.
-Nodes wait for this, and then elect their first primaries, for which the command
-waits up to 10 s. It leaves existing shards alone, and is refused if a node of a
-missing shard has data.`,
+It waits until every node of such a shard answers, and is refused if one has data.
+The nodes then elect their first primaries, for which the command waits up to 10 s.
+It leaves existing shards alone.`,
 		Args: cobra.NoArgs,
 	}, &adminapi.Request{Kind: adminapi.KindBootstrap}, nil)
 }

@@ -21,7 +21,10 @@ import (
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-var homeVoterIDs = []string{"s0-voter1", "s0-voter2", "s0-voter3"}
+var (
+	homeVoterIDs = []string{"s0-voter1", "s0-voter2", "s0-voter3"}
+	eastNodeIDs  = []string{"s0-relay1", "s0-reader1", "s0-reader2", "s0-reader3"}
+)
 
 func startTwoRegions(t *testing.T, isSecure bool) *harness {
 	return startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml"), IsSecure: isSecure})
@@ -42,6 +45,29 @@ func (h *harness) waitForNode(id, description string, isExpected func(nodeapi.No
 		if !wakeup.Sleep(ctx, 50*time.Millisecond) {
 			h.Fatalf("node=%s has state=%s, detail=%q and error=%v; expected that it %s", id, status.State, status.Detail, err, description)
 		}
+	}
+}
+
+// waitForLogs returns once the controller has seen a log with data on each of ids.
+func (h *harness) waitForLogs(ids ...string) {
+	h.Helper()
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		return !slices.ContainsFunc(ids, func(id string) bool {
+			node, _ := status.FindNode(id)
+			return node.State == adminapi.StateUnreachable || node.GTIDSet.Last().Sequence == 0
+		})
+	})
+}
+
+// waitForOperation returns once an operation reports detail. It fails the test if shard 0 becomes writable first.
+func (h *harness) waitForOperation(detail string) {
+	h.Helper()
+	status := h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		output, _ := h.try("operations --json")
+		return status.Writable || strings.Contains(output, detail)
+	})
+	if status.Writable {
+		h.Fatalf("the shard has primary=%s; expected an operation that waits with detail=%q", status.Primary, detail)
 	}
 }
 
@@ -156,15 +182,14 @@ func TestRepeatedBootstrapDiscardsNoHistory(t *testing.T) {
 	h.destroy(slices.Concat(controllerIDs, homeVoterIDs)...)
 	h.startControllers()
 	h.check(h.StartProcesses(homeVoterIDs...))
-	h.run("bootstrap")
-	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return status.Writable })
+	for _, id := range homeVoterIDs {
+		h.waitForNode(id, "has opened its log", func(status nodeapi.NodeStatus) bool { return status.Detail != nodeapi.OpeningDetail })
+	}
+	h.run("bootstrap --no-wait --id repeated")
+	h.waitForOperation("s0-reader1, s0-reader2, s0-reader3, s0-relay1 to report an empty log")
 	h.check(h.StartProcesses(devcluster.TargetAll))
-	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
-		return status.Converged || strings.Contains(strings.Join(status.Warnings, ";"), "history on s0-reader1, s0-reader2, s0-reader3, s0-relay1")
-	})
-	h.expectRefusal("recover-store", "hold different histories")
-	h.destroy(homeVoterIDs...)
-	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
+	h.expectRefusal("operations wait repeated", "the shard is not new")
+	h.waitForLogs(eastNodeIDs...)
 	h.run("force-failover 0 --accept-data-loss")
 	h.expectKey("first")
 }

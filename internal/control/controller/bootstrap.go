@@ -33,6 +33,9 @@ func (t *task) createShard(ctx context.Context, shardView planner.Shard) (string
 	if err != nil {
 		return "", err
 	}
+	if pending := planner.DescribePendingBootstrap(shardView); pending != "" {
+		return pending, nil
+	}
 	storeID, err := t.allocateStoreID(ctx)
 	if err == nil {
 		record := shard.Record{StoreID: storeID, Epoch: gtid.DrawOriginOffset(), Configuration: durability.Configuration{Rule: layout.Rule}}

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
 )
 
 // PlanBootstrap returns the first layout of a shard whose Layout lists only its
 // members and rule. It refuses if a node has data, which a record at epoch 0
-// would deny (S4).
+// would deny (S4). The layout may be stored only once DescribePendingBootstrap returns "".
 func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
 	for _, node := range shardView.Layout.ListNodes() {
 		health := shardView.Health[node.ID]
@@ -22,6 +25,19 @@ func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
 	shardView.Layout.PreferredPrimary = chooseFirstPrimary(shardView)
 	shardView.Layout.FormatVersion = shardView.chooseFirstFormat()
 	return buildTree(shardView, func(string) bool { return true }), nil
+}
+
+// DescribePendingBootstrap names the nodes that have not shown their logs, or returns "".
+// Any of them may hold the only copy of an earlier history.
+func DescribePendingBootstrap(shardView Shard) string {
+	ids := listIDs(shardView.selectNodes(func(node metadata.NodeSpec) bool {
+		health := shardView.Health[node.ID]
+		return !health.Reachable || health.Status.Detail == nodeapi.OpeningDetail || health.Status.State == shard.StateRebuilding
+	}))
+	if len(ids) == 0 {
+		return ""
+	}
+	return "waiting for " + strings.Join(ids, ", ") + " to report an empty log; a shard is created only while all of its nodes run"
 }
 
 // chooseFirstPrimary rotates over zones and then over their voters by shard ID,

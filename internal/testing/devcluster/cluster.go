@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
@@ -93,13 +94,13 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.supervisor.firstCrash, func() { cancel(context.Cause(c.supervisor.firstCrash)) })()
-	if err := c.Bootstrap(ctx); err != nil {
-		return err
-	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.Bootstrap(groupContext) }) // It waits for each shard's nodes.
 	if c.supervisor.isStaggered {
-		if err := c.startShards(ctx); err != nil {
-			return err
-		}
+		group.Go(func() error { return c.startShards(groupContext) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return c.WaitUntilHealthy(ctx)
 }
