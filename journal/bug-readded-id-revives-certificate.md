@@ -9,4 +9,4 @@ the store refuse that id until then, and its earlier certificates afterwards.
 
 **Test.** `TestCertificateStaysRevokedWhenItsIDIsAddedAgain` fails without the fix.
 
-**Cost.** Such a node joins about a second later. The layout keeps one entry for each removed id, and the entries are lost with the store.
+**Cost.** Such a node joins about a second later. The layout keeps one entry for each removed id, which [outlasts the store](bug-rebuild-forgets-exclusions.md).

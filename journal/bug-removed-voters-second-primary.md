@@ -15,4 +15,4 @@ voter leads.
 
 **Test.** `TestRemovedVotersOfEarlierGenerationAreFenced` and `TestOperatorsRaceWithFaults` fail on 8207e64.
 
-**Cost.** Each voter sends four small requests a second. Old voters that reach nobody still cannot know of the failover.
+**Cost.** Each voter sends four small requests a second. Old voters that reach nobody still [cannot know](bug-isolated-old-voters.md) of the failover.

@@ -10,3 +10,13 @@ once a recovery has replaced the store identity that it was planned with.
 **Test.** `TestRestoredStoreDoesNotRepeatCanceledOperation` fails on 8207e64.
 
 **Cost.** One write for each unfinished shard.
+
+## Forced failovers
+
+A later search for the same mistake found that recoveries had neither check. A forced failover that was waiting when the store was copied ran again from
+that copy, whether it had since been canceled or had finished, if the shard had no primary at that time.
+
+A recovery that was planned with a current store now raises the revision too, and fails once the nodes refuse that store. Any recovery fails if nodes have read a record
+that it wrote and the store lacks. `TestRestoredStoreDoesNotRepeatForcedFailover` fails without the fix in both cases.
+
+The cancellation of a recovery that began without a current record changes nothing that nodes see. A copy from before it can resume that recovery until its timeout, 15 minutes by default.

@@ -120,6 +120,9 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	if epoch := status.Durable.GetSupersedingEpoch(); epoch != 0 {
 		status.Detail = fmt.Sprintf("fenced: the shard has continued in epoch=%d after a forced failover", epoch)
 	}
+	if status.Durable.GetConflictingOrigin() != nil {
+		status.Detail = "fenced: a later forced failover, from another store, has continued the shard with another history"
+	}
 	if currentAt := n.currentAtFence.Load(); currentAt != nil && status.State == shard.StateStarting {
 		status.CurrentAt = *currentAt
 	}

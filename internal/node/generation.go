@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -18,7 +19,7 @@ const (
 	// At every generationCheckInterval a voter asks generationSampleSize members for their epoch.
 	generationCheckInterval = time.Second
 	generationSampleSize    = 4
-	// generationWitnessCount keeps the key of a single reader from stopping a shard.
+	// generationWitnessCount keeps the key of a single reader from stopping a shard that is not cut off.
 	generationWitnessCount = 2
 )
 
@@ -31,38 +32,78 @@ func (n *node) watchGeneration(ctx context.Context) {
 		if i == nil || election == nil || !i.getProgress().IsVoter {
 			continue
 		}
+		origin := election.Origin
 		if state.IsSuperseded() {
-			i.fenceBefore(state.PromisedEpoch)
+			i.fenceOrigin(origin, shard.FormatSupersededStoreID(state.PromisedEpoch))
 			continue
 		}
 		members := n.listOtherMembers()
 		rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-		if len(n.listLaterEpochs(ctx, members[:min(len(members), generationSampleSize)], election.Origin)) == 0 {
+		sample := n.queryRoutes(ctx, members[:min(len(members), generationSampleSize)])
+		if !slices.ContainsFunc(sample, func(report routeReport) bool { return report.replacesOrigin(origin) }) {
 			continue
 		}
-		if epochs := n.listLaterEpochs(ctx, members, election.Origin); len(epochs) >= generationWitnessCount {
-			i.fenceBefore(slices.Min(epochs))
+		if storeID := chooseFencedStoreID(origin, n.queryRoutes(ctx, members)); storeID != "" {
+			i.fenceOrigin(origin, storeID)
 		}
 	}
 }
 
-// listLaterEpochs returns the epoch of each of members that is in a later generation than origin.
-func (n *node) listLaterEpochs(ctx context.Context, members []metadata.NodeSpec, origin shard.Origin) []gtid.Epoch {
-	epochs := queryMembers(ctx, members, func(ctx context.Context, member metadata.NodeSpec) gtid.Epoch {
-		if route, err := n.queryRoute(ctx, member.AdminAddress); err == nil && route.ClusterID == n.Cluster.ID && route.Shard == n.spec.Shard {
-			return route.Epoch
-		}
-		return 0
-	})
-	return slices.DeleteFunc(epochs, func(epoch gtid.Epoch) bool { return epoch.Generation() <= origin.Epoch.Generation() })
+// routeReport is a member's route, which is zero if the member did not answer.
+type routeReport struct {
+	nodeapi.Route
+	// isDistant is true for a member outside this node's region.
+	isDistant bool
 }
 
-// fenceBefore restarts a replica of a generation before that of epoch with an identity
-// that no store has. It then takes part in nothing until a controller makes it adopt one.
-func (i *instance) fenceBefore(epoch gtid.Epoch) {
+func (n *node) queryRoutes(ctx context.Context, members []metadata.NodeSpec) []routeReport {
+	return queryMembers(ctx, members, func(ctx context.Context, member metadata.NodeSpec) routeReport {
+		report := routeReport{isDistant: member.Region != n.spec.Region}
+		if route, err := n.queryRoute(ctx, member.AdminAddress); err == nil && route.ClusterID == n.Cluster.ID && route.Shard == n.spec.Shard {
+			report.Route = route
+		}
+		return report
+	})
+}
+
+// replacesOrigin reports whether the member has had a primary of a recovery after that of origin.
+func (r routeReport) replacesOrigin(origin shard.Origin) bool {
+	return r.Epoch.Generation() > origin.Epoch.Generation() ||
+		r.Epoch > r.OriginEpoch && shard.Origin{Epoch: r.OriginEpoch, StoreID: r.OriginStoreID}.Overrides(origin)
+}
+
+// chooseFencedStoreID returns the identity with which a voter of origin must fence itself, given the
+// reports of all other members, or "" if they do not prove a later recovery.
+func chooseFencedStoreID(origin shard.Origin, reports []routeReport) string {
+	var epochs []gtid.Epoch
+	var isAnySilent, isContradicted bool
+	for _, report := range reports {
+		switch {
+		case report.replacesOrigin(origin):
+			epochs = append(epochs, report.Epoch)
+		case report.isDistant && report.ClusterID == "":
+			isAnySilent = true
+		case report.isDistant:
+			isContradicted = true
+		}
+	}
+	// A voter that is cut off from all other distant members cannot find a second witness.
+	isCutOff := isAnySilent && !isContradicted
+	if len(epochs) == 0 || len(epochs) < generationWitnessCount && !isCutOff {
+		return ""
+	}
+	if epoch := slices.Min(epochs); epoch.Generation() > origin.Epoch.Generation() {
+		return shard.FormatSupersededStoreID(epoch)
+	}
+	return shard.FormatConflictStoreID(origin)
+}
+
+// fenceOrigin restarts a replica that still has origin with storeID, an identity that no
+// store has. It then takes part in nothing until a controller makes it adopt one.
+func (i *instance) fenceOrigin(origin shard.Origin, storeID string) {
 	i.step(func(replica *protocol.Replica) {
-		if state := replica.GetStatus().Durable; state.Election != nil && state.Election.Origin.Epoch.Generation() < epoch.Generation() {
-			i.stop(lifecycle.RestartWithStore(shard.FormatSupersededStoreID(epoch), &state.Election.Origin, state.Incarnation))
+		if state := replica.GetStatus().Durable; state.Election != nil && state.Election.Origin.IsSame(&origin) {
+			i.stop(lifecycle.RestartWithStore(storeID, &origin, state.Incarnation))
 		}
 	})
 }

@@ -64,10 +64,14 @@ func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
 		return nodeapi.Route{}, errOpening
 	}
 	progress := i.executor.Progress()
-	return nodeapi.Route{
+	route := nodeapi.Route{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Epoch: progress.PrimaryEpoch, Primary: progress.Primary,
 		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard(),
-	}, nil
+	}
+	if election := n.directory.State().Election; election != nil {
+		route.OriginEpoch, route.OriginStoreID = election.Origin.Epoch, election.Origin.StoreID
+	}
+	return route, nil
 }
 
 func (n *node) queryRoute(ctx context.Context, address string) (nodeapi.Route, error) {

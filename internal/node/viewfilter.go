@@ -50,5 +50,6 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 	defer f.mutex.Unlock()
 	if f.accepted != nil {
 		status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = f.accepted.Record.StoreID, f.accepted.Plan.LayoutRevision, f.restoredStoreID
+		status.Unfenced, status.MinIssueTimes = f.accepted.Unfenced, f.accepted.MinIssueTimes
 	}
 }

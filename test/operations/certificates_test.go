@@ -232,7 +232,7 @@ func (h *harness) checkStorePermissions(prefix string) {
 }
 
 func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
-	const id = "s0-reader1"
+	const id, removedID = "s0-reader1", "s0-reader2"
 	h := startHarness(t, devcluster.Options{IsSecure: true})
 	tlsDirectory, leakedDirectory := h.Config.Security.TLSDirectory, t.TempDir()
 	h.check(os.CopyFS(leakedDirectory, os.DirFS(tlsDirectory)))
@@ -244,7 +244,26 @@ func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
 	h.check(err)
 	h.check(h.StartProcesses(id))
 	h.run("add-node " + id)
+	h.expectRevocation(id, leakedDirectory)
 
+	// The cluster file still lists removedID when the store is lost.
+	h.run("remove-node " + removedID)
+	memberIDs := []string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5", id}
+	h.waitForLayout(memberIDs...)
+	h.destroy(controllerIDs...)
+	h.startControllers()
+	h.run("recover-store", "remove "+removedID)
+	h.waitForLayout(memberIDs...)
+	h.expectRevocation(id, leakedDirectory)
+	if h.isAllowedInStore(removedID, clientv3.OpGet("/cascade/v1/"+h.Config.ID+"/shards/0/record")) {
+		t.Errorf("the removed node=%s may read the rebuilt store", removedID)
+	}
+}
+
+// expectRevocation checks that node id has access with its present certificate, and none with that in leakedDirectory.
+func (h *harness) expectRevocation(id, leakedDirectory string) {
+	h.Helper()
+	tlsDirectory := h.Config.Security.TLSDirectory
 	voter, err := h.Config.FindNode("s0-voter1")
 	h.check(err)
 	defer func() { h.Config.Security.TLSDirectory = tlsDirectory }()
@@ -256,7 +275,7 @@ func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
 			"read the store": h.isAllowedInStore(id, clientv3.OpGet("/cascade/v1/"+h.Config.ID+"/shards/0/record")),
 		} {
 			if isAllowed != (directory == tlsDirectory) {
-				t.Errorf("the certificate with is_leaked=%t may %s: %t", directory == leakedDirectory, access, isAllowed)
+				h.Errorf("the certificate with is_leaked=%t may %s: %t", directory == leakedDirectory, access, isAllowed)
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
@@ -211,7 +212,11 @@ func (h *harness) startPayments() (finish func() time.Duration) {
 // waitForController returns a client of controller's etcd member, once that serves with a quorum.
 func (h *harness) waitForController(controller config.Controller) *metadata.Store {
 	h.Helper()
-	cluster := *h.Config
-	cluster.Controllers = []config.Controller{controller}
-	return storetest.Connect(h, &cluster, nil)
+	access, err := network.New(network.Options{TLSDirectory: h.Config.Security.TLSDirectory, Identity: controller.ID})
+	h.check(err)
+	store, err := metadata.Connect(h.Context(), metadata.Options{Endpoints: []string{controller.StoreClient.Address}, ClusterID: h.Config.ID, TLS: access.NewClientTLS()})
+	h.check(err)
+	h.Cleanup(func() { store.Close() })
+	storetest.WaitForQuorum(h, store)
+	return store
 }

@@ -36,8 +36,11 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	case isForced && !request.AcceptDataLoss && !request.DryRun:
 		return fmt.Errorf("acknowledged writes may be lost, which --dry-run previews: %w", planner.ErrConsentRequired)
 	}
+	if shard.IsStoreCurrent() {
+		step.StoreID = shard.Record.StoreID
+	}
 	_, err := c.buildRecovery(ctx, request, step, shard)
-	return err
+	return cmp.Or(shard.CheckNoHiddenPrimary(), err)
 }
 
 // buildRebuild plans the recovery of a working shard's record, and describes it in step.
@@ -125,6 +128,12 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	}
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
+	}
+	if err := shard.CheckNoHiddenPrimary(); err != nil {
+		return "", err
+	}
+	if t.step.StoreID != "" && !shard.IsStoreCurrent() || shard.HasFollowerOf(storeID) {
+		return "", errors.New("the store is an old copy, so this operation may already have ended; run `cascade recover-store`")
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.
 	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || err != nil {

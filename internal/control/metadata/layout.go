@@ -162,6 +162,7 @@ type ShardView struct {
 	Record shard.Record
 	Plan   shard.Plan
 	Nodes  map[string]NodeSpec
-	// MinIssueTimes is that of the Layout.
-	MinIssueTimes map[string]int64 `json:",omitempty"`
+	// Unfenced and MinIssueTimes are those of the Layout.
+	Unfenced      map[string]NodeSpec `json:",omitempty"`
+	MinIssueTimes map[string]int64    `json:",omitempty"`
 }

@@ -28,7 +28,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 			s.bootThrottle.allowRetry()
 			plan := current.Layout.BuildPlan()
 			plan.StoreID = current.Record.StoreID
-			onChange(ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes, MinIssueTimes: current.Layout.MinIssueTimes})
+			onChange(ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes, Unfenced: current.Layout.Unfenced, MinIssueTimes: current.Layout.MinIssueTimes})
 		}
 		return nil
 	})

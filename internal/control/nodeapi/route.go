@@ -19,6 +19,9 @@ type Route struct {
 	Primary   string     `json:"primary"`
 	// IsCurrent is true if the node is a working primary or hears from one.
 	IsCurrent bool `json:"is_current"`
+	// OriginEpoch and OriginStoreID identify the node's shard.Origin, if it has one.
+	OriginEpoch   gtid.Epoch `json:"origin_epoch,omitempty"`
+	OriginStoreID string     `json:"origin_store_id,omitempty"`
 }
 
 // GetRoute returns the Route of the node at address.

@@ -13,6 +13,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -65,6 +66,9 @@ type NodeStatus struct {
 	// LayoutStoreID and LayoutRevision identify the layout that the node follows.
 	LayoutStoreID  string `json:"layout_store_id,omitempty"`
 	LayoutRevision int64  `json:"layout_revision,omitempty"`
+	// Unfenced and MinIssueTimes are those of that layout. A recovery of the store takes them from here.
+	Unfenced      map[string]metadata.NodeSpec `json:"unfenced,omitempty"`
+	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// LoggedRule is the rule of the last configuration frame in the node's log, if it has one.

@@ -61,6 +61,14 @@ func (s Shard) IsLayoutOutdated() bool {
 	}))
 }
 
+// IsStoreCurrent reports whether the store has a record of the shard, and the nodes know of no later state.
+func (s Shard) IsStoreCurrent() bool { return s.CheckRecord() == nil && !s.IsLayoutOutdated() }
+
+// HasFollowerOf reports whether nodes have read a layout with the identity storeID.
+func (s Shard) HasFollowerOf(storeID string) bool {
+	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.LayoutStoreID == storeID }))
+}
+
 func isCredible(witnesses []metadata.NodeSpec) bool {
 	return len(witnesses) > 1 || len(witnesses) == 1 && witnesses[0].Role == shard.RoleVoter
 }
@@ -68,10 +76,13 @@ func isCredible(witnesses []metadata.NodeSpec) bool {
 // getDataOrigin returns the origin of the log of node id, or nil if that is empty or unknown.
 func (s Shard) getDataOrigin(id string) *shard.Origin {
 	health := s.Health[id]
-	if election := health.Status.Durable.Election; health.Reachable && election != nil && health.Status.History.Last().Sequence > 0 {
+	if !health.Reachable || health.Status.History.Last().Sequence == 0 {
+		return nil
+	}
+	if election := health.Status.Durable.Election; election != nil {
 		return &election.Origin
 	}
-	return nil
+	return health.Status.Durable.GetConflictingOrigin()
 }
 
 // hasUnrecordedHistory reports whether node holds data of a history that the record
@@ -123,7 +134,7 @@ func DescribeShortfall(accepted, report adminapi.Recovery) string {
 // A restored backup takes the rule of its new cluster.
 func (s Shard) getLoggedRule(sourceID string) durability.Rule {
 	status := s.Health[sourceID].Status
-	isLayoutCurrent := s.CheckRecord() == nil && !s.IsLayoutOutdated() && status.History.Last().Epoch.Generation() <= s.Record.Epoch.Generation()
+	isLayoutCurrent := s.IsStoreCurrent() && status.History.Last().Epoch.Generation() <= s.Record.Epoch.Generation()
 	if isLayoutCurrent || status.Durable.IsUnusedRestore() {
 		return ""
 	}
@@ -133,5 +144,5 @@ func (s Shard) getLoggedRule(sourceID string) durability.Rule {
 // MayHaveLostFormatHold reports whether the store has lost its contents during an upgrade of the shard.
 func (s Shard) MayHaveLostFormatHold() bool {
 	isRestored := func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.Durable.IsUnusedRestore() }
-	return (s.CheckRecord() != nil || s.IsLayoutOutdated()) && s.GetFormatVersion() < shard.MaxFormatVersion && !slices.ContainsFunc(s.Layout.ListNodes(), isRestored)
+	return !s.IsStoreCurrent() && s.GetFormatVersion() < shard.MaxFormatVersion && !slices.ContainsFunc(s.Layout.ListNodes(), isRestored)
 }

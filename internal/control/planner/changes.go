@@ -59,7 +59,7 @@ func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
 	if shard.MayHaveLostFormatHold() {
 		lines = append(lines, fmt.Sprintf("hold format_version=%d until `cascade release-format`", shard.GetFormatVersion()))
 	}
-	if ids := shard.listUnconfirmedMembers(); len(ids) > 0 && NeedsRecovery(shard) {
+	if ids := recovered.listUnconfirmedMembers(); len(ids) > 0 && NeedsRecovery(shard) {
 		lines = append(lines, "warning: no stream or ack set confirms the membership of "+strings.Join(ids, ", ")+
 			"; each becomes a member, so repeat `cascade remove-node` for any that had been removed")
 	}

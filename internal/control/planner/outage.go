@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
@@ -30,6 +31,24 @@ func (s Shard) IsStateUnknown() bool {
 		return !health.IsStopped || !isAnyReachable || isFirewalled
 	}
 	return s.Record.IsSatisfied(mayAcknowledge) || !s.Layout.Paused && durability.Membership{Current: s.Record.Configuration}.IsWonBy(mayAcknowledge)
+}
+
+// maxPrimaryEvidenceAge exceeds the interval at which an idle primary confirms that its replicas are current,
+// and an election. It is shorter than the time for which a controller repeats a refused request.
+const maxPrimaryEvidenceAge = 2 * time.Second
+
+// CheckNoHiddenPrimary refuses while a node is current with a primary that the controller cannot
+// reach. That primary still has its quorum, and a recovery would lose what it acknowledges.
+func (s Shard) CheckNoHiddenPrimary() error {
+	for _, node := range s.Layout.ListNodes() {
+		health := s.Health[node.ID]
+		status := health.Status
+		isCurrent := status.State != shard.StateStarting && !status.Clock.Wall.IsZero() && status.Clock.Wall.Sub(status.CurrentAt) < maxPrimaryEvidenceAge
+		if health.Reachable && isCurrent && !s.Health[status.Primary].Reachable && status.PrimaryEpoch.Generation() >= s.Record.Epoch.Generation() {
+			return fmt.Errorf("primary=%s is working, since node=%s still streams its commits; restore the controllers' link to it, or stop it first", status.Primary, node.ID)
+		}
+	}
+	return nil
 }
 
 // IsInTransition reports whether the shard may be electing a primary, or a node has only just stopped serving.

@@ -53,13 +53,18 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 		}
 	}
 	origin, layout := primary.Durable.Election.Origin, shardView.cloneCurrentLayout()
+	shardView.restoreExclusions(layout, primaryID)
 	shardView.Record = shard.Record{
 		Revision: shardView.Record.Revision, Epoch: primary.PrimaryEpoch, PrimaryEpoch: primary.PrimaryEpoch,
 		Configuration: primary.Membership.Current, Origin: &origin,
 	}
 	layout.Rule, layout.FormatVersion, layout.RecoveryEpoch = shardView.Record.Rule, primary.Durable.FormatVersion, origin.Epoch
 	for _, node := range layout.ListNodes() {
-		if role := shardView.getReportedRole(node); role != node.Role {
+		role := shardView.getReportedRole(node)
+		if _, isUnfenced := layout.Unfenced[node.ID]; isUnfenced && role == shard.RoleVoter && !shardView.isInAckSet(node.ID) {
+			role = shard.RoleReader // The forced failover that it missed has replaced it.
+		}
+		if role != node.Role {
 			setRole(layout, node, role)
 		}
 	}

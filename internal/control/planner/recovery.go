@@ -79,6 +79,9 @@ func RebindSource(shardView Shard, history gtid.Set) (shard.Record, bool) {
 func MissedRecovery(shard Shard, id string) bool {
 	health := shard.Health[id]
 	seen := health.Status.Durable
+	if origin := seen.GetConflictingOrigin(); origin != nil && origin.Epoch.Generation() >= shard.Record.Epoch.Generation() {
+		return false // Only an operator's recovery chooses between two histories.
+	}
 	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
 		!shard.hasUnrecordedHistory(shard.Layout.Nodes[id]) && seen.GetSupersedingEpoch().Generation() <= shard.Record.Epoch.Generation() &&
 		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.hasEarlierOrigin(id) || shard.missedRebuild(id))
@@ -134,6 +137,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		epoch = epoch.NextGeneration()
 	}
 
+	shardView.restoreExclusions(shardView.Layout, source.ID)
 	if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {
 		trial := shardView
 		trial.Layout = shardView.Layout.Clone()

@@ -1,0 +1,26 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cascade/internal/control/metadata"
+)
+
+// restoreExclusions adds to layout the unfenced nodes, removals and revoked certificates that node
+// sourceID has read in a store that is now lost or outdated.
+func (s Shard) restoreExclusions(layout metadata.Layout, sourceID string) {
+	if s.IsStoreCurrent() {
+		return
+	}
+	source, unconfirmedIDs := s.Health[sourceID].Status, s.listUnconfirmedMembers()
+	for id, node := range source.Unfenced {
+		layout.Unfenced[id] = cmp.Or(layout.Unfenced[id], node)
+	}
+	for id, issueTime := range source.MinIssueTimes {
+		layout.MinIssueTimes[id] = max(layout.MinIssueTimes[id], issueTime)
+		if issueTime == metadata.AllRevoked && id != sourceID && slices.Contains(unconfirmedIDs, id) {
+			delete(layout.Nodes, id)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# Old voters acknowledge writes after a forced failover
+
+**Found** by a tester, which is a model. Voters that are cut off keep their primary, and what it acknowledges after a forced failover is lost.
+
+## The parts that are fixed
+
+| case | cause | fix | test, which fails without it |
+|---|---|---|---|
+| Only the controllers are cut off from the voters. | The command refused only if it reached the primary itself, so it replaced a working shard. | It refuses while any reachable node has been current with an unreachable primary within 2 s. | `TestFailoverIsNotForcedWhileSurvivorsFollowThePrimary` |
+| The old voters reach exactly one survivor. | Fencing needed two witnesses, so that one reader's key cannot stop a shard. | One suffices while the members of other regions are otherwise all silent. | `TestOldVotersThatReachOneSurvivorAreFenced` |
+
+**Cost.** A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down.
+
+## Why the rest has no fix
+
+Take two runs. In the first, the controllers and the other regions are down. In the second they are only cut off, and an operator forces a failover there. The voters
+receive the same messages in both, so they act the same. In the first the rule is met, so P4 and the brief require them to acknowledge writes. They therefore do so in the second.
+
+| design | why it fails |
+|---|---|
+| A lease from the store, which the failover waits out | Every outage of the store stops all shards. It is not even safe: a region is usually lost with its controllers, which go on renewing the lease. |
+| A lease from the relays and readers | To be safe, each set that can renew it must include a node that the failover fences. With one survivor allowed, that is every node, so one dead reader stops writes. With half of them, a shard with one distant region stops whenever the long link does, and a shard with two cannot fail over to one. |
+| Refusing unless the survivors revoke the old primary | A destroyed region and an isolated one look the same, so the command could never recover from a region's loss. |
+
+A cluster that prefers to stop when its region is isolated has the rule `cross_region`. For the others, the command's preview says whether the old voters can still acknowledge.
+`TestIsolatedVotersAcknowledgeNothingAfterForcedFailover` remains an expected failure.
