@@ -72,8 +72,8 @@ func (s *Shard) publish(ctx context.Context, primary string, kind shard.EventKin
 	}
 	for ctx.Err() == nil {
 		if current, err := s.store.SwapShard(ctx, s.id, record); err == nil {
-			s.view.Record = current
-			s.events[primary] = append(s.events[primary], shard.Event{Time: time.Now(), Kind: kind, Epoch: record.Epoch, Duration: 250 * time.Millisecond})
+			event := shard.Event{Time: time.Now(), Kind: kind, Epoch: record.Epoch, PreviousPrimary: s.view.Record.Primary, Duration: 250 * time.Millisecond}
+			s.view.Record, s.events[primary] = current, append(s.events[primary], event)
 			return
 		}
 	}
