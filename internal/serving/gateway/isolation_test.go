@@ -142,3 +142,25 @@ func TestLargeWritesWaitForTheirTurn(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestRequestsWaitForKeyOfLargeWriteWhilePrimaryAnswers(t *testing.T) {
+	const lockDuration = 4 * time.Second
+	for isAnswering, expected := range map[bool]string{true: ":", false: "-UN"} {
+		synctest.Test(t, func(t *testing.T) {
+			f, unlockedAt := newFixture(t), time.Now().Add(lockDuration)
+			f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+				if slices.Contains(command, "a") || !isAnswering && command[0] == "EXISTS" {
+					time.Sleep(time.Until(unlockedAt))
+				}
+				return handle(address, command)
+			})
+			f.startGateway(Options{}, routing.Identity{})
+			var clients sync.WaitGroup
+			for _, request := range []string{"DEL" + strings.Repeat(" a", 1000), "INCR a", "STRLEN a"} {
+				clients.Go(func() { f.connect().expectReplies(request, expected) })
+			}
+			clients.Wait()
+			time.Sleep(lockDuration)
+		})
+	}
+}

@@ -141,7 +141,8 @@ func (p *pipeline) recordUnsentPaymentsLocked(shard int) {
 
 // computeDeadline needs no mutex. Behind the large writes of other clients, one must keep its place in the node's queue.
 func (p *pipeline) computeDeadline(write *operation) time.Time {
-	if write.isLargeWrite && p.upstreams.listLargeWriteQueues()[write.shard].unfinishedCount.Load() > p.shards[write.shard].largeWriteCount.Load() {
+	if write.isLargeWrite && (write.GetRenewalTime() != nil ||
+		p.upstreams.listLargeWriteQueues()[write.shard].unfinishedCount.Load() > p.shards[write.shard].largeWriteCount.Load()) {
 		return time.Now().Add(routing.MaxWriteLease)
 	}
 	return p.getWaitingSince(write).Add(p.requestTimeout)
@@ -161,7 +162,20 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 			since = *answeredAt
 		}
 	}
+	confirmedAt := p.upstreams.listLargeWriteQueues()[waiting.shard].confirmedAt.Load()
+	if confirmedAt != nil && confirmedAt.After(since) && confirmedAt.Sub(since) < routing.MaxWriteLease && !p.hasClosedInput.Load() {
+		since = *confirmedAt
+	}
 	return since
+}
+
+// confirmBusyShardsLocked tells a primary that delays operations for large writes, or for their keys, from a silent one.
+func (p *pipeline) confirmBusyShardsLocked(now time.Time) {
+	for _, shard := range p.listSilentShardsLocked(now.Add(-p.requestTimeout / 3)) {
+		if oldest := p.operations[0]; p.upstreams.listLargeWriteQueues()[shard].wasActiveSince(oldest.receivedAt, p.shards[shard].largeWriteCount.Load()) {
+			p.upstreams.confirmPrimary(upstreamKey{oldest.identity, shard, classDedicated})
+		}
+	}
 }
 
 func (p *pipeline) chargeLocked(charged *operation, size int) {
@@ -287,6 +301,7 @@ func (p *pipeline) expire(now time.Time, timeout time.Duration) (firstReply []by
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.redirectKeylessLocked(now)
+	p.confirmBusyShardsLocked(now)
 	for _, shard := range p.listSilentShardsLocked(now.Add(-timeout)) {
 		minAge := timeout - burstDuration
 		if p.hasPausedInput.Load() {

@@ -63,6 +63,15 @@ func (u *upstream) release() {
 type largeWriteQueue struct {
 	unfinishedCount atomic.Int32
 	answeredAt      atomic.Pointer[time.Time]
+	// confirmedAt is when the primary last answered a probe. isProbed is set while one is unanswered.
+	confirmedAt atomic.Pointer[time.Time]
+	isProbed    atomic.Bool
+}
+
+// wasActiveSince reports whether a large write, other than ownCount unfinished ones, has been in the queue after start.
+func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
+	answeredAt := q.answeredAt.Load()
+	return q.unfinishedCount.Load() > ownCount || answeredAt != nil && answeredAt.After(start)
 }
 
 // upstreamPool opens upstreams, and owns the shared ones.
@@ -117,6 +126,18 @@ func (p *upstreamPool) acquireShared(key upstreamKey) *upstream {
 		p.shared[key] = shared
 	}
 	return shared.acquire()
+}
+
+// confirmPrimary probes the shard of key on a new connection, where no large write is ahead of the probe.
+func (p *upstreamPool) confirmPrimary(key upstreamKey) {
+	if queue := &p.listLargeWriteQueues()[key.shard]; !queue.isProbed.Swap(true) {
+		probed, _ := p.open(key, false, nil)
+		probed.Probe(func() {
+			probed.release()
+			queue.confirmedAt.Store(new(time.Now()))
+			queue.isProbed.Store(false)
+		})
+	}
 }
 
 // retire makes further requests bypass a shared upstream, which closes once it has answered its own.

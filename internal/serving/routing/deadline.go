@@ -17,6 +17,8 @@ const (
 	// After a slow reply, leases last at least latencyFactor times as long as it took, for latencyLifetime.
 	latencyFactor   = 4
 	latencyLifetime = 10 * time.Second
+	// An attempt that takes longer than maxLinkLatency has waited on the node, which says nothing about the next.
+	maxLinkLatency = largeWriteLease / latencyFactor
 	// A node's clock may be slower than this one by one part in driftDivisor.
 	driftDivisor = 1000
 	// maxClockAge bounds the part of a lease that the allowance for drift takes.
@@ -50,7 +52,7 @@ func (f *leaseFloor) getLatency() time.Duration { return time.Duration(f.latency
 // Only such a reply lowers the floor, because an idle link is no faster than it was.
 func (f *leaseFloor) recordLatency(sentAt time.Time) {
 	now := time.Now()
-	latency := min(now.Sub(sentAt), largeWriteLease/latencyFactor)
+	latency := min(now.Sub(sentAt), maxLinkLatency)
 	f.latency.Store(int64(latency))
 	if duration := latencyFactor * latency; duration > smallWriteLease && duration >= f.getDuration()/2 {
 		f.current.Store(&learnedLease{duration, now.Add(latencyLifetime)})
@@ -117,8 +119,9 @@ func (q *queue) recordFencedLocked(refused *Request) {
 	// If the caller's timeout has cut the lease short, the next writes of a backlog are about as late. Each
 	// would fail an attempt, during which the following ones become as late too. They must not be sent.
 	latency := time.Since(refused.sentAt)
-	if refused.isFinished || refused.GetDeadline != nil && time.Until(refused.GetDeadline()) < latency/leaseSlackDivisor {
-		q.attempt.nextMinLease = latency + latency/2
+	isExpired := refused.isFinished || refused.GetDeadline != nil && time.Until(refused.GetDeadline()) < latency/leaseSlackDivisor
+	if isExpired && refused.leaseEnd.Sub(refused.sentAt) < maxLinkLatency {
+		q.attempt.nextMinLease = min(latency+latency/2, maxLinkLatency)
 	}
 	q.attempt.stopCause = errFenced
 	q.renewRequestsLocked()
