@@ -25,6 +25,10 @@ a close now counts as clean only if the client has acknowledged all replies (`Te
 since the loss delays the close too. The writes of an idle connection whose replies are still being retransmitted after 1.75 s now count as unread
 (`TestWriteIsNotRepeatedWhileItsConnectionLosesPackets`).
 
+A later tester passed ioredis's `WATCH` in three further ways: a proxy's reset left no record, a transaction that only reads was not checked, and the record expired
+between the reconnection and the transaction (`TestFirstTransactionOfIORedisIsRefusedAfterAnyEndOfItsWatch`). That tester also got `UNCERTAIN` for 50 new writes of a connection that had
+survived packet loss. Such a connection now takes its orphans back with its next request (`TestConnectionThatRecoversFromPacketLossLeavesNoOrphans`).
+
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 

@@ -7,3 +7,12 @@ Found by a tester (a model). On a healthy shard, 222 of 268 concurrent `ZADD`s t
 **Fix.** A write of over 128 arguments is large too, and keeps its whole lease of 5 s while another client has one in flight. A shard that answers any client's large writes is not silent. Pacing takes at most half of a lease. In an outage, such a write's `UNCERTAIN` now comes after up to 5 s.
 
 **Test.** `TestLargeWritesWaitForTheirTurn` and `TestPacingEndsBeforeTheDeadlineOfWrite`, seen to fail without the fix. Both cases now hold on real processes.
+
+## Requests that wait for a large write's keys
+
+`test/mixed` still logged errors for small requests on a busy machine. They are no regression: with 12 clients and values of 7 MiB, release 8207e64 failed 156 of 286 requests, and this build none of 348.
+A request that waits for a locked key looks the same as one to a silent primary. While another client's large write is in the gateway, it now probes the primary on a new connection, and each answer restarts the timeouts, for at most 10 s.
+`TestRequestsWaitForKeyOfLargeWriteWhilePrimaryAnswers` was seen to fail without that.
+
+Probing for any slow request was tried for a lone large write, and failed `TestOutageIsAnsweredBeforeLibrariesTimeOut`: if only one connection loses its replies, the error then comes after a library's timeout.
+So a request that waits over 1.75 s for the large writes of direct clients or other gateways still fails.

@@ -45,7 +45,7 @@ func (s *Session) GuardDetachedWatches(accountName string) {
 
 // MayHaveDetachedWatch reports whether the call is a transaction that only the primary's own connection can check.
 func (c *Call) MayHaveDetachedWatch() bool {
-	return c.detachable != nil && len(c.queued) > 0 && c.IsWrite()
+	return c.detachable != nil && len(c.queued) > 0 && c.slot != NoSlot
 }
 
 func (w *detachableWatch) appendMarkerKey(buffer []byte) []byte {
@@ -78,7 +78,8 @@ func (e *execution) putWatchMarker(w *detachableWatch) error {
 
 // mayRelyOnFormerPrimary reports whether a WATCH of exec may have been sent in an earlier epoch.
 func (e *execution) mayRelyOnFormerPrimary(exec *Call) (bool, error) {
-	if !exec.MayHaveDetachedWatch() || e.precomputation.isRecording() || readClock()-e.primary.startedAt >= detachedWatchLifetime.Microseconds() {
+	if !exec.MayHaveDetachedWatch() || e.primary == nil || e.precomputation.isRecording() ||
+		readClock()-e.primary.startedAt >= detachedWatchLifetime.Microseconds() {
 		return false, nil
 	}
 	if checked := exec.detachable.checked.Load(); checked == nil || checked.epoch != e.gtid.Epoch {

@@ -16,6 +16,7 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -81,6 +82,7 @@ func (s *session) answerOK([][]byte) { s.Replies.WriteSimpleString("OK") }
 
 func (s *session) runQuit([][]byte) {
 	s.isQuitting = true
+	s.endWatch()
 	s.answerOK(nil)
 }
 
@@ -94,10 +96,18 @@ func (s *session) runReset([][]byte) {
 }
 
 func (s *session) runClient(operands [][]byte) {
+	previousName := s.LibraryName
 	if s.RunClient(operands); s.ClosesByReset {
 		s.pipeline.history.ExpectReset()
 	} else if s.IsMultiplexing {
 		s.pipeline.history.ExpectMultiplexing()
+	}
+	if s.DetachesWatch && s.LibraryName != previousName {
+		digests := make([]replayguard.Digest, s.shardCount)
+		for shard := range digests {
+			digests[shard] = s.digestWatch(shard)
+		}
+		s.pipeline.history.ExpectDetachedWatch(digests...)
 	}
 }
 

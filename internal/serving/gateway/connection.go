@@ -223,6 +223,7 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 		return 0, err
 	}
 	s.receivedAt = time.Now()
+	c.pipeline.history.ReclaimUndelivered(c.socket)
 	input := replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != burstCount, FollowsPause: c.gateway.isCatchingUp(s.receivedAt)}
 	isIdle := !input.FollowsPause && c.advanceHistory(s.receivedAt)
 	startsPipeline := c.pipeline.history.EndRead(input, s.receivedAt)

@@ -23,19 +23,19 @@ func (s *session) digestAccount() replayguard.Digest {
 }
 
 // digestWatch identifies a WATCH, or a transaction that may have lost one, by its library and shard.
-func (s *session) digestWatch() replayguard.Digest {
-	return s.digestAccount().Add([]byte(s.LibraryName)).Add(binary.BigEndian.AppendUint16(nil, uint16(s.findShard())))
+func (s *session) digestWatch(shard int) replayguard.Digest {
+	return s.digestAccount().Add([]byte(s.LibraryName)).Add(binary.BigEndian.AppendUint16(nil, uint16(shard)))
 }
 
-// admitWrite records the prepared write. If it must not execute, admitWrite sets the reply of added and returns false.
-func (s *session) admitWrite(added *operation) bool {
+// admitOperation records the prepared write or transaction. If it must not execute, admitOperation sets the reply of added and returns false.
+func (s *session) admitOperation(added *operation) bool {
 	if s.shardCount == 0 { // A digest needs the cluster_id.
 		if !added.IsIdempotent && s.gateway.ReplayGuard.HasOrphans() {
 			added.refuseAsReplay("the previous gateway may have received it, and this one has reached no node")
 		}
 		return added.Reply == nil
 	}
-	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayHaveLostWatch(s.digestWatch())
+	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard()))
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {
 		if s.isInputSuspect {
@@ -43,7 +43,7 @@ func (s *session) admitWrite(added *operation) bool {
 			return false
 		}
 		added.record, verdict = s.recordWrite(added)
-	} else if added == s.transaction { // It is harmless to repeat, unless its first attempt had a WATCH.
+	} else if added == s.transaction && added.IsWrite { // It is harmless to repeat, unless its first attempt had a WATCH.
 		var number replayguard.RecordNumber
 		if number, verdict = s.recordWrite(added); verdict == replayguard.VerdictNew {
 			s.pipeline.history.Withdraw(number)
@@ -91,7 +91,7 @@ func (c *connection) checkDelivery(now time.Time) {
 		c.delivery = deliveryCheck{answeredCount: answeredCount, dueAt: now.Add(c.gateway.RequestTimeout)}
 	} else if !c.delivery.dueAt.IsZero() && !now.Before(c.delivery.dueAt) {
 		if c.delivery.dueAt = (time.Time{}); c.pipeline.history.HasRecords() && c.socket.IsRetransmitting() {
-			c.pipeline.history.Settle(false)
+			c.pipeline.history.SettleUndelivered()
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -181,5 +182,40 @@ func TestDroppedWatchFailsNoTransactionOfAnotherLibrary(t *testing.T) {
 		restart()
 		f.connect().expectReplies("CLIENT SETINFO LIB-NAME redis-py;MULTI;SET a 1;EXEC", "+OK +OK +QUEUED *1 +OK")
 		f.connect().expectReplies("CLIENT SETINFO LIB-NAME ioredis;MULTI;SET a 2;EXEC", "+OK +OK +QUEUED -UNAVAILABLE")
+	})
+}
+
+func TestFirstTransactionOfIORedisIsRefusedAfterAnyEndOfItsWatch(t *testing.T) {
+	const setName = "CLIENT SETINFO LIB-NAME ioredis"
+	for _, command := range []string{"SET a 1", "GET a"} {
+		for _, delay := range []time.Duration{0, 5 * time.Minute} {
+			runGateway(t, Options{}, func(f *fixture) {
+				transaction, watching, other := "MULTI;"+command+";EXEC", f.connect(), f.connect()
+				other.expectReplies(setName+";"+transaction, "+OK +OK +QUEUED *1")
+				watching.expectReplies(setName+";WATCH a", "+OK +OK")
+				watching.socket.Close()
+				synctest.Wait()
+				other.expectReplies(transaction, "+OK +QUEUED *1")
+				reconnected := f.connect()
+				reconnected.expectReplies(setName, "+OK")
+				time.Sleep(delay)
+				reconnected.expectReplies(transaction, "+OK +QUEUED -UNAVAILABLE")
+				reconnected.expectReplies(transaction, "+OK +QUEUED *1")
+			})
+		}
+	}
+}
+
+func TestConnectionThatRecoversFromPacketLossLeavesNoOrphans(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		socket, gatewaySide := net.Pipe()
+		defer socket.Close()
+		f.sockets <- lossyPipe{gatewaySide}
+		client := &testClient{t: f.t, socket: socket, reader: resp.NewReader(socket)}
+		client.send("INCR a")
+		time.Sleep(2 * libraryTimeout)
+		client.readReplies(1)
+		synctest.Wait()
+		client.expectReplies("INCR a", ":2")
 	})
 }

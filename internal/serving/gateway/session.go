@@ -149,10 +149,10 @@ func (s *session) addWatch() {
 	if s.watch == nil {
 		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
 		if s.shardCount > 0 {
-			if s.pipeline.history.MayHaveLostWatch(s.digestWatch()) {
+			if s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard())) {
 				s.watch.Invalidate() // This WATCH may add to one of the client's previous connection.
 			}
-			s.pipeline.history.SetWatch(s.digestWatch())
+			s.pipeline.history.SetWatch(s.digestWatch(s.findShard()))
 		}
 	}
 	added.StartsWatch = s.watch
@@ -205,7 +205,7 @@ func (s *session) addCall(added *operation) {
 
 func (s *session) addOperation(added *operation) {
 	switch {
-	case added.IsWrite && !s.admitWrite(added):
+	case (added.IsWrite || added == s.transaction) && !s.admitOperation(added):
 	case s.shardCount == 0:
 		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
 	case s.isShuttingDown:

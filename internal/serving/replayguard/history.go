@@ -71,7 +71,7 @@ const (
 	EndingAbort
 )
 
-// Socket is a connection whose client has hung up.
+// Socket is a client's connection.
 type Socket interface {
 	IsReset() bool
 	IsOutputAcknowledged() bool
@@ -115,6 +115,11 @@ type History struct {
 	watch          slot
 	// isWatchRenewed is set once the client has sent a WATCH, or been told to.
 	isWatchRenewed bool
+	// detachesWatch and lostWatches are set by ExpectDetachedWatch.
+	detachesWatch bool
+	lostWatches   []Digest
+	// undelivered holds the digests that SettleUndelivered has made orphans.
+	undelivered []Digest
 	// The first answeredCount of the ended batches are answered. current still takes input.
 	ended         []batch
 	answeredCount int
@@ -350,6 +355,9 @@ func (h *History) mayResend(sent batch, ending Ending) bool {
 func (h *History) Suspend(ending Ending) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
+	if h.detachesWatch {
+		h.abandonWatchLocked()
+	}
 	if h.isSuspended {
 		return
 	}
@@ -374,6 +382,35 @@ func (h *History) Suspend(ending Ending) {
 func (h *History) Settle(hasReadReplies bool) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
+	h.settleLocked(hasReadReplies)
+}
+
+// SettleUndelivered is Settle for an open connection whose replies the network loses.
+func (h *History) SettleUndelivered() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	for _, record := range h.records {
+		if record != noSlot {
+			h.undelivered = append(h.undelivered, h.guard.table.getDigest(record))
+		}
+	}
+	h.settleLocked(false)
+}
+
+// ReclaimUndelivered undoes SettleUndelivered if the client has acknowledged the replies after all.
+func (h *History) ReclaimUndelivered(socket Socket) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if len(h.undelivered) == 0 || h.isSuspended || !socket.IsOutputAcknowledged() {
+		return
+	}
+	for _, digest := range h.undelivered {
+		h.records = append(h.records, h.guard.takeOrphanLocked(digest))
+	}
+	h.current.lastRecord, h.undelivered = h.forgottenCount+RecordNumber(len(h.records)), nil
+}
+
+func (h *History) settleLocked(hasReadReplies bool) {
 	if !hasReadReplies {
 		h.guard.addOrphansLocked(h.records...)
 		for index, record := range h.records {
@@ -385,34 +422,4 @@ func (h *History) Settle(hasReadReplies bool) {
 	}
 	h.forgetThroughLocked(h.forgottenCount + RecordNumber(len(h.records)))
 	h.ended, h.answeredCount, h.isSuspended = nil, 0, false
-}
-
-// SetWatch records what the connection watches, or nothing if digest is zero.
-func (h *History) SetWatch(digest Digest) {
-	h.guard.mutex.Lock()
-	defer h.guard.mutex.Unlock()
-	if h.watch != noSlot {
-		h.guard.table.freeSlot(h.watch)
-	}
-	if h.watch = noSlot; digest != 0 {
-		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
-	}
-}
-
-// AbandonWatch precedes a close that the client has not asked for. Its library may then send the transaction without the WATCH.
-func (h *History) AbandonWatch() {
-	h.guard.mutex.Lock()
-	defer h.guard.mutex.Unlock()
-	h.guard.addOrphansLocked(h.watch)
-	h.watch = noSlot
-}
-
-// MayHaveLostWatch reports, once for each connection, that a transaction may rely on an abandoned
-// watch of digest. Nothing shows which connection belongs to that client, so none uses the watch up.
-func (h *History) MayHaveLostWatch(digest Digest) bool {
-	h.guard.mutex.Lock()
-	defer h.guard.mutex.Unlock()
-	mayHaveLost := len(h.guard.orphans[digest]) > 0 && !h.isWatchRenewed
-	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost
-	return mayHaveLost
 }

@@ -59,8 +59,6 @@ type connection struct {
 	// history is nil until getHistory.
 	history          atomic.Pointer[replayguard.History]
 	hasRecordedWatch bool
-	// hasCheckedWatch is set at the first WATCH or transaction. Only that can continue one of an earlier connection.
-	hasCheckedWatch bool
 
 	session  session
 	router   router

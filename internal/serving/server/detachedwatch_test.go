@@ -24,6 +24,7 @@ func TestTransactionDoesNotPassWatchOfEarlierEpoch(t *testing.T) {
 		time.Sleep(16 * time.Minute)
 
 		earlier.expectIncrement("-UNAVAILABLE")
+		f.connectIORedis().send("MULTI", "GET {a}", "EXEC").expectReplies("OK", "QUEUED", "-UNAVAILABLE")
 		c := f.connectIORedis()
 		c.expectIncrement("-UNAVAILABLE")
 		c.expectIncrement("[4]")

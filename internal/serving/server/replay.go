@@ -45,6 +45,9 @@ func (c *connection) getHistory() *replayguard.History {
 		if history.HasUnreadOutput = c.socket.HasUnreadOutput; c.session.IsMultiplexing {
 			history.ExpectMultiplexing()
 		}
+		if c.session.DetachesWatch {
+			history.ExpectDetachedWatch()
+		}
 		history.EndRead(c.lastInput, c.receivedAt)
 		c.history.Store(history)
 		c.server.replays.connections.Store(c, nil)
@@ -78,15 +81,12 @@ func (c *connection) advanceHistory() {
 
 // admitCall records the prepared call. If it must not execute, admitCall replies and returns false.
 func (c *connection) admitCall(call *command.Call) bool {
-	startsWatch, isTransaction := c.session.DetachesWatch && call.Name() == "watch", call.IsWrite() && call.Name() == "exec"
+	startsWatch, isTransaction := c.session.DetachesWatch && call.Name() == "watch", call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch()
 	if !c.session.ResendsWrites || call.UsesSession() || call.IsIdempotent() && !isTransaction && !startsWatch {
 		return true
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
-	hasLostWatch := false
-	if (startsWatch || call.MayHaveDetachedWatch()) && !c.hasCheckedWatch {
-		c.hasCheckedWatch, hasLostWatch = true, history.MayHaveLostWatch(account)
-	}
+	hasLostWatch := (startsWatch || call.MayHaveDetachedWatch()) && history.MayHaveLostWatch(account)
 	if startsWatch {
 		if history.SetWatch(account); hasLostWatch {
 			c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
@@ -128,10 +128,8 @@ func (c *connection) handleHangUp() {
 	c.suspendHistory(replayguard.ClassifyHangUp(c.socket))
 }
 
-// suspendHistory abandons the watch whoever closes: ioredis does so by itself when a topology reply omits the node.
 func (c *connection) suspendHistory(ending replayguard.Ending) {
 	if history := c.history.Load(); history != nil {
-		history.AbandonWatch()
 		history.Suspend(ending)
 	}
 }
