@@ -12,4 +12,4 @@
   `TestLogWaitsForSpace`, `TestRemovalsAreRefusedBeforeTheDiskRunsOut`, `TestExhaustedDiskRefusesRemovals`.
 - **Failed attempt:** at first a compaction merely waited for room. Its backlog then stopped the flushes, and one voter lost its last space
   to a flush, so nothing could be packed. **Cost:** below 100 GiB of disk, memtables and record files are smaller. Speed was not measured.
-  **Limit:** a node that is restarted on a disk without any space still does not start.
+  [A later fix](bug-start-on-full-disk.md) covers a start on a disk without any space.

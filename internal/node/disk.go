@@ -44,6 +44,9 @@ type diskUse struct {
 
 // openDisk opens the storage engine and a log that contains what it has applied.
 func (n *node) openDisk() (disk, error) {
+	if err := n.releaseStartSpace(); err != nil {
+		return disk{}, err
+	}
 	usage, err := n.FS.GetDiskUsage(n.directory.Path)
 	if err != nil {
 		return disk{}, err

@@ -102,6 +102,9 @@ func Run(ctx context.Context, options Options) error {
 	n.metrics = newMetrics(n)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
+	if err := n.releaseStartSpace(); err != nil {
+		return err
+	}
 	n.directory, err = datadir.Open(datadir.Options{
 		FS: n.FS, Path: spec.DataDirectory, ClusterID: n.Cluster.ID, Shard: spec.Shard, NodeID: spec.ID, Logger: n.Logger,
 	})

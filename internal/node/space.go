@@ -55,10 +55,10 @@ func isExhausted(status nodeapi.DiskStatus) bool {
 	return status.Space == nodeapi.SpaceFull && status.AvailableBytes <= getReserveSize(status.TotalBytes)/100*exhaustedPercent
 }
 
-// measureAvailableSize returns 0 after an error, which also ends runSpaceMonitor.
+// measureAvailableSize returns the space that storage may use. That is 0 after an error, which also ends runSpaceMonitor.
 func (n *node) measureAvailableSize() int64 {
 	usage, _ := n.FS.GetDiskUsage(n.directory.Path)
-	return int64(usage.AvailBytes)
+	return int64(usage.AvailBytes) - getLogReserveSize(usage)
 }
 
 // waitForLogSpace makes the log's writes wait for space until ctx ends. The node then counts as one whose disk hangs.
@@ -89,6 +89,7 @@ func classifySpace(usage vfs.DiskUsage, pendingSize uint64, previous nodeapi.Spa
 
 // runSpaceMonitor measures the node's own disk.
 func (i *instance) runSpaceMonitor(ctx context.Context) error {
+	var ballastWarning sync.Once
 	for previous := nodeapi.SpaceOK; ctx.Err() == nil; wakeup.Sleep(ctx, spaceInterval) {
 		usage, err := i.FS.GetDiskUsage(i.directory.Path)
 		if err != nil {
@@ -100,6 +101,9 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
 		})
 		i.isDiskExhausted.Store(isExhausted(i.diskReport.get()))
+		if err := i.adjustBallasts(usage, space); err != nil {
+			ballastWarning.Do(func() { i.Logger.Warn("cannot reserve space for a start on a full disk", "error", err) })
+		}
 		if space != previous {
 			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes)
 			previous = space

@@ -12,12 +12,15 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
@@ -210,6 +213,10 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	disk := moveToSmallDisk(t, r, voter)
 	checkIncarnation := expectSameIncarnations(t, r, voter)
 	r.Require(r.Kill(voter))
+	// The directory of an earlier release has no ballast.
+	for _, ballast := range []datadir.Ballast{datadir.StartBallast, datadir.LogBallast} {
+		r.Require(os.RemoveAll(filepath.Join(string(disk), string(ballast))))
+	}
 	disk.fill(r, 101)
 	_ = r.StartProcesses(voter)
 	r.WaitUntil("the voter names the cause", func() bool { return len(r.SearchLog(voter, "no space left")) > 0 })
@@ -222,6 +229,38 @@ func TestRestartOnAFullDiskNamesTheCause(t *testing.T) {
 	})
 	r.Require(os.Remove(disk.getFillerPath()))
 	r.Finish()
+	checkIncarnation()
+}
+
+func TestVoterStartsRepeatedlyOnADiskWithoutSpace(t *testing.T) {
+	r := startWithSmallTables(t)
+	voter := r.WaitForPrimary().Followers[0]
+	disk := moveToSmallDisk(t, r, voter)
+	checkIncarnation := expectSameIncarnations(t, r, voter)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
+	r.StopLoad()
+	writer, err := client.Connect(t.Context(), client.Options{Addresses: r.ListClientAddresses()})
+	r.Require(err)
+	defer writer.Close()
+	for index := range 4 {
+		if index > 0 {
+			r.Require(r.Kill(voter))
+			disk.fill(r, 101)
+			r.Require(r.StartProcesses(voter))
+		}
+		r.WaitUntil("a write is acknowledged", func() bool {
+			reply, _ := writer.Write(t.Context(), "SET", "start_count", fmt.Sprint(index))
+			return reply.Error() == nil
+		})
+		var commit gtid.Sequence
+		for _, node := range r.ListNodes() {
+			commit = max(commit, r.GetStatus(node.ID).Commit)
+		}
+		r.WaitUntil("the voter has the last write", func() bool { return r.GetStatus(voter).AppliedGTID.Sequence >= commit })
+	}
+	r.Require(os.Remove(disk.getFillerPath()))
+	r.Require(r.WaitUntilHealthy(r.NewContext(time.Minute)))
+	r.RunCommand("verify", "--dir", r.Directory)
 	checkIncarnation()
 }
 

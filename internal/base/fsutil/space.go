@@ -27,10 +27,20 @@ type SpaceWaiter struct {
 // IsWaiting reports whether an operation waits for space, and so may have left a partial write.
 func (w *SpaceWaiter) IsWaiting() bool { return w.waitingCount.Load() > 0 }
 
-func (w *SpaceWaiter) repeatWhileFull(operation func() error) error {
-	for w.MustYield != nil && w.MustYield() && w.IsEnabled.Load() {
+func (w *SpaceWaiter) waitWhileYielding() {
+	mustYield := func() bool { return w.MustYield != nil && w.IsEnabled.Load() && w.MustYield() }
+	if !mustYield() {
+		return
+	}
+	w.waitingCount.Add(1)
+	defer w.waitingCount.Add(-1)
+	for mustYield() {
 		time.Sleep(SpaceRetryInterval)
 	}
+}
+
+func (w *SpaceWaiter) repeatWhileFull(operation func() error) error {
+	w.waitWhileYielding()
 	mustWait := func(err error) bool { return errors.Is(err, syscall.ENOSPC) && w.IsEnabled.Load() }
 	err := operation()
 	if !mustWait(err) {

@@ -259,4 +259,4 @@ func (c *catalog) flush(ctx context.Context) error {
 }
 
 // maxDirectoryVersion is the last format version that changed the storage directory.
-const maxDirectoryVersion = shard.FormatVersion3
+const maxDirectoryVersion = shard.FormatVersion4

@@ -10,24 +10,25 @@ import (
 // The record's space must not wait for that. So each flush estimates which files
 // its deletions belong to, and packing looks up which records they are.
 
-// maxDeletionSampleCount bounds the lookups of one flush.
-const maxDeletionSampleCount = 256
+// getMaxSampleCount bounds the lookups of one flush. With fewer than there are
+// files, most files would never learn of scattered deletions. The result is even.
+func getMaxSampleCount(fileCount int) int { return max(256, 4*fileCount) }
 
 // deletionSample keeps one in 1<<halvingCount of the deleted keys that it is given.
 type deletionSample struct {
-	keys                     []lookup
-	totalCount, halvingCount int
+	keys                               []lookup
+	maxCount, totalCount, halvingCount int
 }
 
 func (s *deletionSample) add(deleted lookup) {
 	if s.totalCount++; s.totalCount%(1<<s.halvingCount) == 0 {
 		s.keys = append(s.keys, deleted)
 	}
-	if len(s.keys) == maxDeletionSampleCount {
-		for index := range maxDeletionSampleCount / 2 {
+	if len(s.keys) == s.maxCount {
+		for index := range s.maxCount / 2 {
 			s.keys[index] = s.keys[2*index+1]
 		}
-		s.keys, s.halvingCount = s.keys[:maxDeletionSampleCount/2], s.halvingCount+1
+		s.keys, s.halvingCount = s.keys[:s.maxCount/2], s.halvingCount+1
 	}
 }
 

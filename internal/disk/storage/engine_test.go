@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -26,6 +27,9 @@ func newTestOptions(fs vfs.FS, variant uint64) Options {
 	options := Options{FS: fs, Directory: "node/storage", MemoryBudget: MinMemoryBudget}
 	options.tuning = tuning{memtableSize: 24 << 10, splitSize: 8 << 10, recordFileSize: 4 << 10, cacheSize: 4 << 10}
 	options.tuning.keyHasher = []keyHasher{math.MaxUint64, 0xff << 56, math.MaxUint64, 0xf0<<56 | 0x3f}[variant%4]
+	if variant%8 >= 4 {
+		options.GetFormatVersion = func() shard.FormatVersion { return shard.MaxFormatVersion }
+	}
 	return options.withSummaryBudget(variant%3 != 2)
 }
 

@@ -12,14 +12,17 @@ import (
 //	pointerKind (1 byte), hash (8), address (6), size (uvarint)
 //	timedPointerKind (1 byte), hash (8), key time (6), size (uvarint), address - firstTimedAddress (uvarint)
 //	digestKind (1 byte), hash (8), fingerprint (8)
+//	timedDigestKind (1 byte), hash (8), key time (6), fingerprint (8)
 const (
 	pointerKind      writeset.Kind = 0xff
 	digestKind       writeset.Kind = 0xfe
 	timedPointerKind writeset.Kind = 0xfd
+	timedDigestKind  writeset.Kind = 0xfc
 
 	hashEndOffset     = 9
 	pointerSizeOffset = hashEndOffset + 6
 	digestSize        = hashEndOffset + fingerprintSize
+	timedDigestSize   = pointerSizeOffset + fingerprintSize
 )
 
 // entry is the newest state of one key in a memtable or a run: a write in the
@@ -35,16 +38,18 @@ func (e entry) hasKind(kind writeset.Kind) bool { return e.getKind() == kind }
 
 func (e entry) isPointer() bool { return e.hasKind(pointerKind) || e.hasKind(timedPointerKind) }
 
+func (e entry) isDigest() bool { return e.hasKind(digestKind) || e.hasKind(timedDigestKind) }
+
 // isDeletion reports whether the entry lets a compaction drop an older one that is larger.
 func (e entry) isDeletion() bool {
-	return e.hasKind(writeset.Delete) || e.hasKind(digestKind) || e.hasKind(writeset.ExpireTimedRecord)
+	return e.hasKind(writeset.Delete) || e.isDigest() || e.hasKind(writeset.ExpireTimedRecord)
 }
 
 // isRemoved reports whether timeHorizon has made the entry's key absent. The file
 // of such a pointer may no longer exist.
 func (e entry) isRemoved(timeHorizon writeset.KeyTime) bool {
 	switch {
-	case e.hasKind(timedPointerKind):
+	case e.hasKind(timedPointerKind), e.hasKind(timedDigestKind):
 		return writeset.KeyTime(e.getFixedField()) < timeHorizon
 	case getFamily(e.getKind()) == timedFamily:
 		var write writeset.Write
@@ -55,7 +60,7 @@ func (e entry) isRemoved(timeHorizon writeset.KeyTime) bool {
 	}
 }
 
-// getFixedField returns the six bytes that follow the hash of a pointer.
+// getFixedField returns the six bytes that follow the hash of a pointer or a timed digest.
 func (e entry) getFixedField() int64 {
 	return int64(binary.LittleEndian.Uint64(e.encoded[pointerSizeOffset-8:]) >> 16)
 }
@@ -87,11 +92,18 @@ func appendDigest(buffer []byte, hash uint64, fingerprint fingerprint) []byte {
 	return append(binary.LittleEndian.AppendUint64(append(buffer, byte(digestKind)), hash), fingerprint[:]...)
 }
 
+func appendTimedDigest(buffer []byte, hash uint64, keyTime writeset.KeyTime, fingerprint fingerprint) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(timedDigestKind)), hash)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(keyTime))
+	return append(buffer[:start+pointerSizeOffset], fingerprint[:]...)
+}
+
 // decodeWrite decodes an entry that is not a pointer. A digest gives a write of
 // digestKind whose Key is the fingerprint.
 func (e entry) decodeWrite(write *writeset.Write) {
-	if e.hasKind(digestKind) {
-		*write = writeset.Write{Kind: digestKind, Key: e.encoded[hashEndOffset:]}
+	if e.isDigest() {
+		*write = writeset.Write{Kind: digestKind, Key: e.encoded[len(e.encoded)-fingerprintSize:]}
 	} else {
 		write.Decode(e.encoded)
 	}
@@ -106,6 +118,8 @@ func decodeEntry(encoded []byte, hasher keyHasher) (first entry, remaining []byt
 	case timedPointerKind:
 		size = skipUvarint(encoded, skipUvarint(encoded, pointerSizeOffset))
 	case digestKind:
+	case timedDigestKind:
+		size = timedDigestSize
 	default:
 		var write writeset.Write
 		size = write.Decode(encoded)

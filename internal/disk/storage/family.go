@@ -25,7 +25,7 @@ func getFamily(kind writeset.Kind) family {
 	switch kind {
 	case writeset.Put, writeset.Delete:
 		return valueFamily
-	case writeset.PutTimedRecord, writeset.ExpireTimedRecord, timedPointerKind:
+	case writeset.PutTimedRecord, writeset.ExpireTimedRecord, timedPointerKind, timedDigestKind:
 		return timedFamily
 	default:
 		return recordFamily

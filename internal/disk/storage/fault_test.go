@@ -192,8 +192,8 @@ func TestWriteErrorInterruptsABatchLargerThanPebblesMemtable(t *testing.T) {
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	options := newTestOptions(vfs.NewMem(), 0)
 	engine := openEngine(t, options)
-	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("4"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
-	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="4"`) {
+	requireNoError(t, errors.Join(engine.catalog.db.Set([]byte(versionKey), []byte("5"), pebble.NoSync), engine.catalog.db.Flush(), engine.Close()))
+	if _, err := Open(options); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), `format_version="5"`) {
 		t.Errorf("Open() = %v, expected an error that names the version and is not ErrCorrupt", err)
 	}
 }

@@ -39,12 +39,14 @@ func (e *Engine) newFlush(source *view, disk *diskState) *flush {
 	f.format.version = max(f.format.version, source.frozen.version)
 	// Frames of format version 1, which precede the first configuration, may delete
 	// a record like a value. That needs both in one family.
-	if source.frozenCheckpoint.Configuration != "" && e.options.GetFormatVersion() >= shard.FormatVersion3 {
-		f.format.version = shard.FormatVersion3
+	isPastVersion1 := source.frozenCheckpoint.Configuration != "" || f.format.version >= shard.FormatVersion3
+	if active := e.options.GetFormatVersion(); isPastVersion1 && active >= shard.FormatVersion3 {
+		f.format.version = max(f.format.version, min(active, maxDirectoryVersion))
 	}
-	if disk.version < shard.FormatVersion3 && f.format.version == shard.FormatVersion3 && len(disk.runs) == 0 {
+	if disk.version < shard.FormatVersion3 && f.format.version >= shard.FormatVersion3 && len(disk.runs) == 0 {
 		f.format.separatedPartCount = separationPartCount
 	}
+	f.deletions.maxCount = getMaxSampleCount(len(disk.recordFiles))
 	f.valueFamilies = f.format.listValueFamilies()
 	// If the load rises, the flush speeds up so as to end before the next memtable is 5/8 full.
 	f.pacer = e.newPacer(func(current *view) bool {
@@ -112,10 +114,14 @@ func (f *flush) addEntry(next entry) error {
 func (f *flush) storeRecord(source entry, write *writeset.Write, keys keyBounds) (entry, error) {
 	owner := getFamily(write.Kind)
 	if isExpired(write, 0) {
-		if f.deletions.add(lookup{write.Key, source.hash, keys}); owner == timedFamily {
+		switch f.deletions.add(lookup{write.Key, source.hash, keys}); {
+		case owner != timedFamily:
+			f.buffer = appendDigest(f.buffer[:0], source.hash, getFingerprint(write))
+		case f.format.version >= shard.FormatVersion4:
+			f.buffer = appendTimedDigest(f.buffer[:0], source.hash, keys.LastTime, getFingerprint(write))
+		default:
 			return source, nil // The key gives the deletion its time.
 		}
-		f.buffer = appendDigest(f.buffer[:0], source.hash, getFingerprint(write))
 		return entry{source.hash, f.buffer}, nil
 	}
 	location, err := f.engine.records[owner].appendRecord(source.encoded, keys.LastTime, f.pacer)

@@ -28,12 +28,12 @@ func TestOpenEveryFormatVersion(t *testing.T) {
 func testFixture(t *testing.T, version shard.FormatVersion) {
 	fixture := filepath.Join("testdata", fmt.Sprint("version", version))
 	options := newTestOptions(nil, 0)
-	options.Directory = t.TempDir()
+	options.Directory, options.GetFormatVersion = t.TempDir(), func() shard.FormatVersion { return version }
 	load, expected := newWorkload(7, 300), newModel()
 	load.hasExpiry = version >= shard.FormatVersion2
 	load.isFixture = true
 	for index := range 150 {
-		if version == shard.FormatVersion3 && index == 10 {
+		if version >= shard.FormatVersion3 && index == 10 {
 			load.startTimedWrites()
 		}
 		expected.applyFrame(load.generateFrame())

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"example.com/cascade/internal/model/writeset"
 )
@@ -21,6 +22,15 @@ type packedInfo struct {
 	DroppedSize int64 `json:"dropped_size"`
 	// ExpiredSize is the length of the leading addresses that had all expired.
 	ExpiredSize int64 `json:"expired_size"`
+}
+
+// getPackingOverhead returns the size of the parity that a file gains when it is first packed.
+// Its bucket offsets take about what it saves on checksums.
+func (f *recordFile) getPackingOverhead() int64 {
+	if f.isPacked() {
+		return 0
+	}
+	return min(int64(1)<<bits.Len64(uint64(f.Size/parityShare))/2, maxParitySize)
 }
 
 func (f *recordFile) getBuckets() bucketFile { return bucketFile{&f.Packed.bucketLayout, f.file, nil} }

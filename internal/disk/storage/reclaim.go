@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// A record file is packed once 1/garbageShare of it is dead, or down to 1/maxGarbageShare on a filling disk.
-	garbageShare    = 4
-	maxGarbageShare = 32
+	// A record file is packed once 1/garbageShare of it is dead, or less on a filling disk.
+	garbageShare = 4
 	// A file that has partly expired is packed if that frees 1/expiredShare of
 	// all records' space. Otherwise it waits for the rest, and is read only once.
 	expiredShare = 8
@@ -60,7 +59,7 @@ func (e *Engine) chooseFileToPack(d *diskState) (*recordFile, error) {
 		isDue := file.Garbage.Size*share >= file.Size-file.Packed.DroppedSize || file.DeletedSize*share >= file.getFileSize() ||
 			expiredSize > 0 && (expiredSize*expiredShare >= totalSize || expired.EndAddress >= file.Address+file.Size)
 		// A fingerprint takes about a tenth of a typical record.
-		freedSize := max(file.Garbage.Size, file.DeletedSize*9/10) + expiredSize*9/10
+		freedSize := max(file.Garbage.Size, file.DeletedSize*9/10) + expiredSize*9/10 - file.getPackingOverhead()
 		isDue = isDue && freedSize > 0 && (freedSize > minSize || !d.recordFiles.isLast(file)) || file.isPacked() && !file.Packed.hasParity()
 		if isDue && file.getFileSize()-freedSize <= availableSize/2 && file.file.getDamage() == nil {
 			return file, err

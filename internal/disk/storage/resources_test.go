@@ -43,7 +43,7 @@ func waitUntilCompacted(t testing.TB, engine *Engine) {
 	requireNoError(t, engine.waitUntil(func(current *view) bool {
 		file, err := engine.chooseFileToPack(current.disk)
 		requireNoError(t, err)
-		isSeparating := current.disk.version == shard.FormatVersion3 && !current.disk.areValuesSeparate()
+		isSeparating := current.disk.version >= shard.FormatVersion3 && !current.disk.areValuesSeparate()
 		return current.disk.schedule.nextNode == nil && file == nil && !isSeparating
 	}))
 }

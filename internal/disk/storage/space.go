@@ -30,8 +30,8 @@ func (e *Engine) findCompactionLimit(current schedule) (limit int64, isChanged b
 func (e *Engine) IsReclaimUrgent() bool { return e.isReclaimUrgent.Load() }
 
 // getGarbageShare returns the inverse of the dead share at which a record file is packed. Deletions
-// take space until then, so that share falls with the free space.
+// take space until then, so that share falls with the free space: all files together hold dead records of at most half of it.
 func (d *diskState) getGarbageShare(availableSize int64) int64 {
 	recordSize := d.recordFiles.getSize(recordFamily) + d.recordFiles.getSize(timedFamily)
-	return min(max(2*recordSize/max(availableSize, 1), garbageShare), maxGarbageShare)
+	return min(max(2*recordSize/max(availableSize, 1), garbageShare), maxFileSizeLimit) // That is one byte of any file.
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
 )
 
@@ -65,5 +68,88 @@ func TestPostponedCompactionStopsNoFlush(t *testing.T) {
 			requireNoError(t, engine.Flush())
 		}
 		requireNoError(t, errors.Join(load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)), engine.Close()))
+	})
+}
+
+// applyToLongKeys writes kind to a key of 136 bytes for every step-th time in [first, end).
+func (w *workload) applyToLongKeys(t *testing.T, engine *Engine, kind writeset.Kind, first, end, step writeset.KeyTime) {
+	t.Helper()
+	var builder writeset.Builder
+	for keyTime := first; keyTime < end; keyTime += step {
+		key := fmt.Appendf(nil, "%099d:%s", 0, formatTimedKey(keyTime))
+		builder.Add(writeset.Write{Kind: kind, Key: key, Value: formatRecord(w.position.Sequence+1, make([]byte, 20))})
+	}
+	builder.EndTransaction()
+	requireNoError(t, errors.Join(engine.Apply([]frame.Frame{w.appendTransactions(&builder)}), engine.Flush()))
+}
+
+func TestDeletedTimedPaymentsFreeTheirSpace(t *testing.T) {
+	const paymentCount, batchSize, minFreedSize = 10_000, 1000, 100
+	synctest.Test(t, func(t *testing.T) {
+		options := newPaymentOptions(vfs.NewMem())
+		options.GetFormatVersion = func() shard.FormatVersion { return shard.FormatVersion4 }
+		engine, load := openEngine(t, options), newWorkload(0, 1)
+		for first := writeset.KeyTime(0); first < paymentCount; first += batchSize {
+			load.applyToLongKeys(t, engine, writeset.PutTimedRecord, first, first+batchSize, 1)
+		}
+		measureSize := func() int64 {
+			time.Sleep(time.Minute)
+			disk := engine.current.Load().disk
+			size := disk.recordFiles.getSize(timedFamily)
+			for _, live := range disk.runs {
+				size += live.getFileSize()
+			}
+			return size
+		}
+		before := measureSize()
+		load.applyToLongKeys(t, engine, writeset.ExpireTimedRecord, 0, paymentCount, 2)
+		if freedSize := (before - measureSize()) / (paymentCount / 2); freedSize < minFreedSize {
+			t.Errorf("each deletion freed size=%d, expected at least %d", freedSize, minFreedSize)
+		}
+		requireNoError(t, errors.Join(load.compareEngine(t, engine, replayModel(load.log, load.position.Sequence)), engine.Close()))
+	})
+}
+
+// A disk of 2 TiB refuses deletions below 1.6 GiB, long before 1/32 of its records can be deleted.
+func TestScatteredDeletionsArePackedOnALargeDisk(t *testing.T) {
+	const fileCount, fileSize = 8192, maxFileSizeLimit
+	options := newPaymentOptions(vfs.NewMem())
+	options.GetAvailableSize = func() int64 { return 2 << 30 }
+	engine := openEngine(t, options)
+	disk := &diskState{elements: pebbleReader{engine.catalog.db}}
+	disk.version = shard.MaxFormatVersion
+	for index := range int64(fileCount) {
+		info := recordFileInfo{Address: index * fileSize, Size: fileSize, DeletedSize: fileSize / 500}
+		disk.recordFiles = append(disk.recordFiles, recordFile{info, new(dataFile)})
+	}
+	if file, err := engine.chooseFileToPack(disk); file == nil || err != nil {
+		t.Errorf("chooseFileToPack() = %v, %v with 4 GiB deleted, expected a file", file, err)
+	}
+	for index := range disk.recordFiles {
+		disk.recordFiles[index].DeletedSize = maxParitySize + 1000
+	}
+	if file, err := engine.chooseFileToPack(disk); file != nil || err != nil {
+		t.Errorf("chooseFileToPack() = %v, %v, expected no file whose parity takes what packing frees", file, err)
+	}
+	requireNoError(t, engine.Close())
+}
+
+func TestFlushLeavesTheLastSpaceToTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var availableSize atomic.Int64
+		availableSize.Store(-1)
+		options := newPaymentOptions(vfs.NewMem())
+		options.GetAvailableSize = availableSize.Load
+		engine, load := openEngine(t, options), newWorkload(0, 10)
+		go func() { _ = engine.Supervise(t.Context()) }() // Close returns the same error.
+		synctest.Wait()
+		load.applyPayments(t, engine, 0, 10, time.Now())
+		for _, isFlushed := range []bool{false, true} {
+			if time.Sleep(2 * engine.options.tuning.flushInterval); (engine.Durable() > 0) != isFlushed {
+				t.Errorf("durable=%d with available_size=%d", engine.Durable(), availableSize.Load())
+			}
+			availableSize.Store(1 << 20)
+		}
+		requireNoError(t, engine.Close())
 	})
 }

@@ -71,7 +71,7 @@ type Options struct {
 	MemoryBudget int64
 	// DiskSize, unless zero, bounds flushes and record files, so that a full disk's reserve has room to pack one.
 	DiskSize int64
-	// GetAvailableSize returns the free bytes of the disk. The default is no limit.
+	// GetAvailableSize returns the free bytes that the engine may use. Under Supervise, writes wait while that is negative. The default is no limit.
 	GetAvailableSize func() int64
 	// SyncLog, unless nil, returns once the log is durable up to sequence. A flush
 	// calls it first, because a log that ends before storage cannot be continued.

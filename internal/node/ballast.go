@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
+)
+
+// Refusing writes does not keep a disk from filling: a replica cannot refuse frames, and other
+// programs write too. So the space that a node needs to start and to vote is held in files.
+const (
+	// A ballast takes 1/ballastShare of the disk, because a start rewrites Pebble's manifest, which grows with the data.
+	ballastShare = 1 << 17
+	// It takes at least minBallastSize, or 1/smallDiskBallastShare of the disk if that is less.
+	minBallastSize        = 1 << 20
+	smallDiskBallastShare = 256
+	maxBallastSize        = 64 << 20
+)
+
+func getBallastSize(usage vfs.DiskUsage) int64 {
+	size := usage.UsedBytes + usage.AvailBytes
+	return int64(min(max(size/ballastShare, minBallastSize), size/smallDiskBallastShare, maxBallastSize))
+}
+
+// getLogReserveSize returns the last free space, which storage leaves to the log.
+func getLogReserveSize(usage vfs.DiskUsage) int64 { return getBallastSize(usage) / 2 }
+
+// releaseStartSpace removes both ballasts if a start may not fit beside them.
+func (n *node) releaseStartSpace() error {
+	// A new directory has no usage yet, and opening it reports any other error.
+	if usage, err := n.FS.GetDiskUsage(n.spec.DataDirectory); err == nil && int64(usage.AvailBytes) < getBallastSize(usage) {
+		layout := datadir.Layout{FS: n.FS, Path: n.spec.DataDirectory}
+		return errors.Join(layout.RemoveBallast(datadir.LogBallast), layout.RemoveBallast(datadir.StartBallast))
+	}
+	return nil
+}
+
+// adjustBallasts holds the space of the next start at all times, and that of the log while the disk is not full.
+func (n *node) adjustBallasts(usage vfs.DiskUsage, space nodeapi.SpaceState) error {
+	size, availableSize := getBallastSize(usage), int64(usage.AvailBytes)
+	switch {
+	case availableSize < getLogReserveSize(usage):
+		return n.directory.RemoveBallast(datadir.LogBallast)
+	case space == nodeapi.SpaceFull:
+		return n.directory.CreateBallast(datadir.StartBallast, min(size, availableSize-availableSize/8))
+	}
+	return errors.Join(n.directory.CreateBallast(datadir.StartBallast, size), n.directory.CreateBallast(datadir.LogBallast, size))
+}
