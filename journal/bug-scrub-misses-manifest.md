@@ -6,4 +6,4 @@
 - **Fix:** It also parses the manifest, compares the options file with what the start wrote, and checks that each live path exists. The node
   then replaces its storage, and keeps its vote.
 - **Test:** `TestScrubFindsDamageThatOnlyARestartWouldMeet`.
-- **Limit:** damage that a start finds before a scrub still costs the node its log.
+- Damage that a start finds before a scrub has [its own fix](bug-damage-at-start.md).

@@ -60,10 +60,10 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// serveDonor refuses while the node's own data may be errant (T4).
+// serveDonor refuses while the node's own data may be errant (T4), unless the reader can check it.
 func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
 	i := n.instance.Load()
-	if i == nil || !i.getProgress().CanDonate {
+	if i == nil || !i.getProgress().CanDonate && !i.isWithinReaderLog(request) {
 		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
 		return
 	}
@@ -99,7 +99,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 		status.StoreError = err.Error()
 	}
 	if n.directory.IsStorageRemoved() {
-		status.State, status.Detail = shard.StateRebuilding, "the node has removed its storage to make room for a snapshot"
+		status.State, status.Detail = shard.StateRebuilding, "the node has no storage, because it was damaged or took the room for a snapshot, and waits for a snapshot"
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {

@@ -37,7 +37,9 @@ func (n *node) RaiseFormatVersion(version shard.FormatVersion) error {
 		n.Logger.Error("adopt the format version of a peer", "error", err)
 		return err
 	}
-	n.instance.Load().viewChanged.Notify()
+	if i := n.instance.Load(); i != nil { // A node that starts without storage has none yet.
+		i.viewChanged.Notify()
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ var (
 
 // fetchSnapshot fills the staging directory. While checkRoom returns errNoRoom,
 // it says so in the status and waits.
-func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, checkRoom func(missingSize int64) error) error {
+func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonors func() []string, checkRoom func(missingSize int64) error) error {
 	listDonorURLs := func() (urls []string) {
 		for _, id := range listDonors() {
 			if spec, found := n.getMembers()[id]; found {
@@ -54,7 +55,7 @@ func (n *node) fetchSnapshot(ctx context.Context, listDonors func() []string, ch
 	defer func() { _ = report(nil) }()
 	for {
 		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
-			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: n.newDonorClient(), DonorURLs: listDonorURLs, IsDistant: isDistant,
+			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs, IsDistant: isDistant,
 			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger,
 			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})
@@ -112,7 +113,7 @@ func (i *instance) checkRoomBeside(missingSize int64) error {
 func (i *instance) rebuild(ctx context.Context, donors []string) error {
 	i.stagingMutex.Lock()
 	defer i.stagingMutex.Unlock()
-	err := i.fetchSnapshot(ctx, func() []string { return donors }, i.checkRoomBeside)
+	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside)
 	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot(i.log.Last().GTID)))
 	return nil
 }
@@ -140,7 +141,7 @@ func (i *instance) replaceStorage(ctx context.Context) {
 
 // stageStorage fetches a snapshot from which the node's own log continues.
 func (i *instance) stageStorage(ctx context.Context) error {
-	err := i.fetchSnapshot(ctx, i.listDonors, func(missingSize int64) error {
+	err := i.fetchSnapshot(ctx, i.newDonorClient(), i.listDonors, func(missingSize int64) error {
 		err := i.checkRoomBeside(missingSize)
 		if err == nil {
 			i.heldSequence.Store(new(i.log.Base()))
@@ -186,13 +187,13 @@ func (n *node) refillStorage(ctx context.Context) error {
 		return err
 	}
 	for {
-		if err := n.fetchSnapshot(ctx, n.listDonors, n.checkRoom); ctx.Err() != nil {
+		if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRoom); ctx.Err() != nil {
 			return nil //nolint:nilerr // The next start continues.
 		} else if err != nil {
 			return err
 		}
-		if state := n.directory.State(); state.Errant || state.SnapshotFrom != 0 {
-			return n.directory.InstallStaging(state.Errant)
+		if n.mustReplaceLog() {
+			return n.directory.InstallStaging(n.directory.State().Errant)
 		}
 		if isTooOld, err := n.isStagingBeforeLog(); err != nil {
 			return err
@@ -202,6 +203,11 @@ func (n *node) refillStorage(ctx context.Context) error {
 		n.Logger.Warn("the donor's snapshot precedes this node's log; fetching another")
 		wakeup.Sleep(ctx, rebuildRetryDelay)
 	}
+}
+
+func (n *node) mustReplaceLog() bool {
+	state := n.directory.State()
+	return state.Errant || state.SnapshotFrom != 0
 }
 
 // isStagingBeforeLog reports whether the log lacks frames after the staged storage. Installing that would cost the node its log.

@@ -5,13 +5,15 @@ package faults
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/test/faulttest"
 )
 
-// The tests in this file damage the storage of running nodes.
+// The tests in this file damage the files of nodes.
 
 func listVoters(r *faulttest.Run) []string {
 	primary := r.WaitForPrimary()
@@ -130,4 +132,36 @@ func TestScrubFindsADamagedLogOnEveryVoter(t *testing.T) {
 	}
 	r.WaitUntil("the reader has finished a scrub", func() bool { return !r.GetStatus(faulttest.Reader).Disk.ScrubbedAt.IsZero() })
 	r.Finish()
+}
+
+// Only three voters return, two of them damaged, so the shard has no primary while they fetch their snapshots.
+func TestVotersWithDamagedManifestsKeepTheirVotes(t *testing.T) {
+	r := faulttest.Start(t, faulttest.Options{})
+	voters := listVoters(r)
+	damaged, donor, returning := voters[:2], voters[2], voters[:3]
+	checkIncarnations := expectSameIncarnations(t, r, voters...)
+	r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK)
+	r.Require(r.Stop(donor)) // It flushes its storage.
+	r.Recover()
+	for _, node := range r.ListNodes() {
+		if !slices.Contains(returning, node.ID) {
+			r.Require(r.Kill(node.ID))
+		}
+	}
+	r.SendToPrimary("SET", "key", "before")
+	r.Require(r.Kill(returning...))
+	for _, id := range damaged {
+		paths, err := filepath.Glob(filepath.Join(r.GetNode(id).DataDirectory, "storage", "MANIFEST-*"))
+		r.Require(err)
+		flipStoredBit(r, paths[len(paths)-1], 0)
+	}
+	r.Require(r.StartProcesses(returning...))
+	r.SendToPrimary("SET", "key", "after")
+	r.Finish()
+	checkIncarnations()
+	for _, id := range damaged {
+		if lines := r.SearchLog(id, "storage to quarantine"); len(lines) != 1 {
+			t.Errorf("node=%s logged %q, expected it to find the damage once", id, lines)
+		}
+	}
 }

@@ -64,6 +64,11 @@ func ListSorted(fileSystem vfs.FS, directory string) ([]string, error) {
 
 // ReadFile returns the contents of the file at path.
 func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	return ReadFileFrom(fileSystem, path, 0)
+}
+
+// ReadFileFrom is ReadFile without the bytes before offset.
+func ReadFileFrom(fileSystem vfs.FS, path string, offset int64) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
@@ -73,7 +78,7 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ReadRange(file, 0, int(info.Size()))
+	return ReadRange(file, offset, int(max(info.Size()-offset, 0)))
 }
 
 // ReadRange returns size bytes from offset, or fewer at the end of the file or with an error.

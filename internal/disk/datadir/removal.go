@@ -13,6 +13,9 @@ import (
 func (d *Directory) RemoveStorage() error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
+	if err := d.finishStorageQuarantine(); err != nil { // A crash may have interrupted it.
+		return err
+	}
 	if err := d.saveRecord(stateRecord{State: d.record.State, IsStorageRemoved: true}); err != nil {
 		return err
 	}
@@ -22,6 +25,29 @@ func (d *Directory) RemoveStorage() error {
 		}
 	}
 	return nil
+}
+
+// QuarantineStorage is RemoveStorage for damaged storage, which it moves to quarantine.
+// Storage holds only committed data, so the node keeps its incarnation (D2).
+func (d *Directory) QuarantineStorage(reason string) error {
+	d.logger.Error("moving storage to quarantine", "data_directory", d.Path, "reason", reason)
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	entry, err := d.chooseQuarantineEntry(kindCorrupt)
+	if err != nil {
+		return err
+	}
+	if err := d.saveRecord(stateRecord{State: d.record.State, IsStorageRemoved: true, StorageEntry: entry}); err != nil {
+		return err
+	}
+	return d.finishStorageQuarantine()
+}
+
+func (d *Directory) finishStorageQuarantine() error {
+	if d.record.StorageEntry == "" {
+		return nil
+	}
+	return d.move([]string{storageName}, d.Path, d.join(quarantineName, d.record.StorageEntry))
 }
 
 // IsStorageRemoved is true from RemoveStorage until a snapshot is installed, across restarts.

@@ -24,6 +24,8 @@ type stateRecord struct {
 	State            shard.DurableState `json:"state"`
 	Replacement      *replacement       `json:"replacement,omitempty"`
 	IsStorageRemoved bool               `json:"is_storage_removed,omitempty"`
+	// StorageEntry, unless empty, is the quarantine entry that takes the removed storage.
+	StorageEntry string `json:"storage_entry,omitempty"`
 }
 
 // ReadState returns the last saved state. It needs no lock.

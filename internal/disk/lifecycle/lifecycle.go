@@ -15,11 +15,11 @@ import (
 )
 
 // OpenLog opens the log of directory so that it contains what storage has
-// applied. It takes the sizes, and any file system, from options. If a synced frame is damaged, the
+// applied. It takes the sizes, and any file system, from options. If a synced frame after applied may be damaged, the
 // node loses its incarnation (D2, D3), and reportDamage is called.
 func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
 	options.FS, options.Directory, options.DiscardDirectory = cmp.Or(options.FS, directory.FS), directory.LogPath(), directory.DiscardPath()
-	options.VerifyAfter = applied.History.Last().Sequence
+	options.Applied, options.VerifyAfter = applied, applied.History.Last().Sequence
 	options.MustExist = directory.State().Incarnation != ""
 	options.OnDamage = func() error {
 		reportDamage()
@@ -76,9 +76,14 @@ func FindRestart(cause error) *RestartError {
 	if restart, found := errors.AsType[*RestartError](cause); found {
 		return restart
 	}
-	if errors.Is(cause, storage.ErrCorrupt) || errors.Is(cause, wal.ErrCorrupt) || errors.Is(cause, wal.ErrPurged) {
+	if errors.Is(cause, wal.ErrCorrupt) || errors.Is(cause, wal.ErrPurged) {
 		return &RestartError{Reason: "replace damaged data by a copy of another replica", Change: func(directory *datadir.Directory) error {
 			return directory.Quarantine(cause.Error())
+		}}
+	}
+	if errors.Is(cause, storage.ErrCorrupt) {
+		return &RestartError{Reason: "replace damaged storage by a copy of another replica's", Change: func(directory *datadir.Directory) error {
+			return directory.QuarantineStorage(cause.Error())
 		}}
 	}
 	return nil

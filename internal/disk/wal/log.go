@@ -75,6 +75,9 @@ type Options struct {
 	// cursors verify as they read. A node passes the sequence that its storage
 	// has applied. Zero verifies the whole log.
 	VerifyAfter gtid.Sequence
+	// Applied, unless zero, is what storage durably holds. If only frames up to it
+	// are invalid, Open purges them, and the log does not count as damaged.
+	Applied gtid.Checkpoint
 	// OnDamage, unless nil, is called before Open repairs a damaged log, which
 	// erases the evidence. A voter durably drops its incarnation there (D2).
 	OnDamage func() error
@@ -102,6 +105,8 @@ type segment struct {
 	isCached bool
 	// isCorrupt is set once a cursor has failed to read the segment.
 	isCorrupt bool
+	// hasCorruptPrefix is set if base is not that of the file's header, but follows damage.
+	hasCorruptPrefix bool
 }
 
 func (s *segment) getBaseSequence() gtid.Sequence { return s.base.History.Last().Sequence }

@@ -74,7 +74,7 @@ func (l *Log) purge(limit gtid.Sequence) error {
 	// A corrupt segment ends the readable log, so it goes with all older ones.
 	excessSize, count := l.sumFileSizes()-l.options.RetentionSize, 0
 	for index := 0; index+1 < len(l.segments) && l.segments[index+1].getBaseSequence() <= limit; index++ {
-		if excessSize > 0 || l.segments[index].isCorrupt {
+		if excessSize > 0 || l.segments[index].isCorrupt || l.segments[index].hasCorruptPrefix {
 			count = index + 1
 		}
 		excessSize -= l.segments[index].fileSize

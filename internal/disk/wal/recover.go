@@ -108,7 +108,7 @@ func (l *Log) recover() error {
 	// Files above the newest header are spares, unless one was ever synced.
 	for _, number := range numbers {
 		if !l.damaged && (newest == nil || number > newest.number) {
-			data, isComplete, err := l.readSegment(number)
+			data, isComplete, err := l.readSegment(number, 0)
 			if err != nil {
 				return err
 			}
@@ -171,9 +171,9 @@ func (l *Log) loadSegment(number segmentNumber) (*segment, error) {
 	return &segment{header: parsed, seekPoints: []location{start}, fileSize: info.Size()}, err
 }
 
-// readSegment returns the contents of a file, up to its first unreadable sector.
-func (l *Log) readSegment(number segmentNumber) (data []byte, isComplete bool, err error) {
-	data, err = markUnreadable(fsutil.ReadFile(l.options.FS, l.getPath(number)))
+// readSegment returns the contents of a file from offset, up to its next unreadable sector.
+func (l *Log) readSegment(number segmentNumber, offset int64) (data []byte, isComplete bool, err error) {
+	data, err = markUnreadable(fsutil.ReadFileFrom(l.options.FS, l.getPath(number), offset))
 	if errors.Is(err, ErrCorrupt) {
 		return data, false, nil
 	}
@@ -216,6 +216,8 @@ func (l *Log) linkSegments(newest *segment, numbers []segmentNumber, valid map[s
 
 // verifySegments sets last to the end of the last frame before any invalid record.
 func (l *Log) verifySegments(synced syncPoint) error {
+	firstIndex := 0
+	defer func() { l.segments = l.segments[firstIndex:] }()
 	for index, s := range l.segments {
 		end := gtid.Position{GTID: gtid.GTID{Sequence: math.MaxUint64}}
 		isNewest := index+1 == len(l.segments)
@@ -233,24 +235,42 @@ func (l *Log) verifySegments(synced syncPoint) error {
 				continue
 			}
 		}
-		data, isComplete, err := l.readSegment(s.number)
+		isIntact, err := l.verifyFrames(s, end, synced)
+		if err == nil && !isIntact {
+			if isIntact, err = l.skipAppliedFrames(s, end, synced); isIntact {
+				firstIndex = index
+			}
+		}
 		if err != nil {
 			return err
 		}
-		next := s.seekPoints[0]
-		l.last, data = s.base, data[min(next.offset, int64(len(data))):]
-		for err == nil && next.position.Sequence < end.Sequence {
-			var f frame.Frame
-			if f, data, err = next.parseFrame(data); err == nil {
-				l.extend(f)
-			}
-		}
-		if isNewest && (!isComplete || !l.isTornTail(next, data, synced)) || !isNewest && next.position != end {
+		if !isIntact {
 			l.damaged, l.segments = true, l.segments[:index+1]
 			return nil
 		}
 	}
 	return nil
+}
+
+// verifyFrames sets last to the end of the valid frames of s, and reports whether they reach
+// end, or in the newest segment a torn tail. end is then at the highest sequence.
+func (l *Log) verifyFrames(s *segment, end gtid.Position, synced syncPoint) (isIntact bool, err error) {
+	next := s.seekPoints[0]
+	data, isComplete, err := l.readSegment(s.number, next.offset)
+	if err != nil {
+		return false, err
+	}
+	for l.last = s.base; next.position.Sequence < end.Sequence; {
+		var f frame.Frame
+		if f, data, err = next.parseFrame(data); err != nil {
+			break
+		}
+		l.extend(f)
+	}
+	if end.Sequence == math.MaxUint64 {
+		return isComplete && l.isTornTail(next, data, synced), nil
+	}
+	return next.position == end, nil
 }
 
 // syncSegment makes what the last process wrote to s durable. It then evicts s
