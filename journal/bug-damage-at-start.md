@@ -10,6 +10,8 @@
   - `wal.Open` searches a damaged segment for the record at storage's position. If everything after it is intact, the log is purged up to there.
   - The search for the same mistake found that a node without storage dereferenced its missing instance when a donor had a higher format version.
 - **Test:** `TestVotersWithDamagedManifestsKeepTheirVotes`, `TestOnlyDamageAfterTheAppliedFramesCounts`, `TestUnreadableAppliedFrameIsPurgedAtOpen`, `TestDamagedAppliedFrameHidesNoLaterDamage`.
+- **Failed attempt:** The first version blocked a forced failover, on real processes. The only donor was ahead of the damaged voter's log, and a node that waits for storage cannot be fenced.
+  A fence now makes it quarantine its log and start empty (`TestFenceEndsARefillWithoutDonor`).
 - **Cost:** None on the commit path. If the kept log ends in frames that a later epoch has replaced, the node still quarantines it, and fetches a second snapshot.
 
 ## Still open
@@ -18,3 +20,5 @@ The voter is rebuilt from the others, but has no vote until a primary adds it ag
 
 - **A frame that storage lacks.** The voter may have acknowledged it. Voting without it could elect a log that lacks it too. Keeping the vote needs a repair from a peer before the log opens. That was not built.
 - **The sync point or a segment's header.** The log's extent is then unknown, and a second damaged sector could hide a lost tail. A second copy of the sync point would add a page to every commit. It was not tried.
+
+A shard also waits if it needs a voter with damaged storage, every donor has restarted, and none has storage within that voter's log.

@@ -83,7 +83,7 @@ func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 // GetStatus implements nodeapi.Node.
 func (n *node) GetStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
-		Status: shard.Status{Role: n.spec.Role, State: shard.StateStarting, Detail: errOpening.Error()},
+		Status: shard.Status{Role: n.getRole(), State: shard.StateStarting, Detail: errOpening.Error()},
 		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
 		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(), Backup: n.backup.progress.Load(),
 		Counters: nodeapi.Counters{
@@ -159,7 +159,9 @@ func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi
 // AdoptStore implements nodeapi.Node. A restart ends any primary role (C6),
 // and the new replica takes part in nothing until it has booted from that store.
 func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
-	if n.instance.Load() == nil {
+	if stop := n.stopRefill.Load(); stop != nil && request.Origin == nil && request.NeedsRestart(n.directory.State()) {
+		(*stop)(errAbandonRefill)
+	} else if n.instance.Load() == nil {
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	storeID := request.StoreID

@@ -41,11 +41,13 @@ func (n *node) releaseStartSpace() error {
 // adjustBallasts holds the space of the next start at all times, and that of the log while the disk is not full.
 func (n *node) adjustBallasts(usage vfs.DiskUsage, space nodeapi.SpaceState) error {
 	size, availableSize := getBallastSize(usage), int64(usage.AvailBytes)
-	switch {
-	case availableSize < getLogReserveSize(usage):
-		return n.directory.RemoveBallast(datadir.LogBallast)
-	case space == nodeapi.SpaceFull:
-		return n.directory.CreateBallast(datadir.StartBallast, min(size, availableSize-availableSize/8))
+	if space != nodeapi.SpaceFull {
+		return errors.Join(n.directory.CreateBallast(datadir.StartBallast, size), n.directory.CreateBallast(datadir.LogBallast, size))
 	}
-	return errors.Join(n.directory.CreateBallast(datadir.StartBallast, size), n.directory.CreateBallast(datadir.LogBallast, size))
+	// An eighth of what a start has left stays free for the log.
+	err := n.directory.CreateBallast(datadir.StartBallast, min(size, availableSize-availableSize/8))
+	if availableSize < getLogReserveSize(usage) {
+		err = errors.Join(err, n.directory.RemoveBallast(datadir.LogBallast))
+	}
+	return err
 }

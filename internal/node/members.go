@@ -18,6 +18,14 @@ func (n *node) newMemberClient() *nodeapi.Client {
 	return nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
 }
 
+// getRole returns the node's current role. The cluster file has only its first one.
+func (n *node) getRole() shard.Role {
+	if member, found := n.getMembers()[n.NodeID]; found {
+		return member.Role
+	}
+	return n.spec.Role
+}
+
 // listOtherMembers returns the rest of the shard, the node's own region first.
 func (n *node) listOtherMembers() (members []metadata.NodeSpec) {
 	var distant []metadata.NodeSpec

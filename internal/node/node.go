@@ -80,6 +80,9 @@ type node struct {
 	diskReport    diskReport
 	diskMetrics   diskMetrics
 
+	// stopRefill ends the latest refillStorage, which returns a cause that is a restart.
+	stopRefill atomic.Pointer[context.CancelCauseFunc]
+
 	outdatedReader outdatedReader
 	// ownsIncarnation is that of protocol.Options, for the next instance.
 	ownsIncarnation bool

@@ -30,6 +30,10 @@ var (
 	errNoRoom = errors.New("the disk has no room for a snapshot")
 	// errRemoveStorage leads to refillStorage.
 	errRemoveStorage = &lifecycle.RestartError{Reason: "remove the storage to make room for a snapshot", Change: (*datadir.Directory).RemoveStorage}
+	// errAbandonRefill makes the node an empty one, which a forced failover can count on. No donor may exist until then.
+	errAbandonRefill = &lifecycle.RestartError{Reason: "start empty for a recovery", Change: func(directory *datadir.Directory) error {
+		return directory.Quarantine("a recovery has fenced the node while it had no storage")
+	}}
 )
 
 // fetchSnapshot fills the staging directory. While checkRoom returns errNoRoom,
@@ -44,7 +48,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 		return urls
 	}
 	isDistant := func(url string) bool {
-		return n.spec.Role == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool {
+		return n.getRole() == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool {
 			return n.Network.URL(member.AdminAddress) == url && member.Region != n.spec.Region
 		})
 	}
@@ -146,7 +150,7 @@ func (i *instance) stageStorage(ctx context.Context) error {
 		if err == nil {
 			i.heldSequence.Store(new(i.log.Base()))
 		}
-		if errors.Is(err, errRemoveStorage) && i.spec.Role == shard.RoleVoter {
+		if errors.Is(err, errRemoveStorage) && (i.getRole() == shard.RoleVoter || i.getProgress().IsVoter) {
 			return cmp.Or(i.checkOtherVoters(ctx), err)
 		}
 		return err
@@ -183,11 +187,16 @@ func (n *node) checkOtherVoters(ctx context.Context) error {
 
 // refillStorage installs a snapshot after RemoveStorage, while no instance runs.
 func (n *node) refillStorage(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	n.stopRefill.Store(&stop)
 	if err := n.directory.RemoveStorage(); err != nil { // A crash may have interrupted it.
 		return err
 	}
 	for {
-		if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRoom); ctx.Err() != nil {
+		if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRoom); errors.Is(context.Cause(ctx), errAbandonRefill) {
+			return errAbandonRefill
+		} else if ctx.Err() != nil {
 			return nil //nolint:nilerr // The next start continues.
 		} else if err != nil {
 			return err

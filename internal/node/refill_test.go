@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/snapshot"
@@ -84,4 +87,52 @@ func TestAbandonedSnapshotIsRemovedOnceTheNodeIsCurrent(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPromotedVoterKeepsItsStorageWhileAnotherIsDown(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor.Commit(1, 10)
+	i := startDiskTasks(t, vfs.NewMem(), "node")
+	i.Cluster.ID, i.spec.Role = snapshottest.ClusterID, shard.RoleReader
+	i.view.Store(&metadata.ShardView{})
+	// The donor answers no request for its status.
+	i.view.Load().Nodes = map[string]metadata.NodeSpec{
+		"node":  {ID: "node", Role: shard.RoleVoter},
+		"donor": {ID: "donor", Role: shard.RoleVoter, AdminAddress: strings.TrimPrefix(donor.URL, "http://")},
+	}
+	i.diskReport.update(func(status *nodeapi.DiskStatus) { status.TotalBytes = testDiskSize })
+	requireNoError(t, fsutil.WriteFile(i.FS, "/filler", make([]byte, testDiskSize-1<<20)))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	go func() {
+		for i.diskReport.get().RebuildError == "" && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+	}()
+	if err := i.stageStorage(ctx); !errors.Is(err, errNoRoom) || !strings.Contains(err.Error(), "voter=donor") {
+		t.Errorf("stageStorage() = %v, expected it to wait for the other voter", err)
+	}
+}
+
+func TestFenceEndsARefillWithoutDonor(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	donor.Intercept(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, _ = n.AdoptStore(ended, nodeapi.AdoptStoreRequest{StoreID: "recovered"}) // The test starts no instance that could adopt it.
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	})
+	n.instance.Store(nil)
+	n.store = new(metadata.Store)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	restart := lifecycle.FindRestart(n.refillStorage(ctx))
+	if restart == nil {
+		t.Fatal("refillStorage() returned no restart after a fence")
+	}
+	if err := restart.Change(n.directory); err != nil || n.directory.IsStorageRemoved() {
+		t.Errorf("is_storage_removed=%t with error %v, expected an empty node", n.directory.IsStorageRemoved(), err)
+	}
 }

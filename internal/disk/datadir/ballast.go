@@ -22,7 +22,7 @@ const (
 // CreateBallast extends ballast to at least size bytes. It syncs nothing: if a crash loses the file, its space is free.
 func (l Layout) CreateBallast(ballast Ballast, size int64) error {
 	path := l.join(string(ballast))
-	if info, err := l.FS.Stat(path); err == nil && info.Size() >= size {
+	if info, err := l.FS.Stat(path); size == 0 || err == nil && info.Size() >= size {
 		return nil
 	}
 	file, err := l.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
