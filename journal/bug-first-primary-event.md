@@ -6,6 +6,8 @@
 
 **Fix.** While the polled history is empty, a promotion without a previous primary is the first.
 
+**What failed.** The fix broke `TestTreeIsRepairedAndFailoverIsAudited`, whose fake nodes had no history and named no previous primary. They now name it, as real nodes do.
+
 **Test.** `TestFirstPrimaryIsRecognizedBeforeItsStatusShowsAFrame` fails without the fix.
 
 **Cost.** None.
