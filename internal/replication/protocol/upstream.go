@@ -57,6 +57,8 @@ type parentSearch struct {
 	purgedAt time.Duration
 	// awaitedUntil holds, for each node that lacks the next frame too, until when it may still fetch a snapshot.
 	awaitedUntil map[string]time.Duration
+	// successorAwaitedUntil is until when a node that waits for the same snapshot may take over, if its transfer fails.
+	successorAwaitedUntil time.Duration
 	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
 	failedPassCount int
 	nextPassAt      time.Duration
@@ -143,7 +145,7 @@ func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking
 		u.retry.dueAt = now + returnInterval
 	case !isWorking && now-s.openedAt >= progressTimeout && s.heardAt > s.openedAt:
 		if len(u.search.purged) > 0 {
-			u.search.awaitNode(s.parent, u.search.purgedAt+regionSnapshotWait)
+			u.search.awaitNode(s.parent, max(u.search.purgedAt+regionSnapshotWait, u.search.successorAwaitedUntil))
 		}
 		u.failStream(s, "parent makes no progress")
 		u.retry.dueAt = now + returnInterval
@@ -251,6 +253,8 @@ func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 		}
 	} else if reason == RefusalRebuilding {
 		u.search.awaitNode(s.parent, now+regionSnapshotWait)
+		// The first waiting reader needs one such wait to give up, and a search to start.
+		u.search.successorAwaitedUntil = now + 3*regionSnapshotWait
 	}
 	u.search.isRedirected = u.search.isRedirected || reason == RefusalFarBehind
 }

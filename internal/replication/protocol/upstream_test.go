@@ -260,6 +260,37 @@ func TestReaderWaitsForSnapshotOfItsRelay(t *testing.T) {
 	}
 }
 
+func TestOnlyFirstReaderFetchesSnapshotAfterRelayFails(t *testing.T) {
+	const relayFailsAt = time.Minute
+	first, second := newUpstreamScript(t, "reader1", "relay1"), newUpstreamScript(t, "reader2", "relay1")
+	answerStreams := func(s *upstreamScript) {
+		for _, id := range slices.Sorted(maps.Keys(s.parents)) {
+			reason := RefusalBehind
+			switch parent := s.parents[id]; {
+			case parent == "relay1" && s.now < relayFailsAt, parent == "reader1" && first.needsSnapshot:
+				reason = RefusalRebuilding
+			case parent == "relay1":
+				continue
+			case !strings.HasPrefix(parent, "reader"):
+				reason = RefusalPurged
+			}
+			s.upstream.handleRefusal(s.now, s.upstream.findStream(id), reason)
+		}
+		s.wait(reconnectInterval)
+	}
+	for second.now < 3*relayFailsAt {
+		if !first.needsSnapshot {
+			answerStreams(first)
+		}
+		if answerStreams(second); second.needsSnapshot {
+			t.Fatalf("the second reader takes a snapshot at time=%v", second.now)
+		}
+	}
+	if first.now < relayFailsAt || first.now > relayFailsAt+2*regionSnapshotWait {
+		t.Errorf("the first reader waited until time=%v; expected soon after %v", first.now, relayFailsAt)
+	}
+}
+
 func TestReaderWaitsForNoSnapshotOfItsDescendant(t *testing.T) {
 	s := newUpstreamScript(t, "reader3", "voter2")
 	s.tree.peers[0].Parent, s.tree.peers[1].Parent = "reader2", "reader3"
