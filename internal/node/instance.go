@@ -69,6 +69,8 @@ type instance struct {
 	clientHealth, admissionHealth clientHealth
 	// isLeaving is set while the node waits for its clients to move, before it stops.
 	isLeaving atomic.Bool
+	// isContended is that of election.Service.
+	isContended atomic.Bool
 }
 
 // runInstance returns nil once ctx has ended, or the reason to stop earlier.
@@ -160,6 +162,7 @@ func (i *instance) startReplication(peerListener net.Listener) {
 	i.viewChanged.Notify()
 	i.spawn(i.engine.Supervise)
 	i.spawn(i.runClock)
+	i.spawn(i.watchContention)
 	i.spawn(i.runSyncer)
 	i.spawn(i.runApplier)
 	i.spawn(i.runMaintenance)

@@ -54,6 +54,8 @@ type Service struct {
 	IsUnusable bool
 	// HasBulkLoad is true if clients are sending work that would saturate any primary.
 	HasBulkLoad bool
+	// IsContended is true if the kernel has lately kept the process's threads waiting for processors.
+	IsContended bool
 }
 
 // Health measures the latency that a voter's own machine would add to a payment (E14).

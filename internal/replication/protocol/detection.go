@@ -30,12 +30,15 @@ func (r *Replica) getLongTimeout() time.Duration {
 
 // chooseTimeout returns the timeout that the leader states. A short one
 // needs frequent heartbeats, which an idle shard is spared, and gains nothing without a healthy successor.
-func (r *Replica) chooseTimeout() time.Duration {
+func (r *Replica) chooseTimeout(service election.Service) time.Duration {
 	roundTrip, isMeasured := r.primary.quorum.GetRoundTrip()
 	if !isMeasured {
 		return r.getLongTimeout()
 	}
 	timeout := max(r.getLatencyLimit(), min(minRoundTripsPerTimeout*roundTrip, blockedTimeout))
+	if service.IsContended {
+		timeout = max(timeout, min(contendedTimeout, r.options.FailureTimeout))
+	}
 	if r.now >= min(r.primary.busyUntil, r.primary.healthyFollowerUntil) {
 		return max(timeout, r.getLongTimeout())
 	}

@@ -46,7 +46,7 @@ func (r *Replica) reviewLeadership(elapsed time.Duration, service election.Servi
 		p.healthyFollowerUntil = max(p.healthyFollowerUntil, r.now+timerResolution) // That was before this epoch began.
 	}
 	previousTimeout := p.timeout
-	if p.timeout = r.chooseTimeout(); p.timeout < previousTimeout {
+	if p.timeout = r.chooseTimeout(service); p.timeout < previousTimeout {
 		p.quorum.ResetSilence() // Pings were too rare for the new timeout.
 		p.ping = pacer{}
 	}

@@ -204,3 +204,18 @@ func TestUnusablePrimaryHandsOverToSlowVoter(t *testing.T) {
 		s.expect(s.getPrimary() != s.primary, "another voter leads")
 	}, useOnlyVoters)
 }
+
+func TestSchedulingDelayDeposesNoContendedPrimary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.service.IsContended = true
+		s.expectNoEvent(shard.EventEstablished, func() {
+			for range 20 {
+				s.runFor(300 * time.Millisecond)
+				s.primary.pause(30 * time.Millisecond)
+			}
+			s.runFor(300 * time.Millisecond)
+		})
+		s.primary.powerOffIndefinitely()
+		s.expectWriteWithin(80 * time.Millisecond)
+	}, useOnlyVoters, useSteadyLoad)
+}
