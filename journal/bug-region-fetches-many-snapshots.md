@@ -11,3 +11,6 @@ took a snapshot although 16 nodes had its next frame.
 
 The first version also waited for a preceding reader that the plan puts below the waiting one. With a short log that reader never caught up without its
 parent, and rebuilt in a loop. Seed 2363 showed it; see `TestReaderWaitsForNoSnapshotOfItsDescendant`.
+
+A tester then stopped the relay during its transfer, and most readers fetched their own snapshots. They had all given up on the relay at the same time, and their wait
+for each other had long expired. That wait now restarts with each sign of a transfer (`TestOnlyFirstReaderFetchesSnapshotAfterRelayFails`).
