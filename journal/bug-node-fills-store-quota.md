@@ -9,4 +9,5 @@ number of keys beside its marks.
 
 **Test.** `TestNodeCannotFillTheStore` fails on 8207e64.
 
-**Cost.** None: a primary writes up to 16 KB a second. An `external_store` has no such limit.
+**Cost.** None: a primary writes up to 16 KB a second. An `external_store` has no such limit, and Cascade cannot add one: nodes connect to it
+directly, and a stolen key does not run a node's code.

@@ -10,3 +10,6 @@ the store refuse that id until then, and its earlier certificates afterwards.
 **Test.** `TestCertificateStaysRevokedWhenItsIDIsAddedAgain` fails without the fix.
 
 **Cost.** Such a node joins about a second later. The layout keeps one entry for each removed id, which [outlasts the store](bug-rebuild-forgets-exclusions.md).
+
+**Another shard.** A tester then added the id to another shard, whose layout had no such entry, and the old certificate worked there. That addition is now
+refused, with the advice to use a new id (`TestRemovedIDReturnsOnlyToItsOwnShard`).

@@ -30,7 +30,14 @@ func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) err
 		}
 		return locations.Add(config.Process{ID: node.ID, Host: node.Host, Zone: node.Zone, Region: node.Region}, node.ListAddresses()...)
 	}
-	for _, shard := range fleet {
+	for id, shard := range fleet {
+		for _, member := range members {
+			// A certificate names no shard, and only the shard that removed its ID knows that it is revoked.
+			_, wasRemoved := shard.Layout.MinIssueTimes[member.ID]
+			if _, isMember := fleet[member.Shard].Layout.Nodes[member.ID]; wasRemoved && !isMember && id != member.Shard {
+				return fmt.Errorf("node=%s was removed from shard=%d, and its revoked certificate would be valid in shard=%d; give the node a new id", member.ID, id, member.Shard)
+			}
+		}
 		for _, node := range shard.Layout.Nodes {
 			shardID, isReplaced := shardsByID[node.ID]
 			if !isReplaced {
