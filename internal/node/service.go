@@ -28,8 +28,8 @@ func (i *instance) getService() election.Service {
 	}
 }
 
-func (i *instance) reportUnreachable(epoch gtid.Epoch) {
-	i.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch) })
+func (i *instance) reportUnreachable(epoch gtid.Epoch, isWriter bool) {
+	i.step(func(replica *protocol.Replica) { replica.ReportUnreachable(epoch, isWriter) })
 }
 
 // countHostPrimaries returns the planned peers with their HostPrimaryCount.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 )
@@ -124,12 +123,5 @@ func (r *Replica) handlePing(from string, ping Ping) {
 	r.send(from, Message{Pong: &Pong{SentAt: ping.SentAt, Latency: r.getLatency().GetMax()}})
 	if from == r.leader.id && r.elector.ping.tryAcquire(r.now, timerResolution) {
 		r.pingMembers()
-	}
-}
-
-// ReportUnreachable tells the primary of epoch that a client cannot connect to it.
-func (r *Replica) ReportUnreachable(epoch gtid.Epoch) {
-	if r.isActive() && r.leader.id != "" && epoch == r.leader.epoch && r.elector.report.tryAcquire(r.now, resendInterval) {
-		r.send(r.leader.id, Message{Unreachable: &Unreachable{Epoch: epoch}})
 	}
 }

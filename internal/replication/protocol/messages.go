@@ -85,7 +85,11 @@ type TakeOver struct {
 }
 
 // Unreachable says that a client of the sender cannot connect to the primary of Epoch (E14).
-type Unreachable struct{ Epoch gtid.Epoch }
+type Unreachable struct {
+	Epoch gtid.Epoch
+	// IsWriter is true if the client may write. Earlier releases send none.
+	IsWriter bool `cbor:",omitempty"`
+}
 
 // Ping measures a round trip while the primary seems slow (E14).
 type Ping struct{ SentAt time.Duration }

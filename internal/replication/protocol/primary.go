@@ -22,6 +22,8 @@ type primaryState struct {
 	timeout, busyUntil time.Duration
 	// unreachableUntil is when a client's last report that it cannot connect expires.
 	unreachableUntil time.Duration
+	// Clients that may write have reported that since writerCutOffAt. A report from writerCutOffUntil on starts afresh.
+	writerCutOffAt, writerCutOffUntil time.Duration
 	// These are when the last signs of a bulk load, and of a healthy follower, expire.
 	bulkLoadUntil, healthyFollowerUntil time.Duration
 	quorum                              election.QuorumMonitor

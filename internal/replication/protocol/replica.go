@@ -267,7 +267,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.TakeOver != nil:
 		r.handleTakeOver(*message.TakeOver)
 	case message.Unreachable != nil && message.Unreachable.Epoch == r.state.PromisedEpoch:
-		r.primary.unreachableUntil = r.now + election.RecoveryDuration
+		r.handleUnreachable(from, *message.Unreachable)
 	case message.Ping != nil:
 		r.handlePing(from, *message.Ping)
 	case message.Pong != nil:

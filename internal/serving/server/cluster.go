@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
@@ -187,6 +188,6 @@ func runUnreachable(c *connection, operands [][]byte) {
 		writeErrorf(&c.replies, "epoch=%.32q must be a non-negative integer", operands[0])
 		return
 	}
-	c.server.options.ReportUnreachable(gtid.Epoch(epoch))
+	c.server.options.ReportUnreachable(gtid.Epoch(epoch), c.session.role == config.RoleReadWrite || c.session.role == config.RolePayments)
 	c.replies.WriteSimpleString("OK")
 }

@@ -57,8 +57,8 @@ type Options struct {
 	VerifyRoutes func()
 	// GetConnectivity may be nil for a node that is always Connected.
 	GetConnectivity func() Connectivity
-	// ReportUnreachable takes the epoch of a primary to which a client cannot connect. It may be nil.
-	ReportUnreachable func(gtid.Epoch)
+	// ReportUnreachable takes the epoch of a primary to which a client cannot connect, and whether the client may write. It may be nil.
+	ReportUnreachable func(epoch gtid.Epoch, isWriter bool)
 	// GetTLSConfig is called for each handshake. Nil disables TLS.
 	GetTLSConfig func(*tls.ClientHelloInfo) (*tls.Config, error)
 	// Dial connects to the client address of a member of the shard. Nil disables forwarding.
@@ -107,7 +107,7 @@ func New(options Options) *Server {
 		options.VerifyRoutes = func() {}
 	}
 	if options.ReportUnreachable == nil {
-		options.ReportUnreachable = func(gtid.Epoch) {}
+		options.ReportUnreachable = func(gtid.Epoch, bool) {}
 	}
 	if options.GetConnectivity == nil {
 		options.GetConnectivity = func() Connectivity { return Connected }
