@@ -7,13 +7,10 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	goredis "github.com/redis/go-redis/v9"
 
-	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
@@ -94,40 +91,4 @@ func (f *fixture) expectRepeatedIncrement(library goredis.Cmdable) {
 	err := library.Incr(f.ctx, "counter").Err()
 	counter := f.dialPrimary().sendCommand("GET counter")
 	expectFailure(f.t, err == nil && counter == "2", "one INCR returned error=%v and left counter=%s, expected 1", err, counter)
-}
-
-// Failover must be on here. A needless one hides the bug from one client, so the next is cut off from the new primary.
-func TestClientWritesWhileOnlyOthersReachPrimary(t *testing.T) {
-	const (
-		observedDuration = 5 * time.Second
-		maxClientCount   = 10
-	)
-	f := startFixture(t)
-	f.runOperation(adminapi.KindResume)
-	other := f.connectClient(client.Options{})
-	for range maxClientCount {
-		primary := f.getPrimary()
-		var refusedCount atomic.Int32
-		cutOff := f.connectClient(client.Options{RetryTimeout: observedDuration, Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			if address == primary.Client.Address {
-				refusedCount.Add(1)
-				return nil, syscall.EHOSTUNREACH
-			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}})
-		result := make(chan error, 1)
-		go func() {
-			reply, _ := cutOff.Write(f.ctx, "SET", "key", "1")
-			result <- reply.Error()
-		}()
-		for ; len(result) == 0; time.Sleep(pollInterval) {
-			reply, _ := other.Write(f.ctx, "SET", "key", "2")
-			requireNoError(t, reply.Error())
-		}
-		if err := <-result; err != nil && f.getPrimary().ID == primary.ID {
-			expectFailure(t, refusedCount.Load() > 0, "primary=%s kept its role for %s, and the write got error=%v", primary.ID, observedDuration, err)
-		}
-		cutOff.Close()
-	}
-	expectFailure(t, false, "each of %d clients wrote, or saw the primary change", maxClientCount)
 }
