@@ -92,7 +92,7 @@ func (e *execution) computeCommand(call *Call) error {
 	if call.spec.Flags&FlagWrite != 0 {
 		// ZADD has the largest write set per byte of input: it writes each member three times.
 		const copyCount, overheadPerArgument = 3, 64
-		if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments)); err != nil {
+		if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments) + call.computeRepeatedKeySize()); err != nil {
 			return err
 		}
 	}
@@ -103,7 +103,7 @@ func (e *execution) computeCommand(call *Call) error {
 // reserveWriteSize must precede writes whose size does not follow from the request's size.
 func (e *execution) reserveWriteSize(size int) error {
 	if e.reservedSize+size > MaxWriteSetSize {
-		return newReplyError("ERR the transaction would write more than the limit of %d bytes", MaxWriteSetSize)
+		return newReplyError("ERR the transaction would write more than the limit of %d bytes; a long key counts for each of its members", MaxWriteSetSize)
 	}
 	e.reservedSize += size
 	return nil

@@ -194,7 +194,7 @@ func newRemoveRangeHandler(defaults rangeQuery) handler {
 // deleteScoredMembers deletes all of entries, or none if the write set would be too large.
 func (e *execution) deleteScoredMembers(set *collection, entries []scoredMember) error {
 	const indexCount, overheadPerElement = 2, 32
-	size := 0
+	size := computeRepeatedKeySize(set.key, len(entries))
 	for _, entry := range entries {
 		size += indexCount * (len(entry.member) + overheadPerElement)
 	}
