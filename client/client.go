@@ -68,6 +68,9 @@ type Client struct {
 	dialer   *routing.Dialer
 	cluster  *routing.Cluster
 	shards   []*shard
+	// calls counts the calls to primaries. closeMutex keeps it from rising once Close waits for it.
+	calls      sync.WaitGroup
+	closeMutex sync.RWMutex
 
 	mutex              sync.Mutex
 	replicaConnections map[string]*connection // By address.
@@ -103,10 +106,25 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	return c, nil
 }
 
-// Close fails the calls in progress and closes all connections.
+// Close fails the calls in progress and closes all connections. It returns once none of
+// their writes can execute any more, so that none follows a write that is sent afterwards.
 func (c *Client) Close() {
+	c.closeMutex.Lock()
 	c.cancel(ErrClosed)
+	c.closeMutex.Unlock()
 	c.cluster.Close()
+	c.calls.Wait()
+}
+
+// tryBeginCall adds to calls, unless the client is closed.
+func (c *Client) tryBeginCall() bool {
+	c.closeMutex.RLock()
+	defer c.closeMutex.RUnlock()
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	c.calls.Add(1)
+	return true
 }
 
 // ShardCount returns the number of shards in the cluster.

@@ -43,6 +43,10 @@ func (r *request) addCommand(c *Client, command []string) {
 
 // execute runs requests on the primaries of their shards, in order on each, and sets every reply.
 func (c *Client) execute(ctx context.Context, requests []request) {
+	isOpen := c.tryBeginCall()
+	if isOpen {
+		defer c.calls.Done()
+	}
 	var unfinishedCount atomic.Int64
 	unfinishedCount.Store(int64(len(requests)) + 1)
 	finished := make(chan struct{})
@@ -59,7 +63,7 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 	streams := map[*shard]*routing.Stream{}
 	for index := range requests {
 		request := &requests[index]
-		if request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
+		if !isOpen || request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
 			countFinished()
 			continue
 		}

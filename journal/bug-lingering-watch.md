@@ -10,4 +10,7 @@
 
 **Test.** `TestConnectionIsRedirectedOnceItKnowsThatItsWatchIsLost` fails without the fix.
 
-**Cost.** The large requests of such a client fail for up to a minute, so the original reproduction, which allows none, still reports it. If all its requests are small, they are forwarded until the connection closes.
+**Second fix.** Large requests still failed for that minute. They had been excluded from forwarding only because they would delay others on the shared connection to the primary.
+Those of a watching connection are now forwarded on a stream of their own. `TestLargeRequestIsForwardedDespiteLingeringWatch` was seen to fail without that.
+
+**Cost.** Such a client's requests are forwarded until its connection closes. Large ones share the 1.75 s timeout of forwarding.

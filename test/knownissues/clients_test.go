@@ -5,7 +5,6 @@ package knownissues
 import (
 	"context"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,20 +13,6 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
-
-// ioredis Cluster sends UNWATCH to a random node, so the watch stays on this connection.
-func TestLargeRequestIsRedirectedDespiteLingeringWatch(t *testing.T) {
-	f := startFixture(t)
-	watching, control := f.dialPrimary(), f.dialPrimary()
-	watching.expectReply("OK", "WATCH balance")
-	f.switchOver()
-	request := "MGET" + strings.Repeat(" key", 5000)
-	if reply := control.sendCommand(request); !strings.HasPrefix(reply, "MOVED ") {
-		t.Fatalf("a connection without a watch got reply=%.80q, expected MOVED", reply)
-	}
-	reply := watching.sendCommand(request)
-	expectFailure(t, strings.HasPrefix(reply, "UNAVAILABLE The connection watches keys"), "reply=%.80q, expected MOVED or the values", reply)
-}
 
 // The two connections send what ioredis sends if the network delays its close between WATCH and EXEC.
 func TestTransactionKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {

@@ -79,12 +79,12 @@ func (f *fixture) startDelayedWrite(ctx context.Context) (delayedWrite, *client.
 	}
 }
 
-func TestWriteOfDepartedClientOverwritesNoLaterOne(t *testing.T) {
+func TestWriteOfKilledClientOverwritesNoLaterOne(t *testing.T) {
 	const observedDuration = 10 * time.Second
 	f := startFixture(t)
 	other := f.dialPrimary()
 	write, sender, _ := f.startDelayedWrite(f.ctx)
-	sender.Close()
+	go sender.Close() // Like a killed process, it does not wait for its lease.
 	other.expectReply("OK", "SET key later")
 	_, err := write.socket.Write(write.input)
 	requireNoError(t, err)

@@ -64,10 +64,9 @@ func (s *Socket) appendReadyJobs(jobs []Job, event Event) []Job {
 		s.isReset.Store(true)
 	}
 	if event.IsHungUp {
-		if handle := s.onHangUp.Swap(nil); handle != nil {
-			(*handle)()
-		}
+		s.runHangUpHandler()
 		s.markHungUp()
+		s.runHangUpHandler() // The task may have set it, and found InputContext open, in between.
 	}
 	if (event.IsReadable || event.IsHungUp) && s.markInputReady() {
 		jobs = append(jobs, (*resumption)(&s.task))
@@ -76,6 +75,12 @@ func (s *Socket) appendReadyJobs(jobs []Job, event Event) []Job {
 		jobs = append(jobs, s.OnWritable)
 	}
 	return jobs
+}
+
+func (s *Socket) runHangUpHandler() {
+	if handle := s.onHangUp.Swap(nil); handle != nil {
+		(*handle)()
+	}
 }
 
 func (s *Socket) markHungUp() {

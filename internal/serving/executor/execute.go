@@ -120,6 +120,11 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		p.writeRefusal(group, refusalOrder)
 		return true
 	}
+	if request.call.IsWrite() && !p.admitWrite(group, request.call) {
+		group.Stream.RefuseWrites()
+		p.writeRefusal(group, refusalOvertaken)
+		return true
+	}
 	replyStart := len(group.Replies.Buffer)
 	err := p.executeTransaction(group, request)
 	if err == nil {

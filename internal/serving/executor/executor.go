@@ -155,6 +155,8 @@ type Executor struct {
 	// stepStartedAt is the time since createdAt at which the current step began, or 0 between steps.
 	stepStartedAt atomic.Int64
 	createdAt     time.Time
+	// hungUpCount counts the streams between RecordHangUp and CloseStream.
+	hungUpCount atomic.Int64
 
 	inboxMutex sync.Mutex
 	inbox      []*Group

@@ -17,9 +17,8 @@ func (p *pipeline) forwardOrRefuse(group *Group, reason refusal) {
 	}
 }
 
-// canForward excludes large groups, which would delay the others on their connection to the primary.
 func (g *Group) canForward() bool {
-	return g.Forward != nil && !g.followsRefusal() && !g.isLarge() && !g.precedesProposedWrite(0) && g.burst >= g.Stream.firstWritableBurst.Load() &&
+	return g.Forward != nil && !g.followsRefusal() && !g.precedesProposedWrite(0) && g.burst >= g.Stream.firstWritableBurst.Load() &&
 		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesWatch() || r.call.UsesSession() })
 }
 
@@ -36,6 +35,9 @@ func (g *Group) Calls() iter.Seq[*command.Call] {
 
 // FollowsRefusal reports whether the client sent the group before it could see an earlier refusal.
 func (g *Group) FollowsRefusal() bool { return g.followsRefusal() }
+
+// IsLarge reports whether the group would delay the others on a connection to the primary.
+func (g *Group) IsLarge() bool { return g.isLarge() }
 
 // HasPayment reports whether some request is a TRANSFER, or a transaction with one.
 func (g *Group) HasPayment() bool { return g.hasPayment }

@@ -42,7 +42,8 @@ type pipeline struct {
 	interpreter *command.Interpreter
 	transaction *transaction
 	// last is the sequence of the newest transaction in the overlay.
-	last gtid.Sequence
+	last         gtid.Sequence
+	recentWrites recentWrites
 
 	queue      []*Group
 	deferred   deferredQueue
@@ -132,7 +133,7 @@ func (p *pipeline) receive() {
 	if p.abandonEpoch(); p.epoch != 0 {
 		p.deposedAt = p.now
 	}
-	p.epoch = progress.LeaderEpoch
+	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
 }
 
 // release completes the sealed batches that progress, which is of their epoch,

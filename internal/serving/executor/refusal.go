@@ -28,6 +28,7 @@ var (
 	refusalFenced        = refusal{"order", errorcode.TryAgain, errorcode.FencedText}
 	refusalPrecedesWrite = refusal{"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"}
 	refusalWatching      = refusal{"watch", errorcode.Unavailable, "The connection watches keys on a node that cannot serve it; the request was not executed; send UNWATCH and repeat the transaction"}
+	refusalOvertaken     = refusal{"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"}
 	refusalUncertain     = refusal{"uncertain", errorcode.Uncertain, "The write was sent to replicas and its outcome is unknown; it may have been committed"}
 )
 

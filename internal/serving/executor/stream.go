@@ -1,6 +1,10 @@
 package executor
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
 // Stream is the executor's view of one client connection.
 //
@@ -23,6 +27,9 @@ type Stream struct {
 	outageCount atomic.Uint64
 	// lastProposedIndex is the index of the last write that may have committed although an earlier request is unanswered.
 	lastProposedIndex atomic.Int64
+	// hungUpAt is nil until Executor.RecordHangUp.
+	hungUpAt atomic.Pointer[time.Time]
+	hangUp   sync.Once
 	// submittedCount belongs to the caller of Submit.
 	submittedCount int64
 	// The rest belongs to the executor's goroutine.

@@ -96,7 +96,11 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 	}
 	// A second reset in a row could keep a slow request from ever finishing.
 	if a := q.attempt; request.pendingReplyCount > 0 && !errors.Is(q.lastError, errRecalled) {
-		time.AfterFunc(recallTimeout-time.Since(request.sentAt), func() { q.recall(request, a.link) })
+		delay := recallTimeout - time.Since(request.sentAt)
+		if request.IsLargeWrite() && !request.IsAwaited {
+			delay = 0 // The node may pace it, and lets the writes of other connections pass.
+		}
+		time.AfterFunc(delay, func() { q.recall(request, a.link) })
 	}
 	if !request.IsAwaited || request.leaseEnd.IsZero() {
 		q.fenceIfUnansweredLocked(request)

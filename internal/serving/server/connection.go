@@ -91,10 +91,16 @@ func (c *connection) run() {
 		c.socket.CloseRead()
 		time.AfterFunc(closeTimeout, c.abort)
 	})()
-	// The task notices a reset only when it reads, which it does not while it waits for earlier replies.
+	defer c.server.executor.CloseStream(&c.pipeline.stream)
+	if c.socket.SetHangUpHandler(c.handleHangUp); c.socket.InputContext().Err() != nil {
+		c.handleHangUp()
+	}
+	// The task notices the end of the input only when it reads, which it does not while it waits for earlier replies.
 	defer context.AfterFunc(c.socket.InputContext(), func() {
 		if c.socket.IsReset() {
 			c.abort()
+		} else if c.ctx.Err() == nil {
+			c.pipeline.forwardQueue.abort() // This node cannot know what the client writes on the primary meanwhile.
 		}
 	})()
 	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)

@@ -57,7 +57,7 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 	}
 	if q := x.forwardQueue; q != nil && !q.hasStandby && x.HasPayment() && target.IsServing() {
 		q.hasStandby = true
-		q.forwarder.getStream(streamKey{x.identity, true}) // Forwarding will then wait for no handshake.
+		q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: true}) // Forwarding will then wait for no handshake.
 	}
 	class.addPending(x.classSize)
 	x.output.addExchange(x)

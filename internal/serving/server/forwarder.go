@@ -47,10 +47,10 @@ type forwarder struct {
 	streams map[streamKey]*routing.Stream
 }
 
-// streamKey separates payments from other requests, as the primary does for its connections.
+// streamKey separates payments and large requests from the others, because the primary answers a connection in order.
 type streamKey struct {
-	identity   routing.Identity
-	hasPayment bool
+	identity            routing.Identity
+	hasPayment, isLarge bool
 }
 
 func newForwarder(server *Server) *forwarder {

@@ -55,7 +55,7 @@ func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isAborted || x.FollowsRefusal() {
+	if q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.followsWatch() {
 		return false
 	}
 	for call := range x.Calls() {
@@ -70,7 +70,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))
 	x.Replies.Buffer = x.Replies.Buffer[:0] // It may have been executed in a frame that was discarded.
-	stream := q.forwarder.getStream(streamKey{x.identity, x.HasPayment()})
+	stream := q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: x.HasPayment(), isLarge: x.IsLarge()})
 	now, firstIndex := time.Now(), len(q.requests)
 	q.forwarder.addUnanswered(1)
 	for call := range x.Calls() {
@@ -137,7 +137,7 @@ func (q *forwardQueue) handleTimeout(expired *forwardedRequest) {
 	q.cancelRequests("the new primary did not answer in time")
 }
 
-// abort withdraws the requests of a connection that was reset.
+// abort withdraws the requests of a client that has hung up.
 func (q *forwardQueue) abort() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

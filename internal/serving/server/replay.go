@@ -124,8 +124,11 @@ func (c *connection) releaseRecordedWatch() {
 
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.
 func (c *connection) handleHangUp() {
-	c.advanceHistory()
-	c.suspendHistory(replayguard.ClassifyHangUp(c.socket))
+	c.server.executor.RecordHangUp(&c.pipeline.stream)
+	if c.history.Load() != nil {
+		c.advanceHistory()
+		c.suspendHistory(replayguard.ClassifyHangUp(c.socket))
+	}
 }
 
 func (c *connection) suspendHistory(ending replayguard.Ending) {

@@ -1,0 +1,27 @@
+# The write of a departed client overwrote an acknowledged one
+
+**Found by** a tester and a reviewer (models), as the remainder of [the abandoned write](bug-late-abandoned-write.md).
+
+**How it showed.** The first guess was that it needs a delay in the network. It needs no fault. While payments run, a client pipelines a `SET` of 3 or 6 MiB and a small `SET`,
+closes its connection, and sets the small key on another connection. On real processes the acknowledged value was overwritten in 13 of 15 direct tries, and with 3 MiB in 5 of 5 through a gateway.
+
+**Causes.**
+
+- A node dropped held requests only after a reset, because a client that sends FIN may still be reading. That covered writes behind a large one, writes held during an election, and forwarded ones.
+- A gateway reset its connection to the node only 750 ms after it had sent a canceled write.
+- `Close` of the Go client returned while its calls still waited for their leases.
+
+**Fix.** While any open connection has hung up, the executor records the keys of each write and when it arrived. It refuses a write of such a connection once another's write to one of its keys
+has arrived after the hang-up and run first. It also does so if it cannot know, because the epoch began after the hang-up or the table of 524,288 keys overflowed. A former primary stops forwarding at the hang-up.
+A large write whose client has left is recalled at once. `Close` waits for the calls in progress. The same tries now overwrite nothing.
+
+**Rejected.** Treating FIN as a reset would break `nc -N` and every other client that closes its side and then reads.
+
+**Tests.** `TestWriteOfDepartedClientOverwritesNoLaterOne`, `TestLargeWriteOfDepartedClientIsRecalledAtOnce` and `TestCloseOutlastsLeaseOfUnansweredWrite`, seen to fail without the fix,
+and `TestOnlyOvertakenWriteIsRefusedAfterHangUp`.
+
+**Cost.** Two atomic loads for each write, and a map entry for each key while a closed connection has requests left. Throughput was not measured. A half-closed client can get `UNAVAILABLE` for a contended key,
+and `MOVED` or `UNCERTAIN` from a former primary. `Close` takes up to a lease if a write is unanswered.
+
+**Still open.** A write that the network delays together with its client's FIN looks exactly like that of a live client on a slow link. A gateway also gives a client that has hung up 100 ms to get its replies.
+`TestWriteOfKilledClientOverwritesNoLaterOne` shows the first case.
