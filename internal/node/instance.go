@@ -137,6 +137,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		ElectionTimeout:  cmp.Or(settings.FailureTimeout, protocol.DefaultElectionTimeout),
 		MinAckSetSize:    settings.MinAckSetSize,
 		MaxTailBacklog:   maxTailBacklog,
+
+		SkipsSharedEpochs: true,
 	})
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, ShardClock: n.shardClock, CheckSpace: i.checkSpace,

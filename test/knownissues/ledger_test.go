@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"example.com/cascade/internal/model/gtid"
 )
 
 func TestPaymentSucceedsBesideCraftedKeys(t *testing.T) {
@@ -29,12 +27,4 @@ func TestPaymentSucceedsBesideCraftedKeys(t *testing.T) {
 	}
 	reply := c.sendCommand("TRANSFER " + formatKey(keyCount) + " {tag}from {tag}to 1")
 	expectFailure(t, strings.HasPrefix(reply, "IOERR ") || strings.Contains(reply, "same hash"), "the payment got reply=%q", reply)
-}
-
-// Shards that were created before format version 3 all started at epoch 1, and a token names no cluster.
-func TestOldClusterRefusesTokenOfAnother(t *testing.T) {
-	history := gtid.Set{}.Extend(gtid.GTID{Epoch: 1, Sequence: 100})
-	foreign, err := gtid.ParseToken("0:1:50")
-	requireNoError(t, err)
-	expectFailure(t, history.MayContain(foreign.GTID), "token=%s of another cluster matches gtid_set=%s", foreign, history)
 }

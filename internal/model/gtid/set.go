@@ -102,7 +102,7 @@ func (s Set) MayContain(id GTID) bool {
 // still have. If neither it nor MayContain holds, id belongs to another history.
 func (s Set) MayReach(id GTID) bool {
 	last := s.Last()
-	isOtherOrigin := last.Sequence > 0 && id.Epoch.Generation() == last.Epoch.Generation() && id.Epoch > last.Epoch+maxEpochLag
+	isOtherOrigin := last.Sequence > 0 && id.Epoch.IsForeignTo(last.Epoch)
 	return id.Sequence > last.Sequence && id.Epoch >= last.Epoch && !isOtherOrigin
 }
 
@@ -112,7 +112,7 @@ func (s Set) HasRecoveryAfter(epoch Epoch) bool {
 	previous := epoch
 	for index := range len(s.earlier) + 1 {
 		next := s.getInterval(index)
-		if next.firstEpoch > epoch && previous != 0 && isRecovery(previous, next.firstEpoch) {
+		if next.firstEpoch > epoch && previous != 0 && isRecovery(previous, next.firstEpoch) && !skipsSharedEpochs(previous, next.firstEpoch) {
 			return true
 		}
 		previous = next.end.Epoch

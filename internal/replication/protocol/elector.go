@@ -65,6 +65,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	// A late tick counts for little, so that this node's own stall is not another's silence.
 	running := min(elapsed, r.getHeartbeatInterval()*3/2)
 	r.tickDetector(running)
+	r.skipSharedEpochs()
 	e.preVotes.Expire(r.now)
 	e.roundTrips.Expire(r.now, preVoteLifetime)
 

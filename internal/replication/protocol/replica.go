@@ -48,6 +48,8 @@ type Options struct {
 	// OwnsIncarnation is true if State is that of an earlier Replica in this process, which has since installed a snapshot.
 	OwnsIncarnation bool
 	Random          *rand.Rand
+	// SkipsSharedEpochs is false only in simulations, whose shards start at epoch 0 so that traces stay readable.
+	SkipsSharedEpochs bool
 	// FailureTimeout is the silence after which a peer counts as lost.
 	FailureTimeout time.Duration
 	// ElectionTimeout is the least silence after which voters replace a busy primary (E9).

@@ -51,7 +51,7 @@ func (c *connection) getHistory() *replayguard.History {
 		history.EndRead(c.lastInput, c.receivedAt)
 		c.history.Store(history)
 		c.server.replays.connections.Store(c, nil)
-		if c.socket.SetHangUpHandler(c.handleHangUp); c.socket.InputContext().Err() != nil {
+		if c.socket.InputContext().Err() != nil {
 			c.handleHangUp()
 		}
 	}

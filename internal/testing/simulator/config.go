@@ -31,6 +31,8 @@ type config struct {
 	recentEpochCount int
 	// formatVersion is the one at which the shard starts.
 	formatVersion shard.FormatVersion
+	// skipsSharedEpochs is that of protocol.Options.
+	skipsSharedEpochs bool
 
 	segmentSize, cacheSize, retentionSize int64
 	maxShipmentSize                       int

@@ -163,7 +163,7 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 
 func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica = protocol.New(protocol.Options{
-		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p,
+		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
