@@ -75,18 +75,6 @@ func (f *fixture) getPrimary() config.Node {
 	return primary
 }
 
-// switchOver returns once the former primary redirects to its successor.
-func (f *fixture) switchOver() {
-	f.t.Helper()
-	former := f.dialPrimary()
-	f.runOperation(adminapi.KindSwitchover)
-	former.expectReply("OK", "CLIENT CAPA redirect")
-	for !strings.HasPrefix(former.sendCommand("GET key"), "MOVED ") {
-		requireNoError(f.t, f.ctx.Err())
-		time.Sleep(pollInterval)
-	}
-}
-
 func (f *fixture) connectClient(options client.Options) *client.Client {
 	f.t.Helper()
 	options.Addresses = f.ListClientAddresses()
