@@ -9,6 +9,8 @@ same bytes on a new connection. The first needs one execution and the second two
 
 A node could answer `UNCERTAIN` in both, as the [gateway](bug-gateway-replayed-writes.md) does from a file on its own host. It would need a digest of every plain write
 in the replicated log, and would then refuse the next second of identical writes after each crash, from all clients of the shard. That was not built.
+A version without digests was: after a crash, each connection's first plain writes got `UNCERTAIN`. With 200 goroutines on one go-redis client and three kills, it gave 20 errors each time and still
+repeated 11, 17 and 2 writes, against 4, 4 and 0 without it, because retries arrive on pooled connections that have had their turn. It was dropped.
 Refusing plain writes on direct connections is sound, but breaks programs that follow the released manual.
 
 **Why no node can fix the wait.** A library that has no timeout reads from one socket. Only the silent host can write to it or close it.

@@ -29,6 +29,9 @@ A later tester passed ioredis's `WATCH` in three further ways: a proxy's reset l
 between the reconnection and the transaction (`TestFirstTransactionOfIORedisIsRefusedAfterAnyEndOfItsWatch`). That tester also got `UNCERTAIN` for 50 new writes of a connection that had
 survived packet loss. Such a connection now takes its orphans back with its next request (`TestConnectionThatRecoversFromPacketLossLeavesNoOrphans`).
 
+redis-py's `transaction()` applied twice in 4 of 18 kills: it takes a lost reply for an abort, and its next attempt has other values. Its `WATCH` is now recorded like a write
+(`TestRedisPyRestartsNoCommittedTransactionAfterKill`). Another caller's identical `WATCH` can take that record.
+
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 

@@ -23,6 +23,10 @@ The reply is an error unless the connection has a watch: an application that sen
 **Rejected.** Refusing `WATCH` from direct ioredis is complete, but stops programs that follow the released manual. Without the marker, every user of ioredis transactions would get an error at each switchover.
 A marker for each slot misses a watch on another slot of the shard. Without a time limit, a program that connects for one transaction would never succeed.
 
+**redis-py.** A tester then lost updates with its `RedisCluster`, at a crash of the primary and at a restart of the gateway. It repeats `MULTI` on any pooled connection, whose check another thread had used up.
+Only a transaction without `WATCH` now uses up that check. Where the lost connection's keys are known, on the gateway or on the same node, every such transaction on them is refused for a minute (`TestOtherCallerOfPooledConnectionUsesUpNoCheck`).
+A new primary does not know the keys, so a second thread's retry on the same connection still passes. Refusing all such transactions, or those on recently watched keys, would stop an application's plain ones after each routine switchover.
+
 **What remains.** While the first connection looks open, the second is exactly another client's plain transaction on a watched key, which must execute. A library without a name cannot be told from
 those that keep their connection. `TestTransactionKeepsWatchAcrossUnnoticedDisconnect` shows the first.
 

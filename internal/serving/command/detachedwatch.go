@@ -9,7 +9,7 @@ import (
 )
 
 // ioredis sends a transaction to whichever node its slot map names, and so may leave its WATCH on a former
-// primary. The shard therefore stores a marker for each account that sends WATCH through such a library.
+// primary. So does redis-py after a lost connection. The shard therefore stores a marker for each account that sends WATCH through such a library.
 // After a change of primary, the first transaction of each such connection of a marked account does not execute.
 //
 //	key:   prefixFence, the unused fence index 0 (2 bytes), hash of the account (8 bytes)
@@ -26,6 +26,8 @@ const ErrDetachedWatch = replyError("UNAVAILABLE The library may have sent this 
 // detachableWatch is the state of a connection whose library does not tie WATCH and EXEC to it.
 type detachableWatch struct {
 	account uint64
+	// isPooled is set if other callers may use the connection before the one whose WATCH was lost.
+	isPooled bool
 	// checked is nil until the executor has run a transaction.
 	checked atomic.Pointer[checkedTransaction]
 }
@@ -37,15 +39,20 @@ type checkedTransaction struct {
 }
 
 // GuardDetachedWatches says that the client's library may send WATCH and EXEC on different connections.
-func (s *Session) GuardDetachedWatches(accountName string) {
+func (s *Session) GuardDetachedWatches(accountName string, isPooled bool) {
 	if account := hashAccount(accountName); s.detachable == nil || s.detachable.account != account {
-		s.detachable = &detachableWatch{account: account}
+		s.detachable = &detachableWatch{account: account, isPooled: isPooled}
 	}
 }
 
-// MayHaveDetachedWatch reports whether the call is a transaction that only the primary's own connection can check.
+// MayHaveDetachedWatch reports whether the call is a transaction whose WATCH may be on another connection.
 func (c *Call) MayHaveDetachedWatch() bool {
-	return c.detachable != nil && len(c.queued) > 0 && c.slot != NoSlot
+	return c.detachable != nil && len(c.queued) > 0 && c.slot != NoSlot && (!c.detachable.isPooled || len(c.watches) == 0)
+}
+
+// MayHaveWatchOnPrimary is MayHaveDetachedWatch for a library that can leave a working connection. The call must not be forwarded.
+func (c *Call) MayHaveWatchOnPrimary() bool {
+	return c.MayHaveDetachedWatch() && !c.detachable.isPooled
 }
 
 func (w *detachableWatch) appendMarkerKey(buffer []byte) []byte {

@@ -102,6 +102,9 @@ func (s *session) runClient(operands [][]byte) {
 	} else if s.IsMultiplexing {
 		s.pipeline.history.ExpectMultiplexing()
 	}
+	if s.PoolsWatch {
+		s.pipeline.history.ExpectPooledWatch()
+	}
 	if s.DetachesWatch && s.LibraryName != previousName {
 		digests := make([]replayguard.Digest, s.shardCount)
 		for shard := range digests {

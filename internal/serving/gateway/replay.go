@@ -35,7 +35,7 @@ func (s *session) admitOperation(added *operation) bool {
 		}
 		return added.Reply == nil
 	}
-	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard()))
+	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayLackWatch(s.digestWatch(s.findShard()), s.call.Keys())
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {
 		if s.isInputSuspect {
@@ -56,6 +56,18 @@ func (s *session) admitOperation(added *operation) bool {
 		added.Abandon(errorcode.Unavailable, "the gateway closed a connection that watched a key of this transaction's shard; start again at WATCH")
 	}
 	return added.Reply == nil
+}
+
+// admitPooledWatch is admitOperation for a WATCH of redis-py. That takes a connection that is lost after
+// EXEC for an abort, and starts again with the same WATCH, but its transaction then has other values.
+func (s *session) admitPooledWatch(added *operation) bool {
+	var verdict replayguard.Verdict
+	if added.record, verdict = s.recordWrite(added); verdict == replayguard.VerdictReplay {
+		added.Abandon(errorcode.Uncertain, "a connection that sent an identical WATCH was lost, and its transaction may have been committed")
+		return false
+	}
+	s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys())
+	return true
 }
 
 // recordWrite waits for the outcome of an identical write of a connection that is ending.

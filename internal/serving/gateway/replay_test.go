@@ -219,3 +219,30 @@ func TestConnectionThatRecoversFromPacketLossLeavesNoOrphans(t *testing.T) {
 		client.expectReplies("INCR a", ":2")
 	})
 }
+
+func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
+	const setName = "CLIENT SETINFO LIB-NAME redis-py;"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies(setName+"WATCH a", "+OK +OK")
+		restart()
+		client := f.connect()
+		client.expectReplies(setName+"WATCH d;MULTI;SET d 1;EXEC", "+OK +OK +OK +QUEUED *-1")
+		client.expectReplies("MULTI;SET d 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+		client.expectReplies("MULTI;SET d 1;EXEC", "+OK +QUEUED *1 +OK")
+		for range 2 {
+			client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+		}
+	})
+}
+
+func TestRedisPyRestartsNoCommittedTransactionAfterKill(t *testing.T) {
+	const watch = "CLIENT SETINFO LIB-NAME redis-py;WATCH a"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().send(watch + ";MULTI;SET a 5;EXEC")
+		time.Sleep(dialDelay)
+		restart()
+		client := f.connect()
+		client.expectReplies(watch, "+OK -UNCERTAIN")
+		client.expectReplies("UNWATCH;WATCH a;MULTI;INCR a;EXEC", "+OK +OK +OK +QUEUED *1 :6")
+	})
+}

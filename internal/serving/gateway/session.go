@@ -208,6 +208,7 @@ func (s *session) addOperation(added *operation) {
 	case (added.IsWrite || added == s.transaction) && !s.admitOperation(added):
 	case s.shardCount == 0:
 		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
+	case added.StartsWatch != nil && s.PoolsWatch && !s.admitPooledWatch(added):
 	case s.isShuttingDown:
 		added.Abandon(errorcode.Unavailable, errShutdown.Error())
 		if added.isHarmlessToRepeat() {

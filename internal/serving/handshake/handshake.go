@@ -47,6 +47,8 @@ type Client struct {
 	ResendsWrites bool
 	// DetachesWatch is set for ioredis, which does not tie a transaction to the connection of its WATCH.
 	DetachesWatch bool
+	// PoolsWatch is set for redis-py, whose cluster client repeats a transaction without its WATCH on any pooled connection.
+	PoolsWatch bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -192,7 +194,8 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.ClosesByReset = hasAnyPrefix(operands[1], "jedis")
 		c.DetachesWatch = hasAnyPrefix(operands[1], "ioredis", "iovalkey")
 		c.IsMultiplexing = c.DetachesWatch
-		c.ResendsWrites = c.DetachesWatch || hasAnyPrefix(operands[1], "go-redis", "redis-py", "valkey-py")
+		c.PoolsWatch = hasAnyPrefix(operands[1], "redis-py", "valkey-py")
+		c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(operands[1], "go-redis")
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.

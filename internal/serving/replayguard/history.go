@@ -118,6 +118,9 @@ type History struct {
 	// detachesWatch and lostWatches are set by ExpectDetachedWatch.
 	detachesWatch bool
 	lostWatches   []Digest
+	// poolsWatch is set by ExpectPooledWatch. hasLackedWatch is then set by the first refusal of a transaction.
+	poolsWatch, hasLackedWatch bool
+	watchedKeys                []slot
 	// undelivered holds the digests that SettleUndelivered has made orphans.
 	undelivered []Digest
 	// The first answeredCount of the ended batches are answered. current still takes input.
@@ -355,7 +358,7 @@ func (h *History) mayResend(sent batch, ending Ending) bool {
 func (h *History) Suspend(ending Ending) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	if h.detachesWatch {
+	if h.abandonKeysLocked(); h.detachesWatch {
 		h.abandonWatchLocked()
 	}
 	if h.isSuspended {

@@ -2,6 +2,9 @@ package replayguard
 
 import "slices"
 
+// maxWatchedKeyCount bounds the keys that a history records.
+const maxWatchedKeyCount = 64
+
 // SetWatch records what the connection watches, or nothing if digest is zero.
 func (h *History) SetWatch(digest Digest) {
 	h.guard.mutex.Lock()
@@ -9,7 +12,10 @@ func (h *History) SetWatch(digest Digest) {
 	if h.watch != noSlot {
 		h.guard.table.freeSlot(h.watch)
 	}
-	if h.watch = noSlot; digest != 0 {
+	for _, key := range h.watchedKeys {
+		h.guard.table.freeSlot(key)
+	}
+	if h.watch, h.watchedKeys = noSlot, nil; digest != 0 {
 		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
 	}
 }
@@ -24,6 +30,47 @@ func (h *History) AbandonWatch() {
 func (h *History) abandonWatchLocked() {
 	h.guard.addOrphansLocked(h.watch)
 	h.watch = noSlot
+	h.abandonKeysLocked()
+}
+
+func (h *History) abandonKeysLocked() {
+	h.guard.addOrphansLocked(h.watchedKeys...)
+	h.watchedKeys = nil
+}
+
+// ExpectPooledWatch says that the library may repeat the transactions of several lost connections on any one of its pool.
+func (h *History) ExpectPooledWatch() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.poolsWatch = true
+}
+
+// AddWatchedKeys records the keys of a pooled WATCH of digest, until the next SetWatch.
+func (h *History) AddWatchedKeys(digest Digest, keys [][]byte) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	for _, key := range keys {
+		if !h.poolsWatch || len(h.watchedKeys) == maxWatchedKeyCount {
+			return
+		}
+		if recorded := h.guard.table.allocateSlot(digest.Add(key)); recorded != noSlot {
+			h.watchedKeys = append(h.watchedKeys, recorded)
+		}
+	}
+}
+
+// MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled
+// connection says nothing about it, so the result is true for the first one, and for all that name an abandoned key.
+func (h *History) MayLackWatch(digest Digest, keys [][]byte) bool {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if !h.poolsWatch {
+		return h.mayHaveLostWatchLocked(digest)
+	}
+	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 ||
+		len(h.guard.orphans) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return len(h.guard.orphans[digest.Add(key)]) > 0 })
+	h.hasLackedWatch = h.hasLackedWatch || mayLack
+	return mayLack
 }
 
 // ExpectDetachedWatch says that the library has one connection, and sends its transaction on the next however that one ends.
@@ -44,6 +91,10 @@ func (h *History) ExpectDetachedWatch(digests ...Digest) {
 func (h *History) MayHaveLostWatch(digest Digest) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
+	return h.mayHaveLostWatchLocked(digest)
+}
+
+func (h *History) mayHaveLostWatchLocked(digest Digest) bool {
 	mayHaveLost := (len(h.guard.orphans[digest]) > 0 || slices.Contains(h.lostWatches, digest)) && !h.isWatchRenewed
 	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost || h.detachesWatch
 	return mayHaveLost

@@ -292,8 +292,8 @@ func (c *connection) handleRequest() {
 		writeErrorf(&c.replies, "Command '%s' not allowed inside a transaction", local.name)
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
-		if local.execute(c, call.Arguments); c.session.DetachesWatch {
-			c.session.GuardDetachedWatches(c.session.user)
+		if local.execute(c, call.Arguments); c.session.DetachesWatch || c.session.PoolsWatch {
+			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch)
 		}
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()

@@ -66,3 +66,23 @@ func TestTransactionThatMayHaveDetachedWatchIsNotForwarded(t *testing.T) {
 		s.former.connectIORedis().expectIncrement(movedToOther)
 	})
 }
+
+func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		watching, c := f.connect().nameLibrary("redis-py"), f.connect().nameLibrary("redis-py")
+		watching.send("WATCH {a}").expectReplies("OK")
+		f.Depose()
+		f.Promote(2)
+		c.send("WATCH {a}").expectReplies("OK")
+		for _, expected := range []string{"[1]", "-UNAVAILABLE", "[2]"} {
+			c.expectIncrement(expected)
+		}
+
+		watching.closeSocket()
+		c.expectIncrement("-UNAVAILABLE")
+		c.expectIncrement("-UNAVAILABLE")
+		c.send("MULTI", "INCR {a}other", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+		time.Sleep(time.Minute + time.Second)
+		c.expectIncrement("[3]")
+	})
+}

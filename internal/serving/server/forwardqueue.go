@@ -59,7 +59,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		return false
 	}
 	for call := range x.Calls() {
-		if call.HasDeadline() || call.MayHaveDetachedWatch() {
+		if call.HasDeadline() || call.MayHaveWatchOnPrimary() {
 			return false
 		}
 	}

@@ -47,6 +47,8 @@ func (c *connection) getHistory() *replayguard.History {
 		}
 		if c.session.DetachesWatch {
 			history.ExpectDetachedWatch()
+		} else if c.session.PoolsWatch {
+			history.ExpectPooledWatch()
 		}
 		history.EndRead(c.lastInput, c.receivedAt)
 		c.history.Store(history)
@@ -81,19 +83,17 @@ func (c *connection) advanceHistory() {
 
 // admitCall records the prepared call. If it must not execute, admitCall replies and returns false.
 func (c *connection) admitCall(call *command.Call) bool {
-	startsWatch, isTransaction := c.session.DetachesWatch && call.Name() == "watch", call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch()
+	startsWatch := (c.session.DetachesWatch || c.session.PoolsWatch) && call.Name() == "watch"
+	isTransaction := call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch()
 	if !c.session.ResendsWrites || call.UsesSession() || call.IsIdempotent() && !isTransaction && !startsWatch {
 		return true
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
-	hasLostWatch := (startsWatch || call.MayHaveDetachedWatch()) && history.MayHaveLostWatch(account)
 	if startsWatch {
-		if history.SetWatch(account); hasLostWatch {
-			c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
-		}
-		c.hasRecordedWatch = true
+		c.recordWatch(account, call)
 		return true
 	}
+	hasLostWatch := call.MayHaveDetachedWatch() && history.MayLackWatch(account, call.Keys())
 	digest := account.AddCommands(call.VisitCommands)
 	number, verdict := history.RecordWrite(digest, 0, true)
 	if verdict == replayguard.VerdictUnsettled {
@@ -112,6 +112,18 @@ func (c *connection) admitCall(call *command.Call) bool {
 		history.Withdraw(number)
 	}
 	return true
+}
+
+func (c *connection) recordWatch(account replayguard.Digest, call *command.Call) {
+	history := c.getHistory()
+	if c.hasRecordedWatch = true; c.session.PoolsWatch {
+		history.AddWatchedKeys(account, call.Keys())
+		return
+	}
+	if history.MayHaveLostWatch(account) {
+		c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
+	}
+	history.SetWatch(account)
 }
 
 // releaseRecordedWatch follows each request.
