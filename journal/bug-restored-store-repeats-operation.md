@@ -19,4 +19,6 @@ that copy, whether it had since been canceled or had finished, if the shard had 
 A recovery that was planned with a current store now raises the revision too, and fails once the nodes refuse that store. Any recovery fails if nodes have read a record
 that it wrote and the store lacks. `TestRestoredStoreDoesNotRepeatForcedFailover` fails without the fix in both cases.
 
-The cancellation of a recovery that began without a current record changes nothing that nodes see. A copy from before it can resume that recovery until its timeout, 15 minutes by default.
+The cancellation of a recovery that began without a current record changes nothing that nodes see. So a controller that has started since
+such a recovery was accepted does not resume it, and the operator repeats the command. That rests on the controllers' clocks, and does not notice an `external_store` that is
+restored under running controllers within the operation's timeout.

@@ -131,8 +131,8 @@ func (h *harness) waitForLayout(ids ...string) {
 
 func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 	t.Parallel()
-	for _, command := range []string{"cancel", "wait"} {
-		t.Run(command, func(t *testing.T) {
+	for name, test := range map[string]struct{ isCanceled, isStoreLost bool }{"finished": {}, "canceled": {true, false}, "canceled without a record": {true, true}} {
+		t.Run(name, func(t *testing.T) {
 			h := startTwoRegions(t, false)
 			h.run("verify")
 			h.check(h.Partition([]string{"s0-reader1", "s0-reader2", "s0-reader3"}, []string{"home", "s0-relay1"}))
@@ -143,6 +143,10 @@ func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 			h.check(h.Stop("s0-relay1")) // This syncs its log, which the kill below must not shorten.
 			h.check(h.StartProcesses("s0-relay1"))
 			h.waitForNode("s0-relay1", "has booted", func(status nodeapi.NodeStatus) bool { return status.State != shard.StateStarting })
+			if test.isStoreLost {
+				h.destroy(controllerIDs...)
+				h.startControllers()
+			}
 			h.waitForLogs(eastNodeIDs...)
 			h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
 			h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
@@ -151,14 +155,16 @@ func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 			h.check(h.SetDisk("s0-relay1", devcluster.Disk{}))
 			restoreStore := h.copyStore()
 			h.check(h.Heal())
-			if command == "cancel" {
+			if test.isCanceled {
 				h.run("operations cancel forced")
 			}
 			h.check(h.StartProcesses("s0-relay1"))
-			if command == "wait" {
+			if !test.isCanceled {
 				h.run("operations wait forced")
 			}
-			h.waitForLayout(eastNodeIDs...)
+			if !test.isStoreLost {
+				h.waitForLayout(eastNodeIDs...)
+			}
 			for _, id := range eastNodeIDs { // A working primary would end the repeated operation by itself.
 				h.check(h.Partition([]string{id}, slices.DeleteFunc(slices.Clone(eastNodeIDs), func(other string) bool { return other == id })))
 			}

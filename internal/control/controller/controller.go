@@ -43,6 +43,7 @@ type controller struct {
 	attempts sync.Map
 
 	self       config.Controller
+	createdAt  time.Time
 	store      *metadata.Store
 	member     *etcdmember.Member // nil with an external store
 	nodes      *nodeapi.Client
@@ -114,7 +115,7 @@ func Run(ctx context.Context, options Options) error {
 func newController(options Options, self config.Controller, store *metadata.Store) *controller {
 	nodes := nodeapi.NewClient(options.Network.HTTPClient(), options.Network.URL)
 	c := &controller{
-		Options: options, self: self, store: store, nodes: nodes,
+		Options: options, self: self, createdAt: time.Now(), store: store, nodes: nodes,
 		fleet:      newFleetReader(store, options.Cluster),
 		observer:   newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize),
 		election:   &election{store: store, id: self.ID, logger: options.Logger},

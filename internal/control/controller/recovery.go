@@ -129,11 +129,8 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
 	}
-	if err := shard.CheckNoHiddenPrimary(); err != nil {
+	if err := cmp.Or(t.checkNotRepeated(shard, storeID), shard.CheckNoHiddenPrimary()); err != nil {
 		return "", err
-	}
-	if t.step.StoreID != "" && !shard.IsStoreCurrent() || shard.HasFollowerOf(storeID) {
-		return "", errors.New("the store is an old copy, so this operation may already have ended; run `cascade recover-store`")
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.
 	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || err != nil {
@@ -150,6 +147,18 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	plan.Record.Epoch += gtid.DrawOriginOffset()
 	plan.Record.PrimaryEpoch = plan.Record.Epoch
 	return t.storePlan(ctx, plan, storeID), nil
+}
+
+// checkNotRepeated refuses a recovery that may come from a restored copy of the store.
+func (t *task) checkNotRepeated(shard planner.Shard, storeID string) error {
+	switch hadRecord := t.step.StoreID != ""; {
+	case hadRecord && !shard.IsStoreCurrent(), shard.HasFollowerOf(storeID):
+		return errors.New("the store is an old copy, so this operation may already have ended; run `cascade recover-store`")
+	case !hadRecord && t.request.AcceptDataLoss && t.startedAt.Before(t.createdAt):
+		// Without a record, no node sees a cancellation. A restore of the embedded store restarts every controller.
+		return fmt.Errorf("controller=%s started after this operation, and cannot tell whether the store is an old copy; repeat the command", t.self.ID)
+	}
+	return nil
 }
 
 // reviseRecovery plans the step's recovery again. It leaves the step unchanged, and says
