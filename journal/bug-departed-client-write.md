@@ -25,3 +25,7 @@ and `MOVED` or `UNCERTAIN` from a former primary. `Close` takes up to a lease if
 
 **Still open.** A write that the network delays together with its client's FIN looks exactly like that of a live client on a slow link. A gateway also gives a client that has hung up 100 ms to get its replies.
 `TestWriteOfKilledClientOverwritesNoLaterOne` shows the first case.
+
+**Failed attempt at that case.** A prototype derived each write's send time from its lease, and refused the write if another connection had written one of its keys since. A live sender retries, and a dead one does not.
+That ended the test's bug, but every retry is refused in the same way. Beside a client that set one key 470 times a second, a client with 10 ms of delay completed 0 of 10 writes to it, and 10 of 10 without the rule.
+Locking the key for the retry would let a dead client block an account for a lease. A stock client states no send time at all.

@@ -9,6 +9,9 @@ and once an id was no longer in the future. `code=EXECUTED` could describe an ab
 Where the format version lacks a status, the key gets a digest, which every build refuses as `EXPIRED`.
 
 **No fix** exists for `DISKFULL`: a final refusal of any number of keys needs space for each. It remains a refusal of one attempt, like `OOM`.
+A prototype stored the smallest decline, a digest, for each payment on a full disk. On disks of 100 MiB, 454,500 of them used up the reserve in 10 s. From then on `DISKFULL` was again not final,
+and deletions, the way out, were refused for 5 to 10 s after the load had ended. A larger disk only delays that. It would also decline for good the credit or refund of a payment between shards, which applications retry until there is space.
+One part is fixed: an attempt that the primary still holds for a [departed client](bug-departed-client-write.md) no longer pays after its retry got `DISKFULL` (`TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull`).
 Before format version 3 a shard has no sessions or fences, because the builds that may still lead it cannot read them.
 
 **Tests.** `finality_test.go` and `testdata/final_aborts.txt` in `internal/serving/command`. The tester's script passes.
