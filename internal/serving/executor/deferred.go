@@ -95,7 +95,7 @@ func (q *deferredQueue) recordExecution(start time.Time, needsPacing bool, size 
 
 func (p *pipeline) shouldDefer(group *Group) bool {
 	return group.Stream.deferredCount > 0 ||
-		group.readEpoch != p.epoch && (group.isExpensive() || p.background.conflictsWith(group))
+		!p.hasValidCommittedRead(group) && (group.isExpensive() || p.background.conflictsWith(group))
 }
 
 func (p *pipeline) isDeferredReady(group *Group) bool {

@@ -73,7 +73,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 		p.metrics.queueDuration.Observe(p.now.Sub(group.submittedAt).Seconds())
 	}
 	p.open.groups = append(p.open.groups, group)
-	if group.readEpoch == p.epoch {
+	if p.hasValidCommittedRead(group) {
 		return true
 	}
 	// The prefetched values predict the replies. Growing to that size in steps would leave four times as much garbage.
@@ -93,7 +93,14 @@ func (p *pipeline) executeGroup(group *Group) bool {
 			return false
 		}
 	}
+	group.Stream.lastSeen = gtid.GTID{Epoch: p.epoch, Sequence: p.last}
 	return true
+}
+
+// hasValidCommittedRead reports whether the replies that AddCommittedRead has put into group may be sent. They are
+// outdated in another epoch, and if an earlier read of the stream has been executed again on a later state.
+func (p *pipeline) hasValidCommittedRead(group *Group) bool {
+	return group.readEpoch == p.epoch && group.Stream.lastSeen.Compare(gtid.GTID{Epoch: p.epoch, Sequence: group.readSequence}) <= 0
 }
 
 // sealWithin cuts a frame after the first executedCount requests of group, which

@@ -80,6 +80,8 @@ type Group struct {
 	// readEpoch, if not 0, says that Replies is already filled from committed
 	// state. It then needs only a confirmation of that epoch.
 	readEpoch gtid.Epoch
+	// readSequence is the sequence that this state includes at least.
+	readSequence gtid.Sequence
 }
 
 type request struct {

@@ -56,7 +56,9 @@ func (e *Executor) AddCommittedRead(group *Group, call *command.Call) (*command.
 	if err != nil {
 		return call, err
 	}
-	group.readEpoch = epoch
+	if group.Len() == 0 {
+		group.readEpoch, group.readSequence = epoch, visible
+	}
 	return group.appendRequest(request{call: call}), nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/cascade/internal/model/gtid"
 )
 
 // Stream is the executor's view of one client connection.
@@ -35,6 +37,8 @@ type Stream struct {
 	// The rest belongs to the executor's goroutine.
 	deferredCount int
 	lastScan      uint64
+	// lastSeen ends the state on which the stream's last group was executed.
+	lastSeen gtid.GTID
 }
 
 // BeginBurst records that the next requests arrived after a pause in the
