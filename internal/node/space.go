@@ -101,7 +101,7 @@ func (i *instance) runSpaceMonitor(ctx context.Context) error {
 			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
 		})
 		i.isDiskExhausted.Store(isExhausted(i.diskReport.get()))
-		if err := i.adjustBallasts(usage, space); err != nil {
+		if err := i.adjustBallasts(usage, space, i.engine.ManifestSize()); err != nil {
 			ballastWarning.Do(func() { i.Logger.Warn("cannot reserve space for a start on a full disk", "error", err) })
 		}
 		if space != previous {

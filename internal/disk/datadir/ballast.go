@@ -19,10 +19,19 @@ const (
 	LogBallast Ballast = "ballast.log"
 )
 
+// MeasureBallast returns the size of ballast, or 0 if it is missing or unreadable.
+func (l Layout) MeasureBallast(ballast Ballast) int64 {
+	info, err := l.FS.Stat(l.join(string(ballast)))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 // CreateBallast extends ballast to at least size bytes. It syncs nothing: if a crash loses the file, its space is free.
 func (l Layout) CreateBallast(ballast Ballast, size int64) error {
 	path := l.join(string(ballast))
-	if info, err := l.FS.Stat(path); size == 0 || err == nil && info.Size() >= size {
+	if l.MeasureBallast(ballast) >= size {
 		return nil
 	}
 	file, err := l.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

@@ -45,6 +45,7 @@ type Engine struct {
 	flushWaiterCount atomic.Int32
 	// applyRate is the rate, in bytes per second, at which the last memtable filled.
 	applyRate    atomic.Int64
+	manifestSize atomic.Int64
 	stallTime    atomic.Int64
 	cacheWorkDue wakeup.Signal
 	gaps         chan elementGaps
@@ -97,7 +98,7 @@ func Open(options Options) (*Engine, error) {
 		defer e.mutex.Unlock()
 		e.changed.Broadcast()
 	})
-	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runSummaries, e.runReclaims, e.runSeparation, e.runMaintenance} {
+	for _, work := range []func() error{e.runFlushes, e.runCompactions, e.runSummaries, e.runReclaims, e.runTableReclaims, e.runSeparation, e.runMaintenance} {
 		e.workers.Go(func() { e.fail(work()) })
 	}
 	return e, nil

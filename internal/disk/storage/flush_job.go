@@ -43,8 +43,8 @@ func (e *Engine) newFlush(source *view, disk *diskState) *flush {
 	if active := e.options.GetFormatVersion(); isPastVersion1 && active >= shard.FormatVersion3 {
 		f.format.version = max(f.format.version, min(active, maxDirectoryVersion))
 	}
-	if disk.version < shard.FormatVersion3 && f.format.version >= shard.FormatVersion3 && len(disk.runs) == 0 {
-		f.format.separatedPartCount = separationPartCount
+	if !disk.hasSeparationStarted() {
+		f.format.separatedPartCount = e.chooseSeparatedPartCount(disk, f.format.version)
 	}
 	f.deletions.maxCount = getMaxSampleCount(len(disk.recordFiles))
 	f.valueFamilies = f.format.listValueFamilies()
@@ -162,7 +162,10 @@ func (f *flush) commit() error {
 			err = f.disk.removeOldMarks(batch)
 		}
 		next.checkpoint, next.horizons = f.source.frozenCheckpoint, f.source.frozenHorizons
-		next.directoryFormat = directoryFormat{f.format.version, max(f.format.separatedPartCount, next.separatedPartCount)}
+		if !next.hasSeparationStarted() { // Afterwards runSeparation advances the count.
+			next.separatedPartCount = f.format.separatedPartCount
+		}
+		next.version = f.format.version
 		next.runs = append(next.runs, f.runs...)
 		for _, written := range f.recordFiles {
 			next.recordFiles = next.recordFiles.extend(*written)

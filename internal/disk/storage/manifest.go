@@ -82,3 +82,16 @@ func (e *Engine) readPebbleFiles() (manifest, options []byte, err error) {
 	options, optionsErr := readUncached(description.OptionsFilename)
 	return manifest, options, errors.Join(manifestErr, optionsErr)
 }
+
+// ManifestSize estimates the size of a new manifest, which Pebble writes at each start and rotation.
+func (e *Engine) ManifestSize() int64 { return e.manifestSize.Load() }
+
+func estimateManifestSize(levels [][]pebble.SSTableInfo) (size int64) {
+	const fixedEntrySize = 64
+	for _, level := range levels {
+		for _, table := range level {
+			size += int64(fixedEntrySize + len(table.Smallest.UserKey) + len(table.Largest.UserKey))
+		}
+	}
+	return size
+}

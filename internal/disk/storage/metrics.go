@@ -29,7 +29,7 @@ type Metrics struct {
 	RepairCount uint64
 }
 
-// PendingSize returns the disk space that the next flushes and one compaction may need.
+// PendingSize returns the disk space that the next flushes, one compaction, and the growth and rotation of the manifest may need.
 func (e *Engine) PendingSize() uint64 {
 	current, err := e.acquireView()
 	if err != nil {
@@ -37,7 +37,7 @@ func (e *Engine) PendingSize() uint64 {
 	}
 	defer current.release()
 	compactionSize := max(current.disk.schedule.maxInputSize/3*4, getTableCompactionSize(e.catalog.db, e.options.getMaxFileSize()))
-	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(compactionSize)
+	return uint64(current.active.memorySize+current.frozen.memorySize) + uint64(compactionSize+2*e.ManifestSize())
 }
 
 // Metrics returns the engine's resource use, or zeros after Close.

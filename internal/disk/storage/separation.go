@@ -20,9 +20,39 @@ const (
 	separationPartCount = 1 << (separationDepth * prefixBitsPerLevel)
 	// separationSampleShare sizes a part's run from that share of its hashes.
 	separationSampleShare = 8
+	// separationPostponed is the separatedPartCount, from format version 4, until the disk has room
+	// for the copy. Flushes meanwhile write values only to recordFamily.
+	separationPostponed = -1
 )
 
 func (d directoryFormat) areValuesSeparate() bool { return d.separatedPartCount == separationPartCount }
+
+func (d directoryFormat) hasSeparationStarted() bool {
+	return d.version >= shard.FormatVersion3 && d.separatedPartCount != separationPostponed
+}
+
+// hasRoomToSeparate reports whether the remaining parts take at most half of the free space.
+func (e *Engine) hasRoomToSeparate(disk *diskState) bool {
+	var size int64
+	for _, live := range disk.runs {
+		if live.Family == recordFamily {
+			size += live.getFileSize()
+		}
+	}
+	return size/separationPartCount*int64(separationPartCount-max(disk.separatedPartCount, 0)) <= e.options.GetAvailableSize()/2
+}
+
+// chooseSeparatedPartCount returns the progress that a flush of version records for disk, whose separation has not started.
+func (e *Engine) chooseSeparatedPartCount(disk *diskState, version shard.FormatVersion) int {
+	switch {
+	case version >= shard.FormatVersion3 && len(disk.runs) == 0:
+		return separationPartCount
+	case version >= shard.FormatVersion4 && !e.hasRoomToSeparate(disk):
+		return separationPostponed
+	default:
+		return 0
+	}
+}
 
 // awaitsOlderRuns reports whether the tree of owner must keep its deletions, and stay
 // within separationDepth, because older runs will be added there.
@@ -33,7 +63,7 @@ func (d directoryFormat) awaitsOlderRuns(owner family) bool {
 // listValueFamilies returns the families to which a flush writes a value.
 func (d directoryFormat) listValueFamilies() []family {
 	switch {
-	case d.version < shard.FormatVersion3:
+	case !d.hasSeparationStarted():
 		return []family{recordFamily}
 	case !d.areValuesSeparate():
 		return []family{recordFamily, valueFamily}
@@ -47,7 +77,7 @@ func (e *Engine) runSeparation() error {
 	return e.repeatOnChange(func() (hasCopied bool, err error) {
 		disk := e.acquireDisk()
 		defer disk.release()
-		if disk.version < shard.FormatVersion3 || disk.areValuesSeparate() || e.Damage() != nil {
+		if !disk.hasSeparationStarted() || disk.areValuesSeparate() || e.Damage() != nil || !e.hasRoomToSeparate(disk) {
 			return false, nil
 		}
 		if err := e.separateNextPart(disk); err != nil && !errors.Is(err, ErrCorrupt) { // Damage reports that.

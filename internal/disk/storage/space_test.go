@@ -153,3 +153,31 @@ func TestFlushLeavesTheLastSpaceToTheLog(t *testing.T) {
 		requireNoError(t, engine.Close())
 	})
 }
+
+func TestSeparationWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, load, expected := newTestOptions(vfs.NewMem(), 0), newWorkload(0, 300), newModel()
+		for _, step := range []struct {
+			availableSize int64
+			expected      directoryFormat
+		}{
+			{1 << 30, directoryFormat{shard.FormatVersion1, 0}},
+			{1 << 10, directoryFormat{shard.FormatVersion4, separationPostponed}},
+			{1 << 10, directoryFormat{shard.FormatVersion4, separationPostponed}},
+			{1 << 30, directoryFormat{shard.FormatVersion4, separationPartCount}},
+		} {
+			options.GetFormatVersion = func() shard.FormatVersion { return step.expected.version }
+			options.GetAvailableSize = func() int64 { return step.availableSize }
+			engine := openEngine(t, options)
+			load.applyFrames(t, engine, expected, 60)
+			requireNoError(t, engine.Flush())
+			time.Sleep(time.Minute)
+			disk := engine.current.Load().disk
+			if hasCopies := !disk.trees[valueFamily].keys.isEmpty(); disk.directoryFormat != step.expected || hasCopies != disk.areValuesSeparate() {
+				t.Errorf("format=%+v with has_copies=%t after step=%+v", disk.directoryFormat, hasCopies, step)
+			}
+			requireNoError(t, errors.Join(load.compareEngine(t, engine, expected), engine.Close()))
+			load.startTimedWrites()
+		}
+	})
+}

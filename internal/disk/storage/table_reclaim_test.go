@@ -5,8 +5,14 @@
 package storage
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/writeset"
 )
 
 func TestDeletedCollectionsFreeAFullDisk(t *testing.T) {
@@ -24,5 +30,72 @@ func TestDeletedCollectionsFreeAFullDisk(t *testing.T) {
 			t.Errorf("available_size=%d after deleting a third of count=%d, expected half of the disk to be filled and an eighth to be free", available, count)
 		}
 		requireNoError(t, engine.Close())
+	})
+}
+
+const memberBatchSize = 50
+
+func (w *workload) applyToMembers(t *testing.T, engine *Engine, members [][]byte, addWrite func(*writeset.Builder, []byte)) {
+	var builder writeset.Builder
+	for _, member := range members {
+		addWrite(&builder, member)
+	}
+	builder.EndTransaction()
+	requireNoError(t, engine.Apply([]frame.Frame{w.appendTransactions(&builder)}))
+	time.Sleep(10 * time.Millisecond)
+}
+
+// fillWithMembers writes elements until a node would refuse more. Like a sorted set's members, they are as large as their tombstones.
+func (w *workload) fillWithMembers(t *testing.T, engine *Engine, disk *limitedFS) (members [][]byte) {
+	const memberSize = 300
+	for random := rand.NewChaCha8([32]byte{}); disk.availableSize.Load() > smallDiskSize/20+int64(engine.PendingSize()); {
+		contents := make([]byte, memberBatchSize*memberSize)
+		_, _ = random.Read(contents) // Never fails.
+		members = slices.AppendSeq(members, slices.Chunk(contents, memberSize))
+		w.applyToMembers(t, engine, members[len(members)-memberBatchSize:], func(builder *writeset.Builder, member []byte) { builder.PutElement(member, []byte{1}) })
+	}
+	return members
+}
+
+func TestDeletedMembersFreeAFullDisk(t *testing.T) {
+	const exhaustedSize = smallDiskSize / 50
+	synctest.Test(t, func(t *testing.T) {
+		engine, disk := openOnSmallDisk(t, smallDiskSize)
+		defer func() { requireNoError(t, engine.Close()) }()
+		load := newWorkload(0, 1)
+		members := load.fillWithMembers(t, engine, disk)
+		for first := 0; first < len(members)/8; first += memberBatchSize {
+			for deadline := time.Now().Add(2 * time.Minute); disk.availableSize.Load() <= exhaustedSize; time.Sleep(time.Second) {
+				if time.Now().After(deadline) {
+					t.Fatalf("available_size=%d after deleting %d of %d members, so a node refuses deletions", disk.availableSize.Load(), first, len(members))
+				}
+			}
+			load.applyToMembers(t, engine, members[first:first+memberBatchSize], (*writeset.Builder).DeleteElement)
+		}
+	})
+}
+
+// Deletions may take 2.4 GiB, which is 1/250 of a disk of 600 GiB.
+func TestTombstonesFitIntoASmallReserve(t *testing.T) {
+	const reserveSize = smallDiskSize / 100
+	synctest.Test(t, func(t *testing.T) {
+		engine, disk := openOnSmallDisk(t, smallDiskSize)
+		load := newWorkload(0, 1)
+		members := load.fillWithMembers(t, engine, disk)
+		requireNoError(t, engine.Close())
+		engine = openEngine(t, Options{FS: disk.FS, Directory: "storage", MemoryBudget: 4 << 20, DiskSize: smallDiskSize, GetAvailableSize: func() int64 { return reserveSize }})
+		defer func() { requireNoError(t, engine.Close()) }()
+		measureTables := func() int64 {
+			time.Sleep(time.Minute)
+			return engine.catalog.db.Metrics().Total().TablesSize
+		}
+		fullSize, growth := measureTables(), int64(0)
+		for batch := range slices.Chunk(members[:len(members)/30], memberBatchSize) {
+			load.applyToMembers(t, engine, batch, (*writeset.Builder).DeleteElement)
+			growth = max(growth, measureTables()-fullSize)
+		}
+		if growth > smallDiskSize/250 {
+			t.Errorf("deletions took size=%d of disk_size=%d, expected at most 1/250", growth, smallDiskSize)
+		}
 	})
 }

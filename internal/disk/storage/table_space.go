@@ -26,9 +26,10 @@ const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// limitTableSizes makes Pebble's compactions fit into the reserve of a full disk.
+// limitTableSizes makes Pebble's compactions, and the growth of its manifest, fit into the reserve of a full disk.
 func limitTableSizes(options *pebble.Options, maxFileSize int64) {
-	const defaultTableSize, defaultBaseLevelSize = 2 << 20, 64 << 20
+	const defaultTableSize, defaultBaseLevelSize, defaultManifestSize = 2 << 20, 64 << 20, 128 << 20
+	options.MaxManifestFileSize = min(defaultManifestSize, maxFileSize)
 	options.LBaseMaxBytes = min(defaultBaseLevelSize, maxFileSize)
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = min(defaultTableSize<<level, maxFileSize/tableSizeShare)
