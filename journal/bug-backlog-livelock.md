@@ -11,4 +11,7 @@ The gateway, the Go client and a forwarding node share this code.
 
 **Test.** `TestBacklogOfOutageFailsNoLaterWrite`, seen to fail without the fix. Both of the tester's cases now recover within a second.
 
+**What remains.** A new call whose timeout is below the round trip is still sent, and its refusal makes the others retry. With five calls a second of 50 ms at a round trip of 70 ms, the tester saw 4 to 10% of
+the calls of 250 ms fail; release 8207e64 fails none.
+
 **Cost.** One more round trip after such an outage. A Go call can fail shortly before its deadline.

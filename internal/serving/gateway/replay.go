@@ -53,7 +53,7 @@ func (s *session) admitOperation(added *operation) bool {
 	case verdict == replayguard.VerdictReplay:
 		added.refuseAsReplay("a connection that sent an identical one ended before it had read the reply")
 	case hasLostWatch:
-		added.Abandon(errorcode.Unavailable, "the gateway closed a connection that watched a key of this transaction's shard; start again at WATCH")
+		added.Abandon(errorcode.Unavailable, "a connection has ended while it watched a key of this transaction's shard; start again at WATCH")
 	}
 	return added.Reply == nil
 }
@@ -66,7 +66,6 @@ func (s *session) admitPooledWatch(added *operation) bool {
 		added.Abandon(errorcode.Uncertain, "a connection that sent an identical WATCH was lost, and its transaction may have been committed")
 		return false
 	}
-	s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys())
 	return true
 }
 

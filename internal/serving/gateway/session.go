@@ -149,13 +149,15 @@ func (s *session) addWatch() {
 	if s.watch == nil {
 		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
 		if s.shardCount > 0 {
-			if s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard())) {
+			if s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard()), s.call.Keys()) {
 				s.watch.Invalidate() // This WATCH may add to one of the client's previous connection.
 			}
 			s.pipeline.history.SetWatch(s.digestWatch(s.findShard()))
 		}
 	}
-	added.StartsWatch = s.watch
+	if added.StartsWatch = s.watch; s.shardCount > 0 {
+		s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys())
+	}
 	s.addCall(added)
 }
 

@@ -54,6 +54,8 @@ type Guard struct {
 	// orphans holds the oldest first, as does expiries.
 	orphans  map[Digest][]orphan
 	expiries []expiry
+	// abandonedSlots holds the orphans that stand for a watched slot, the oldest first. Its elements are never overwritten.
+	abandonedSlots []Digest
 	// unsettledCounts counts the records of suspended histories, whose writes may still execute.
 	unsettledCounts map[Digest]int
 	// The writes of the previous process, whose digests are inherited, may execute for a lease after openedAt.
@@ -102,6 +104,9 @@ func (g *Guard) AdvanceClock(elapsed time.Duration) {
 		for _, digest := range g.expiries[0].digests {
 			if orphans := g.orphans[digest]; len(orphans) > 0 && orphans[0].expiresAt <= g.clock {
 				g.table.freeSlot(g.takeOrphanLocked(digest))
+			}
+			if len(g.abandonedSlots) > 0 && g.abandonedSlots[0] == digest {
+				g.abandonedSlots = g.abandonedSlots[1:]
 			}
 		}
 	}

@@ -115,9 +115,9 @@ type History struct {
 	watch          slot
 	// isWatchRenewed is set once the client has sent a WATCH, or been told to.
 	isWatchRenewed bool
-	// detachesWatch and lostWatches are set by ExpectDetachedWatch.
-	detachesWatch bool
-	lostWatches   []Digest
+	// These three are set by ExpectDetachedWatch.
+	detachesWatch          bool
+	lostWatches, lostSlots []Digest
 	// poolsWatch is set by ExpectPooledWatch. hasLackedWatch is then set by the first refusal of a transaction.
 	poolsWatch, hasLackedWatch bool
 	watchedKeys                []slot
@@ -358,7 +358,9 @@ func (h *History) mayResend(sent batch, ending Ending) bool {
 func (h *History) Suspend(ending Ending) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	if h.abandonKeysLocked(); h.detachesWatch {
+	if h.abandonKeysLocked(); h.detachesWatch && ending == EndingClose {
+		h.setWatchLocked(0) // The client has probably exited, so only the watched slots are suspect.
+	} else if h.detachesWatch {
 		h.abandonWatchLocked()
 	}
 	if h.isSuspended {

@@ -1,6 +1,11 @@
 package replayguard
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+
+	"example.com/cascade/internal/model/hashslot"
+)
 
 // maxWatchedKeyCount bounds the keys that a history records.
 const maxWatchedKeyCount = 64
@@ -12,6 +17,10 @@ func (h *History) SetWatch(digest Digest) {
 	if h.watch != noSlot {
 		h.guard.table.freeSlot(h.watch)
 	}
+	h.setWatchLocked(digest)
+}
+
+func (h *History) setWatchLocked(digest Digest) {
 	for _, key := range h.watchedKeys {
 		h.guard.table.freeSlot(key)
 	}
@@ -34,7 +43,11 @@ func (h *History) abandonWatchLocked() {
 }
 
 func (h *History) abandonKeysLocked() {
-	h.guard.addOrphansLocked(h.watchedKeys...)
+	if h.guard.addOrphansLocked(h.watchedKeys...); h.detachesWatch {
+		for _, key := range h.watchedKeys {
+			h.guard.abandonedSlots = append(h.guard.abandonedSlots, h.guard.table.getDigest(key))
+		}
+	}
 	h.watchedKeys = nil
 }
 
@@ -45,18 +58,33 @@ func (h *History) ExpectPooledWatch() {
 	h.poolsWatch = true
 }
 
-// AddWatchedKeys records the keys of a pooled WATCH of digest, until the next SetWatch.
+// AddWatchedKeys records the keys of a detachable or pooled WATCH of digest, until the next SetWatch.
 func (h *History) AddWatchedKeys(digest Digest, keys [][]byte) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	for _, key := range keys {
-		if !h.poolsWatch || len(h.watchedKeys) == maxWatchedKeyCount {
+		if !h.poolsWatch && !h.detachesWatch || len(h.watchedKeys) == maxWatchedKeyCount {
 			return
 		}
-		if recorded := h.guard.table.allocateSlot(digest.Add(key)); recorded != noSlot {
+		if recorded := h.guard.table.allocateSlot(h.digestKey(digest, key)); recorded != noSlot {
 			h.watchedKeys = append(h.watchedKeys, recorded)
 		}
 	}
+}
+
+// digestKey stands for the key's whole slot where that can fail only a connection's first transaction.
+func (h *History) digestKey(digest Digest, key []byte) Digest {
+	if h.detachesWatch {
+		key = binary.BigEndian.AppendUint16(nil, uint16(hashslot.Compute(key)))
+	}
+	return digest.Add(key)
+}
+
+func (h *History) isAnyAbandonedLocked(digest Digest, keys [][]byte) bool {
+	return len(h.guard.orphans)+len(h.lostSlots) > 0 && slices.ContainsFunc(keys, func(key []byte) bool {
+		watched := h.digestKey(digest, key)
+		return len(h.guard.orphans[watched]) > 0 || slices.Contains(h.lostSlots, watched)
+	})
 }
 
 // MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled
@@ -65,10 +93,9 @@ func (h *History) MayLackWatch(digest Digest, keys [][]byte) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if !h.poolsWatch {
-		return h.mayHaveLostWatchLocked(digest)
+		return h.mayHaveLostWatchLocked(digest, keys)
 	}
-	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 ||
-		len(h.guard.orphans) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return len(h.guard.orphans[digest.Add(key)]) > 0 })
+	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || h.isAnyAbandonedLocked(digest, keys)
 	h.hasLackedWatch = h.hasLackedWatch || mayLack
 	return mayLack
 }
@@ -78,7 +105,7 @@ func (h *History) MayLackWatch(digest Digest, keys [][]byte) bool {
 func (h *History) ExpectDetachedWatch(digests ...Digest) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	h.detachesWatch, h.lostWatches = true, nil
+	h.detachesWatch, h.lostWatches, h.lostSlots = true, nil, h.guard.abandonedSlots
 	for _, digest := range digests {
 		if len(h.guard.orphans[digest]) > 0 {
 			h.lostWatches = append(h.lostWatches, digest)
@@ -88,14 +115,14 @@ func (h *History) ExpectDetachedWatch(digests ...Digest) {
 
 // MayHaveLostWatch reports, once for each connection, that a transaction may rely on an abandoned
 // watch of digest. Nothing shows which connection belongs to that client, so none uses the watch up.
-func (h *History) MayHaveLostWatch(digest Digest) bool {
+func (h *History) MayHaveLostWatch(digest Digest, keys [][]byte) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	return h.mayHaveLostWatchLocked(digest)
+	return h.mayHaveLostWatchLocked(digest, keys)
 }
 
-func (h *History) mayHaveLostWatchLocked(digest Digest) bool {
-	mayHaveLost := (len(h.guard.orphans[digest]) > 0 || slices.Contains(h.lostWatches, digest)) && !h.isWatchRenewed
+func (h *History) mayHaveLostWatchLocked(digest Digest, keys [][]byte) bool {
+	mayHaveLost := !h.isWatchRenewed && (len(h.guard.orphans[digest]) > 0 || slices.Contains(h.lostWatches, digest) || h.isAnyAbandonedLocked(digest, keys))
 	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost || h.detachesWatch
 	return mayHaveLost
 }

@@ -86,3 +86,18 @@ func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
 		c.expectIncrement("[3]")
 	})
 }
+
+func TestExitOfWatchingClientFailsNoTransactionOnAnotherSlot(t *testing.T) {
+	for isReset, expected := range map[bool]string{false: "[1]", true: "-UNAVAILABLE"} {
+		runServer(t, Options{}, func(f *fixture) {
+			connect := f.connect
+			if isReset {
+				connect = f.connectResetting
+			}
+			watching := connect().nameLibrary("ioredis")
+			watching.send("WATCH {a}").expectReplies("OK")
+			watching.closeSocket()
+			f.connectIORedis().send("MULTI", "INCR {d}", "EXEC").expectReplies("OK", "QUEUED", expected)
+		})
+	}
+}

@@ -115,15 +115,18 @@ func (c *connection) admitCall(call *command.Call) bool {
 }
 
 func (c *connection) recordWatch(account replayguard.Digest, call *command.Call) {
-	history := c.getHistory()
+	history, wasWatching := c.getHistory(), c.hasRecordedWatch
 	if c.hasRecordedWatch = true; c.session.PoolsWatch {
 		history.AddWatchedKeys(account, call.Keys())
 		return
 	}
-	if history.MayHaveLostWatch(account) {
+	if history.MayHaveLostWatch(account, call.Keys()) {
 		c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
 	}
-	history.SetWatch(account)
+	if !wasWatching {
+		history.SetWatch(account)
+	}
+	history.AddWatchedKeys(account, call.Keys())
 }
 
 // releaseRecordedWatch follows each request.
