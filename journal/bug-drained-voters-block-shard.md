@@ -15,3 +15,9 @@ second still added every drained voter once `all` had dropped the failed one.
 **Test.** `TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute` fails without the fix, for `majority`, `cross_zone` and `all`.
 
 **Cost.** While drained voters substitute under `all`, a write has fewer copies than before.
+
+**The same mistake in a failover.** A second tester let the primary be the voter that fails. The winner added every drained voter that had voted, and dropped the lost primary.
+It now adds one, and keeps the lost primary if the undrained members need it for a quorum (`TestDrainedVotersCanBeSwitchedOffAfterFailover`).
+
+**What remains.** If a second undrained voter fails for good, and the substitute is then switched off, two of four members are lost and the shard waits. Dropping the failed member would
+only trade that for the case in which it returns and the primary fails. Under `all`, a primary whose only working follower is drained needs that follower. Status shows both as an unfinished drain.

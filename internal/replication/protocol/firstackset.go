@@ -21,7 +21,7 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 			r.belongsInAckSet(vote.Member.ID) && vote.IsCloseTo(best)
 	})
 	var next durability.Configuration
-	for _, voters := range []election.Tally{ready, able, c.Votes} {
+	for _, voters := range slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able, c.Votes}) {
 		// newConfiguration keeps the first incarnation given for each ID.
 		next = r.newConfiguration(r.options.ID, append(voters.ListMembers(), current.AckSet...))
 		if r.isViable(r.newConfiguration(r.options.ID, voters.ListMembers())) {
@@ -36,8 +36,25 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 		return !next.IsSatisfied(voters.Includes) && reduced.IsSatisfied(voters.Includes)
 	}
 	isKept := next.Rule == durability.Majority && !helpsCommits(ready) && !helpsCommits(c.Votes)
-	if isKept || !r.isViable(reduced) {
+	// Drained voters may be switched off at any time, so the lost primary stays if they would otherwise decide elections.
+	isPlanned := func(member durability.Member) bool { return r.belongsInAckSet(member.ID) }
+	outvotesDrained := next.ListElectors().HasQuorum(isPlanned) && !reduced.ListElectors().HasQuorum(isPlanned) && next.IsSatisfied(able.Includes)
+	if isKept || outvotesDrained || !r.isViable(reduced) {
 		return next
 	}
 	return reduced
+}
+
+// listSubstitutions returns able without the drained voters that are not ready, and then with each one of them (A1).
+func (r *Replica) listSubstitutions(able, ready election.Tally) []election.Tally {
+	preferred := able.Filter(func(vote election.Ballot) bool {
+		return ready.Includes(vote.Member) || r.belongsInAckSet(vote.Member.ID)
+	})
+	substitutions := []election.Tally{preferred}
+	for _, vote := range able {
+		if !preferred.Includes(vote.Member) && vote.IsCloseTo(able.FindMostAdvanced()) {
+			substitutions = append(substitutions, append(slices.Clip(preferred), vote))
+		}
+	}
+	return substitutions
 }

@@ -31,3 +31,40 @@ func TestDrainedVotersCanBeSwitchedOffWhileTheySubstitute(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainedVotersCanBeSwitchedOffAfterFailover(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		rule           durability.Rule
+		drainedIndexes []int
+	}{
+		"majority":          {durability.Majority, []int{0, 3}},
+		"cross_zone":        {durability.CrossZone, []int{0, 3}},
+		"all":               {durability.All, []int{0, 3}},
+		"majority of two":   {durability.Majority, []int{0, 3, 4}},
+		"cross_zone of two": {durability.CrossZone, []int{0, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				voters := s.listVoters() // Their zones are a, b, c, a, b.
+				primary := voters[2]
+				s.switchOverTo(primary)
+				s.store.updatePlan(func(plan *shard.Plan) {
+					for _, index := range testCase.drainedIndexes {
+						plan.Peers[voters[index].index].Drained = true
+					}
+				})
+				s.waitUntilAckSetHas(len(voters) - len(testCase.drainedIndexes))
+				s.runFor(time.Second)
+				primary.powerOffIndefinitely()
+				s.runFor(4 * time.Second)
+				s.expectWriteWithin(time.Second)
+				for _, index := range testCase.drainedIndexes {
+					voters[index].powerOffIndefinitely()
+				}
+				s.runFor(3 * time.Second)
+				primary.restorePower()
+				s.expectWriteWithin(10 * time.Second)
+			}, useOnlyVoters, func(c *config) { c.rule = testCase.rule })
+		})
+	}
+}
