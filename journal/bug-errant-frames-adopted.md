@@ -8,6 +8,8 @@ A reviewer, which is a model, found this in the journal.
 - **Fix:** The write of the sync point, which precedes every acknowledgement, also records the node's own end of the log (D6). Before a vote, the node discards what a start found beyond it.
   That is as safe as a power loss before the sync. A voter whose storage has applied such frames does not vote.
 - **Rejected:** Discarding at the start. A running primary then never sees the frames, and the audit would take those that share its GTIDs for committed.
+- **Regression:** A tester, which is a model, restored a snapshot from the middle of a sync. It held an acknowledged frame without its seal, so it passed every mark, and the voter
+  then discarded that frame. Marks are now compared with the sealed part of the log (`TestSnapshotFromMiddleOfSyncIsRefused`).
 - **Upgrade:** An earlier release appends without sealing. It also drops the state's unknown field `seals_log` before it appends, which voids the seal. So no format version is needed.
 - **Tests:** `TestErrantFramesOfNeededVoterAreNotAdopted`, `TestVoterWithErrantStorageDoesNotVote`, `TestFramesOfEarlierReleaseAreKept`, and two mutants.
 - **Limits:** Someone who forges the seal too is outside the fault model. The simulator's other scenarios, and most random faults, do forge it, so that F3 and T4 stay as tested as before.

@@ -78,7 +78,7 @@ func (r *Replica) advanceBoot() {
 func (r *Replica) startIncarnation(stateLoss string) {
 	r.boot.phase = bootSaving
 	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch) // A frame may be synced before its promise.
-	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.log.Last().GTID}
+	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.getSealedEnd()}
 	r.state.PromisedEpoch, r.state.SnapshotFrom = epoch, 0
 	r.state.BootCounter++
 	r.startElector()

@@ -20,7 +20,7 @@ type Log interface {
 	Base() gtid.Sequence
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
-	// Only these may read the disk. A Replica calls them only to find its fork point, while it follows no leader.
+	// Only these may read the disk. A Replica calls them only to find its seal or its fork point, while it follows no leader.
 	Contains(gtid.Position) (bool, error)
 	FindPosition(gtid.Sequence) (gtid.Position, error)
 }

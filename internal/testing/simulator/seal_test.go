@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -57,5 +58,26 @@ func TestFramesOfEarlierReleaseAreKept(t *testing.T) {
 		s.expect(directory.SaveState(state) == nil, "the state can be saved")
 		voter.start()
 		s.waitUntil("the frames are committed", func() bool { return s.checker.adoptedFrameCount == 5 })
+	}, useThreeVoters, useOnlyVoters)
+}
+
+// The snapshot has frames that were acknowledged later, but not their seal.
+func TestSnapshotFromMiddleOfSyncIsRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		voter, lagging := s.others[0], s.others[1]
+		s.separate(lagging, s.nodes...)
+		path := voter.getLayout().LogPath() + "/synced"
+		oldSeal, err := fsutil.ReadFile(voter.disk, path)
+		s.expect(err == nil, "the seal can be read")
+		s.expectWrites()
+		s.primary.powerOffIndefinitely()
+		voter.kill()
+		s.expect(fsutil.WriteFile(voter.disk, path, oldSeal) == nil, "the seal can be written")
+		voter.destroyIncarnation()
+		voter.start()
+		lagging.losePower(0) // Otherwise the frames in flight would arrive.
+		s.network.heal()
+		s.expectNoWriteFor(resumeTimeout)
+		s.expectRecovery()
 	}, useThreeVoters, useOnlyVoters)
 }
