@@ -69,7 +69,7 @@ type Options struct {
 	// MemoryBudget bounds the engine's tables and caches, in bytes. Memory is
 	// allocated as the data grows.
 	MemoryBudget int64
-	// DiskSize, unless zero, bounds flushes and record files, so that a full disk's reserve has room to pack one.
+	// DiskSize, unless zero, bounds flushes, compactions and record files, so that a full disk's reserve has room to free space.
 	DiskSize int64
 	// GetAvailableSize returns the free bytes that the engine may use. Under Supervise, writes wait while that is negative. The default is no limit.
 	GetAvailableSize func() int64
@@ -121,7 +121,7 @@ func (o Options) withDefaults() Options {
 	o.tuning = tuning{
 		memtableSize:     cmp.Or(o.tuning.memtableSize, int(min(getMemtableSize(o.MemoryBudget), maxFileSize))),
 		flushInterval:    cmp.Or(o.tuning.flushInterval, 30*time.Second),
-		splitSize:        cmp.Or(o.tuning.splitSize, 32<<20),
+		splitSize:        cmp.Or(o.tuning.splitSize, min(32<<20, 2*maxFileSize)),
 		recordFileSize:   cmp.Or(o.tuning.recordFileSize, maxFileSize),
 		cacheSize:        cmp.Or(o.tuning.cacheSize, int(getReservedCacheSize(o.MemoryBudget))),
 		elementCacheSize: cmp.Or(o.tuning.elementCacheSize, getElementCacheSize(o.MemoryBudget)),

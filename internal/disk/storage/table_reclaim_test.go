@@ -99,3 +99,25 @@ func TestTombstonesFitIntoASmallReserve(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletedStringsFreeAFullDisk(t *testing.T) {
+	const keyCount, batchSize, reserveSize = 20_000, 100, smallDiskSize / 20
+	synctest.Test(t, func(t *testing.T) {
+		engine, disk := openOnSmallDisk(t, smallDiskSize)
+		load := newWorkload(0, keyCount)
+		applyToAll := func(kind writeset.Kind, value []byte) {
+			for first := 0; first < keyCount; first += batchSize {
+				load.applyToKeys(t, engine, kind, first, first+batchSize, value)
+				time.Sleep(time.Second)
+			}
+			time.Sleep(time.Minute)
+		}
+		applyToAll(writeset.Put, make([]byte, 1000))
+		disk.availableSize.Store(reserveSize)
+		applyToAll(writeset.Delete, nil)
+		if available := disk.availableSize.Load(); available < smallDiskSize/2 {
+			t.Errorf("available_size=%d after deleting every key, expected half of the disk", available)
+		}
+		requireNoError(t, engine.Close())
+	})
+}
