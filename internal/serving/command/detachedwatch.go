@@ -18,10 +18,16 @@ import (
 // detachedWatchLifetime exceeds the 15 minutes for which Linux retransmits to a silent former primary.
 const detachedWatchLifetime = 20 * time.Minute
 
-// ErrDetachedWatch is the reply to a transaction that may have lost its WATCH. It is
-// an error, because an application that has sent no WATCH does not expect a null reply.
-const ErrDetachedWatch = replyError("UNAVAILABLE The library may have sent this transaction's WATCH on another connection; " +
-	"the transaction was not executed; repeat it from the start")
+// NewDetachedWatchError returns the reply to a transaction that may have lost its WATCH. It is an error, because an application
+// that has sent no WATCH does not expect a null reply. mayHaveExecuted says that it may be a library's retry of a committed one.
+func NewDetachedWatchError(mayHaveExecuted bool) error {
+	if mayHaveExecuted {
+		return replyError("UNCERTAIN The library may have sent this transaction, or its WATCH, on another connection; " +
+			"this attempt was not executed, but an earlier one may have been committed")
+	}
+	return replyError("UNAVAILABLE The library may have sent this transaction's WATCH on another connection; " +
+		"the transaction was not executed; repeat it from the start")
+}
 
 // detachableWatch is the state of a connection whose library does not tie WATCH and EXEC to it.
 type detachableWatch struct {

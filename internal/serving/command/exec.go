@@ -23,7 +23,7 @@ func runExec(e *execution, exec *Call) error {
 	case err != nil:
 		return err
 	case isDetached && !exec.UsesWatch():
-		return ErrDetachedWatch
+		return NewDetachedWatchError(exec.IsWrite())
 	case isDetached: // Its WATCH on this connection may add to an earlier one.
 		e.reply.WriteNullArray()
 		return nil

@@ -52,6 +52,8 @@ func (s *session) admitOperation(added *operation) bool {
 	switch {
 	case verdict == replayguard.VerdictReplay:
 		added.refuseAsReplay("a connection that sent an identical one ended before it had read the reply")
+	case hasLostWatch && added.IsWrite && added.IsIdempotent: // An earlier attempt has left no record.
+		added.refuseAsReplay("its library may have sent it, or its WATCH, on a connection that has ended")
 	case hasLostWatch:
 		added.Abandon(errorcode.Unavailable, "a connection has ended while it watched a key of this transaction's shard; start again at WATCH")
 	}

@@ -128,7 +128,7 @@ func TestRestartDropsNoPartOfWatch(t *testing.T) {
 	const payment = "MULTI;TRANSFER {a}p {a}from {a}to 1;EXEC"
 	for _, testCase := range []struct{ before, after, expected string }{
 		{"WATCH a;" + payment, payment, "+OK +QUEUED -UNCERTAIN"},
-		{"WATCH d", payment, "+OK +QUEUED -UNAVAILABLE"}, // The key is in another slot of the same shard.
+		{"WATCH d", payment, "+OK +QUEUED -UNCERTAIN"}, // The key is in another slot of the same shard.
 		{"WATCH a", "WATCH {a}from;" + payment, "+OK +OK +QUEUED *-1"},
 	} {
 		runWithRestart(t, func(f *fixture, restart func()) {

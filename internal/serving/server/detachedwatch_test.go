@@ -23,10 +23,10 @@ func TestTransactionDoesNotPassWatchOfEarlierEpoch(t *testing.T) {
 		f.connect().nameLibrary("go-redis").expectIncrement("[3]")
 		time.Sleep(16 * time.Minute)
 
-		earlier.expectIncrement("-UNAVAILABLE")
+		earlier.expectIncrement("-UNCERTAIN")
 		f.connectIORedis().send("MULTI", "GET {a}", "EXEC").expectReplies("OK", "QUEUED", "-UNAVAILABLE")
 		c := f.connectIORedis()
-		c.expectIncrement("-UNAVAILABLE")
+		c.expectIncrement("-UNCERTAIN")
 		c.expectIncrement("[4]")
 		c = f.connectIORedis()
 		for _, expected := range []string{"nil", "[5]"} {
@@ -48,7 +48,7 @@ func TestChangeOfPrimaryFailsNoTransactionOfAccountWithoutDetachableWatch(t *tes
 }
 
 func TestTransactionDoesNotPassWatchOfClosedConnection(t *testing.T) {
-	for lastRequest, expected := range map[string]string{"READWRITE": "-UNAVAILABLE", "UNWATCH": "[3]", "QUIT": "[3]"} {
+	for lastRequest, expected := range map[string]string{"READWRITE": "-UNCERTAIN", "UNWATCH": "[3]", "QUIT": "[3]"} {
 		runServer(t, Options{}, func(f *fixture) {
 			other, watching := f.connectIORedis(), f.connectIORedis()
 			other.expectIncrement("[1]")
@@ -74,13 +74,13 @@ func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
 		f.Depose()
 		f.Promote(2)
 		c.send("WATCH {a}").expectReplies("OK")
-		for _, expected := range []string{"[1]", "-UNAVAILABLE", "[2]"} {
+		for _, expected := range []string{"[1]", "-UNCERTAIN", "[2]"} {
 			c.expectIncrement(expected)
 		}
 
 		watching.closeSocket()
-		c.expectIncrement("-UNAVAILABLE")
-		c.expectIncrement("-UNAVAILABLE")
+		c.expectIncrement("-UNCERTAIN")
+		c.expectIncrement("-UNCERTAIN")
 		c.send("MULTI", "INCR {a}other", "EXEC").expectReplies("OK", "QUEUED", "[1]")
 		time.Sleep(time.Minute + time.Second)
 		c.expectIncrement("[3]")
@@ -88,7 +88,7 @@ func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
 }
 
 func TestExitOfWatchingClientFailsNoTransactionOnAnotherSlot(t *testing.T) {
-	for isReset, expected := range map[bool]string{false: "[1]", true: "-UNAVAILABLE"} {
+	for isReset, expected := range map[bool]string{false: "[1]", true: "-UNCERTAIN"} {
 		runServer(t, Options{}, func(f *fixture) {
 			connect := f.connect
 			if isReset {

@@ -106,7 +106,7 @@ func (c *connection) admitCall(call *command.Call) bool {
 		return false
 	case hasLostWatch:
 		history.Withdraw(number)
-		c.server.executor.WriteRefusal(&c.replies, "watch", command.ErrDetachedWatch.Error())
+		c.server.executor.WriteRefusal(&c.replies, "watch", command.NewDetachedWatchError(call.IsWrite()).Error())
 		return false
 	case call.IsIdempotent(): // It is harmless to repeat, unless its first attempt had a WATCH.
 		history.Withdraw(number)
