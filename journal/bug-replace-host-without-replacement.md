@@ -8,4 +8,7 @@
 
 **Test.** `TestHostReplacementMustCoverEveryShard` fails on 8207e64.
 
+**A second case.** Another tester saw a reader accepted as a voter's replacement, which also left the shard one voter short. `replace-host` and
+`replace-node` now refuse that (`TestOnlyVoterReplacesVoter`).
+
 **Cost.** None.

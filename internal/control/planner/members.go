@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
 )
 
 // checkMembers refuses members that would contradict each other or the rest of
@@ -50,6 +51,17 @@ func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) err
 	for _, member := range members {
 		if err := add(member); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkVoterReplacement refuses a request that replaces a voter of shardID by no voter.
+func checkVoterReplacement(request adminapi.Request, shardID int, layout metadata.Layout) error {
+	isVoter := func(node metadata.NodeSpec) bool { return node.Shard == shardID && node.Role == shard.RoleVoter }
+	for _, node := range layout.ListNodes() {
+		if matchNamed(request)(node) && isVoter(node) && !slices.ContainsFunc(request.ListMembers(), isVoter) {
+			return fmt.Errorf("node=%s is a voter, and its replacement is not; to continue with fewer voters, use `cascade remove-node`", node.ID)
 		}
 	}
 	return nil

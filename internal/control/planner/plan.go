@@ -51,6 +51,9 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 			if request.Kind == adminapi.KindReplaceHost && !slices.ContainsFunc(request.Members, func(member metadata.NodeSpec) bool { return member.Shard == id }) {
 				return nil, fmt.Errorf("host=%s has a node of shard=%d, and its replacement has none; add one to the cluster file, or use `cascade remove-node`", request.Host, id)
 			}
+			if err := checkVoterReplacement(request, id, fleet[id].Layout); err != nil {
+				return nil, err
+			}
 		}
 		for _, member := range request.ListMembers() {
 			selected[member.Shard] = true
