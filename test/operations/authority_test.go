@@ -3,16 +3,13 @@
 package operations
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
@@ -28,24 +25,6 @@ var (
 
 func startTwoRegions(t *testing.T, isSecure bool) *harness {
 	return startHarness(t, devcluster.Options{Topology: filepath.Join("testdata", "two_regions.yaml"), IsSecure: isSecure})
-}
-
-// waitForNode asks the node itself, which the store may not list.
-func (h *harness) waitForNode(id, description string, isExpected func(nodeapi.NodeStatus) bool) {
-	h.Helper()
-	node, err := h.Config.FindNode(id)
-	h.check(err)
-	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
-	defer cancel()
-	for nodes := nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL); ; {
-		status, err := nodes.GetStatus(ctx, node.Admin.Address)
-		if err == nil && isExpected(status) {
-			return
-		}
-		if !wakeup.Sleep(ctx, 50*time.Millisecond) {
-			h.Fatalf("node=%s has state=%s, detail=%q and error=%v; expected that it %s", id, status.State, status.Detail, err, description)
-		}
-	}
 }
 
 // waitForLogs returns once the controller has seen a log with data on each of ids.

@@ -117,18 +117,6 @@ func TestRebuiltStoreKeepsUnfencedVoters(t *testing.T) {
 	}
 }
 
-// waitForLayout returns once each of ids has read the store's present layout.
-func (h *harness) waitForLayout(ids ...string) {
-	h.Helper()
-	stored, err := h.waitForController(h.Config.Controllers[0]).ReadShard(h.ctx, 0)
-	h.check(err)
-	for _, id := range ids {
-		h.waitForNode(id, "has the layout", func(status nodeapi.NodeStatus) bool {
-			return status.LayoutStoreID == stored.Record.StoreID && status.LayoutRevision >= stored.Layout.Revision
-		})
-	}
-}
-
 func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ isCanceled, isStoreLost bool }{"finished": {}, "canceled": {true, false}, "canceled without a record": {true, true}} {

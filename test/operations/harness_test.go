@@ -14,9 +14,11 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
@@ -219,4 +221,44 @@ func (h *harness) waitForController(controller config.Controller) *metadata.Stor
 	h.Cleanup(func() { store.Close() })
 	storetest.WaitForQuorum(h, store)
 	return store
+}
+
+var controllerIDs = []string{"c1", "c2", "c3"}
+
+func (h *harness) startControllers() {
+	h.Helper()
+	h.check(h.StartProcesses(controllerIDs...))
+	for _, controller := range h.Config.Controllers {
+		h.waitForController(controller)
+	}
+}
+
+// waitForNode asks the node itself, which the store may not list.
+func (h *harness) waitForNode(id, description string, isExpected func(nodeapi.NodeStatus) bool) {
+	h.Helper()
+	node, err := h.Config.FindNode(id)
+	h.check(err)
+	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
+	defer cancel()
+	for nodes := nodeapi.NewClient(h.Network.HTTPClient(), h.Network.URL); ; {
+		status, err := nodes.GetStatus(ctx, node.Admin.Address)
+		if err == nil && isExpected(status) {
+			return
+		}
+		if !wakeup.Sleep(ctx, 50*time.Millisecond) {
+			h.Fatalf("node=%s has state=%s, detail=%q and error=%v; expected that it %s", id, status.State, status.Detail, err, description)
+		}
+	}
+}
+
+// waitForLayout returns once each of ids has read the store's present layout.
+func (h *harness) waitForLayout(ids ...string) {
+	h.Helper()
+	stored, err := h.waitForController(h.Config.Controllers[0]).ReadShard(h.ctx, 0)
+	h.check(err)
+	for _, id := range ids {
+		h.waitForNode(id, "has the layout", func(status nodeapi.NodeStatus) bool {
+			return status.LayoutStoreID == stored.Record.StoreID && status.LayoutRevision >= stored.Layout.Revision
+		})
+	}
 }

@@ -16,16 +16,6 @@ import (
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-var controllerIDs = []string{"c1", "c2", "c3"}
-
-func (h *harness) startControllers() {
-	h.Helper()
-	h.check(h.StartProcesses(controllerIDs...))
-	for _, controller := range h.Config.Controllers {
-		h.waitForController(controller)
-	}
-}
-
 // waitForEvent returns once the audit log has an event of kind, and one about each of nodeIDs. The leading
 // controller collects and stores events once a second.
 func (h *harness) waitForEvent(kind string, nodeIDs ...string) {
