@@ -15,12 +15,15 @@ closes its connection, and sets the small key on another connection. On real pro
 has arrived after the hang-up and run first. It also does so if it cannot know, because the epoch began after the hang-up or the table of 524,288 keys overflowed. A former primary stops forwarding at the hang-up.
 A large write whose client has left is recalled at once. `Close` waits for the calls in progress. The same tries now overwrite nothing.
 
+**What failed.** The first version compared whole keys. A tester (a model) sent a half-closed batch beside live traffic, and 52% of its payment transactions and 78% of its `HSET`s of distinct fields were refused.
+The rule now compares members, looks at each command of a transaction, and lets increments and balances pass (`TestWriteAfterHangUpIsRefusedOnlyIfItOverwrites`).
+
 **Rejected.** Treating FIN as a reset would break `nc -N` and every other client that closes its side and then reads.
 
 **Tests.** `TestWriteOfDepartedClientOverwritesNoLaterOne`, `TestLargeWriteOfDepartedClientIsRecalledAtOnce` and `TestCloseOutlastsLeaseOfUnansweredWrite`, seen to fail without the fix,
 and `TestOnlyOvertakenWriteIsRefusedAfterHangUp`.
 
-**Cost.** Two atomic loads for each write, and a map entry for each key while a closed connection has requests left. Throughput was not measured. A half-closed client can get `UNAVAILABLE` for a contended key,
+**Cost.** Two atomic loads for each write, and a map entry for each key while a closed connection has requests left. Throughput was not measured. A half-closed client can get `UNAVAILABLE` when it overwrites a contended key,
 and `MOVED` or `UNCERTAIN` from a former primary. `Close` takes up to a lease if a write is unanswered.
 
 **Still open.** A write that the network delays together with its client's FIN looks exactly like that of a live client on a slow link. A gateway also gives a client that has hung up 100 ms to get its replies.

@@ -24,7 +24,7 @@ const (
 	flagRemoves
 	// flagEditsString marks a command whose purpose is to change or delete an existing string.
 	flagEditsString
-	// flagCumulative marks a command on a collection that has a further effect each time it is repeated.
+	// flagCumulative marks a command that has a further effect each time it is repeated.
 	flagCumulative
 )
 

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,4 +44,27 @@ func TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull(t *testing.T) {
 		retry.expectReplies("-DISKFULL")
 		late.expectReplies("-UNAVAILABLE")
 	})
+}
+
+func TestWriteAfterHangUpIsRefusedOnlyIfItOverwrites(t *testing.T) {
+	const refusal = "-UNAVAILABLE"
+	for _, test := range []struct{ late, later, expected string }{
+		{"MULTI;TRANSFER {a}p1 {a}from {a}to 1;GET {a}to;EXEC", "TRANSFER {a}p2 {a}from {a}to 1", "[[ok 0:1:6] 2]"},
+		{"MULTI;TRANSFER {a}p1 {a}from {a}to 1;SET {a}to 0;EXEC", "TRANSFER {a}p2 {a}from {a}to 1", refusal},
+		{"INCR {a}key;SET {a}key 0", "INCR {a}key", "2;" + refusal},
+		{"HSET {a}key first 1;DEL {a}key", "HSET {a}key second 2", "1;" + refusal},
+		{"HSET {a}key first 1 second 1", "HSET {a}key second 2", refusal},
+		{"HSET {a}key first 1", "DEL {a}key", refusal},
+		{"ZPOPMIN {a}key", "ZADD {a}key 1 member", refusal},
+	} {
+		t.Run(test.late, func(t *testing.T) {
+			runOnPrimary(t, func(f *fixture) {
+				f.executor.RecordHangUp(&f.newClient().stream)
+				late := f.submitAndHangUp(strings.Split(test.late, ";")...)
+				f.newClient().submit(test.later)
+				f.SetBehavior(executortest.Behavior{IsAutomatic: true})
+				late.expectReplies(strings.Split(test.expected, ";")...)
+			})
+		})
+	}
 }

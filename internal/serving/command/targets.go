@@ -1,0 +1,30 @@
+package command
+
+// Target is a key, or one member of its collection, that a command may write.
+type Target struct {
+	Key, Member []byte
+	HasMember   bool
+	// IsAdditive says that the command adds to the value, and so keeps the effect of every earlier write.
+	IsAdditive bool
+}
+
+// VisitTargets visits what the call may write; for EXEC, what its queued calls may.
+func (c *Call) VisitTargets(visit func(Target)) {
+	isAdditive := c.isCumulative() && c.spec.Flags&flagRemoves == 0
+	switch {
+	case c.spec == execSpec:
+		for _, queued := range c.queued {
+			queued.VisitTargets(visit)
+		}
+	case c.spec.Flags&FlagWrite == 0:
+	case c.spec.locateMembers != nil:
+		members, step := c.spec.locateMembers(c.operands)
+		for index := 0; index < len(members); index += step {
+			visit(Target{Key: c.operands[0], Member: members[index], HasMember: true, IsAdditive: isAdditive})
+		}
+	default:
+		for index, key := range c.keys {
+			visit(Target{Key: key, IsAdditive: isAdditive || c.spec == transferSpec && index != paymentKeyIndex})
+		}
+	}
+}
