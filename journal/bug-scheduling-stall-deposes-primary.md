@@ -20,3 +20,4 @@ long as they run, and a collection stops the process until its last thread gets 
 - **Rejected:** A longer timeout would only move the failures to that limit. Raising the limit of slowness too would keep a primary with 400 ms fsyncs.
 
 Fault tests also had write gaps of 101 to 152 ms without an election, with and without moves, while other programs used the disk. Their cause is not shown.
+`TestConcurrentVoterMovesKeepTheAckSet` once failed so at a load average of 150. Its longest gap, of 292 ms, came before the first move. In 28 further runs beside an fsync probe, no gap exceeded 49 ms.

@@ -22,7 +22,11 @@ func Serve(ctx context.Context, listener net.Listener, logger *slog.Logger, serv
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	// The caller may bind the address again as soon as Serve returns.
+	handlers.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
 	for {
 		socket, err := listener.Accept()
 		switch {
