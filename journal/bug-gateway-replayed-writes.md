@@ -30,7 +30,7 @@ between the reconnection and the transaction (`TestFirstTransactionOfIORedisIsRe
 survived packet loss. Such a connection now takes its orphans back with its next request (`TestConnectionThatRecoversFromPacketLossLeavesNoOrphans`).
 
 redis-py's `transaction()` applied twice in 4 of 18 kills: it takes a lost reply for an abort, and its next attempt has other values. Its `WATCH` is now recorded like a write
-(`TestRedisPyRestartsNoCommittedTransactionAfterKill`). Another caller's identical `WATCH` can take that record.
+(`TestRedisPyRestartsNoCommittedTransactionAfterKill`). The record belongs to the pipeline of `EXEC`; in that of `WATCH`, a reset withdrew it. Another caller's identical `WATCH` can take it.
 
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.

@@ -15,7 +15,7 @@
 names itself with `CLIENT SETINFO`, and it has one connection to a node, so only a connection's first transaction can rely on a watch elsewhere.
 
 - An account's first `WATCH` with ioredis commits a marker. For 20 minutes, the primary of any later epoch executes no first transaction of that account's ioredis connections. Linux gives up on a silent primary after 15.
-- ioredis's transactions are redirected, not forwarded, because only the primary's own connection can check that.
+- ioredis's transactions are redirected, not forwarded, because only the primary's own connection can check that. So are that connection's other requests: a tester saw pipelines half forwarded for 2 s.
 - A connection that ends with a watch has the same effect for a minute, as in the [gateway](bug-gateway-replayed-writes.md). A reset or a stale topology reply lost the watch without any change of primary. At first any close counted for the whole shard, and a tester's job that exited after `WATCH` failed ten later ones. A close without a reset now counts only for the watched slots; it looks the same as that reload.
 
 The reply is an error unless the connection has a watch: an application that sent none would ignore null. It was first `UNAVAILABLE`, and a tester found that 57 of 99 such payments had moved money: the library was re-sending a committed transaction. It is now `UNCERTAIN`, unless the transaction only reads or the gateway's records exclude that. With a watch the transaction aborts too, because the first of two `WATCH` commands may be the lost one.

@@ -25,7 +25,28 @@ func TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers(t *testing.T) {
 	waitForSuccesses(t, applications, "the start")
 	for range 3 {
 		switchOver(t, cluster)
-		waitForSuccesses(t, applications, "a switchover")
+		for _, a := range applications {
+			waitForRedirectedCalls(t, a, execute)
+		}
+	}
+}
+
+// waitForRedirectedCalls waits for two successes. Its timeout starts again at each increment of a pipeline's counter,
+// because redis-py repeats a redirected pipeline one command at a time, in thousands of round trips.
+func waitForRedirectedCalls(t *testing.T, a *incrementer, execute executeFunc) {
+	expectedCount, counter := a.successCount.Load()+2, ""
+	isFinished := func() bool { return t.Failed() || a.successCount.Load() >= expectedCount }
+	for incrementCount := 0; !isFinished(); incrementCount++ {
+		if incrementCount > 3*pairsPerPipeline {
+			t.Fatalf("%s has not succeeded twice after increment_count=%d", a.name, incrementCount)
+		}
+		waitUntil(t, a.name+" progresses after a switchover", func() bool {
+			previous := counter
+			if reply := mustExecute(t, execute, "GET", "{b}"+a.name); reply[0] == '$' {
+				counter = reply
+			}
+			return isFinished() || counter != previous
+		})
 	}
 }
 

@@ -42,7 +42,9 @@ func (s *session) admitOperation(added *operation) bool {
 			added.refuseAsReplay("the gateway was paused for so long that the client may have sent it twice")
 			return false
 		}
-		added.record, verdict = s.recordWrite(added)
+		if added.record, verdict = s.recordWrite(added); added.RequiresWatch != nil {
+			s.pipeline.history.RecordWatchCommand()
+		}
 	} else if added == s.transaction && added.IsWrite { // It is harmless to repeat, unless its first attempt had a WATCH.
 		var number replayguard.RecordNumber
 		if number, verdict = s.recordWrite(added); verdict == replayguard.VerdictNew {
@@ -60,14 +62,15 @@ func (s *session) admitOperation(added *operation) bool {
 	return added.Reply == nil
 }
 
-// admitPooledWatch is admitOperation for a WATCH of redis-py. That takes a connection that is lost after
-// EXEC for an abort, and starts again with the same WATCH, but its transaction then has other values.
+// admitPooledWatch is admitOperation for a WATCH of redis-py. That takes a lost reply to EXEC for an abort.
 func (s *session) admitPooledWatch(added *operation) bool {
 	var verdict replayguard.Verdict
 	if added.record, verdict = s.recordWrite(added); verdict == replayguard.VerdictReplay {
 		added.Abandon(errorcode.Uncertain, "a connection that sent an identical WATCH was lost, and its transaction may have been committed")
 		return false
 	}
+	s.pipeline.history.Withdraw(added.record)
+	s.pipeline.history.SetWatchCommand(s.digestAccount().AddCommands(s.call.VisitCommands))
 	return true
 }
 

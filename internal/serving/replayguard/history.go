@@ -121,6 +121,8 @@ type History struct {
 	// poolsWatch is set by ExpectPooledWatch. hasLackedWatch is then set by the first refusal of a transaction.
 	poolsWatch, hasLackedWatch bool
 	watchedKeys                []slot
+	// watchCommand is set by SetWatchCommand.
+	watchCommand Digest
 	// undelivered holds the digests that SettleUndelivered has made orphans.
 	undelivered []Digest
 	// The first answeredCount of the ended batches are answered. current still takes input.
@@ -270,12 +272,16 @@ func (h *History) RecordWrite(digest Digest, maxLease time.Duration, canWait boo
 			verdict = VerdictNew
 		}
 	}
+	return h.appendRecordLocked(recorded), verdict
+}
+
+func (h *History) appendRecordLocked(recorded slot) RecordNumber {
 	if h.isSuspended && recorded != noSlot {
 		h.countUnsettledLocked(recorded, 1)
 	}
 	h.records = append(h.records, recorded)
 	h.current.lastRecord = h.forgottenCount + RecordNumber(len(h.records))
-	return h.current.lastRecord, verdict
+	return h.current.lastRecord
 }
 
 // WaitAndRecordWrite follows VerdictUnsettled. It blocks until another verdict is known, or until deadline.

@@ -126,3 +126,20 @@ func (h *History) mayHaveLostWatchLocked(digest Digest, keys [][]byte) bool {
 	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost || h.detachesWatch
 	return mayHaveLost
 }
+
+// SetWatchCommand takes the digest of a pooled WATCH.
+func (h *History) SetWatchCommand(digest Digest) {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	h.watchCommand = digest
+}
+
+// RecordWatchCommand records that WATCH as a write of its transaction's pipeline. If the reply
+// is lost, the library starts again with the same WATCH, but its transaction then has other values.
+func (h *History) RecordWatchCommand() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if h.watchCommand != 0 {
+		h.appendRecordLocked(h.guard.table.allocateSlot(h.watchCommand))
+	}
+}

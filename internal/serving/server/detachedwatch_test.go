@@ -62,7 +62,10 @@ func TestTransactionDoesNotPassWatchOfClosedConnection(t *testing.T) {
 
 func TestTransactionThatMayHaveDetachedWatchIsNotForwarded(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connectIORedis()
+		c.expectIncrement("[1]")
 		s.former.Follow(2, "other")
+		c.send("INCR {a}", "MULTI", "INCR {a}", "EXEC").expectReplies(movedToOther, "OK", "QUEUED", movedToOther)
 		s.former.connectIORedis().expectIncrement(movedToOther)
 	})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -22,6 +23,8 @@ type forwardQueue struct {
 	forwarder *forwarder
 	// hasStandby belongs to the connection's task.
 	hasStandby bool
+	// hasUnforwardable is set once the client has sent a transaction that cannot be forwarded. Forwarding its other requests could split a pipeline.
+	hasUnforwardable atomic.Bool
 
 	mutex sync.Mutex
 	// redirectedAfter identifies the loss of the primary role after which the connection got MOVED.
@@ -64,7 +67,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		}
 	}
 	// MOVED would make a library continue on another connection, without its watch.
-	if !x.followsWatch() && (q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
+	if !x.followsWatch() && (q.hasUnforwardable.Load() || q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
 		q.redirectedAfter = deposedAt
 		return false
 	}

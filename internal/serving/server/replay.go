@@ -89,12 +89,19 @@ func (c *connection) admitCall(call *command.Call) bool {
 		return true
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
+	digest := account.AddCommands(call.VisitCommands)
+	if call.MayHaveWatchOnPrimary() {
+		c.pipeline.forwardQueue.hasUnforwardable.Store(true)
+	}
 	if startsWatch {
-		c.recordWatch(account, call)
-		return true
+		if c.recordWatch(account, call); !c.session.PoolsWatch {
+			return true
+		}
+		history.SetWatchCommand(digest)
+	} else if call.IsWrite() && call.UsesWatch() {
+		history.RecordWatchCommand()
 	}
 	hasLostWatch := call.MayHaveDetachedWatch() && history.MayLackWatch(account, call.Keys())
-	digest := account.AddCommands(call.VisitCommands)
 	number, verdict := history.RecordWrite(digest, 0, true)
 	if verdict == replayguard.VerdictUnsettled {
 		c.pipeline.detach()
@@ -102,7 +109,8 @@ func (c *connection) admitCall(call *command.Call) bool {
 	}
 	switch {
 	case verdict == replayguard.VerdictReplay:
-		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical write ended before it had read the reply; that write may have been committed")
+		call.RecordRefusal()
+		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical request ended before it had read the reply; its write may have been committed")
 		return false
 	case hasLostWatch:
 		history.Withdraw(number)

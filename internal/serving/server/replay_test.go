@@ -71,3 +71,16 @@ func TestIdenticalRequestExecutesUnlessItMayBeRepeatedWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestRedisPyRestartsNoCommittedTransactionAfterReset(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connectResetting().nameLibrary("redis-py")
+		c.send("WATCH {a}").expectReplies("OK")
+		time.Sleep(5 * time.Second)
+		c.expectIncrement("[1]")
+		c.closeSocket()
+		c = f.connect().nameLibrary("redis-py")
+		c.send("WATCH {a}").expectReplies("-UNCERTAIN")
+		c.send("WATCH {a}").expectReplies("OK")
+	})
+}
