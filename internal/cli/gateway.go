@@ -73,7 +73,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&c.certificateFile, "cert-file", "", "`file` with the gateway's certificate; turns on TLS for clients")
 	flags.StringVar(&c.keyFile, "key-file", "", "`file` with that certificate's key")
 	flags.StringSliceVar(&c.client.Addresses, "address", nil, "client `addresses` of some nodes")
-	flags.StringVar(&c.client.Username, "user", config.DefaultUser, "client account `name`; a read-only one suffices")
+	flags.StringVar(&c.client.Username, "user", config.DefaultUser, "client account `name`; a read-only one cannot report an unreachable primary")
 	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with that account's password")
 	flags.StringVar(&c.authorityFile, "ca-file", "", "`file` with the cluster's ca.crt; turns on TLS to the nodes")
 	flags.IntVar(&c.maxConnectionCount, "max-connections", gateway.DefaultMaxConnections, "`count` of client connections; further ones wait")

@@ -23,7 +23,7 @@ const detachedWatchLifetime = 20 * time.Minute
 func NewDetachedWatchError(mayHaveExecuted bool) error {
 	if mayHaveExecuted {
 		return replyError("UNCERTAIN The library may have sent this transaction, or its WATCH, on another connection; " +
-			"this attempt was not executed, but an earlier one may have been committed")
+			"an earlier attempt may have been committed")
 	}
 	return replyError("UNAVAILABLE The library may have sent this transaction's WATCH on another connection; " +
 		"the transaction was not executed; repeat it from the start")

@@ -66,7 +66,8 @@ func (s *session) admitOperation(added *operation) bool {
 func (s *session) admitPooledWatch(added *operation) bool {
 	var verdict replayguard.Verdict
 	if added.record, verdict = s.recordWrite(added); verdict == replayguard.VerdictReplay {
-		added.Abandon(errorcode.Uncertain, "a connection that sent an identical WATCH was lost, and its transaction may have been committed")
+		added.IsWrite = true
+		added.refuseAsReplay("a connection that sent an identical WATCH was lost, and its transaction may have been committed")
 		return false
 	}
 	s.pipeline.history.Withdraw(added.record)
