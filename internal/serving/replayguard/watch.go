@@ -89,13 +89,14 @@ func (h *History) isAnyAbandonedLocked(digest Digest, keys [][]byte) bool {
 
 // MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled
 // connection says nothing about it, so the result is true for the first one, and for all that name an abandoned key.
-func (h *History) MayLackWatch(digest Digest, keys [][]byte) bool {
+// If isPayment, it is true at most once, so that an exit of one client does not stop the payments of an account.
+func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if !h.poolsWatch {
 		return h.mayHaveLostWatchLocked(digest, keys)
 	}
-	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || h.isAnyAbandonedLocked(digest, keys)
+	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || (!isPayment || !h.hasLackedWatch) && h.isAnyAbandonedLocked(digest, keys)
 	h.hasLackedWatch = h.hasLackedWatch || mayLack
 	return mayLack
 }

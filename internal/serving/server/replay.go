@@ -101,7 +101,7 @@ func (c *connection) admitCall(call *command.Call) bool {
 	} else if call.IsWrite() && call.UsesWatch() {
 		history.RecordWatchCommand()
 	}
-	hasLostWatch := call.MayHaveDetachedWatch() && history.MayLackWatch(account, call.Keys())
+	hasLostWatch := call.MayHaveDetachedWatch() && history.MayLackWatch(account, call.Keys(), call.HasPayment() && call.IsIdempotent())
 	number, verdict := history.RecordWrite(digest, 0, true)
 	if verdict == replayguard.VerdictUnsettled {
 		c.pipeline.detach()
