@@ -100,6 +100,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	if n.directory.IsStorageRemoved() {
 		status.State, status.Detail = shard.StateRebuilding, "the node has no storage, because it was damaged or took the room for a snapshot, and waits for a snapshot"
+		status.IsLogUnopened = !n.mustReplaceLog()
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {

@@ -170,3 +170,20 @@ func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestForcedFailoverWaitsForSlowSurvivorThatTheRuleNeeds(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	h.writeKey("first")
+	h.killHome()
+	h.check(h.Kill("s0-reader1", "s0-reader3"))
+	h.check(h.SetDisk("s0-reader2", devcluster.Disk{IsFrozen: true}))
+	h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		operation, err := h.Admin.GetOperation(h.ctx, "forced")
+		return err == nil && (operation.State != adminapi.StateRunning || strings.Contains(operation.Steps[0].Detail, "s0-reader2"))
+	})
+	h.check(h.SetDisk("s0-reader2", devcluster.Disk{}))
+	h.run("operations wait forced")
+	h.expectKey("first")
+}

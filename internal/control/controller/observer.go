@@ -216,7 +216,11 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 		n.events = n.events[max(0, len(n.events)-nodeapi.MaxEventCount):]
 	}
 	status.Events = nil
-	n.health = planner.Health{Reachable: true, Status: status, HeardAt: n.polledAt}
+	advancedAt := n.health.AdvancedAt
+	if status.Commit > n.health.Status.Commit || status.CurrentAt.After(n.health.Status.CurrentAt) {
+		advancedAt = n.polledAt
+	}
+	n.health = planner.Health{Reachable: true, Status: status, HeardAt: n.polledAt, AdvancedAt: advancedAt}
 }
 
 // assess builds the planner's view of one shard. The caller holds the mutex.

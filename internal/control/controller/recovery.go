@@ -91,13 +91,7 @@ func hasRecordOf(shard planner.Shard, storeID string) bool {
 // reachable node adopt the store (E13).
 func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
 	if hasRecordOf(shard, storeID) {
-		adopted := t.adoptOnAllNodes(ctx, shard, newAdoption(shard))
-		for id, health := range shard.Health {
-			if health.Reachable && !adopted.Health[id].Reachable {
-				return id + " has not adopted the store", nil
-			}
-		}
-		return shard.DescribeOutage(), nil
+		return cmp.Or(describePendingAdoption(shard, t.adoptOnAllNodes(ctx, shard, newAdoption(shard))), shard.DescribeOutage()), nil
 	}
 	primary, isElected := shard.FindElectedPrimary()
 	if !isElected || shard.IsChangingAckSet(primary) {
@@ -137,9 +131,12 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 		return pending, err
 	}
 	const fencedNotice = "the other nodes are fenced, and stay so until a recovery succeeds"
-	plan, pending, err := t.reviseRecovery(ctx, t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID}))
+	fenced := t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID})
+	plan, pending, err := t.reviseRecovery(ctx, fenced)
 	if err != nil {
-		return "", fmt.Errorf("%s: %w", fencedNotice, err)
+		if pending = describePendingAdoption(shard, fenced); pending == "" {
+			return "", fmt.Errorf("%s: %w", fencedNotice, err)
+		}
 	}
 	if pending != "" {
 		return pending + "; " + fencedNotice, nil
@@ -215,6 +212,16 @@ func (t *task) adoptOnAllNodes(ctx context.Context, shard planner.Shard, request
 	group.Wait()
 	shard.Health = fenced
 	return shard
+}
+
+// describePendingAdoption names a reachable node of shard that adopted, a result of adoptOnAllNodes, lacks, or returns "".
+func describePendingAdoption(shard, adopted planner.Shard) string {
+	for id, health := range shard.Health {
+		if health.Reachable && !adopted.Health[id].Reachable {
+			return id + " has not adopted the store"
+		}
+	}
+	return ""
 }
 
 func (c *controller) adoptStore(ctx context.Context, node metadata.NodeSpec, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {

@@ -73,6 +73,8 @@ type NodeStatus struct {
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// LoggedRule is the rule of the last configuration frame in the node's log, if it has one.
 	LoggedRule durability.Rule `json:"logged_rule,omitempty"`
+	// IsLogUnopened is true while the node waits for storage, after which it continues with its own log.
+	IsLogUnopened bool `json:"log_unopened,omitempty"`
 	// IsSyncStalled is true while the node's log has frames that its disk does not sync.
 	IsSyncStalled bool `json:"sync_stalled,omitempty"`
 	// IsRedirecting is true while a former primary still carries its clients' requests.

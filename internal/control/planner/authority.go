@@ -111,11 +111,13 @@ func (s Shard) checkSingleHistory() error {
 	return nil
 }
 
-// checkLogsKnown keeps a node that is opening its data directory from counting as empty.
+// checkLogsKnown keeps a node that has not opened its log from counting as empty.
 func (s Shard) checkLogsKnown() error {
 	for _, node := range s.Layout.ListNodes() {
 		if health := s.Health[node.ID]; health.Reachable && health.Status.Detail == nodeapi.OpeningDetail {
 			return fmt.Errorf("node=%s is opening its data directory: %w", node.ID, ErrLogUnknown)
+		} else if health.Reachable && health.Status.IsLogUnopened {
+			return fmt.Errorf("node=%s is replacing its storage: %w", node.ID, ErrLogUnknown)
 		}
 	}
 	return nil

@@ -161,3 +161,25 @@ func TestCopyFromBeforeForcedFailoverIsRefused(t *testing.T) {
 		t.Error("commands would change a store that lacks a forced failover")
 	}
 }
+
+func TestRecoveryWaitsForVoterThatReplacesItsStorage(t *testing.T) {
+	shardView := changeHealth(setCondition(newShard(0), Down, voterIDs[:4]...), "v5", func(health *Health) {
+		health.Status.Status, health.Status.IsLogUnopened = shard.Status{State: shard.StateRebuilding}, true
+	})
+	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); !errors.Is(err, ErrLogUnknown) {
+		t.Errorf("PlanRecovery() = %v; expected ErrLogUnknown", err)
+	}
+}
+
+func TestLaggingSurvivorRevealsHiddenPrimary(t *testing.T) {
+	for advanceAge, isRefused := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		shardView := changeHealth(setCondition(newShard(0), Down, voterIDs...), "east-relay1", func(health *Health) {
+			now := time.Now()
+			health.HeardAt, health.AdvancedAt = now, now.Add(-advanceAge)
+			health.Status.Parent, health.Status.Clock.Wall, health.Status.CurrentAt = "v2", now, now.Add(-time.Hour)
+		})
+		if err := shardView.CheckNoHiddenPrimary(); (err != nil) != isRefused {
+			t.Errorf("with advance_age=%v, CheckNoHiddenPrimary() = %v; expected is_refused=%t", advanceAge, err, isRefused)
+		}
+	}
+}

@@ -37,14 +37,19 @@ func (s Shard) IsStateUnknown() bool {
 // and an election. It is shorter than the time for which a controller repeats a refused request.
 const maxPrimaryEvidenceAge = 2 * time.Second
 
-// CheckNoHiddenPrimary refuses while a node is current with a primary that the controller cannot
+// maxAdvanceAge is how long an open stream counts as working after it has last delivered a commit.
+const maxAdvanceAge = 10 * time.Second
+
+// CheckNoHiddenPrimary refuses while a node receives the commits of a primary that the controller cannot
 // reach. That primary still has its quorum, and a recovery would lose what it acknowledges.
 func (s Shard) CheckNoHiddenPrimary() error {
 	for _, node := range s.Layout.ListNodes() {
 		health := s.Health[node.ID]
 		status := health.Status
 		isCurrent := status.State != shard.StateStarting && !status.Clock.Wall.IsZero() && status.Clock.Wall.Sub(status.CurrentAt) < maxPrimaryEvidenceAge
-		if health.Reachable && isCurrent && !s.Health[status.Primary].Reachable && status.PrimaryEpoch.Generation() >= s.Record.Epoch.Generation() {
+		hasStream := status.State == shard.StateStreaming || status.State == shard.StateCatchingUp
+		isAdvancing := hasStream && !s.Health[status.Parent].Reachable && !health.AdvancedAt.IsZero() && health.HeardAt.Sub(health.AdvancedAt) < maxAdvanceAge
+		if health.Reachable && (isCurrent || isAdvancing) && !s.Health[status.Primary].Reachable && status.PrimaryEpoch.Generation() >= s.Record.Epoch.Generation() {
 			return fmt.Errorf("primary=%s is working, since node=%s still streams its commits; restore the controllers' link to it, or stop it first", status.Primary, node.ID)
 		}
 	}

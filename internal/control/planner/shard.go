@@ -36,6 +36,8 @@ type Health struct {
 	Condition Condition
 	// HeardAt is the time of the last answer, or of the first poll if there was none.
 	HeardAt time.Time
+	// AdvancedAt is the time of the last answer with a later commit or CurrentAt than the one before.
+	AdvancedAt time.Time
 }
 
 // IsWritable reports whether the published primary answers and can commit.

@@ -1,0 +1,10 @@
+# A forced failover did not wait for two kinds of survivor
+
+**Found** by a tester, which is a model, on real processes.
+
+| survivor | symptom | cause | fix | test, which fails without it |
+|---|---|---|---|---|
+| A voter that was replacing damaged storage | Its intact log had the only copy of 200 payments. The command said that no reachable node had them, and quarantined the log. | Such a node reports no log, and counted as empty. | It reports that its log is unopened, and the recovery is refused, as for a node that is starting. | `TestRecoveryWaitsForVoterThatReplacesItsStorage` |
+| A node that the rule needed, whose disk stalled for 16 s | The operation failed after 10 s, and left the others fenced. | It waited only for the most advanced node. | It waits while the plan fails and a reachable node has not adopted the store. | `TestForcedFailoverWaitsForSlowSurvivorThatTheRuleNeeds` |
+
+**Cost.** If no donor can serve the first kind, the operator must stop that node or start it empty.
