@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -190,12 +191,22 @@ func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
 	var output string
 	h.waitForShard(0, func(adminapi.ShardStatus) bool {
 		var err error
-		output, err = h.try("inspect --shard 0")
+		output, err = h.try("inspect --shard 0 --json")
 		return err == nil
 	})
 	for index := range lostCount {
-		if count := strings.Count(output, fmt.Sprintf(`"lost:%d"`, index)); count != 1 {
-			t.Errorf("write %d is listed %d times; expected once", index, count)
+		// A change of primary among the old voters discards an attempt, and the client repeats it in a later epoch.
+		listedCount, epochs := 0, map[string]bool{}
+		for line := range strings.Lines(output) {
+			if count := strings.Count(line, fmt.Sprintf(`"lost:%d"`, index)); count > 0 {
+				var transaction struct{ GTID string }
+				h.check(json.Unmarshal([]byte(line), &transaction))
+				epoch, _, _ := strings.Cut(transaction.GTID, ":")
+				listedCount, epochs[epoch] = listedCount+count, true
+			}
+		}
+		if listedCount == 0 || listedCount != len(epochs) {
+			t.Errorf("write %d is listed %d times in epochs=%v; expected once in each epoch that executed it", index, listedCount, epochs)
 		}
 	}
 }
