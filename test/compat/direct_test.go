@@ -3,8 +3,10 @@
 package compat
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/resp"
@@ -25,28 +27,22 @@ func TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers(t *testing.T) {
 	waitForSuccesses(t, applications, "the start")
 	for range 3 {
 		switchOver(t, cluster)
-		for _, a := range applications {
-			waitForRedirectedCalls(t, a, execute)
-		}
+		waitForRedisPyPipeline(t, applications)
+		waitForSuccesses(t, applications, "a switchover")
 	}
 }
 
-// waitForRedirectedCalls waits for two successes. Its timeout starts again at each increment of a pipeline's counter,
-// because redis-py repeats a redirected pipeline one command at a time, in thousands of round trips.
-func waitForRedirectedCalls(t *testing.T, a *incrementer, execute executeFunc) {
-	expectedCount, counter := a.successCount.Load()+2, ""
-	isFinished := func() bool { return t.Failed() || a.successCount.Load() >= expectedCount }
-	for incrementCount := 0; !isFinished(); incrementCount++ {
-		if incrementCount > 3*pairsPerPipeline {
-			t.Fatalf("%s has not succeeded twice after increment_count=%d", a.name, incrementCount)
+// waitForRedisPyPipeline waits for the redirected pipeline, which redis-py repeats one command at a time.
+func waitForRedisPyPipeline(t *testing.T, applications []*incrementer) {
+	const maxCommandDuration = 100 * time.Millisecond
+	const timeout = 2 * pairsPerPipeline * maxCommandDuration
+	index := slices.IndexFunc(applications, func(a *incrementer) bool { return a.name == "redis-py/pipeline" })
+	waitForSuccesses(t, slices.Delete(slices.Clone(applications), index, index+1), "a switchover")
+	count := &applications[index].successCount
+	for expectedCount, deadline := count.Load()+2, time.Now().Add(timeout); count.Load() < expectedCount && !t.Failed(); time.Sleep(paymentInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the pipeline of redis-py has not succeeded twice within timeout=%v", timeout)
 		}
-		waitUntil(t, a.name+" progresses after a switchover", func() bool {
-			previous := counter
-			if reply := mustExecute(t, execute, "GET", "{b}"+a.name); reply[0] == '$' {
-				counter = reply
-			}
-			return isFinished() || counter != previous
-		})
 	}
 }
 
