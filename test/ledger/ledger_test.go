@@ -50,7 +50,8 @@ func isFailover(err error) bool {
 
 // runScript sends each line "request -> text", and expects a reply that contains text.
 // After a failover it repeats the request, or its whole transaction. Only after
-// UNCERTAIN may the repetition of a payment that is expected to be "ok" be a duplicate.
+// UNCERTAIN may the repetition of a payment that is expected to be "ok" be a duplicate,
+// and in a transaction only if all of its payments are.
 func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 	t.Helper()
 	connection, lines := dialPrimary(t, cluster), strings.Split(strings.TrimSpace(script), "\n")
@@ -73,7 +74,7 @@ func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 			reply = err
 		}
 		actual := formatReply(reply)
-		if index == uncertainIndex && !strings.Contains(expected, "duplicate") {
+		if index == uncertainIndex && !strings.Contains(expected, "duplicate") && !strings.Contains(actual, "[ok ") {
 			actual = strings.ReplaceAll(actual, "duplicate", "ok")
 		}
 		if !strings.Contains(actual, expected) {

@@ -27,9 +27,6 @@ func newTestOptions(fs vfs.FS, variant uint64) Options {
 	options := Options{FS: fs, Directory: "node/storage", MemoryBudget: MinMemoryBudget}
 	options.tuning = tuning{memtableSize: 24 << 10, splitSize: 8 << 10, recordFileSize: 4 << 10, cacheSize: 4 << 10}
 	options.tuning.keyHasher = []keyHasher{math.MaxUint64, 0xff << 56, math.MaxUint64, 0xf0<<56 | 0x3f}[variant%4]
-	if variant%8 >= 4 {
-		options.GetFormatVersion = func() shard.FormatVersion { return shard.MaxFormatVersion }
-	}
 	return options.withSummaryBudget(variant%3 != 2)
 }
 
@@ -43,12 +40,17 @@ func (o Options) withSummaryBudget(hasBudget bool) Options {
 
 func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	runSeed := func(seed uint64, version shard.FormatVersion) {
+		newOptions := func(fs vfs.FS) Options {
+			options := newTestOptions(fs, seed)
+			options.GetFormatVersion = func() shard.FormatVersion { return version }
+			return options
+		}
+		t.Run(fmt.Sprintf("seed=%d,version=%d", seed, version), func(t *testing.T) {
 			t.Parallel()
 			fs, load, expected := vfs.NewCrashableMem(), newWorkload(seed, 600), newModel()
 			load.hasExpiry = seed%5 != 0
-			engine := openEngine(t, newTestOptions(fs, seed))
+			engine := openEngine(t, newOptions(fs))
 			for round := range 15 {
 				if round == int(seed%7)*3 {
 					load.startTimedWrites()
@@ -57,7 +59,7 @@ func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 				switch load.random.IntN(6) {
 				case 0:
 					requireNoError(t, engine.Close())
-					engine = openEngine(t, newTestOptions(fs, seed))
+					engine = openEngine(t, newOptions(fs))
 				case 1:
 					requireNoError(t, engine.Flush())
 					if engine.Durable() != load.position.Sequence {
@@ -67,7 +69,7 @@ func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 					durable := engine.Durable()
 					fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * load.random.IntN(3), RNG: load.random})
 					requireNoError(t, engine.Close())
-					engine = openEngine(t, newTestOptions(fs, seed))
+					engine = openEngine(t, newOptions(fs))
 					if engine.AppliedSequence() < durable {
 						t.Fatalf("AppliedSequence() = %d after a crash, expected at least durable=%d", engine.AppliedSequence(), durable)
 					}
@@ -77,6 +79,12 @@ func TestEngineMatchesModelAcrossCrashes(t *testing.T) {
 			}
 			requireNoError(t, engine.Close())
 		})
+	}
+	for seed := range *seedCount {
+		runSeed(seed, shard.FormatVersion1)
+		if seed%8 >= 4 {
+			runSeed(seed, shard.MaxFormatVersion)
+		}
 	}
 }
 

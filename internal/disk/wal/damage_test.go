@@ -185,8 +185,11 @@ func (unsyncableFile) SyncData() error { return syscall.EIO }
 func TestFrameIsNotSyncedWithoutItsSyncPoint(t *testing.T) {
 	log := openLog(t, newOptions(vfs.NewMem()))
 	synced := appendFrames(t, log, 1, 1)[0].Position()
-	log.syncPointFile = unsyncableFile{log.syncPointFile}
+	file := log.syncPointFile
+	log.syncPointFile = unsyncableFile{file}
 	requireNoError(t, log.Append(buildFrame(synced, 1, 100)))
+	requireError(t, log.Sync(), syscall.EIO)
+	log.syncPointFile = file // A second fsync would succeed, although the kernel has dropped the page.
 	requireError(t, log.Sync(), syscall.EIO)
 	if log.Synced() != synced.Sequence {
 		t.Errorf("synced=%d, expected %d", log.Synced(), synced.Sequence)

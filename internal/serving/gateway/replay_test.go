@@ -63,11 +63,15 @@ func TestTransactionIsRefusedAfterRestartHasDroppedItsWatch(t *testing.T) {
 	runWithRestart(t, func(f *fixture, restart func()) {
 		f.connect().expectReplies("WATCH a", "+OK")
 		restart()
-		time.Sleep(10 * time.Second)
+		earlyClient := f.connect()
 		f.connect().expectReplies("MULTI;SET a 2;EXEC", "+OK +QUEUED -UNAVAILABLE")
-		client := f.connect()
-		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
-		client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
+		expectOneRefusal := func(client *testClient) {
+			client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+			client.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
+		}
+		expectOneRefusal(earlyClient)
+		time.Sleep(10 * time.Second)
+		expectOneRefusal(f.connect())
 	})
 }
 
