@@ -51,11 +51,12 @@ type fixture struct {
 	ctx context.Context
 }
 
-func startFixture(t *testing.T) *fixture { return startConfiguredFixture(t, nil) }
+func startFixture(t *testing.T) *fixture { return startConfiguredFixture(t, devcluster.Options{}) }
 
-func startConfiguredFixture(t *testing.T, configure func(*config.Cluster)) *fixture {
+func startConfiguredFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Configure: configure})
+	options.HasNoDelay = true
+	cluster := devtest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{Cluster: cluster, t: t, ctx: ctx}
@@ -75,6 +76,15 @@ func (f *fixture) getPrimary() config.Node {
 	return primary
 }
 
+// switchOver returns once the controller names another primary.
+func (f *fixture) switchOver() {
+	f.t.Helper()
+	former := f.getPrimary()
+	f.runOperation(adminapi.KindSwitchover)
+	_, err := f.WaitForShard(f.ctx, 0, func(status adminapi.ShardStatus) bool { return status.Writable && status.Primary != former.ID })
+	requireNoError(f.t, err)
+}
+
 func (f *fixture) connectClient(options client.Options) *client.Client {
 	f.t.Helper()
 	options.Addresses = f.ListClientAddresses()
@@ -90,9 +100,9 @@ type connection struct {
 	t *testing.T
 }
 
-func (f *fixture) dialAddress(address string) connection {
+func (f *fixture) dialAddress(address string, options ...redis.DialOption) connection {
 	f.t.Helper()
-	dialed, err := redis.DialContext(f.ctx, "tcp", address, redis.DialReadTimeout(scenarioTimeout))
+	dialed, err := redis.DialContext(f.ctx, "tcp", address, append(options, redis.DialReadTimeout(scenarioTimeout))...)
 	requireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = dialed.Close() })
 	return connection{dialed, f.t}
@@ -120,6 +130,14 @@ func (c connection) expectReply(expected, command string) {
 	if actual := c.sendCommand(command); actual != expected {
 		c.t.Fatalf("command=%.60q got reply=%q, expected %q", command, actual, expected)
 	}
+}
+
+// sendTransaction returns the text of the reply to EXEC.
+func (c connection) sendTransaction(command string) string {
+	c.t.Helper()
+	c.expectReply("OK", "MULTI")
+	c.expectReply("QUEUED", command)
+	return c.sendCommand("EXEC")
 }
 
 // lossyConnection discards the reply to a counter's first increment, calls onLoss, and ends.

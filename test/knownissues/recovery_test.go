@@ -12,13 +12,13 @@ import (
 )
 
 func TestIsolatedVotersAcknowledgeNothingAfterForcedFailover(t *testing.T) {
-	f := startConfiguredFixture(t, func(cluster *config.Cluster) {
+	f := startConfiguredFixture(t, devcluster.Options{Configure: func(cluster *config.Cluster) {
 		for index, node := range cluster.Nodes {
 			if node.Region == "east" {
 				cluster.Nodes[index].Zone = "east-" + node.ID // The survivors must be able to meet the rule.
 			}
 		}
-	})
+	}})
 	former := f.dialPrimary()
 	voterIDs := []string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}
 	requireNoError(t, f.Partition(voterIDs, []string{devcluster.TargetControllers, "east"}))

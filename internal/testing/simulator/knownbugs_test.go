@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/model/shard"
 )
 
 // The tests in this file show the README's known issues, and are expected to fail.
@@ -50,4 +52,51 @@ func TestTwoVotersElectLongAfterLossOfThirdZone(t *testing.T) {
 		s.findNode("voter2").powerOffIndefinitely()
 		s.expectWriteWithin(resumeTimeout)
 	}, useOnlyVoters)
+}
+
+// Three undrained voters in two zones run at the end, but only two of them are among the four members.
+func TestDrainedSubstituteCanBeSwitchedOffAfterTwoFailures(t *testing.T) {
+	runFailingScenario(t, "scenario", func(s *scenario) {
+		voters := s.listVoters() // Their zones are a, b, c, a, b.
+		drained, returning, lost := voters[2], voters[1], voters[4]
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[drained.index].Drained = true })
+		for _, voter := range []*node{returning, lost, drained} {
+			s.runFor(6 * time.Second)
+			voter.powerOffIndefinitely()
+		}
+		s.runFor(6 * time.Second)
+		returning.restorePower()
+		s.expectWriteWithin(resumeTimeout)
+	}, useOnlyVoters)
+}
+
+func TestSchedulingDelayDeposesNoPrimary(t *testing.T) {
+	runFailingScenario(t, "scenario", func(s *scenario) {
+		s.runFor(time.Second)
+		s.expectNoEvent(shard.EventEstablished, func() {
+			s.primary.pause(30 * time.Millisecond)
+			s.runFor(time.Second)
+		})
+	}, useOnlyVoters, useSteadyLoad)
+}
+
+// The voters that return are a majority, and their logs have every frame.
+func TestVoterWithDamagedSyncPointKeepsItsVote(t *testing.T) {
+	newScript := func(flippedBits byte) func(*scenario) {
+		return func(s *scenario) {
+			for _, voter := range s.nodes {
+				voter.powerOffIndefinitely()
+			}
+			damaged := s.others[0]
+			file := damaged.disk.find(damaged.getLayout().LogPath()).entries["synced"]
+			value := file.data[9] ^ flippedBits
+			file.data[9], file.durableData[9] = value, value
+			damaged.hasDamagedLog = flippedBits != 0
+			damaged.restorePower()
+			s.primary.restorePower()
+			s.expectWriteWithin(resumeTimeout)
+		}
+	}
+	runScenario(t, newScript(0), useThreeVoters, useOnlyVoters)
+	runFailingScenario(t, "scenario", newScript(1), useThreeVoters, useOnlyVoters)
 }
