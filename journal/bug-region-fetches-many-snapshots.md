@@ -14,3 +14,6 @@ parent, and rebuilt in a loop. Seed 2363 showed it; see `TestReaderWaitsForNoSna
 
 A tester then stopped the relay during its transfer, and most readers fetched their own snapshots. They had all given up on the relay at the same time, and their wait
 for each other had long expired. That wait now restarts with each sign of a transfer (`TestOnlyFirstReaderFetchesSnapshotAfterRelayFails`).
+
+Waiting for a successor brought that loop back through a third reader, in 1 of 40,000 new seeds (720004878). The first guess, that a node was taken for its own
+successor, changed nothing. A reader now waits for nobody once a descendant fetches a snapshot: `TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot`.

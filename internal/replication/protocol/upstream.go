@@ -59,6 +59,8 @@ type parentSearch struct {
 	awaitedUntil map[string]time.Duration
 	// successorAwaitedUntil is until when a node that waits for the same snapshot may take over, if its transfer fails.
 	successorAwaitedUntil time.Duration
+	// rebuilding lists the nodes that have said that they fetch a snapshot.
+	rebuilding []string
 	// failedPassCount counts the passes over all nodes. The next one starts at nextPassAt.
 	failedPassCount int
 	nextPassAt      time.Duration
@@ -233,7 +235,11 @@ func (s *parentSearch) awaitsRegionSnapshot(now time.Duration, tree treeView) bo
 	hasNearbyDonor := slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
 		return peer.Region == tree.self.Region && slices.Contains(s.purged, peer.ID)
 	})
-	return !hasNearbyDonor && now-s.purgedAt < maxRegionSnapshotWait && slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
+	// Whoever this node would wait for may itself wait for that descendant.
+	isNeededByDescendant := slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
+		return slices.Contains(s.rebuilding, peer.ID) && tree.isPlannedDescendant(peer)
+	})
+	return !hasNearbyDonor && !isNeededByDescendant && now-s.purgedAt < maxRegionSnapshotWait && slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
 		rank := tree.getParentRank(peer)
 		return (rank == rankNearbyRelay || rank == rankPrecedingReader) && now < s.awaitedUntil[peer.ID] && !tree.isPlannedDescendant(peer)
 	})
@@ -255,6 +261,9 @@ func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 		u.search.awaitNode(s.parent, now+regionSnapshotWait)
 		// The first waiting reader needs one such wait to give up, and a search to start.
 		u.search.successorAwaitedUntil = now + 3*regionSnapshotWait
+		if !slices.Contains(u.search.rebuilding, s.parent) {
+			u.search.rebuilding = append(u.search.rebuilding, s.parent)
+		}
 	}
 	u.search.isRedirected = u.search.isRedirected || reason == RefusalFarBehind
 }

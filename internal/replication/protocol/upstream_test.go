@@ -300,3 +300,19 @@ func TestReaderWaitsForNoSnapshotOfItsDescendant(t *testing.T) {
 		t.Errorf("streams=%v, expected a snapshot", s.parents)
 	}
 }
+
+func TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot(t *testing.T) {
+	s := newUpstreamScript(t, "reader3", "voter2")
+	s.tree.peers[0].Parent, s.tree.peers[1].Parent = "reader3", "voter2"
+	reasons := map[string]RefusalReason{"reader1": RefusalRebuilding, "reader2": RefusalBehind, "voter2": RefusalPurged}
+	for ; s.now < 2*regionSnapshotWait && !s.needsSnapshot; s.wait(reconnectInterval) {
+		for _, id := range slices.Sorted(maps.Keys(s.parents)) {
+			if reason, isAnswering := reasons[s.parents[id]]; isAnswering {
+				s.upstream.handleRefusal(s.now, s.upstream.findStream(id), reason)
+			}
+		}
+	}
+	if !s.needsSnapshot {
+		t.Errorf("streams=%v, expected a snapshot", s.parents)
+	}
+}
