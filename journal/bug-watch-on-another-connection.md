@@ -25,7 +25,7 @@ A marker for each slot misses a watch on another slot of the shard. Without a ti
 
 **redis-py.** A tester then lost updates with its `RedisCluster`, at a crash of the primary and at a restart of the gateway. It repeats `MULTI` on any pooled connection, whose check another thread had used up.
 Only a transaction without `WATCH` now uses up that check. Where the lost connection's keys are known, on the gateway or on the same node, every such transaction on them is refused for a minute (`TestOtherCallerOfPooledConnectionUsesUpNoCheck`).
-A tester's watcher then stopped an account's payments for 61 s by exiting, so payments are refused only once for each connection (`TestExitOfWatchingClientFailsOnePaymentOfEachConnection`).
+A tester's watcher then stopped an account's payments for 61 s by exiting, and refusing them only once for each connection let a watched payment commit in 12 of 12 runs. They are now refused for the 15 s of redis-py's retries (`TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries`).
 A new primary does not know the keys, so a second thread's retry on the same connection still passes. Refusing all such transactions, or those on recently watched keys, would stop an application's plain ones after each routine switchover.
 
 **What remains.** While the first connection looks open, the second is exactly another client's plain transaction on a watched key, which must execute. A library without a name cannot be told from

@@ -3,9 +3,13 @@ package replayguard
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/model/hashslot"
 )
+
+// pooledRetryDuration exceeds the sum of redis-py's default delays before its retries.
+const pooledRetryDuration = 15 * time.Second
 
 // maxWatchedKeyCount bounds the keys that a history records.
 const maxWatchedKeyCount = 64
@@ -89,14 +93,18 @@ func (h *History) isAnyAbandonedLocked(digest Digest, keys [][]byte) bool {
 
 // MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled
 // connection says nothing about it, so the result is true for the first one, and for all that name an abandoned key.
-// If isPayment, it is true at most once, so that an exit of one client does not stop the payments of an account.
+// If isPayment, it is true only once after pooledRetryDuration, which bounds the outage of an account.
 func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if !h.poolsWatch {
 		return h.mayHaveLostWatchLocked(digest, keys)
 	}
-	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || (!isPayment || !h.hasLackedWatch) && h.isAnyAbandonedLocked(digest, keys)
+	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || (!isPayment || !h.hasLackedWatch) && h.isAnyAbandonedLocked(digest, keys) ||
+		slices.ContainsFunc(keys, func(key []byte) bool {
+			orphans := h.guard.orphans[digest.Add(key)]
+			return len(orphans) > 0 && orphans[len(orphans)-1].expiresAt-h.guard.clock > orphanLifetime-pooledRetryDuration
+		})
 	h.hasLackedWatch = h.hasLackedWatch || mayLack
 	return mayLack
 }

@@ -105,13 +105,16 @@ func TestExitOfWatchingClientFailsNoTransactionOnAnotherSlot(t *testing.T) {
 	}
 }
 
-func TestExitOfWatchingClientFailsOnePaymentOfEachConnection(t *testing.T) {
+func TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries(t *testing.T) {
 	runServer(t, Options{}, func(f *fixture) {
 		watching, c := f.connect().nameLibrary("redis-py"), f.connect().nameLibrary("redis-py")
 		watching.send("MSET {a} 5 {a}to 0", "WATCH {a}").expectReplies("OK", "OK")
 		watching.closeSocket()
 		payment := []string{"MULTI", "TRANSFER {a}p {a} {a}to 1", "EXEC"}
-		c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		for range 2 {
+			c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			time.Sleep(8 * time.Second)
+		}
 		c.send(payment...).takeReplies()
 		c.send("GET {a}to").expectReplies("1")
 	})
