@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
 )
@@ -174,12 +175,16 @@ func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
 	h.run("verify")
 	laggingVoter := slices.DeleteFunc(h.getShard(0).AckSet, func(id string) bool { return id == h.getShard(0).Primary })[0]
 	h.check(h.Partition([]string{"home"}, nil))
+	callEpochs := []gtid.Epoch{h.getShard(0).Epoch} // A write runs between the epoch at its index and the next.
 	for index := range lostCount {
 		if index == lostCount/2 {
 			h.check(h.Kill(laggingVoter))
 		}
-		reply, _ := connected.Write(h.ctx, "SET", fmt.Sprintf("lost:%d", index), "1", "NX")
+		reply, token := connected.Write(h.ctx, "SET", fmt.Sprintf("lost:%d", index), "1", "NX")
 		h.check(reply.Error())
+		acknowledged, err := gtid.ParseToken(token.String())
+		h.check(err)
+		callEpochs = append(callEpochs, acknowledged.Epoch)
 	}
 	h.check(h.Kill("home"))
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
@@ -196,12 +201,17 @@ func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
 	})
 	for index := range lostCount {
 		// A change of primary among the old voters discards an attempt, and the client repeats it in a later epoch.
-		listedCount, epochs := 0, map[string]bool{}
+		listedCount, epochs := 0, map[gtid.Epoch]bool{}
 		for line := range strings.Lines(output) {
 			if count := strings.Count(line, fmt.Sprintf(`"lost:%d"`, index)); count > 0 {
 				var transaction struct{ GTID string }
 				h.check(json.Unmarshal([]byte(line), &transaction))
-				epoch, _, _ := strings.Cut(transaction.GTID, ":")
+				listed, err := gtid.ParseToken("0:" + transaction.GTID)
+				h.check(err)
+				epoch := listed.Epoch
+				if epoch < callEpochs[index] || epoch > callEpochs[index+1] {
+					t.Errorf("write %d is listed in epoch=%d; expected one within %v", index, epoch, callEpochs[index:index+2])
+				}
 				listedCount, epochs[epoch] = listedCount+count, true
 			}
 		}
