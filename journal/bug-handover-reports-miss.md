@@ -1,0 +1,7 @@
+# A gateway that is cut off from several voters gets its handover late
+
+- **Found by:** a tester (a model), on real processes.
+- **Symptom:** A gateway that reached one of five voters wrote nothing for 71 s, while status said healthy. With two it waited 31 to 33 s, and with four 11.8 s.
+- **Cause:** `reportUnreachable` dials one random voter in each cycle. A blocked one costs a second dial timeout, and the primary then restarts its [window of 3 s](bug-partly-unreachable-primary.md).
+- **Still open.** No fix was tried. The report could go to a voter whose watcher is connected.
+- **Test:** None.
