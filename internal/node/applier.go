@@ -79,6 +79,8 @@ func (i *instance) waitForFramesToApply(ctx context.Context) {
 
 func (i *instance) apply(frames []frame.Frame, needsChecksum bool) error {
 	last := frames[len(frames)-1]
+	// The status shows each frame of the batch as soon as it is applied.
+	i.applier.frameTime.Store(frames[0].Time().UnixNano())
 	if err := i.engine.Apply(frames); err != nil {
 		return fmt.Errorf("apply frames up to gtid=%s: %w", last.Position().GTID, err)
 	}
