@@ -3,10 +3,8 @@
 package compat
 
 import (
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/resp"
@@ -27,32 +25,7 @@ func TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers(t *testing.T) {
 	waitForSuccesses(t, applications, "the start")
 	for range 3 {
 		switchOver(t, cluster)
-		waitForRedisPyPipeline(t, applications, execute)
 		waitForSuccesses(t, applications, "a switchover")
-	}
-}
-
-// waitForRedisPyPipeline waits for the redirected pipeline, which redis-py repeats one command at a time.
-// Only its progress may take longer than the timeout of waitUntil, which still bounds a stall.
-func waitForRedisPyPipeline(t *testing.T, applications []*incrementer, execute executeFunc) {
-	const maxCommandDuration = 100 * time.Millisecond
-	const timeout = 2 * pairsPerPipeline * maxCommandDuration
-	index := slices.IndexFunc(applications, func(a *incrementer) bool { return a.name == "redis-py/pipeline" })
-	waitForSuccesses(t, slices.Delete(slices.Clone(applications), index, index+1), "a switchover")
-	count := &applications[index].successCount
-	expectedCount, counter := count.Load()+2, ""
-	isFinished := func() bool { return count.Load() >= expectedCount || t.Failed() }
-	for deadline := time.Now().Add(timeout); !isFinished(); time.Sleep(maxCommandDuration) {
-		waitUntil(t, "the pipeline of redis-py progresses", func() bool {
-			previous := counter
-			if reply := mustExecute(t, execute, "GET", "{b}"+applications[index].name); reply[0] == '$' {
-				counter = reply
-			}
-			return counter != previous || isFinished()
-		})
-		if time.Now().After(deadline) {
-			t.Fatalf("the pipeline of redis-py has not succeeded twice within timeout=%v", timeout)
-		}
 	}
 }
 
