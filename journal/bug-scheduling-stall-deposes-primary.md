@@ -17,6 +17,7 @@ long as they run, and a collection stops the process until its last thread gets 
 - **Test:** `TestSchedulingDelayDeposesNoContendedPrimary`. No fault test changed.
 - **Result:** Beside two busy loops on its 4 cores, `TestIncident19` failed 4 of 8 runs before and 1 of 8 after, run alternately. The machine's load average reached 200.
 - **Cost:** A silent failure on shared processors takes 30 ms longer to detect. The longest gap in `TestRepeatedStalls` and `TestFailoverNeedsNoStore` rose from 80 to 96 ms; their limit is 150 ms.
+  It also applies at 40,000 payments/s with 8 cores for the first primary: the longest gap of a churn run rose from 29-32 ms to 62-67 ms.
 - **Rejected:** A longer timeout would only move the failures to that limit. Raising the limit of slowness too would keep a primary with 400 ms fsyncs.
 
 Fault tests also had write gaps of 101 to 152 ms without an election, with and without moves, while other programs used the disk. Their cause is not shown.
