@@ -17,3 +17,7 @@ for each other had long expired. That wait now restarts with each sign of a tran
 
 Waiting for a successor brought that loop back through a third reader, in 1 of 40,000 new seeds (720004878). The first guess, that a node was taken for its own
 successor, changed nothing. A reader now waits for nobody once a descendant fetches a snapshot: `TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot`.
+
+**Still open.** A later tester killed the relays 1 s into their transfers, and 3 of 10 readers fetched over the long link in each of three runs. The extra ones had probably just adopted
+another reader as their parent, which does not call `awaitNode`. In 2 of 7 runs a reader also fetched a snapshot that was no newer than its data: the current donor was busy, and
+`snapshot.Fetch` requires no minimum sequence of the next. Every run converged within 40 s. No fix was tried.
