@@ -3,6 +3,9 @@
 - **Found by:** a tester (a model), on real processes.
 - **Symptom:** A backup got `SIGTERM` during an upload to a location with room for 1.5 snapshots. After six times the retention, the parts still took 44 of 80 MB, and no snapshot succeeded.
   If that snapshot starts a generation, no later payment is restorable.
-- **Cause:** `listExpiredSinceSnapshot` exempts every part that is newer than the newest snapshot, at any age. `discardUploadIfFull` knows only its own process's parts.
-- **Still open.** No fix was tried. The exemption needs an age limit.
-- **Test:** `TestFullLocationIsPrunedOfInterruptedUpload`, an expected failure.
+- **Cause:** `listExpiredSinceSnapshot` exempts every part that is newer than the newest snapshot, at any age. `discardUploadIfFull` knew only its own process's parts.
+- **Fix:** When a snapshot does not fit, `discardUploadIfFull` also deletes each part that no snapshot names and that is older than a day or the retention.
+  It runs only between its process's uploads, and deletes nothing while a snapshot's description is unreadable.
+- **Test:** `TestFullLocationIsPrunedOfInterruptedUpload`.
+- **Rejected:** an age limit in `listExpiredSinceSnapshot`. That runs during uploads, so it could delete the parts of a slow one.
+- **Cost:** The location stays full until the parts have that age, and the attempt that deletes them still fails.

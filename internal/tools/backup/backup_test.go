@@ -89,8 +89,18 @@ func (f *fixture) listObjects(directory string) []objectstore.Object {
 	return objects
 }
 
+// sizedFS reports a constant usage for a file system in memory, which has none.
+type sizedFS struct {
+	vfs.FS
+	availableSize uint64
+}
+
+func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: f.availableSize, AvailBytes: f.availableSize}, nil
+}
+
 func newNodeOptions(disk vfs.FS) datadir.Options {
-	return datadir.Options{FS: disk, Path: "/data", ClusterID: "restored", NodeID: "node"}
+	return datadir.Options{FS: sizedFS{disk, 1 << 40}, Path: "/data", ClusterID: "restored", NodeID: "node"}
 }
 
 func (f *fixture) restore(disk vfs.FS, target Target) (Result, error) {

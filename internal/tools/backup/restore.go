@@ -159,9 +159,24 @@ func (r *restorer) stageSnapshot(ctx context.Context, source Snapshot) error {
 	return r.saveProgress()
 }
 
+// openStorage opens the staged storage, and limits its background work to the disk's free space.
+func (r *restorer) openStorage() (*storage.Engine, error) {
+	usage, err := r.staging.FS.GetDiskUsage(r.staging.Path)
+	if err != nil {
+		return nil, err
+	}
+	return storage.Open(storage.Options{
+		FS: r.staging.FS, Directory: r.staging.StoragePath(), MemoryBudget: r.memoryBudget, DiskSize: int64(usage.UsedBytes + usage.AvailBytes),
+		GetAvailableSize: func() int64 {
+			current, _ := r.staging.FS.GetDiskUsage(r.staging.Path) // A failure counts as no free space.
+			return int64(current.AvailBytes)
+		},
+	})
+}
+
 // stageLog takes the staged storage to the target, and gives it an empty log.
 func (r *restorer) stageLog(ctx context.Context) (result Result, err error) {
-	engine, err := storage.Open(storage.Options{FS: r.staging.FS, Directory: r.staging.StoragePath(), MemoryBudget: r.memoryBudget})
+	engine, err := r.openStorage()
 	if err != nil {
 		return Result{}, err
 	}

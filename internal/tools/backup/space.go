@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +18,9 @@ import (
 
 // clockDirectory holds an empty object for as long as it takes to read the store's clock.
 const clockDirectory = "clock"
+
+// maxUploadDuration is the age, unless the retention is shorter, from which a part of no snapshot counts as that of an interrupted upload.
+const maxUploadDuration = 24 * time.Hour
 
 // observedSnapshot says since when this process has known the newest complete snapshot, by the monotonic clock.
 type observedSnapshot struct {
@@ -84,8 +90,8 @@ func (r Repository) readStoreClock(ctx context.Context) (time.Time, error) {
 	return objects[0].ModifiedAt, err
 }
 
-// discardUploadIfFull deletes the parts of a snapshot for which cause shows that it does not fit.
-// They would keep the space from the log. No upload may be in progress.
+// discardUploadIfFull deletes the parts of a snapshot for which cause shows that it does not fit, and those of
+// interrupted uploads. They would keep the space from the log and the next snapshot. No upload may be in progress.
 func (a *Archiver) discardUploadIfFull(ctx context.Context, cause error) error {
 	if !isLocationError(cause) || !objectstore.IsFull(cause) {
 		return nil
@@ -109,5 +115,29 @@ func (a *Archiver) discardUploadIfFull(ctx context.Context, cause error) error {
 			names = append(names, repository.formatName(filesDirectory, object))
 		}
 	}
-	return repository.deleteObjects(ctx, names)
+	if err := repository.deleteObjects(ctx, names); err != nil {
+		return err
+	}
+	// A recent part stays, in case another process is taking a snapshot.
+	names, err := repository.listOldParts(ctx, min(cmp.Or(a.options.Retention, maxUploadDuration), maxUploadDuration))
+	if err != nil {
+		return err
+	}
+	return repository.deleteObjects(ctx, slices.DeleteFunc(names, func(name string) bool { return isUsed[path.Base(name)] }))
+}
+
+// listOldParts returns the names of the parts that are at least minAge old by the local clock,
+// and by the store's unless it refuses even an empty object.
+func (r Repository) listOldParts(ctx context.Context, minAge time.Duration) (names []string, err error) {
+	now := time.Now()
+	if storeTime, err := r.readStoreClock(ctx); err == nil && storeTime.Before(now) {
+		now = storeTime
+	}
+	objects, err := r.Store.List(ctx, r.formatName(filesDirectory), "")
+	for _, object := range objects {
+		if now.Sub(object.ModifiedAt) >= minAge {
+			names = append(names, object.Name)
+		}
+	}
+	return names, err
 }

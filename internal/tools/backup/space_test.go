@@ -113,3 +113,44 @@ func TestSnapshotThatDoesNotFitLeavesNoParts(t *testing.T) {
 	}
 	f.requireRestore(Target{}, newGTID(1, 5010))
 }
+
+func TestFullLocationIsPrunedOfInterruptedUpload(t *testing.T) {
+	const shortRetention = 100 * time.Millisecond
+	f := newFixture(t, t.TempDir())
+	f.Commit(1, 10)
+	f.backUp()
+	recordedCount := len(f.listObjects(filesDirectory))
+	f.Commit(1, 5000)
+	f.runInterval()
+	f.limitLocation(8 << 20) // One snapshot of 5 MB fits, and two do not.
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	store := f.repository.Store
+	f.repository.Store = hookedStore{Store: store, beforePut: func(name string) error {
+		if strings.HasPrefix(name, snapshotsDirectory) {
+			cancel()
+		}
+		return ctx.Err()
+	}}
+	if err := f.newArchiver().BackUp(ctx); err == nil || ctx.Err() == nil {
+		t.Fatalf("BackUp returned %v, expected its cancellation", err)
+	}
+	f.repository.Store = store
+	uploadedCount := len(f.listObjects(filesDirectory))
+	time.Sleep(2 * shortRetention)
+
+	for _, step := range []struct {
+		retention     time.Duration
+		expectedCount int
+	}{{0, uploadedCount}, {time.Hour, uploadedCount}, {shortRetention, recordedCount}} {
+		restarted := f.newArchiver()
+		restarted.options.Retention = step.retention
+		err := restarted.BackUp(t.Context())
+		if partCount := len(f.listObjects(filesDirectory)); !errors.Is(err, syscall.ENOSPC) || partCount != step.expectedCount {
+			t.Fatalf("retention=%s left part_count=%d with error %v, expected %d and ENOSPC", step.retention, partCount, err, step.expectedCount)
+		}
+	}
+	f.requireRestore(Target{}, newGTID(1, 5010))
+	f.backUp()
+}
