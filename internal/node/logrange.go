@@ -2,9 +2,12 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 
 	"example.com/cascade/internal/disk/audit"
+	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -47,4 +50,43 @@ func (i *instance) isWithinReaderLog(request *http.Request) bool {
 	_, err := fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last)
 	applied, state := i.engine.AppliedSequence(), i.directory.State()
 	return err == nil && i.ctx.Err() == nil && !state.Errant && base <= applied && applied <= last
+}
+
+// validateRefillCheckpoint rejects storage that the kept log cannot continue: storage from before the log's
+// base, or from a branch that a later epoch of the log has replaced. Installing it would cost the node its log.
+func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
+	if n.mustReplaceLog() {
+		return nil
+	}
+	log, err := audit.OpenLog(n.directory.Layout, n.directory.LogPath())
+	if err != nil {
+		return nil //nolint:nilerr // The next instance handles a damaged log.
+	}
+	defer func() { _ = log.Close() }() // The log is read-only.
+	position, last := checkpoint.Position(), log.Last()
+	if position.Sequence < log.Base() {
+		return fmt.Errorf("position=%s precedes the log with base_sequence=%d", position, log.Base())
+	}
+	if isContained, err := log.Contains(position); err == nil && !isContained && position.Compare(last.GTID) <= 0 {
+		return fmt.Errorf("position=%s is on another branch than the log with last=%s", position, last)
+	}
+	return nil
+}
+
+// doesStagingExtendLog reports whether the kept log is undamaged and a proper prefix of the staged log's history.
+// It returns false after an error, so that the log stays and the next instance handles its damage.
+func (n *node) doesStagingExtendLog() bool {
+	log, err := wal.OpenReadOnly(wal.Options{FS: n.FS, Directory: n.directory.LogPath(), VerifyAfter: math.MaxUint64, MustExist: true})
+	if err != nil {
+		return false
+	}
+	defer func() { _ = log.Close() }() // Both logs are read-only.
+	staging := datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}
+	staged, err := audit.OpenLog(staging, staging.LogPath())
+	if err != nil {
+		return false
+	}
+	defer func() { _ = staged.Close() }()
+	last := log.Last()
+	return !log.Damaged() && last.Sequence < staged.Last().Sequence && staged.History().MayContain(last.GTID)
 }

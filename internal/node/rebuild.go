@@ -12,10 +12,10 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/snapshot"
 )
@@ -38,7 +38,9 @@ var (
 
 // fetchSnapshot fills the staging directory. While checkRoom returns errNoRoom,
 // it says so in the status and waits.
-func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonors func() []string, checkRoom func(missingSize int64) error) error {
+func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonors func() []string, checkRoom func(missingSize int64) error,
+	validateCheckpoint func(gtid.Checkpoint) error,
+) error {
 	listDonorURLs := func() (urls []string) {
 		for _, id := range listDonors() {
 			if spec, found := n.getMembers()[id]; found {
@@ -60,7 +62,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 	for {
 		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
 			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs, IsDistant: isDistant,
-			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger,
+			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger, ValidateCheckpoint: validateCheckpoint,
 			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})
 		if err == nil {
@@ -102,9 +104,14 @@ func (n *node) checkRoom(size int64) error {
 	return fmt.Errorf("%w: free or add missing_bytes=%d", errNoRoom, size-int64(usage.AvailBytes))
 }
 
+// addSnapshotReserve returns missingSize plus the spooled log and the reserve of a disk of diskSize.
+func addSnapshotReserve(missingSize int64, diskSize uint64) int64 {
+	return missingSize + missingSize/spoolRatio + int64(getReserveSize(diskSize))
+}
+
 // checkRoomBeside returns errRemoveStorage if a snapshot and its spooled log fit only in place of the storage.
 func (i *instance) checkRoomBeside(missingSize int64) error {
-	if err := i.checkRoom(missingSize + missingSize/spoolRatio + int64(getReserveSize(i.diskReport.get().TotalBytes))); !errors.Is(err, errNoRoom) {
+	if err := i.checkRoom(addSnapshotReserve(missingSize, i.diskReport.get().TotalBytes)); !errors.Is(err, errNoRoom) {
 		return err
 	}
 	if err := i.checkRoom(missingSize - int64(i.engine.Metrics().DiskBytes)); err != nil {
@@ -117,7 +124,7 @@ func (i *instance) checkRoomBeside(missingSize int64) error {
 func (i *instance) rebuild(ctx context.Context, donors []string) error {
 	i.stagingMutex.Lock()
 	defer i.stagingMutex.Unlock()
-	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside)
+	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside, nil)
 	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot(i.log.Last().GTID)))
 	return nil
 }
@@ -154,7 +161,7 @@ func (i *instance) stageStorage(ctx context.Context) error {
 			return cmp.Or(i.checkOtherVoters(ctx), err)
 		}
 		return err
-	})
+	}, nil)
 	if err != nil {
 		return err
 	}
@@ -193,25 +200,32 @@ func (n *node) refillStorage(ctx context.Context) error {
 	if err := n.directory.RemoveStorage(); err != nil { // A crash may have interrupted it.
 		return err
 	}
-	for {
-		if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRoom); errors.Is(context.Cause(ctx), errAbandonRefill) {
-			return errAbandonRefill
-		} else if ctx.Err() != nil {
-			return nil //nolint:nilerr // The next start continues.
-		} else if err != nil {
-			return err
-		}
-		if n.mustReplaceLog() {
-			return n.directory.InstallStaging(n.directory.State().Errant)
-		}
-		if isTooOld, err := n.isStagingBeforeLog(); err != nil {
-			return err
-		} else if !isTooOld {
-			return n.directory.InstallStagedStorage()
-		}
-		n.Logger.Warn("the donor's snapshot precedes this node's log; fetching another")
-		wakeup.Sleep(ctx, rebuildRetryDelay)
+	if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRefillRoom, n.validateRefillCheckpoint); errors.Is(context.Cause(ctx), errAbandonRefill) {
+		return errAbandonRefill
+	} else if ctx.Err() != nil {
+		return nil //nolint:nilerr // The next start continues.
+	} else if err != nil {
+		return err
 	}
+	if n.mustReplaceLog() {
+		return n.directory.InstallStaging(n.directory.State().Errant)
+	}
+	if n.doesStagingExtendLog() {
+		return n.directory.InstallStagedExtension() // Every other node may have purged the spooled frames.
+	}
+	return n.directory.InstallStagedStorage()
+}
+
+// checkRefillRoom is checkRoom, but keeps the storage in quarantine only if the reserve stays available too.
+func (n *node) checkRefillRoom(missingSize int64) error {
+	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	if err != nil {
+		return err
+	}
+	if err := n.checkRoom(addSnapshotReserve(missingSize, usage.UsedBytes+usage.AvailBytes)); !errors.Is(err, errNoRoom) {
+		return err
+	}
+	return n.checkRoom(missingSize)
 }
 
 func (n *node) mustReplaceLog() bool {
@@ -219,20 +233,8 @@ func (n *node) mustReplaceLog() bool {
 	return state.Errant || state.SnapshotFrom != 0
 }
 
-// isStagingBeforeLog reports whether the log lacks frames after the staged storage. Installing that would cost the node its log.
-func (n *node) isStagingBeforeLog() (bool, error) {
-	checkpoint, err := storage.ReadCheckpoint(n.FS, datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}.StoragePath())
-	if err != nil {
-		return false, err
-	}
-	log, err := audit.OpenLog(n.directory.Layout, n.directory.LogPath())
-	if err != nil {
-		return false, nil //nolint:nilerr // The next instance handles a damaged log.
-	}
-	return checkpoint.Position().Sequence < log.Base(), log.Close()
-}
-
 // runStagingCleanup removes the files of an abandoned snapshot. They stay while the node may want to resume it.
+// If the disk is full, it also removes the corrupt storage in quarantine, which current storage has replaced.
 func (i *instance) runStagingCleanup(ctx context.Context) error {
 	for wakeup.Sleep(ctx, rebuildRetryDelay) {
 		progress := i.getProgress()
@@ -243,6 +245,11 @@ func (i *instance) runStagingCleanup(ctx context.Context) error {
 		if i.ctx.Err() == nil {
 			if err := i.directory.RemoveStaging(); err != nil {
 				i.Logger.Warn("remove an abandoned snapshot", "error", err)
+			}
+			if i.isDiskFull.Load() {
+				if err := i.directory.RemoveQuarantinedStorage(); err != nil {
+					i.Logger.Warn("remove quarantined storage from a full disk", "error", err)
+				}
 			}
 		}
 		i.stagingMutex.Unlock()

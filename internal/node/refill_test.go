@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,9 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
@@ -135,4 +138,117 @@ func TestFenceEndsARefillWithoutDonor(t *testing.T) {
 	if err := restart.Change(n.directory); err != nil || n.directory.IsStorageRemoved() {
 		t.Errorf("is_storage_removed=%t with error %v, expected an empty node", n.directory.IsStorageRemoved(), err)
 	}
+}
+
+// refillAndOpen returns the log and the storage after a refill of n, which had an incarnation before.
+func refillAndOpen(t *testing.T, n *node) disk {
+	t.Helper()
+	state := n.directory.State()
+	state.Incarnation = "original"
+	requireNoError(t, n.directory.SaveState(state))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireNoError(t, errors.Join(n.refillStorage(ctx), ctx.Err()))
+	refilled, err := n.openDisk()
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, refilled.close()) })
+	return refilled
+}
+
+func TestRefillSkipsDonorFromLostBranch(t *testing.T) {
+	for name, lostCount := range map[string]int{"shorter": 5, "longer": 50} {
+		t.Run(name, func(t *testing.T) {
+			lost, primary := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+			common := primary.Commit(1, 10)
+			lost.Replicate(common)
+			lost.Commit(1, lostCount)
+			last := primary.Commit(gtid.Epoch(1).NextGeneration(), 20)
+			n := newRefillingNode(t, lost, common)
+			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(log.Append(last), log.Sync(), log.Close()))
+			view := n.view.Load()
+			view.Record.Primary = "primary" // The primary is the last donor.
+			view.Nodes["primary"] = metadata.NodeSpec{ID: "primary", AdminAddress: strings.TrimPrefix(primary.URL, "http://")}
+			if applied := refillAndOpen(t, n).engine.Applied().Position(); applied != last.Position() {
+				t.Errorf("applied=%s, expected %s", applied, last.Position())
+			}
+		})
+	}
+}
+
+// commitAfterExport makes donor commit a frame that a snapshot has only in its spooled log.
+func commitAfterExport(donor *snapshottest.Replica) {
+	var once sync.Once
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !strings.HasSuffix(request.URL.Path, "/sessions") {
+			once.Do(func() { donor.Commit(1, 10) })
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func TestRefillInstallsSpooledLogAndKeepsIncarnation(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	commitAfterExport(donor)
+	last := refillAndOpen(t, n).log.Last()
+	if incarnation := n.directory.State().Incarnation; last.Sequence != 20 || last != donor.Log.Last() || incarnation == "" {
+		t.Errorf("last=%s incarnation=%q, expected last=%s and the original incarnation", last, incarnation, donor.Log.Last())
+	}
+}
+
+func TestRefillDoesNotHideLostLog(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	commitAfterExport(donor)
+	requireNoError(t, errors.Join(n.FS.RemoveAll(n.directory.LogPath()), fsutil.CreateDirectory(n.FS, n.directory.LogPath())))
+	refillAndOpen(t, n)
+	if incarnation := n.directory.State().Incarnation; incarnation != "" {
+		t.Errorf("incarnation=%q, expected none after the loss of the log", incarnation)
+	}
+}
+
+// createQuarantinedStorage returns the path of a new file of size bytes in quarantined storage.
+func createQuarantinedStorage(t *testing.T, n *node, size uint64) string {
+	directory := n.FS.PathJoin(n.directory.Path, "quarantine", "1-corrupt", "storage")
+	path := n.FS.PathJoin(directory, "00000001.records")
+	requireNoError(t, errors.Join(fsutil.CreateDirectory(n.FS, directory), fsutil.WriteFile(n.FS, path, make([]byte, size))))
+	return path
+}
+
+func TestRefillKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
+	for availableSize, isExpected := range map[uint64]bool{getReserveSize(testDiskSize) / 2: false, testDiskSize / 2: true} {
+		donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+		n := newRefillingNode(t, donor, donor.Commit(1, 10))
+		usage, err := n.FS.GetDiskUsage("/")
+		requireNoError(t, err)
+		path := createQuarantinedStorage(t, n, usage.AvailBytes-availableSize)
+		refillAndOpen(t, n)
+		if exists, err := fsutil.Exists(n.FS, path); err != nil || exists != isExpected {
+			t.Errorf("quarantined storage exists=%t with available_size=%d: %v", exists, availableSize, err)
+		}
+	}
+}
+
+func TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		i := startDiskTasks(t, vfs.NewMem(), "node", (*instance).runStagingCleanup)
+		path := createQuarantinedStorage(t, i.node, 1)
+		for _, step := range []struct{ isCurrent, isFull bool }{{false, true}, {true, false}, {true, true}} {
+			synctest.Wait()
+			i.isDiskFull.Store(step.isFull)
+			for range 10 {
+				progress := shard.Progress{Readable: true}
+				if step.isCurrent {
+					progress.CurrentAt = time.Now()
+				}
+				appendFrame(t, i, 10, progress)
+				time.Sleep(time.Second)
+			}
+			if exists, err := fsutil.Exists(i.FS, path); err != nil || exists == (step.isCurrent && step.isFull) {
+				t.Errorf("quarantined storage exists=%t after step=%+v: %v", exists, step, err)
+			}
+		}
+	})
 }

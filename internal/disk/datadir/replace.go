@@ -23,6 +23,8 @@ type replacement struct {
 	QuarantineEntry string   `json:"quarantine_entry,omitempty"`
 	IsRetired       bool     `json:"is_retired"`
 	Install         bool     `json:"install"`
+	// keepsIncarnation affects only the state that is saved with the intent, so it is not stored.
+	keepsIncarnation bool
 }
 
 var dataNames = []string{logName, storageName}
@@ -42,6 +44,12 @@ func (d *Directory) InstallStaging(keepLogForAudit bool) error {
 		return d.replaceData(replacement{Install: true, Keep: []string{logName}}, kindErrant)
 	}
 	return d.replaceData(replacement{Install: true}, "")
+}
+
+// InstallStagedExtension is InstallStaging for a complete snapshot of whose history the
+// node's undamaged log is a prefix. No frame is lost, so the node keeps its incarnation (D2).
+func (d *Directory) InstallStagedExtension() error {
+	return d.replaceData(replacement{Install: true, keepsIncarnation: true}, "")
 }
 
 // Quarantine is InstallStaging with nothing to install: it moves the log and
@@ -73,7 +81,7 @@ func (d *Directory) replaceData(intent replacement, kind string) (err error) {
 	}
 	state := d.record.State
 	state.UnsealedFrom = 0
-	if !intent.Install || state.Errant || state.SnapshotFrom == 0 {
+	if !intent.Install || state.Errant || state.SnapshotFrom == 0 && !intent.keepsIncarnation {
 		state.Incarnation, state.Errant = "", false
 	}
 	if err = d.saveRecord(stateRecord{State: state, Replacement: &intent}); err == nil {

@@ -25,6 +25,7 @@ import (
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
 )
 
 const (
@@ -54,7 +55,10 @@ const (
 	donorFileName = "donor"
 )
 
-var errNoRoom = errors.New("make room for the snapshot")
+var (
+	errNoRoom   = errors.New("make room for the snapshot")
+	errRejected = errors.New("reject the donor's checkpoint")
+)
 
 // FetchOptions configures Fetch.
 type FetchOptions struct {
@@ -72,7 +76,9 @@ type FetchOptions struct {
 	// add to the disk, at its start and whenever the spooled log has grown. An error
 	// at the start ends Fetch. A later one starts a new session, which empties the spool.
 	MakeRoom func(missingSize int64) error
-	Logger   *slog.Logger
+	// ValidateCheckpoint, unless nil, is called before each transfer. After an error, Fetch tries the next donor.
+	ValidateCheckpoint func(gtid.Checkpoint) error
+	Logger             *slog.Logger
 }
 
 // Fetch fills options.Directory with a verified, durable copy of a donor's storage, and a
@@ -154,6 +160,11 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTime
 	for sessionCount := 0; ; {
 		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom}
 		err := client.runSession(r.traceTransport(ctx), max(exportTimeout, getRemainingWait()), func(ctx context.Context, session *Session) error {
+			if o.ValidateCheckpoint != nil {
+				if err := o.ValidateCheckpoint(session.Checkpoint); err != nil {
+					return fmt.Errorf("%w: %w", errRejected, err)
+				}
+			}
 			o.Logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
 			r.session = session
 			return r.receive(ctx)
@@ -166,7 +177,7 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTime
 			o.Logger.Warn("snapshot interrupted", "donor", url, "error", err)
 			sessionCount, progressAt = sessionCount+1, *r.session.progressAt.Load()
 		}
-		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
+		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, errRejected) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
 		if isFinal || getRemainingWait() <= 0 || !wakeup.Sleep(ctx, minPassDelay) {
 			return err
 		}
