@@ -25,6 +25,9 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 		reportDamage()
 		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })
 	}
+	options.OnCorruptPrefix = func() error {
+		return updateState(directory, func(state *shard.DurableState) { state.HasUnverifiedBase = true })
+	}
 	options.OnUnsealed = func(sealed gtid.Sequence, isForeign bool) error {
 		if !directory.State().SealsLog {
 			return nil // An earlier release may have acknowledged the frames.

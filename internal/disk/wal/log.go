@@ -78,6 +78,8 @@ type Options struct {
 	// Applied, unless zero, is what storage durably holds. If only frames up to it
 	// are invalid, Open purges them, and the log does not count as damaged.
 	Applied gtid.Checkpoint
+	// OnCorruptPrefix, unless nil, is called before that purge erases the evidence.
+	OnCorruptPrefix func() error
 	// OnDamage, unless nil, is called before Open repairs a damaged log, which
 	// erases the evidence. A voter durably drops its incarnation there (D2).
 	OnDamage func() error
@@ -115,6 +117,8 @@ func (s *segment) getBaseSequence() gtid.Sequence { return s.base.History.Last()
 type Log struct {
 	options Options
 	damaged bool
+	// hasCorruptPrefix is set if Open has skipped damaged frames that storage holds.
+	hasCorruptPrefix bool
 	// syncPointFile is nil in a read-only or closed log.
 	syncPointFile vfs.File
 

@@ -72,6 +72,11 @@ func (l *Log) open() error {
 			return err
 		}
 	}
+	if l.hasCorruptPrefix && l.options.OnCorruptPrefix != nil {
+		if err := l.options.OnCorruptPrefix(); err != nil {
+			return err
+		}
+	}
 	if err := l.reportUnsealedFrames(); err != nil {
 		return err
 	}
@@ -238,7 +243,7 @@ func (l *Log) verifySegments(synced syncPoint) error {
 		isIntact, err := l.verifyFrames(s, end, synced)
 		if err == nil && !isIntact {
 			if isIntact, err = l.skipAppliedFrames(s, end, synced); isIntact {
-				firstIndex = index
+				firstIndex, l.hasCorruptPrefix = index, true
 			}
 		}
 		if err != nil {

@@ -88,6 +88,8 @@ type DurableState struct {
 	// UnsealedFrom, unless 0, starts a suffix of the log that a start found beyond the seal, and that no
 	// parent has confirmed since. The node has neither acknowledged it nor voted with it (D6).
 	UnsealedFrom gtid.Sequence `json:"unsealed_from,omitempty"`
+	// HasUnverifiedBase is true from a start that purged damaged frames until the log has matched a primary's history (F3).
+	HasUnverifiedBase bool `json:"has_unverified_base,omitempty"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
 	// Election is nil until the node knows the shard's Origin.

@@ -25,7 +25,7 @@ func (r *Replica) finishLogComparison(c *campaign, owner string, report LogRepor
 
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
-		r.isComparingLog = true
+		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
 		r.effects.CompareLog(candidate, query)
 	}
 }
@@ -48,7 +48,7 @@ func (q LogQuery) Compare(owner string, log Log) LogReport {
 			continue
 		}
 		switch isContained, err := log.Contains(voter.Position); {
-		case err != nil && voter.Position.Sequence < log.Base():
+		case err != nil && voter.Position.Sequence < log.Base() && !q.hasUnverifiedBase:
 			// Only frames that have matched a primary's history are purged (T6).
 		case err != nil && voter.Position.Epoch < log.Last().Epoch:
 			// The election of the log's last epoch gave it every committed frame of older ones (E7).

@@ -94,6 +94,7 @@ func (r *Replica) advanceElection() {
 		r.advancePrimary()
 	}
 	r.advancePreVote()
+	r.state.HasUnverifiedBase = r.state.HasUnverifiedBase && !r.isVerified
 	r.advanceUnsealedSuffix()
 	r.advanceVote()
 	r.advanceCampaign()

@@ -128,6 +128,8 @@ type VoterPosition struct {
 type LogQuery struct {
 	Epoch     gtid.Epoch
 	Positions []VoterPosition `cbor:"Witnesses"`
+	// hasUnverifiedBase is that of the receiver's state, and is not sent.
+	hasUnverifiedBase bool
 }
 
 // LogReport names the voters that hold a GTID of the queried log under

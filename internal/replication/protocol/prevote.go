@@ -26,7 +26,8 @@ func (r *Replica) isSuspecting() bool {
 	case r.elector.campaign != nil || r.truncation != nil || r.isSecondProcess || r.state.IsSuperseded():
 		return false
 	case r.hasUnsealedStorage():
-		return false // It could not vote (D6).
+		// It could not vote (D6), but its promise may keep it from rejoining (F6).
+		return r.leader.id != "" && r.state.PromisedEpoch > r.leader.epoch && r.elector.detector.IsSuspecting()
 	case r.leadership != nil:
 		return r.leadership.requestsFailover && r.log.Synced() == r.log.Last().Sequence // It could vote.
 	case !r.isVoter():
@@ -66,7 +67,7 @@ func (r *Replica) advancePreVote() {
 func (r *Replica) considerCampaign() {
 	e, now := &r.elector, r.getExactTime()
 	best, winnableAt, isWon := e.preVotes.FindWinningLog(now)
-	if !isWon || r.isFailoverPaused() {
+	if !isWon || r.isFailoverPaused() || r.hasUnsealedStorage() {
 		return
 	}
 	ballots := e.preVotes.ListBallots()

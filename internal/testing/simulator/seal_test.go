@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -77,6 +78,46 @@ func TestSnapshotFromMiddleOfSyncIsRefused(t *testing.T) {
 		voter.start()
 		lagging.losePower(0) // Otherwise the frames in flight would arrive.
 		s.network.heal()
+		s.expectNoWriteFor(resumeTimeout)
+		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
+}
+
+func TestVoterWithErrantStorageAndHigherPromiseRejoins(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		errant := s.others[0]
+		directory := errant.process.directory
+		s.waitUntilIdle(s.primary)
+		s.waitUntil("the state is saved", errant.process.stateWorker.isIdle)
+		errant.kill()
+		errant.leavesSeal = true
+		s.expect(errant.appendForgedFrames(5, true), "frames can be forged")
+		state := directory.State()
+		state.PromisedEpoch += 100
+		s.expect(directory.SaveState(state) == nil, "the state can be saved")
+		errant.start()
+		s.expectRecovery()
+		s.expect(s.checker.adoptedFrameCount == 0, "the forged frames are not in the history")
+	}, useThreeVoters, useOnlyVoters)
+}
+
+// Damage makes the log start after its errant frames, where no other log can be compared with it.
+func TestDamageHidesNoErrantFramesFromElection(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		errant := s.others[0]
+		s.waitUntilIdle(s.primary)
+		errant.kill()
+		s.expectWrites()
+		s.primary.powerOffIndefinitely()
+		s.expect(errant.appendForgedFrames(300, true), "frames can be forged")
+		marker := []byte("forged by " + errant.id)
+		for _, file := range errant.disk.find(errant.getLayout().LogPath()).entries {
+			if offset := bytes.LastIndex(file.data, marker); offset >= 0 {
+				file.data[offset], file.durableData[offset] = 'F', 'F'
+			}
+		}
+		errant.hasDamagedLog = true
+		errant.start()
 		s.expectNoWriteFor(resumeTimeout)
 		s.expectRecovery()
 	}, useThreeVoters, useOnlyVoters)
