@@ -9,3 +9,6 @@
 - **Test:** `TestFullLocationIsPrunedOfInterruptedUpload`.
 - **Rejected:** an age limit in `listExpiredSinceSnapshot`. That runs during uploads, so it could delete the parts of a slow one.
 - **Cost:** The location stays full until the parts have that age, and the attempt that deletes them still fails.
+
+Another tester, a model, showed that this missed `SIGKILL` with a directory as the location: the unfinished files are hidden from every listing. A write that finds no space now removes
+those of its directory that nobody has written since the process started (`TestFullDirectoryRemovesOnlyAbandonedTemporaryFiles`).

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,7 +18,10 @@ import (
 )
 
 // directoryStore keeps each object in a file below root.
-type directoryStore struct{ root string }
+type directoryStore struct {
+	root     string
+	openedAt time.Time
+}
 
 // getPath refuses a name outside root: names are also read from stored objects.
 func (s directoryStore) getPath(name string) (string, error) {
@@ -35,10 +39,29 @@ func (s directoryStore) Put(_ context.Context, name string, size int64, contents
 	if err := fsutil.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	return fsutil.WriteAtomically(vfs.Default, path, func(file vfs.File) error {
+	err = fsutil.WriteAtomically(vfs.Default, path, func(file vfs.File) error {
 		_, err := io.CopyN(file, contents, size)
 		return err
 	})
+	if IsFull(err) {
+		return errors.Join(err, s.removeAbandonedFiles(filepath.Dir(path)))
+	}
+	return err
+}
+
+// removeAbandonedFiles removes the temporary files in directory that nobody has written since the
+// store was opened. A killed process leaves them. If one still has a writer, only that Put fails.
+func (s directoryStore) removeAbandonedFiles(directory string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), fsutil.TemporarySuffix) {
+			continue
+		}
+		if info, statErr := entry.Info(); statErr == nil && info.ModTime().Before(s.openedAt) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
 }
 
 func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, error) {

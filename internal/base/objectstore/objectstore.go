@@ -55,7 +55,7 @@ func Open(location string) (Store, error) {
 		return nil, errors.New("backup location is empty")
 	}
 	if !strings.Contains(location, "://") {
-		return directoryStore{location}, nil
+		return directoryStore{location, time.Now()}, nil
 	}
 	parsed, err := url.Parse(location)
 	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {

@@ -92,7 +92,7 @@ func TestOpenRefusesInvalidLocations(t *testing.T) {
 }
 
 func TestDirectoryRefusesNamesOutsideIt(t *testing.T) {
-	if err := (directoryStore{t.TempDir() + "/root"}).Put(t.Context(), "../sibling", 0, nil); err == nil {
+	if err := (directoryStore{root: t.TempDir() + "/root"}).Put(t.Context(), "../sibling", 0, nil); err == nil {
 		t.Error("Put accepted a name outside the directory")
 	}
 }
