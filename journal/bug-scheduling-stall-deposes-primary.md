@@ -22,3 +22,6 @@ long as they run, and a collection stops the process until its last thread gets 
 
 Fault tests also had write gaps of 101 to 152 ms without an election, with and without moves, while other programs used the disk. Their cause is not shown.
 `TestConcurrentVoterMovesKeepTheAckSet` once failed so at a load average of 150. Its longest gap, of 292 ms, came before the first move. In 28 further runs beside an fsync probe, no gap exceeded 49 ms.
+
+`TestGatewayExecutesOnceAndInOrderThroughFailovers` once hung in CI. Its switchover had succeeded, and 130 ms later a needless failover elected the former primary again, so the test waited for
+another id for ever. After that step it now accepts a later epoch too. Its faults, workload and assertions are unchanged.

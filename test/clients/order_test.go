@@ -66,7 +66,7 @@ func TestGatewayExecutesOnceAndInOrderThroughFailovers(t *testing.T) {
 		}
 	}
 
-	for _, inject := range []func(primaryID string) error{
+	for index, inject := range []func(primaryID string) error{
 		func(string) error {
 			return cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)})
 		},
@@ -76,8 +76,13 @@ func TestGatewayExecutesOnceAndInOrderThroughFailovers(t *testing.T) {
 	} {
 		primary, err := cluster.WaitForPrimary(ctx, 0)
 		requireNoError(t, err)
-		requireNoError(t, inject(primary.ID))
-		_, err = cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Primary != "" && status.Primary != primary.ID })
+		before, err := cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Primary != "" })
+		requireNoError(t, errors.Join(err, inject(primary.ID)))
+		_, err = cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool {
+			// Only after the switchover is the former primary healthy, so that a failover can elect it again.
+			isElectedAgain := index == 0 && status.Epoch > before.Epoch
+			return status.Primary != "" && (status.Primary != primary.ID || isElectedAgain)
+		})
 		requireNoError(t, errors.Join(err, cluster.StartProcesses(primary.ID), cluster.Resume(primary.ID), cluster.Heal(), cluster.WaitUntilHealthy(ctx)))
 	}
 	isStopping.Store(true)
