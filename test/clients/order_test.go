@@ -6,14 +6,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
@@ -34,9 +37,27 @@ func incrementInBatch(ctx context.Context, batch redis.Pipeliner, key string, va
 	return err
 }
 
+// switchOver returns once another voter has been promoted and the shard is healthy. It reads the
+// successor's event, because a stall of the host can elect the former primary again before status shows the successor.
+func switchOver(ctx context.Context, t *testing.T, cluster *devcluster.Cluster) {
+	t.Helper()
+	before, err := cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Writable })
+	requireNoError(t, err)
+	successor := before.AckSet[slices.IndexFunc(before.AckSet, func(id string) bool { return id != before.Primary })]
+	requireNoError(t, cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: successor}))
+	promotions := adminapi.EventFilter{Kinds: []string{string(shard.EventSwitchover), string(shard.EventFailover)}}
+	_, err = cluster.WaitForShard(ctx, 0, func(adminapi.ShardStatus) bool {
+		events, err := cluster.Admin.ListEvents(ctx, promotions)
+		return err == nil && slices.ContainsFunc(events, func(event adminapi.Event) bool { return event.Actor == successor && event.Epoch > before.Epoch })
+	})
+	requireNoError(t, errors.Join(err, cluster.WaitUntilHealthy(ctx)))
+}
+
 func TestGatewayExecutesOnceAndInOrderThroughFailovers(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := devtest.Start(t, devcluster.Options{}), t.Context()
+	cluster := devtest.Start(t, devcluster.Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
 	// Without retries, a lost connection is an error too.
 	stock := redis.NewClient(&redis.Options{Addr: devtest.StartGateway(t, cluster.ListClientAddresses()), MaxRetries: -1})
 	defer stock.Close()
@@ -66,23 +87,15 @@ func TestGatewayExecutesOnceAndInOrderThroughFailovers(t *testing.T) {
 		}
 	}
 
-	for index, inject := range []func(primaryID string) error{
-		func(string) error {
-			return cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)})
-		},
+	switchOver(ctx, t, cluster)
+	for _, inject := range []func(primaryID string) error{
 		func(primaryID string) error { return cluster.Kill(primaryID) },
 		func(primaryID string) error { return cluster.Pause(primaryID) },
 		func(primaryID string) error { return cluster.Partition([]string{primaryID}, nil) },
 	} {
 		primary, err := cluster.WaitForPrimary(ctx, 0)
-		requireNoError(t, err)
-		before, err := cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Primary != "" })
 		requireNoError(t, errors.Join(err, inject(primary.ID)))
-		_, err = cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool {
-			// Only after the switchover is the former primary healthy, so that a failover can elect it again.
-			isElectedAgain := index == 0 && status.Epoch > before.Epoch
-			return status.Primary != "" && (status.Primary != primary.ID || isElectedAgain)
-		})
+		_, err = cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Primary != "" && status.Primary != primary.ID })
 		requireNoError(t, errors.Join(err, cluster.StartProcesses(primary.ID), cluster.Resume(primary.ID), cluster.Heal(), cluster.WaitUntilHealthy(ctx)))
 	}
 	isStopping.Store(true)

@@ -221,8 +221,8 @@ func TestSecureDeployment(t *testing.T) {
 	requireNoError(t, stopped.Process.Signal(syscall.SIGTERM))
 	requireNoError(t, stopped.Wait())
 	logs := stopped.readOutput()
-	d.startProcess(t, "node", primary.ID)
 	waitUntil(t, "another voter is the primary", func() bool { return readShardStatus(t, d.directory).Primary != primary.ID })
+	d.startProcess(t, "node", primary.ID)
 	d.waitUntilHealthy(t)
 	expectSuccess(t, "", "verify", "--dir", d.directory)
 
