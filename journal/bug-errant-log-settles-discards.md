@@ -4,8 +4,10 @@
 
 **Cause.** A start takes storage's position for committed, and `MaintainLog` settled discards against that history before any primary had verified it. The purge beside it already waited for that.
 
-**Fix.** Only a verified log settles discards.
+**Fix.** The log itself refuses to settle discards until the protocol has marked it as verified. `cascade inspect --shard` then says that its list may be incomplete.
 
-**Test.** `TestOnlyVerifiedLogMakesDiscardsFinal` fails without the fix.
+**Wrong turn.** The first fix guarded one caller. A tester, which is a model, found the other by reading: the request behind `inspect --shard`, if a node restarts between that command's status and its request.
+
+**Tests.** `TestOnlyVerifiedLogMakesDiscardsFinal` and `TestUnverifiedNodeReportsIncompleteListOfExcludedFrames` fail without the fix.
 
 **Cost.** After a restart, discards stay provisional until the node has followed a primary.

@@ -57,7 +57,7 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 // failover can find a fork only among the retained frames (F3).
 func MaintainLog(log *wal.Log, progress shard.Progress, purgeLimit gtid.Sequence) error {
 	if !progress.Verified {
-		purgeLimit, progress.Commit = 0, 0 // Errant storage would make committed frames look replaced.
+		return log.Maintain(0)
 	}
 	return errors.Join(log.Maintain(purgeLimit), log.FinalizeDiscards(progress.Commit))
 }

@@ -28,6 +28,9 @@ func TestOnlyVerifiedLogMakesDiscardsFinal(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expectedCount, isVerified := range []bool{false, true} {
+		if isVerified {
+			log.MarkVerified()
+		}
 		finalCount := 0
 		err := errors.Join(MaintainLog(log, shard.Progress{Commit: 2, Verified: isVerified}, 0),
 			wal.ReadFinalDiscards(disk, "/discarded", func(frame.Frame) error { finalCount++; return nil }))

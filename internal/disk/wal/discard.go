@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -87,13 +88,30 @@ func (l *Log) saveDiscard(base gtid.Checkpoint, cursor *Cursor) error {
 	return err
 }
 
+// MarkVerified records that the log has matched a primary's history (D4).
+func (l *Log) MarkVerified() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isVerified = true
+}
+
+func (l *Log) checkVerified() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isVerified {
+		return ErrUnverified
+	}
+	return nil
+}
+
 // FinalizeDiscards settles the provisional discards that the log's history up
 // to the committed sequence decides (F6): frames that it excludes become final,
 // and frames that it includes are forgotten. It does no I/O if none is pending.
+// Before MarkVerified it returns ErrUnverified, since an errant log makes committed frames look replaced.
 func (l *Log) FinalizeDiscards(committed gtid.Sequence) error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()
-	if err := l.getError(); err != nil || !l.setHasProvisionalDiscards(false) {
+	if err := cmp.Or(l.getError(), l.checkVerified()); err != nil || !l.setHasProvisionalDiscards(false) {
 		return err
 	}
 	history := l.History().Prefix(committed)

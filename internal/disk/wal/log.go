@@ -44,6 +44,8 @@ var (
 	ErrClosed = errors.New("log is closed")
 	// ErrReadOnly means that the log was opened by OpenReadOnly.
 	ErrReadOnly = errors.New("log is read-only")
+	// ErrUnverified means that MarkVerified has not been called since Open.
+	ErrUnverified = errors.New("log has not matched a primary's history since it was opened")
 )
 
 const (
@@ -149,6 +151,7 @@ type Log struct {
 	activity   activity
 	// hasProvisionalDiscards is false if DiscardDirectory is known to have none.
 	hasProvisionalDiscards bool
+	isVerified             bool
 	// err is the first write error, or why the log accepts no writes.
 	err error
 }

@@ -107,7 +107,8 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 	// Nothing has verified a candidate's log or commit sequence before publication.
 	if r.isLogSealed() && (s.mode == ModeCommitted || shipment.Stamp.Epoch == s.epoch) {
 		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
-		r.isVerified, r.hasFollowedPrimary = true, r.hasFollowedPrimary || s.mode == ModeTail
+		r.markVerified()
+		r.hasFollowedPrimary = r.hasFollowedPrimary || s.mode == ModeTail
 		r.observeHistoryEnd(shipment)
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind && !precedesOrigin {
 			r.markCurrent(shipment.Stamp)
@@ -153,7 +154,15 @@ func (r *Replica) markCurrent(stamp Stamp) {
 		r.stamp = stamp
 	}
 	if !r.isReadable {
-		r.isVerified, r.isReadable, r.readableFrom = true, true, r.commit
+		r.markVerified()
+		r.isReadable, r.readableFrom = true, r.commit
+	}
+}
+
+func (r *Replica) markVerified() {
+	if !r.isVerified {
+		r.isVerified = true
+		r.log.MarkVerified()
 	}
 }
 
