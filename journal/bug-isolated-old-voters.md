@@ -9,8 +9,10 @@
 | Only the controllers are cut off from the voters. | The command refused only if it reached the primary itself, so it replaced a working shard. | It refuses while any reachable node has been current with an unreachable primary within 2 s. | `TestFailoverIsNotForcedWhileSurvivorsFollowThePrimary` |
 | The same, with survivors that stream over 2 s behind. | The first fix looked only at their lag, and a tester lost 4,060 payments. | It also refuses while an open stream from an unreachable parent has advanced within 10 s. | `TestLaggingSurvivorRevealsHiddenPrimary` |
 | The old voters reach exactly one survivor. | Fencing needed two witnesses, so that one reader's key cannot stop a shard. | One suffices while the members of other regions are otherwise all silent. | `TestOldVotersThatReachOneSurvivorAreFenced` |
+| The old voters reach only the store, as an external one. | A running voter ignored a record of another store identity. | A record with a primary of a later generation fences it. | `TestOldVotersThatReachOnlyTheStoreAreFenced` |
+| Removed voters restart, and reach one survivor and one node that has missed the failover. | Survivors refuse a removed node's mark queries, and one contradicted witness fenced nobody. They elected a primary after 5 s. | A starting voter asks all members, and one witness suffices unless a voter has a working primary. A first attempt believed readers too, which go on naming a dead primary. | `TestRemovedVotersThatRestartAreFencedByOneWitness` |
 
-**Cost.** A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down.
+**Cost.** A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
 
 ## Why the rest has no fix
 

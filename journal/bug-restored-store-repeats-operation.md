@@ -20,5 +20,13 @@ A recovery that was planned with a current store now raises the revision too, an
 that it wrote and the store lacks. `TestRestoredStoreDoesNotRepeatForcedFailover` fails without the fix in both cases.
 
 The cancellation of a recovery that began without a current record changes nothing that nodes see. So a controller that has started since
-such a recovery was accepted does not resume it, and the operator repeats the command. That rests on the controllers' clocks, and does not notice an `external_store` that is
-restored under running controllers within the operation's timeout.
+such a recovery was accepted does not resume it, and the operator repeats the command. That rests on the controllers' clocks.
+
+## An external store
+
+Its restore restarts no controller, so a canceled `recover-store --accept-data-loss` ran again. It does interrupt every watch. A controller now forces a failover from an
+`external_store` only if its watch of the operations has been connected since a revision before the operation's.
+
+Remembering the canceled operations was rejected: a controller that was cut off during the cancellation has nothing to remember.
+
+`TestRestoredExternalStoreDoesNotResumeCanceledRecovery` fails without the fix. The cost is that the operator must repeat a forced failover during which that store elects a leader or restarts a member.

@@ -15,6 +15,8 @@ adopts them, and a recovery still refuses to choose between the histories. A wro
 - Fencing both sides. The same return would stop the shard in all cases.
 - Requiring a majority of the shard's nodes for a forced failover. That prevents the second one, but also a recovery from the last surviving region, which is the command's purpose.
 
+The second recovery is also refused if any of its survivors [reaches a node](bug-snapshot-hides-working-primary.md) that is current with the first one's primary.
+
 **Test.** `TestForcedFailoversFromTwoStoresLeaveOnePrimary` fails without the fix, and continues once from each history. `TestChooseFencedStoreID` covers the witnesses.
 
 **Cost.** Two more fields in a route. A gateway or Go client that has seen the higher of the two epochs may need a restart. While the two sides cannot reach each

@@ -29,7 +29,7 @@ func (n *node) watchGeneration(ctx context.Context) {
 	for wakeup.Sleep(ctx, generationCheckInterval) {
 		i, state := n.instance.Load(), n.directory.State()
 		election := state.Election
-		if i == nil || election == nil || !i.getProgress().IsVoter {
+		if i == nil || election == nil || n.view.Load() == nil || !i.getProgress().IsVoter {
 			continue
 		}
 		origin := election.Origin
@@ -37,16 +37,27 @@ func (n *node) watchGeneration(ctx context.Context) {
 			i.fenceOrigin(origin, shard.FormatSupersededStoreID(state.PromisedEpoch))
 			continue
 		}
-		members := n.listOtherMembers()
-		rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-		sample := n.queryRoutes(ctx, members[:min(len(members), generationSampleSize)])
-		if !slices.ContainsFunc(sample, func(report routeReport) bool { return report.replacesOrigin(origin) }) {
+		if record := n.view.Load().Record; record.StoreID != state.StoreID && record.Primary != "" && record.PrimaryEpoch.Generation() > origin.Epoch.Generation() {
+			i.fenceOrigin(origin, shard.FormatSupersededStoreID(record.PrimaryEpoch))
 			continue
 		}
-		if storeID := chooseFencedStoreID(origin, n.queryRoutes(ctx, members)); storeID != "" {
+		// A removed voter gets no answer to its mark queries, so only this check precedes its election (E13).
+		isStarting := i.getProgress().CurrentAt.Before(n.startedAt)
+		if !isStarting && !n.sampleLaterRecovery(ctx, origin) {
+			continue
+		}
+		if storeID := chooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
 			i.fenceOrigin(origin, storeID)
 		}
 	}
+}
+
+// sampleLaterRecovery reports whether any of generationSampleSize random members knows a recovery after that of origin.
+func (n *node) sampleLaterRecovery(ctx context.Context, origin shard.Origin) bool {
+	members := n.listOtherMembers()
+	rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	sample := n.queryRoutes(ctx, members[:min(len(members), generationSampleSize)])
+	return slices.ContainsFunc(sample, func(report routeReport) bool { return report.replacesOrigin(origin) })
 }
 
 // routeReport is a member's route, which is zero if the member did not answer.
@@ -54,11 +65,13 @@ type routeReport struct {
 	nodeapi.Route
 	// isDistant is true for a member outside this node's region.
 	isDistant bool
+	// isVoter is true for a voter. Other members do not notice the loss of a primary.
+	isVoter bool
 }
 
 func (n *node) queryRoutes(ctx context.Context, members []metadata.NodeSpec) []routeReport {
 	return queryMembers(ctx, members, func(ctx context.Context, member metadata.NodeSpec) routeReport {
-		report := routeReport{isDistant: member.Region != n.spec.Region}
+		report := routeReport{isDistant: member.Region != n.spec.Region, isVoter: member.Role == shard.RoleVoter}
 		if route, err := n.queryRoute(ctx, member.AdminAddress); err == nil && route.ClusterID == n.Cluster.ID && route.Shard == n.spec.Shard {
 			report.Route = route
 		}
@@ -73,8 +86,9 @@ func (r routeReport) replacesOrigin(origin shard.Origin) bool {
 }
 
 // chooseFencedStoreID returns the identity with which a voter of origin must fence itself, given the
-// reports of all other members, or "" if they do not prove a later recovery.
-func chooseFencedStoreID(origin shard.Origin, reports []routeReport) string {
+// reports of all other members, or "" if they do not prove a later recovery. isStarting is true
+// if the voter has not been current with a primary since its start.
+func chooseFencedStoreID(origin shard.Origin, reports []routeReport, isStarting bool) string {
 	var epochs []gtid.Epoch
 	var isAnySilent, isContradicted bool
 	for _, report := range reports {
@@ -89,7 +103,11 @@ func chooseFencedStoreID(origin shard.Origin, reports []routeReport) string {
 	}
 	// A voter that is cut off from all other distant members cannot find a second witness.
 	isCutOff := isAnySilent && !isContradicted
-	if len(epochs) == 0 || len(epochs) < generationWitnessCount && !isCutOff {
+	// One witness cannot stop a shard that has no working primary.
+	isShardStopped := isStarting && !slices.ContainsFunc(reports, func(report routeReport) bool {
+		return report.isVoter && report.IsCurrent && !report.replacesOrigin(origin)
+	})
+	if len(epochs) == 0 || len(epochs) < generationWitnessCount && !isCutOff && !isShardStopped {
 		return ""
 	}
 	if epoch := slices.Min(epochs); epoch.Generation() > origin.Epoch.Generation() {

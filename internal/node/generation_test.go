@@ -11,7 +11,7 @@ import (
 func TestChooseFencedStoreID(t *testing.T) {
 	own := shard.Origin{Epoch: gtid.Epoch(0).NextGeneration() + 500, StoreID: "bb-20"}
 	newReport := func(epoch gtid.Epoch, storeID string) routeReport {
-		return routeReport{nodeapi.Route{ClusterID: "cluster", Epoch: epoch + 1, OriginEpoch: epoch, OriginStoreID: storeID}, true}
+		return routeReport{Route: nodeapi.Route{ClusterID: "cluster", Epoch: epoch + 1, OriginEpoch: epoch, OriginStoreID: storeID, IsCurrent: true}, isDistant: true}
 	}
 	same, nextGeneration, silent := newReport(own.Epoch, own.StoreID), newReport(own.Epoch.NextGeneration(), "aa-10"), routeReport{isDistant: true}
 	earlier, later := newReport(own.Epoch+100, "cc-10"), newReport(own.Epoch-100, "aa-30")
@@ -31,8 +31,16 @@ func TestChooseFencedStoreID(t *testing.T) {
 		"a later recovery":                  {[]routeReport{later, later}, shard.FormatConflictStoreID(own)},
 		"a later recovery without election": {[]routeReport{unelected, unelected}, ""},
 	} {
-		if storeID := chooseFencedStoreID(own, test.reports); storeID != test.expected {
+		if storeID := chooseFencedStoreID(own, test.reports, false); storeID != test.expected {
 			t.Errorf("%s: store_id=%q; expected %q", name, storeID, test.expected)
+		}
+	}
+
+	working := same
+	working.isVoter = true
+	for other, expected := range map[routeReport]string{same: superseded, working: ""} {
+		if storeID := chooseFencedStoreID(own, []routeReport{nextGeneration, other}, true); storeID != expected {
+			t.Errorf("a starting voter beside a member with is_voter=%t has store_id=%q; expected %q", other.isVoter, storeID, expected)
 		}
 	}
 }

@@ -68,6 +68,8 @@ type node struct {
 	routesKnown chan struct{}
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
 	isContactOverdue atomic.Bool
+	// isFetchingSnapshot is set during fetchSnapshot.
+	isFetchingSnapshot atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
 	// It shows a repeated recovery that the disk is not an old copy.
 	currentAtFence atomic.Pointer[time.Time]

@@ -41,6 +41,8 @@ var (
 func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonors func() []string, checkRoom func(missingSize int64) error,
 	validateCheckpoint func(gtid.Checkpoint) error,
 ) error {
+	n.isFetchingSnapshot.Store(true)
+	defer n.isFetchingSnapshot.Store(false)
 	listDonorURLs := func() (urls []string) {
 		for _, id := range listDonors() {
 			if spec, found := n.getMembers()[id]; found {

@@ -21,6 +21,8 @@ import (
 // adoptTimeout allows for a node to sync its log and its state.
 const adoptTimeout = 10 * time.Second
 
+const storedRecordDetail = "the shard has its new record"
+
 func (c *controller) planRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
 	isForced := request.Kind == adminapi.KindForceFailover
 	primary, isElected := shard.FindElectedPrimary()
@@ -111,7 +113,7 @@ func (t *task) storePlan(ctx context.Context, plan planner.RecoveryPlan, storeID
 	if err == nil && plan.IsRebuild {
 		err = t.store.RaiseMarks(ctx, t.step.Shard, shard.StoredMarks{StoreID: storeID, Marks: plan.Marks})
 	}
-	return cmp.Or(describeError(err), "the shard has its new record")
+	return cmp.Or(describeError(err), storedRecordDetail)
 }
 
 // forceRecovery fences every reachable node, and then writes a record whose
@@ -120,10 +122,15 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if hasRecordOf(shard, storeID) {
 		return t.awaitFailover(ctx, shard), nil
 	}
+	probeErr := t.probeHiddenPrimaries(ctx, shard)
+	shard, err := t.observeShard(ctx) // The probes can take seconds.
+	if err != nil || hasRecordOf(shard, storeID) {
+		return cmp.Or(describeError(err), storedRecordDetail), nil
+	}
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
 	}
-	if err := cmp.Or(t.checkNotRepeated(shard, storeID), shard.CheckNoHiddenPrimary()); err != nil {
+	if err := cmp.Or(t.checkNotRepeated(shard, storeID), shard.CheckNoHiddenPrimary(), probeErr); err != nil {
 		return "", err
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.
@@ -154,6 +161,9 @@ func (t *task) checkNotRepeated(shard planner.Shard, storeID string) error {
 	case !hadRecord && t.request.AcceptDataLoss && t.startedAt.Before(t.createdAt):
 		// Without a record, no node sees a cancellation. A restore of the embedded store restarts every controller.
 		return fmt.Errorf("controller=%s started after this operation, and cannot tell whether the store is an old copy; repeat the command", t.self.ID)
+	case t.member == nil && t.request.AcceptDataLoss && !t.store.HasWatchedSince(operationsPrefix, t.sequence):
+		// A restore of an external store restarts no controller, but interrupts every watch.
+		return fmt.Errorf("controller=%s lost its connection to the store during this operation, and cannot tell whether the store is an old copy; repeat the command", t.self.ID)
 	}
 	return nil
 }

@@ -124,12 +124,18 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 		return planned, nil
 	}
 	var refusals []error
+	var shardsToFence []planner.Shard
 	for index, shard := range shards {
 		if err := planStep(&steps[index], shard); err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
+		} else if steps[index].Recovery != nil {
+			shardsToFence = append(shardsToFence, shard)
 		}
 	}
-	return steps, planner.JoinErrors(refusals)
+	if len(refusals) > 0 {
+		return steps, planner.JoinErrors(refusals)
+	}
+	return steps, c.probeHiddenPrimaries(ctx, shardsToFence...)
 }
 
 // cancel ends operation id, unless it has finished. The leader stops its steps.

@@ -106,3 +106,10 @@ func (s *Store) WatchDocuments(ctx context.Context, prefix string, onChange func
 		return onChange(s.convertEntries(changes.entries), changes.isComplete)
 	})
 }
+
+// HasWatchedSince reports whether WatchDocuments has followed prefix without interruption since before revision.
+func (s *Store) HasWatchedSince(prefix string, revision int64) bool {
+	value, _ := s.watchStarts.Load(s.formatDocumentKey(prefix))
+	connectedRevision, isConnected := value.(int64)
+	return isConnected && connectedRevision < revision
+}

@@ -82,6 +82,8 @@ type Store struct {
 	shardCount atomic.Int32
 	// watchErrors maps each watched prefix to the error of its last read, or to nil.
 	watchErrors sync.Map
+	// watchStarts maps the prefix of each connected watch to its watcher.connectedRevision.
+	watchStarts sync.Map
 }
 
 // Connect returns a Store without waiting for any member. It keeps a

@@ -39,6 +39,8 @@ type watcher struct {
 	apply  func(update) error
 	// revision is the revision that apply has seen, or 0 to read every key again.
 	revision int64
+	// connectedRevision is the store's revision at the last synchronize.
+	connectedRevision int64
 	// cluster is the cluster record as of the last complete read.
 	cluster []byte
 	// keyRevisions maps each key that apply has seen to the revision of its last change.
@@ -54,7 +56,9 @@ func (s *Store) watch(ctx context.Context, prefix string, apply func(update) err
 		s.watchErrors.Store(prefix, err)
 		if err == nil {
 			failureCount = 0
+			s.watchStarts.Store(prefix, w.connectedRevision)
 			err = w.follow(ctx)
+			s.watchStarts.Delete(prefix)
 		}
 		if !wakeup.Sleep(ctx, getRetryDelay(failureCount)) {
 			return
@@ -87,6 +91,7 @@ func (w *watcher) synchronize(ctx context.Context) error {
 		}
 		if w.cluster != nil && response.Header.Revision >= w.revision && bytes.Equal(getEntry(response, 0).GetValue(), w.cluster) &&
 			w.canResume(response.Responses[1].GetResponseRange().Kvs) {
+			w.connectedRevision = response.Header.Revision
 			return nil
 		}
 	}
@@ -94,7 +99,7 @@ func (w *watcher) synchronize(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.cluster = getEntry(response, 0).GetValue()
+	w.cluster, w.connectedRevision = getEntry(response, 0).GetValue(), response.Header.Revision
 	return w.deliver(update{response.Header, true, response.Responses[1].GetResponseRange().Kvs}, response.Header.Revision)
 }
 

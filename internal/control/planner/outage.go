@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 )
@@ -33,27 +34,29 @@ func (s Shard) IsStateUnknown() bool {
 	return s.Record.IsSatisfied(mayAcknowledge) || !s.Layout.Paused && durability.Membership{Current: s.Record.Configuration}.IsWonBy(mayAcknowledge)
 }
 
-// maxPrimaryEvidenceAge exceeds the interval at which an idle primary confirms that its replicas are current,
-// and an election. It is shorter than the time for which a controller repeats a refused request.
-const maxPrimaryEvidenceAge = 2 * time.Second
-
 // maxAdvanceAge is how long an open stream counts as working after it has last delivered a commit.
 const maxAdvanceAge = 10 * time.Second
 
 // CheckNoHiddenPrimary refuses while a node receives the commits of a primary that the controller cannot
 // reach. That primary still has its quorum, and a recovery would lose what it acknowledges.
 func (s Shard) CheckNoHiddenPrimary() error {
+	probe := s.BuildProbeRequest()
 	for _, node := range s.Layout.ListNodes() {
 		health := s.Health[node.ID]
 		status := health.Status
-		isCurrent := status.State != shard.StateStarting && !status.Clock.Wall.IsZero() && status.Clock.Wall.Sub(status.CurrentAt) < maxPrimaryEvidenceAge
 		hasStream := status.State == shard.StateStreaming || status.State == shard.StateCatchingUp
 		isAdvancing := hasStream && !s.Health[status.Parent].Reachable && !health.AdvancedAt.IsZero() && health.HeardAt.Sub(health.AdvancedAt) < maxAdvanceAge
-		if health.Reachable && (isCurrent || isAdvancing) && !s.Health[status.Primary].Reachable && status.PrimaryEpoch.Generation() >= s.Record.Epoch.Generation() {
+		if health.Reachable && (status.IsCurrent() || isAdvancing) && probe.MatchesPrimary(status) {
 			return fmt.Errorf("primary=%s is working, since node=%s still streams its commits; restore the controllers' link to it, or stop it first", status.Primary, node.ID)
 		}
 	}
 	return nil
+}
+
+// BuildProbeRequest returns the request with which the reachable nodes look for a primary that the controller cannot reach.
+func (s Shard) BuildProbeRequest() nodeapi.ProbeRequest {
+	reachable := s.selectNodes(func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	return nodeapi.ProbeRequest{ReachableIDs: listIDs(reachable), Epoch: s.Record.Epoch}
 }
 
 // IsInTransition reports whether the shard may be electing a primary, or a node has only just stopped serving.

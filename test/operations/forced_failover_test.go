@@ -1,0 +1,153 @@
+//go:build faults
+
+package operations
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/etcdmember/storetest"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/testing/devcluster"
+)
+
+func TestSurvivorThatFetchesSnapshotRevealsHiddenPrimary(t *testing.T) {
+	t.Parallel()
+	const valueSize, valueCount = 64 << 10, 128
+	h := startHarness(t, devcluster.Options{
+		Topology: filepath.Join("testdata", "two_regions.yaml"),
+		Configure: func(cluster *config.Cluster) {
+			cluster.Settings.MemoryBudget, cluster.Settings.LogRetention = 16*config.MiB, config.MiB
+		},
+	})
+	h.run("verify")
+	h.check(h.Partition([]string{"s0-reader1", "s0-reader2", "s0-reader3"}, []string{"home", "s0-relay1"}))
+	h.destroy("s0-relay1")
+	connected, writeCount := h.connect(), 0
+	writeValue := func() {
+		value := make([]byte, valueSize)
+		rand.Read(value)
+		reply, _ := connected.Write(h.ctx, "SET", fmt.Sprint("key", writeCount), string(value))
+		h.check(reply.Error())
+		writeCount++
+	}
+	for range valueCount {
+		writeValue()
+	}
+	for _, id := range homeVoterIDs {
+		h.waitForNode(id, "has purged its log", func(status nodeapi.NodeStatus) bool {
+			writeValue()
+			return status.LogBase > 0
+		})
+	}
+	h.check(h.SetLink(homeVoterIDs, []string{"s0-relay1"}, devcluster.Link{BytesPerSecond: 100_000}))
+	h.check(h.StartProcesses("s0-relay1"))
+	h.waitForNode("s0-relay1", "fetches a snapshot", func(status nodeapi.NodeStatus) bool { return status.State == shard.StateRebuilding })
+	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers}))
+	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
+		_, err := h.try("force-failover 0 --dry-run")
+		return err == nil || !strings.Contains(err.Error(), "use `cascade switchover`") && !strings.Contains(err.Error(), "still streams")
+	})
+	h.expectRefusal("force-failover 0 --accept-data-loss", "node=s0-relay1 reaches")
+
+	h.check(h.PowerLoss("home"))
+	h.run("force-failover 0 --accept-data-loss")
+}
+
+// startWithExternalStore starts two regions on the store of storeCluster, which no partition affects.
+func startWithExternalStore(t *testing.T, storeCluster *config.Cluster) *harness {
+	return startHarness(t, devcluster.Options{
+		Topology:  filepath.Join("testdata", "two_regions.yaml"),
+		Configure: func(cluster *config.Cluster) { cluster.ExternalStore = storeCluster.ListStoreAddresses() },
+	})
+}
+
+func TestRestoredExternalStoreDoesNotResumeCanceledRecovery(t *testing.T) {
+	t.Parallel()
+	storeCluster := storetest.NewCluster(t, 1)
+	stopStore := storetest.StartMember(t, storeCluster, 0)
+	h := startWithExternalStore(t, storeCluster)
+	store := storetest.Connect(t, h.Config, nil)
+	dataDirectory, copyDirectory := storeCluster.Controllers[0].DataDirectory, t.TempDir()
+	restartStore := func(changeFiles func()) {
+		stopStore()
+		changeFiles()
+		stopStore = storetest.StartMember(t, storeCluster, 0)
+		storetest.WaitForQuorum(t, store)
+	}
+	h.run("verify")
+	h.check(h.Partition([]string{"s0-reader1", "s0-reader2", "s0-reader3"}, []string{"home", "s0-relay1"}))
+	h.writeKey("first")
+	h.waitForReplication("s0-relay1")
+	h.check(h.Kill("home"))
+	h.check(h.Stop("s0-relay1")) // This syncs its log, which the kill below must not shorten.
+	h.check(h.StartProcesses("s0-relay1"))
+	h.waitForNode("s0-relay1", "has booted", func(status nodeapi.NodeStatus) bool { return status.State != shard.StateStarting })
+	h.check(h.Kill(controllerIDs...))
+	restartStore(func() { h.check(os.RemoveAll(dataDirectory)) })
+	h.check(h.StartProcesses(controllerIDs...))
+	h.waitForLogs(eastNodeIDs...)
+
+	h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
+	h.run("recover-store --accept-data-loss --no-wait --id recovery")
+	// The operation waits for its source, in the copy too.
+	h.check(h.Kill("s0-relay1"))
+	h.check(h.SetDisk("s0-relay1", devcluster.Disk{}))
+	restartStore(func() { h.check(os.CopyFS(copyDirectory, os.DirFS(dataDirectory))) })
+	_, err := h.Admin.Cancel(h.ctx, "recovery")
+	h.check(err)
+	restartStore(func() {
+		h.check(os.RemoveAll(dataDirectory))
+		h.check(os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
+		h.check(h.Heal())
+		h.check(h.StartProcesses("s0-relay1"))
+	})
+
+	var operation adminapi.Operation
+	h.waitForShard(0, func(adminapi.ShardStatus) bool {
+		operation, err = h.Admin.GetOperation(h.ctx, "recovery")
+		return err == nil && operation.State != adminapi.StateRunning
+	})
+	stored, err := store.ReadShard(h.ctx, 0)
+	h.check(err)
+	if stored.Exists() || !strings.Contains(operation.Result, "the store is an old copy") {
+		t.Fatalf("the copy's operation has state=%s and result=%q; expected that it forces no failover", operation.State, operation.Result)
+	}
+	h.waitForLogs(eastNodeIDs...)
+	h.check(h.ExecuteUntilDone(h.ctx, adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}))
+	h.expectKey("first")
+}
+
+func TestOldVotersThatReachOnlyTheStoreAreFenced(t *testing.T) {
+	t.Parallel()
+	storeCluster := storetest.NewCluster(t, 1)
+	storetest.StartMember(t, storeCluster, 0)
+	h := startWithExternalStore(t, storeCluster)
+	h.forceFailoverFromHome()
+	h.expectHomeFenced()
+	h.check(h.Heal())
+	h.check(h.WaitUntilHealthy(h.ctx))
+}
+
+func TestRemovedVotersThatRestartAreFencedByOneWitness(t *testing.T) {
+	t.Parallel()
+	h := startTwoRegions(t, false)
+	h.killHome()
+	// s0-reader3 misses the forced failover, and the old voters reach only it and s0-reader2.
+	h.check(h.Partition(append([]string{"s0-reader3"}, homeVoterIDs...), []string{devcluster.TargetControllers, "s0-relay1", "s0-reader1"}))
+	h.check(h.Partition([]string{"s0-reader3"}, []string{"s0-reader2"}))
+	h.run("force-failover 0 --accept-data-loss")
+	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
+	h.waitForLayout("s0-reader2")
+	for _, id := range homeVoterIDs {
+		h.check(h.StartProcesses(id))
+		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool { return strings.HasPrefix(status.Detail, "fenced") })
+	}
+}
