@@ -26,10 +26,9 @@ A marker for each slot misses a watch on another slot of the shard. Without a ti
 **redis-py.** A tester then lost updates with its `RedisCluster`, at a crash of the primary and at a restart of the gateway. It repeats `MULTI` on any pooled connection, whose check another thread had used up.
 Only a transaction without `WATCH` now uses up that check. Where the lost connection's keys are known, on the gateway or on the same node, every such transaction on them is refused for a minute (`TestOtherCallerOfPooledConnectionUsesUpNoCheck`).
 A tester's watcher then stopped an account's payments for 61 s by exiting, and refusing them only once for each connection let a watched payment commit in 12 of 12 runs. They are now refused for the 15 s of redis-py's retries (`TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries`).
-A new primary does not know the keys, so a second thread's retry on the same connection still passes. Refusing all such transactions, or those on recently watched keys, would stop an application's plain ones after each routine switchover.
+A new primary did not know the keys, so a second thread's retry on the same connection still passed. Refusing all such transactions, or those on recently watched keys, would stop an application's plain ones after each routine switchover.
 
-**What remains.** While the first connection looks open, the second is exactly another client's plain transaction on a watched key, which must execute. A library without a name cannot be told from
-those that keep their connection. `TestTransactionKeepsWatchAcrossUnnoticedDisconnect` shows the first.
+**What remained** is in [a later entry](bug-watch-guard-gaps.md).
 
 **Test.** `detachedwatch_test.go` of package `server`, and `TestIORedisSendsNoTransactionPastItsWatch` with the real library, seen to fail without the fix.
 `TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers` runs all five libraries. It showed that a node client of node-redis never follows `MOVED`, so its driver sends a cluster command after that error.

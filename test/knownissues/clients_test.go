@@ -17,21 +17,7 @@ import (
 	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
-// The two connections send what ioredis sends if the network delays its close between WATCH and EXEC.
-func TestTransactionKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {
-	f := startFixture(t)
-	watching, reconnected, other := f.dialPrimary(), f.dialPrimary(), f.dialPrimary()
-	watching.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
-	watching.expectReply("OK", "WATCH balance")
-	other.expectReply("OK", "SET balance 500")
-
-	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
-	reply := reconnected.sendTransaction("SET balance 1")
-	balance := other.sendCommand("GET balance")
-	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
-}
-
-// The two connections send what ioredis sends with disableClientInfo if it reloads the topology between WATCH and EXEC.
+// The two connections send what ioredis sends with disableClientInfo and without enableReadyCheck if it reloads the topology between WATCH and EXEC.
 func TestTransactionOfUnnamedLibraryKeepsWatch(t *testing.T) {
 	f := startFixture(t)
 	f.dialPrimary().expectReply("OK", "WATCH balance")

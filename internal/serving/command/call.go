@@ -42,6 +42,9 @@ type Call struct {
 	earlierWatches WatchCalls
 	// detachable is that of the session.
 	detachable *detachableWatch
+	// foreignWatches and wasSentWithoutWatch are set by AddForeignWatch and MarkSentWithoutWatch.
+	foreignWatches      WatchedKeys
+	wasSentWithoutWatch bool
 }
 
 // Name returns the name of the innermost command, in lower case.
@@ -160,7 +163,7 @@ func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapp
 func (c *Call) parse() error {
 	c.wrapper, c.queued, c.watches, c.isRestricted = nil, nil, nil, false
 	c.keys, c.slot, c.size, c.argumentCount = c.keys[:0], NoSlot, c.Request.Size(), len(c.Arguments)
-	c.number = requestNumber{}
+	c.number, c.foreignWatches, c.wasSentWithoutWatch = requestNumber{}, nil, false
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
 	}

@@ -2,10 +2,12 @@ package command
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // ioredis sends a transaction to whichever node its slot map names, and so may leave its WATCH on a former
@@ -17,6 +19,9 @@ import (
 
 // detachedWatchLifetime exceeds the 15 minutes for which Linux retransmits to a silent former primary.
 const detachedWatchLifetime = 20 * time.Minute
+
+// unmarkedWatchLifetime applies to every account if the former primary may have been a build that stores no markers.
+const unmarkedWatchLifetime = time.Minute
 
 // NewDetachedWatchError returns the reply to a transaction that may have lost its WATCH. It is an error, because an application
 // that has sent no WATCH does not expect a null reply. mayHaveExecuted says that it may be a library's retry of a committed one.
@@ -34,8 +39,10 @@ type detachableWatch struct {
 	account uint64
 	// isPooled is set if other callers may use the connection before the one whose WATCH was lost.
 	isPooled bool
-	// checked is nil until the executor has run a transaction.
-	checked atomic.Pointer[checkedTransaction]
+	// marksKeys is never set for a read-only account, which must not be able to grow the log.
+	marksKeys bool
+	// checked is nil until the executor has run a transaction. A pooled connection's transactions with a WATCH use checkedWithWatch.
+	checked, checkedWithWatch atomic.Pointer[checkedTransaction]
 }
 
 // checkedTransaction identifies a connection's first transaction of an epoch. It may be executed again.
@@ -45,9 +52,31 @@ type checkedTransaction struct {
 }
 
 // GuardDetachedWatches says that the client's library may send WATCH and EXEC on different connections.
-func (s *Session) GuardDetachedWatches(accountName string, isPooled bool) {
+func (s *Session) GuardDetachedWatches(accountName string, isPooled, mayWrite bool) {
 	if account := hashAccount(accountName); s.detachable == nil || s.detachable.account != account {
-		s.detachable = &detachableWatch{account: account, isPooled: isPooled}
+		s.detachable = &detachableWatch{account: account, isPooled: isPooled, marksKeys: isPooled && mayWrite}
+	}
+}
+
+// ResetDetachedWatchCheck lets the next transaction count as the connection's first.
+func (s *Session) ResetDetachedWatchCheck() { s.detachable.checked.Store(nil) }
+
+// WatchedKeys is the keys that one WATCH has added.
+type WatchedKeys []*watchedKey
+
+// GetWatchedKeys returns those of a WATCH. They outlive the call.
+func (c *Call) GetWatchedKeys() WatchedKeys { return c.watches }
+
+// AddForeignWatch makes the transaction fail if one of keys, which another connection watches, has been modified.
+func (c *Call) AddForeignWatch(keys WatchedKeys) {
+	c.foreignWatches = append(c.foreignWatches, keys...)
+}
+
+// MarkSentWithoutWatch says that a caller without a WATCH has sent an identical transaction.
+// If that is an idempotent write, the call is the same request, and relies on no watch.
+func (c *Call) MarkSentWithoutWatch() {
+	if c.wasSentWithoutWatch = true; c.IsWrite() && c.IsIdempotent() {
+		c.detachable = nil
 	}
 }
 
@@ -79,27 +108,56 @@ func (e *execution) getMarkerEpoch(w *detachableWatch) (gtid.Epoch, error) {
 	return gtid.Epoch(epoch), err
 }
 
-// putWatchMarker belongs to the transaction of a WATCH, whose reply therefore follows the marker's commit.
-func (e *execution) putWatchMarker(w *detachableWatch) error {
-	epoch, err := e.getMarkerEpoch(w)
-	if err == nil && epoch == 0 {
-		e.hasWritten = true
-		e.transaction.PutElement(w.appendMarkerKey(e.elementKeyBuffer[:0]), binary.AppendUvarint(e.writeBuffer[:0], uint64(e.gtid.Epoch)))
+// putWatchMarkers belongs to the transaction of a WATCH, whose reply therefore follows their commit.
+func (e *execution) putWatchMarkers(watch *Call) error {
+	epoch, err := e.getMarkerEpoch(watch.detachable)
+	if err != nil {
+		return err
 	}
-	return err
+	if epoch == 0 {
+		e.hasWritten = true
+		e.transaction.PutElement(watch.detachable.appendMarkerKey(e.elementKeyBuffer[:0]), binary.AppendUvarint(e.writeBuffer[:0], uint64(e.gtid.Epoch)))
+	}
+	for _, key := range watch.listMarkedKeys() {
+		if err := e.putKeyMarker(watch.detachable, hashWatchedKey(key)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// mayRelyOnFormerPrimary reports whether a WATCH of exec may have been sent in an earlier epoch.
-func (e *execution) mayRelyOnFormerPrimary(exec *Call) (bool, error) {
-	if !exec.MayHaveDetachedWatch() || e.primary == nil || e.precomputation.isRecording() ||
-		readClock()-e.primary.startedAt >= detachedWatchLifetime.Microseconds() {
+// isFirstTransaction reports whether exec is the first of the epoch that is passed with checked.
+func (e *execution) isFirstTransaction(checked *atomic.Pointer[checkedTransaction], exec *Call) bool {
+	if first := checked.Load(); first != nil && first.epoch == e.gtid.Epoch {
+		return first.firstCommand == exec.queued[0]
+	}
+	checked.Store(&checkedTransaction{e.gtid.Epoch, exec.queued[0]})
+	return true
+}
+
+// mayHaveLostWatch reports whether exec must not execute because of a WATCH on another connection.
+func (e *execution) mayHaveLostWatch(exec *Call) (bool, error) {
+	w := exec.detachable
+	if w == nil || len(exec.queued) == 0 || exec.slot == NoSlot || e.primary == nil || e.precomputation.isRecording() {
 		return false, nil
 	}
-	if checked := exec.detachable.checked.Load(); checked == nil || checked.epoch != e.gtid.Epoch {
-		exec.detachable.checked.Store(&checkedTransaction{e.gtid.Epoch, exec.queued[0]})
-	} else if checked.firstCommand != exec.queued[0] {
+	if slices.ContainsFunc(exec.foreignWatches, func(watch *watchedKey) bool { return !e.primary.watches.isUnmodified(watch) }) {
+		return true, nil
+	}
+	age := time.Since(e.primary.PromotedAt)
+	isFirst := age < detachedWatchLifetime && exec.MayHaveDetachedWatch() && e.isFirstTransaction(&w.checked, exec)
+	if isFirst && age < unmarkedWatchLifetime && e.primary.PromotionFormatVersion < shard.FormatVersion4 {
+		return true, nil
+	}
+	if !isFirst && (!w.isPooled || exec.wasSentWithoutWatch || age >= pooledRetryDuration) {
 		return false, nil
 	}
-	epoch, err := e.getMarkerEpoch(exec.detachable)
-	return epoch != 0 && epoch != e.gtid.Epoch, err
+	if epoch, err := e.getMarkerEpoch(w); err != nil || epoch == 0 || epoch == e.gtid.Epoch {
+		return false, err
+	}
+	if isFirst {
+		return true, nil
+	}
+	isMarked, err := e.namesMarkedKey(exec)
+	return isMarked && (!exec.UsesWatch() || e.isFirstTransaction(&w.checkedWithWatch, exec)), err
 }

@@ -19,7 +19,7 @@ type commandFailure struct {
 // runExec applies a transaction with a TRANSFER entirely or not at all. In any
 // other, a command's error undoes nothing, as in Valkey.
 func runExec(e *execution, exec *Call) error {
-	switch isDetached, err := e.mayRelyOnFormerPrimary(exec); {
+	switch isDetached, err := e.mayHaveLostWatch(exec); {
 	case err != nil:
 		return err
 	case isDetached && !exec.UsesWatch():

@@ -14,6 +14,7 @@ package command
 import (
 	"math/big"
 	"sync"
+	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -81,6 +82,9 @@ type Settings struct {
 	RequiresTimedKeys bool
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
 	CheckSpace func() error
+	// PromotedAt is when the node became the primary, and PromotionFormatVersion the version that was active then.
+	PromotedAt             time.Time
+	PromotionFormatVersion shard.FormatVersion
 }
 
 // primaryState is what commands share between transactions. None of it is replicated.
@@ -88,8 +92,6 @@ type primaryState struct {
 	Settings
 	epoch   gtid.Epoch
 	watches watchTable
-	// startedAt is readClock at the first call of epoch.
-	startedAt int64
 	// idempotencyHorizon caches the stored horizon; 0 means not loaded.
 	idempotencyHorizon int64
 	// fences caches the stored fences by index.
@@ -117,7 +119,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	precomputation.resetUse()
 	if e.gtid.Epoch != i.state.epoch {
 		// Another primary may have written since the previous call.
-		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, startedAt: readClock(), fences: map[uint16]uint64{}}
+		i.state = primaryState{Settings: i.state.Settings, epoch: e.gtid.Epoch, fences: map[uint16]uint64{}}
 	}
 	err := e.checkFence(call)
 	if err == nil {

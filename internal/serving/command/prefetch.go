@@ -29,6 +29,9 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 		elementKeys = append(elementKeys, appendFenceKey(nil, c.fence.index))
 	case c.MayHaveDetachedWatch(), c.detachable != nil && c.spec == watchSpec:
 		elementKeys = append(elementKeys, c.detachable.appendMarkerKey(nil))
+		for _, key := range c.listMarkedKeys() {
+			elementKeys = append(elementKeys, c.detachable.appendBucketKey(nil, hashWatchedKey(key)))
+		}
 	}
 	if c.spec != execSpec {
 		return c.appendElementKeys(elementKeys, getValue, 0)

@@ -134,7 +134,7 @@ func (t *watchTable) isUnmodified(watch *watchedKey) bool {
 func runWatch(e *execution, call *Call) error {
 	e.primary.watches.register(call.watches, e.gtid)
 	if e.writeOK(); call.detachable != nil {
-		return e.putWatchMarker(call.detachable)
+		return e.putWatchMarkers(call)
 	}
 	return nil
 }

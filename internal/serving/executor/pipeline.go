@@ -134,6 +134,7 @@ func (p *pipeline) receive() {
 		p.deposedAt = p.now
 	}
 	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
+	p.settings.PromotedAt, p.settings.PromotionFormatVersion = p.now, progress.FormatVersion
 }
 
 // release completes the sealed batches that progress, which is of their epoch,

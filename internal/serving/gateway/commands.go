@@ -97,7 +97,14 @@ func (s *session) runReset([][]byte) {
 
 func (s *session) runClient(operands [][]byte) {
 	previousName := s.LibraryName
-	if s.RunClient(operands); s.ClosesByReset {
+	if s.RunClient(operands); s.LibraryName != previousName {
+		s.configureHistory()
+	}
+}
+
+// configureHistory follows a change of LibraryName.
+func (s *session) configureHistory() {
+	if s.ClosesByReset {
 		s.pipeline.history.ExpectReset()
 	} else if s.IsMultiplexing {
 		s.pipeline.history.ExpectMultiplexing()
@@ -105,7 +112,7 @@ func (s *session) runClient(operands [][]byte) {
 	if s.PoolsWatch {
 		s.pipeline.history.ExpectPooledWatch()
 	}
-	if s.DetachesWatch && s.LibraryName != previousName {
+	if s.DetachesWatch {
 		digests := make([]replayguard.Digest, s.shardCount)
 		for shard := range digests {
 			digests[shard] = s.digestWatch(shard)

@@ -35,7 +35,7 @@ func (s *session) admitOperation(added *operation) bool {
 		}
 		return added.Reply == nil
 	}
-	hasLostWatch := added == s.transaction && s.watch == nil && s.pipeline.history.MayLackWatch(s.digestWatch(s.findShard()), s.call.Keys(), s.call.HasPayment() && added.IsIdempotent)
+	hasLostWatch := added == s.transaction && s.watch == nil && s.mayLackWatch()
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {
 		if s.isInputSuspect {

@@ -83,6 +83,11 @@ func (s *session) handleRequest() {
 		s.shardCount = s.gateway.Cluster.ShardCount()
 		s.homeShard = rand.N(max(s.shardCount, 1))
 	}
+	if s.DetectLibrary(s.call.Arguments) {
+		s.configureHistory()
+	} else if s.PoolsWatch {
+		s.pipeline.history.ClassifyCaller(s.call.Arguments[0])
+	}
 	switch local := findLocalCommand(s.call.Arguments[0]); {
 	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
@@ -156,7 +161,7 @@ func (s *session) addWatch() {
 		}
 	}
 	if added.StartsWatch = s.watch; s.shardCount > 0 {
-		s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys())
+		s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys(), nil)
 	}
 	s.addCall(added)
 }

@@ -53,6 +53,32 @@ type Client struct {
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
+	// isPastHandshake is set by DetectLibrary.
+	isPastHandshake bool
+}
+
+func (c *Client) setLibrary(name []byte) {
+	c.LibraryName = string(name[:min(len(name), maxNameSize)])
+	c.NeedsQueuedRedirect = isKeyword(name, "valkey") || isKeyword(name, "rueidis")
+	c.ClosesByReset = hasAnyPrefix(name, "jedis")
+	c.DetachesWatch = hasAnyPrefix(name, "ioredis", "iovalkey")
+	c.IsMultiplexing = c.DetachesWatch
+	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
+	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
+}
+
+// DetectLibrary takes the arguments of each request, and reports whether it has set LibraryName. Old versions of ioredis,
+// and those with disableClientInfo, send no name, but end their handshake with a ready check: INFO in lower case.
+func (c *Client) DetectLibrary(arguments [][]byte) bool {
+	if c.isPastHandshake || slices.Contains([]string{"auth", "client", "hello", "readonly", "select"}, string(arguments[0])) {
+		return false
+	}
+	c.isPastHandshake = true
+	isIORedis := c.LibraryName == "" && len(arguments) == 1 && string(arguments[0]) == "info"
+	if isIORedis {
+		c.setLibrary([]byte("ioredis"))
+	}
+	return isIORedis
 }
 
 // RefuseCachedCommand reports whether the named data command follows CLIENT CACHING, and then replies. valkey-go
@@ -189,13 +215,7 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
 		c.writeOK()
 	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
-		c.LibraryName = string(operands[1][:min(len(operands[1]), maxNameSize)])
-		c.NeedsQueuedRedirect = isKeyword(operands[1], "valkey") || isKeyword(operands[1], "rueidis")
-		c.ClosesByReset = hasAnyPrefix(operands[1], "jedis")
-		c.DetachesWatch = hasAnyPrefix(operands[1], "ioredis", "iovalkey")
-		c.IsMultiplexing = c.DetachesWatch
-		c.PoolsWatch = hasAnyPrefix(operands[1], "redis-py", "valkey-py")
-		c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(operands[1], "go-redis")
+		c.setLibrary(operands[1])
 		c.writeOK()
 	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
 	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.

@@ -118,9 +118,12 @@ type History struct {
 	// These three are set by ExpectDetachedWatch.
 	detachesWatch          bool
 	lostWatches, lostSlots []Digest
-	// poolsWatch is set by ExpectPooledWatch. hasLackedWatch is then set by the first refusal of a transaction.
-	poolsWatch, hasLackedWatch bool
-	watchedKeys                []slot
+	// poolsWatch is set by ExpectPooledWatch.
+	poolsWatch  bool
+	caller      pooledCaller
+	watchedKeys []slot
+	// openKeys lists this history's entries in Guard.openWatches.
+	openKeys []Digest
 	// watchCommand is set by SetWatchCommand.
 	watchCommand Digest
 	// undelivered holds the digests that SettleUndelivered has made orphans.

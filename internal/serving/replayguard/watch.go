@@ -28,6 +28,7 @@ func (h *History) setWatchLocked(digest Digest) {
 	for _, key := range h.watchedKeys {
 		h.guard.table.freeSlot(key)
 	}
+	h.removeOpenKeysLocked()
 	if h.watch, h.watchedKeys = noSlot, nil; digest != 0 {
 		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
 	}
@@ -53,6 +54,7 @@ func (h *History) abandonKeysLocked() {
 		}
 	}
 	h.watchedKeys = nil
+	h.removeOpenKeysLocked()
 }
 
 // ExpectPooledWatch says that the library may repeat the transactions of several lost connections on any one of its pool.
@@ -62,51 +64,84 @@ func (h *History) ExpectPooledWatch() {
 	h.poolsWatch = true
 }
 
-// AddWatchedKeys records the keys of a detachable or pooled WATCH of digest, until the next SetWatch.
-func (h *History) AddWatchedKeys(digest Digest, keys [][]byte) {
+// AddWatchedKeys records the keys of a detachable or pooled WATCH of digest, until the next SetWatch. WaitForSilentWatches returns watch.
+func (h *History) AddWatchedKeys(digest Digest, keys [][]byte, watch any) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	for _, key := range keys {
-		if !h.poolsWatch && !h.detachesWatch || len(h.watchedKeys) == maxWatchedKeyCount {
-			return
-		}
-		if recorded := h.guard.table.allocateSlot(h.digestKey(digest, key)); recorded != noSlot {
-			h.watchedKeys = append(h.watchedKeys, recorded)
+	if !h.poolsWatch && !h.detachesWatch {
+		return
+	}
+	h.addWatchedKeyLocked(h.digestSlot(digest, keys[0]))
+	for _, key := range keys[:min(len(keys), maxWatchedKeyCount)] {
+		if h.addOpenKeyLocked(h.digestKey(digest, key), watch); h.poolsWatch {
+			h.addWatchedKeyLocked(h.digestKey(digest, key))
 		}
 	}
 }
 
-// digestKey stands for the key's whole slot where that can fail only a connection's first transaction.
+func (h *History) addWatchedKeyLocked(digest Digest) {
+	if len(h.watchedKeys) > maxWatchedKeyCount || slices.ContainsFunc(h.watchedKeys, func(key slot) bool { return h.guard.table.getDigest(key) == digest }) {
+		return
+	}
+	if recorded := h.guard.table.allocateSlot(digest); recorded != noSlot {
+		h.watchedKeys = append(h.watchedKeys, recorded)
+	}
+}
+
+// digestKey separates the two kinds of library.
 func (h *History) digestKey(digest Digest, key []byte) Digest {
 	if h.detachesWatch {
-		key = binary.BigEndian.AppendUint16(nil, uint16(hashslot.Compute(key)))
+		digest = digest.Add(nil)
 	}
 	return digest.Add(key)
 }
 
-func (h *History) isAnyAbandonedLocked(digest Digest, keys [][]byte) bool {
-	return len(h.guard.orphans)+len(h.lostSlots) > 0 && slices.ContainsFunc(keys, func(key []byte) bool {
-		watched := h.digestKey(digest, key)
-		return len(h.guard.orphans[watched]) > 0 || slices.Contains(h.lostSlots, watched)
-	})
+// digestSlot stands for the hash slot of key. All keys of a request have the same.
+func (h *History) digestSlot(digest Digest, key []byte) Digest {
+	return h.digestKey(digest.Add([]byte("slot")), binary.BigEndian.AppendUint16(nil, uint16(hashslot.Compute(key))))
 }
 
-// MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled
-// connection says nothing about it, so the result is true for the first one, and for all that name an abandoned key.
-// If isPayment, it is true only once after pooledRetryDuration, which bounds the outage of an account.
+// getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none.
+func (g *Guard) getLastExpiryLocked(digest Digest) time.Duration {
+	if orphans := g.orphans[digest]; len(orphans) > 0 {
+		return orphans[len(orphans)-1].expiresAt
+	}
+	return 0
+}
+
+func (h *History) isSlotAbandonedLocked(digest Digest, keys [][]byte) bool {
+	if len(keys) == 0 || len(h.guard.orphans)+len(h.lostSlots) == 0 {
+		return false
+	}
+	watched := h.digestSlot(digest, keys[0])
+	return len(h.guard.orphans[watched]) > 0 || slices.Contains(h.lostSlots, watched)
+}
+
+// MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled connection
+// says nothing about it, so the result is true for the first one after a watch of its slot was abandoned, and for all that name
+// an abandoned key. If isPayment, the latter ends after pooledRetryDuration.
 func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) bool {
-	h.guard.mutex.Lock()
-	defer h.guard.mutex.Unlock()
+	g := h.guard
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if !h.poolsWatch {
 		return h.mayHaveLostWatchLocked(digest, keys)
 	}
-	mayLack := !h.hasLackedWatch && len(h.guard.orphans[digest]) > 0 || (!isPayment || !h.hasLackedWatch) && h.isAnyAbandonedLocked(digest, keys) ||
-		slices.ContainsFunc(keys, func(key []byte) bool {
-			orphans := h.guard.orphans[digest.Add(key)]
-			return len(orphans) > 0 && orphans[len(orphans)-1].expiresAt-h.guard.clock > orphanLifetime-pooledRetryDuration
-		})
-	h.hasLackedWatch = h.hasLackedWatch || mayLack
-	return mayLack
+	if len(g.orphans) == 0 {
+		return false
+	}
+	expiry, minKeyExpiry := g.getLastExpiryLocked(digest), g.clock
+	if len(keys) > 0 {
+		expiry = max(expiry, g.getLastExpiryLocked(h.digestSlot(digest, keys[0])))
+	}
+	if expiry > h.caller.reportedExpiry {
+		h.caller.reportedExpiry = expiry
+		return true
+	}
+	if isPayment {
+		minKeyExpiry += orphanLifetime - pooledRetryDuration
+	}
+	return slices.ContainsFunc(keys, func(key []byte) bool { return g.getLastExpiryLocked(h.digestKey(digest, key)) > minKeyExpiry })
 }
 
 // ExpectDetachedWatch says that the library has one connection, and sends its transaction on the next however that one ends.
@@ -131,7 +166,7 @@ func (h *History) MayHaveLostWatch(digest Digest, keys [][]byte) bool {
 }
 
 func (h *History) mayHaveLostWatchLocked(digest Digest, keys [][]byte) bool {
-	mayHaveLost := !h.isWatchRenewed && (len(h.guard.orphans[digest]) > 0 || slices.Contains(h.lostWatches, digest) || h.isAnyAbandonedLocked(digest, keys))
+	mayHaveLost := !h.isWatchRenewed && (len(h.guard.orphans[digest]) > 0 || slices.Contains(h.lostWatches, digest) || h.isSlotAbandonedLocked(digest, keys))
 	h.isWatchRenewed = h.isWatchRenewed || mayHaveLost || h.detachesWatch
 	return mayHaveLost
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
@@ -56,6 +57,7 @@ type connection struct {
 	// idleSince is the uptime from which the task has waited for a request outside any transaction or watch, or 0, or idleEvicted.
 	idleSince  atomic.Int64
 	isAdmitted bool
+	openedAt   time.Time
 	// history is nil until getHistory.
 	history          atomic.Pointer[replayguard.History]
 	hasRecordedWatch bool
@@ -68,7 +70,7 @@ type connection struct {
 }
 
 func newConnection(ctx context.Context, server *Server, loop *eventloop.Loop, socket *eventloop.Socket) *connection {
-	c := &connection{server: server, socket: socket, transport: socket}
+	c := &connection{server: server, socket: socket, transport: socket, openedAt: time.Now()}
 	if server.tlsConfig != nil {
 		c.transport = tls.Server(socket, server.tlsConfig)
 	}
@@ -284,6 +286,7 @@ func (c *connection) skipOversizedRequest(reader *resp.Reader, cause error) erro
 func (c *connection) handleRequest() {
 	call := c.pipeline.call
 	local := findLocalCommand(call.Arguments[0])
+	c.classifyClient(call.Arguments)
 	switch {
 	case !c.session.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		c.replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
@@ -293,7 +296,7 @@ func (c *connection) handleRequest() {
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
 		if local.execute(c, call.Arguments); c.session.DetachesWatch || c.session.PoolsWatch {
-			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch)
+			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch, c.session.role != config.RoleReadOnly)
 		}
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()

@@ -110,12 +110,11 @@ func TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries(t *testing.T) 
 		watching, c := f.connect().nameLibrary("redis-py"), f.connect().nameLibrary("redis-py")
 		watching.send("MSET {a} 5 {a}to 0", "WATCH {a}").expectReplies("OK", "OK")
 		watching.closeSocket()
-		payment := []string{"MULTI", "TRANSFER {a}p {a} {a}to 1", "EXEC"}
-		for range 2 {
-			c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		for _, key := range []string{"{a}p1", "{a}p2"} {
+			c.send("MULTI", "TRANSFER "+key+" {a} {a}to 1", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
 			time.Sleep(8 * time.Second)
 		}
-		c.send(payment...).takeReplies()
+		c.send("MULTI", "TRANSFER {a}p3 {a} {a}to 1", "EXEC").takeReplies()
 		c.send("GET {a}to").expectReplies("1")
 	})
 }

@@ -27,6 +27,8 @@ type replayTracker struct {
 	guard *replayguard.Guard
 	// connections has a key for each *connection with a history.
 	connections sync.Map
+	// poolingAccounts has a key for each user who has sent this node a WATCH on a pooled connection.
+	poolingAccounts sync.Map
 }
 
 func (t *replayTracker) advanceHistories(ctx context.Context) {
@@ -90,9 +92,6 @@ func (c *connection) admitCall(call *command.Call) bool {
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
 	digest := account.AddCommands(call.VisitCommands)
-	if call.MayHaveWatchOnPrimary() {
-		c.pipeline.forwardQueue.hasUnforwardable.Store(true)
-	}
 	if startsWatch {
 		if c.recordWatch(account, call); !c.session.PoolsWatch {
 			return true
@@ -101,7 +100,7 @@ func (c *connection) admitCall(call *command.Call) bool {
 	} else if call.IsWrite() && call.UsesWatch() {
 		history.RecordWatchCommand()
 	}
-	hasLostWatch := call.MayHaveDetachedWatch() && history.MayLackWatch(account, call.Keys(), call.HasPayment() && call.IsIdempotent())
+	hasLostWatch := call.MayHaveDetachedWatch() && c.mayLackWatch(account, digest, call)
 	number, verdict := history.RecordWrite(digest, 0, true)
 	if verdict == replayguard.VerdictUnsettled {
 		c.pipeline.detach()
@@ -120,29 +119,6 @@ func (c *connection) admitCall(call *command.Call) bool {
 		history.Withdraw(number)
 	}
 	return true
-}
-
-func (c *connection) recordWatch(account replayguard.Digest, call *command.Call) {
-	history, wasWatching := c.getHistory(), c.hasRecordedWatch
-	if c.hasRecordedWatch = true; c.session.PoolsWatch {
-		history.AddWatchedKeys(account, call.Keys())
-		return
-	}
-	if history.MayHaveLostWatch(account, call.Keys()) {
-		c.session.InvalidateWatches() // This WATCH may add to one of the client's previous connection.
-	}
-	if !wasWatching {
-		history.SetWatch(account)
-	}
-	history.AddWatchedKeys(account, call.Keys())
-}
-
-// releaseRecordedWatch follows each request.
-func (c *connection) releaseRecordedWatch() {
-	if c.hasRecordedWatch && (!c.session.IsWatching() || c.session.isQuitting) {
-		c.hasRecordedWatch = false
-		c.history.Load().SetWatch(0)
-	}
 }
 
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestTransactionKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {
+	for _, setName := range []string{"CLIENT SETINFO LIB-NAME ioredis;", "CLIENT SETINFO LIB-NAME redis-py;"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			watching := f.connect()
+			watching.expectReplies(setName+"WATCH a", "+OK +OK")
+			time.Sleep(50 * time.Millisecond)
+			reconnected := f.connect()
+			reconnected.expectReplies(setName+"MULTI;SET a 1;EXEC", "+OK +OK +QUEUED -UNAVAILABLE")
+			reconnected.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED *1 +OK")
+
+			watching.expectReplies("GET a", "$1 1")
+			time.Sleep(time.Millisecond)
+			time.AfterFunc(100*time.Millisecond, func() { watching.send("GET a") })
+			f.connect().expectReplies(setName+"MULTI;SET a 2;EXEC", "+OK +OK +QUEUED *1 +OK")
+		})
+	}
+}
+
+func TestRetryOfPaymentExecutesOnlyIfItsCallerHadNoWatch(t *testing.T) {
+	const setName, payment = "CLIENT SETINFO LIB-NAME redis-py;", "MULTI;TRANSFER {a}p a {a}to 1;EXEC"
+	runGateway(t, Options{}, func(f *fixture) {
+		watching, client := f.connect(), f.connect()
+		watching.expectReplies(setName+"MSET a 5 {a}to 0;WATCH a", "+OK +OK +OK")
+		watching.socket.Close()
+		synctest.Wait()
+		client.expectReplies(setName+payment, "+OK +OK +QUEUED -UNCERTAIN")
+		client.expectReplies("UNWATCH;"+payment, "+OK +OK +QUEUED -UNCERTAIN")
+		client.expectReplies(payment, "+OK +QUEUED *1 *2 $2 ok")
+	})
+}
