@@ -6,3 +6,14 @@
 - **Fix:** A refill deletes corrupt storage in quarantine unless the snapshot, its spooled log and the reserve fit beside it. A current node whose disk is full deletes it too.
 - **Test:** `TestRefillKeepsQuarantinedStorageOnlyBesideReserve`, `TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage`.
 - **Cost:** The corrupt storage is then unavailable for diagnosis. A disk that fills later counts as full for up to 5 s before the deletion.
+
+## The spooled log
+
+- **Found by:** another tester (a model). A refill installed 123 MiB of storage and 77 MiB of spooled log on a disk of 200 MiB. The voter applied 640 of 7,960 transactions, and then waited for space for good.
+- **Cause:** Applying a log takes space before purging it frees any. The refill allowed nothing for that, and the spool's segments were 32 MiB on any disk.
+  The space was also checked only when the spool had grown, and not after its last read, so a second node on the same disk went unnoticed.
+- **Fix:** A spool must leave as much space as it takes, up to the disk's reserve, and its segments are a fraction of that reserve. Otherwise the transfer resumes from a newer export, with an empty spool.
+  The check runs every 250 ms, after each sync of the spool, and at the end. A snapshot always leaves the size of a ballast.
+- **Rejected:** requiring the whole reserve. The snapshot of a full shard would never fit on an equal disk, and the deletions that free it may need that voter.
+- **Test:** `TestRefillLeavesRoomToApplySpooledLog`, `TestSpooledSegmentsFitInReserve`, `TestFetchChecksRoomWithoutSpooledLog`. The tester's script now ends healthy, with 75 MiB free.
+- **Cost:** On a nearly full disk a transfer resumes sooner. Nodes that share a disk reserve nothing for each other: if their snapshots fit only singly, each may stop midway and report the missing bytes.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -15,9 +16,9 @@ import (
 // primary, and without a primary no restarted node knows that it may donate (T4). But the
 // chain hash of the reader's own log proves a snapshot within it, when that log is aligned.
 const (
-	// logRangeHeader holds the base and the last sequence of that log.
+	// logRangeHeader holds the base, the last sequence and the last epoch of that log.
 	logRangeHeader = "Cascade-Log-Range"
-	logRangeFormat = "%d-%d"
+	logRangeFormat = "%d-%d/%d"
 )
 
 type logRangeTransport struct {
@@ -38,18 +39,22 @@ func (n *node) newRefillClient() *http.Client {
 		return client
 	}
 	if log, err := audit.OpenLog(n.directory.Layout, n.directory.LogPath()); err == nil { // The next instance handles a damaged log.
-		client.Transport = logRangeTransport{fmt.Sprintf(logRangeFormat, log.Base(), log.Last().Sequence), client.Transport}
+		client.Transport = logRangeTransport{fmt.Sprintf(logRangeFormat, log.Base(), log.Last().Sequence, log.Last().Epoch), client.Transport}
 		_ = log.Close() // The log is read-only.
 	}
 	return client
 }
 
 // isWithinReaderLog reports whether the sender of request keeps a log that covers this node's storage.
+// That log cannot prove storage of a later epoch, which would replace it, so this node must have written all of that itself (D6).
 func (i *instance) isWithinReaderLog(request *http.Request) bool {
-	var base, last gtid.Sequence
-	_, err := fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last)
-	applied, state := i.engine.AppliedSequence(), i.directory.State()
-	return err == nil && i.ctx.Err() == nil && !state.Errant && base <= applied && applied <= last
+	var base gtid.Sequence
+	var last gtid.GTID
+	_, err := fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last.Sequence, &last.Epoch)
+	applied, state := i.engine.Applied().Position(), i.directory.State()
+	isSealed := (state.UnsealedFrom == 0 || state.UnsealedFrom > applied.Sequence) && !state.HasUnverifiedBase
+	isCovered := base <= applied.Sequence && applied.Sequence <= last.Sequence && (applied.Epoch <= last.Epoch || isSealed)
+	return err == nil && i.ctx.Err() == nil && !state.Errant && isCovered
 }
 
 // validateRefillCheckpoint rejects storage that the kept log cannot continue: storage from before the log's
@@ -73,20 +78,47 @@ func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
 	return nil
 }
 
-// doesStagingExtendLog reports whether the kept log is undamaged and a proper prefix of the staged log's history.
-// It returns false after an error, so that the log stays and the next instance handles its damage.
-func (n *node) doesStagingExtendLog() bool {
-	log, err := wal.OpenReadOnly(wal.Options{FS: n.FS, Directory: n.directory.LogPath(), VerifyAfter: math.MaxUint64, MustExist: true})
+// installRefill installs the staged storage, with the staged log if that supersedes the kept one.
+// A kept log that is damaged or unreadable stays, so that the next instance handles its damage.
+func (n *node) installRefill() error {
+	log, err := wal.OpenReadOnly(wal.Options{
+		FS: n.FS, Directory: n.directory.LogPath(), DiscardDirectory: n.directory.DiscardPath(), VerifyAfter: math.MaxUint64, MustExist: true,
+	})
 	if err != nil {
-		return false
+		return n.directory.InstallStagedStorage()
 	}
-	defer func() { _ = log.Close() }() // Both logs are read-only.
+	install, err := n.prepareInstallation(log)
+	if err := errors.Join(err, log.Close()); err != nil {
+		return err
+	}
+	return install()
+}
+
+// prepareInstallation compares the staged snapshot with the kept log, and returns the function that installs it.
+func (n *node) prepareInstallation(log *wal.Log) (install func() error, err error) {
 	staging := datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}
 	staged, err := audit.OpenLog(staging, staging.LogPath())
 	if err != nil {
-		return false
+		return n.directory.InstallStagedStorage, nil //nolint:nilerr // The staged storage is complete without its log.
 	}
-	defer func() { _ = staged.Close() }()
-	last := log.Last()
-	return !log.Damaged() && last.Sequence < staged.Last().Sequence && staged.History().MayContain(last.GTID)
+	defer func() { _ = staged.Close() }() // The log is read-only.
+	last, history := log.Last(), staged.History()
+	switch commonSequence := history.MaxCommonPrefix(log.History()); {
+	case log.Damaged() || history.Last().Compare(last.GTID) <= 0:
+	case history.MayContain(last.GTID):
+		return n.directory.InstallStagedSuccessor, nil // Every other node may have purged the spooled frames.
+	case commonSequence >= log.Base() && isSuffixUncommitted(log.History(), history):
+		return n.directory.InstallStagedSuccessor, log.SaveDiscard(commonSequence)
+	case commonSequence < staged.Base(): // The log cannot continue the storage, and may hold writes that a recovery has lost (T4).
+		return func() error { return n.directory.InstallStaging(true) }, nil
+	}
+	return n.directory.InstallStagedStorage, nil
+}
+
+// isSuffixUncommitted reports whether the frames of kept that committed lacks were never committed, and never
+// will be: a later epoch has committed without them, and neither history has a recovery after their fork (F6).
+func isSuffixUncommitted(kept, committed gtid.Set) bool {
+	commonEpoch, lastEpoch := kept.EpochAt(kept.CommonPrefix(committed)), kept.Last().Epoch
+	hasRecovery := kept.HasRecoveryAfter(commonEpoch) || committed.HasRecoveryAfter(commonEpoch) || committed.HasRecoveryAfter(lastEpoch)
+	return committed.Last().Epoch > lastEpoch && !hasRecovery
 }

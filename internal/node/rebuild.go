@@ -62,10 +62,15 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 	}
 	defer func() { _ = report(nil) }()
 	for {
-		err := snapshot.Fetch(ctx, snapshot.FetchOptions{
+		usage, err := n.FS.GetDiskUsage(n.directory.Path)
+		if err != nil {
+			return err
+		}
+		err = snapshot.Fetch(ctx, snapshot.FetchOptions{
 			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs, IsDistant: isDistant,
 			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger, ValidateCheckpoint: validateCheckpoint,
-			MakeRoom: func(missingSize int64) error { return report(checkRoom(missingSize)) },
+			ReserveSize: int64(getReserveSize(usage.UsedBytes + usage.AvailBytes)),
+			MakeRoom:    func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})
 		if err == nil {
 			n.snapshotCount.Add(1)
@@ -212,13 +217,11 @@ func (n *node) refillStorage(ctx context.Context) error {
 	if n.mustReplaceLog() {
 		return n.directory.InstallStaging(n.directory.State().Errant)
 	}
-	if n.doesStagingExtendLog() {
-		return n.directory.InstallStagedExtension() // Every other node may have purged the spooled frames.
-	}
-	return n.directory.InstallStagedStorage()
+	return n.installRefill()
 }
 
 // checkRefillRoom is checkRoom, but keeps the storage in quarantine only if the reserve stays available too.
+// The snapshot of a full shard may take the reserve, since deletions may need this vote, but not the space for a start and the log.
 func (n *node) checkRefillRoom(missingSize int64) error {
 	usage, err := n.FS.GetDiskUsage(n.directory.Path)
 	if err != nil {
@@ -227,7 +230,7 @@ func (n *node) checkRefillRoom(missingSize int64) error {
 	if err := n.checkRoom(addSnapshotReserve(missingSize, usage.UsedBytes+usage.AvailBytes)); !errors.Is(err, errNoRoom) {
 		return err
 	}
-	return n.checkRoom(missingSize)
+	return n.checkRoom(missingSize + getBallastSize(usage))
 }
 
 func (n *node) mustReplaceLog() bool {

@@ -252,3 +252,32 @@ func TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage(t *testing.T) {
 		}
 	})
 }
+
+// fillDisk leaves availableSize bytes of n's disk free.
+func fillDisk(t *testing.T, n *node, availableSize uint64) {
+	usage, err := n.FS.GetDiskUsage("/")
+	requireNoError(t, errors.Join(err, fsutil.WriteFile(n.FS, "/filler", make([]byte, usage.AvailBytes-availableSize))))
+}
+
+func TestRefillLeavesRoomToApplySpooledLog(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	fillDisk(t, n, 9<<20)
+	// These frames take 8 MiB of the log, and nothing of the storage.
+	commitOnce := sync.OnceFunc(func() {
+		for range 32 {
+			header := frame.Header{Kind: frame.KindEpochStart, Epoch: donor.Log.Last().Epoch + 1, Count: 1, Time: time.Now()}
+			donor.Replicate(frame.Build(donor.Log.Last(), header, make([]byte, 256<<10)))
+		}
+	})
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if !strings.HasSuffix(request.URL.Path, "/sessions") {
+			commitOnce()
+		}
+		next.ServeHTTP(writer, request)
+	})
+	last := refillAndOpen(t, n).log.Last()
+	if usage, err := n.FS.GetDiskUsage("/"); err != nil || usage.AvailBytes < getReserveSize(testDiskSize) || last != donor.Log.Last() {
+		t.Errorf("available_size=%d last=%s, expected the reserve and last=%s: %v", usage.AvailBytes, last, donor.Log.Last(), err)
+	}
+}

@@ -46,9 +46,9 @@ func (d *Directory) InstallStaging(keepLogForAudit bool) error {
 	return d.replaceData(replacement{Install: true}, "")
 }
 
-// InstallStagedExtension is InstallStaging for a complete snapshot of whose history the
-// node's undamaged log is a prefix. No frame is lost, so the node keeps its incarnation (D2).
-func (d *Directory) InstallStagedExtension() error {
+// InstallStagedSuccessor is InstallStaging for a complete snapshot that holds every frame of the node's
+// undamaged log that is or can be committed. The node therefore keeps its incarnation (D2).
+func (d *Directory) InstallStagedSuccessor() error {
 	return d.replaceData(replacement{Install: true, keepsIncarnation: true}, "")
 }
 

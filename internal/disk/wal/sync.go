@@ -50,6 +50,18 @@ func (l *Log) Truncate(sequence gtid.Sequence) error {
 	return l.fail(l.restart(base, true))
 }
 
+// SaveDiscard saves the frames that end after sequence as Truncate does, but leaves the log unchanged.
+// It is for a log, possibly read-only, that a snapshot is about to replace.
+func (l *Log) SaveDiscard(sequence gtid.Sequence) error {
+	cursor, err := l.NewCursorNear(sequence)
+	if err != nil {
+		return fmt.Errorf("save the frames after sequence=%d: %w", sequence, err)
+	}
+	defer cursor.Close()
+	end := cursor.Position()
+	return l.saveDiscard(gtid.Checkpoint{History: l.History().Truncate(end.GTID), Hash: end.Hash}, cursor)
+}
+
 // Reset durably drops all frames and continues the log after checkpoint. The
 // caller must not append meanwhile.
 func (l *Log) Reset(checkpoint gtid.Checkpoint) error {

@@ -45,6 +45,8 @@ const (
 	spoolInterval = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
+	// One sync of the spool, which no segment splits, also takes at most 1/unsyncedShare of ReserveSize.
+	unsyncedShare = 8
 	// A donor that fails is waited for, from its last byte, as long as its transfer had taken, up to maxDonorWait,
 	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
 	maxDonorWait    = 15 * time.Minute
@@ -56,8 +58,9 @@ const (
 )
 
 var (
-	errNoRoom   = errors.New("make room for the snapshot")
-	errRejected = errors.New("reject the donor's checkpoint")
+	errNoRoom            = errors.New("make room for the snapshot")
+	errNoRoomBesideSpool = errors.New("continue beside the spooled log")
+	errRejected          = errors.New("reject the donor's checkpoint")
 )
 
 // FetchOptions configures Fetch.
@@ -73,9 +76,12 @@ type FetchOptions struct {
 	ClusterID string
 	Shard     int
 	// MakeRoom, unless nil, is called with the bytes that a transfer is about to
-	// add to the disk, at its start and whenever the spooled log has grown. An error
+	// add to the disk, at its start and then repeatedly, since others may share the disk. An error
 	// at the start ends Fetch. A later one starts a new session, which empties the spool.
 	MakeRoom func(missingSize int64) error
+	// ReserveSize, unless 0, is the free space in bytes with which a spooled log of any size can be applied,
+	// segment by segment. MakeRoom is also asked for that, or for the spooled log's size if that is less.
+	ReserveSize int64
 	// ValidateCheckpoint, unless nil, is called before each transfer. After an error, Fetch tries the next donor.
 	ValidateCheckpoint func(gtid.Checkpoint) error
 	Logger             *slog.Logger
@@ -158,7 +164,7 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTime
 		return time.Until(progressAt.Add(min(max(progressAt.Sub(startedAt), 0), maxDonorWait)))
 	}
 	for sessionCount := 0; ; {
-		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom}
+		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize}
 		err := client.runSession(r.traceTransport(ctx), max(exportTimeout, getRemainingWait()), func(ctx context.Context, session *Session) error {
 			if o.ValidateCheckpoint != nil {
 				if err := o.ValidateCheckpoint(session.Checkpoint); err != nil {
@@ -187,10 +193,11 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTime
 // receiver writes one session to the staging directory.
 type receiver struct {
 	datadir.Layout
-	session    *Session
-	target     *Target
-	makeRoom   func(missingSize int64) error
-	isDatagram atomic.Bool
+	session     *Session
+	target      *Target
+	makeRoom    func(missingSize int64) error
+	reserveSize int64
+	isDatagram  atomic.Bool
 }
 
 // traceTransport makes the requests of ctx set isDatagram.
@@ -211,7 +218,8 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 	if err := fsutil.WriteFile(r.FS, r.FS.PathJoin(r.Path, donorFileName), []byte(r.session.client.URL+"\n"+r.session.SessionID)); err != nil {
 		return err
 	}
-	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1})
+	// RetentionSize only sizes the segments. The node purges none before storage has flushed all its frames.
+	spool, err := wal.Open(wal.Options{FS: r.FS, Directory: r.LogPath(), CacheSize: 1, RetentionSize: r.reserveSize})
 	if err != nil {
 		return err
 	}
@@ -225,27 +233,35 @@ func (r *receiver) receive(ctx context.Context) (err error) {
 		return r.receiveFiles(ctx)
 	})
 	group.Go(func() error {
-		for checkedSize := spool.Size(); ; {
+		for isComplete := false; !isComplete; {
 			select {
 			case <-filesDone:
 				// The snapshot is complete with any prefix of the log, and the
 				// node's parent supplies the rest. Close reports a disk error.
 				_, _ = r.spoolLog(ctx, spool)
-				return nil
+				isComplete = true
 			case <-time.After(spoolInterval):
 				if err := retry(ctx, func() (bool, error) { return r.spoolLog(ctx, spool) }); err != nil {
 					return err
 				}
 			}
-			if size := spool.Size(); size > checkedSize {
-				checkedSize = size
-				if err := r.makeRoom(r.target.getMissingSize()); err != nil {
-					return fmt.Errorf("continue beside the spooled log of size=%d: %w", size, err)
-				}
+			if err := r.checkRoomBesideSpool(spool); err != nil {
+				return err
 			}
 		}
+		return nil
 	})
 	return errors.Join(group.Wait(), spool.Sync(), spool.Close())
+}
+
+// checkRoomBesideSpool returns an error unless the disk has room for the rest of the files, and then for applying spool.
+func (r *receiver) checkRoomBesideSpool(spool *wal.Log) error {
+	unsyncedSize := int64(spool.UnsyncedSize())
+	size := spool.Size() + unsyncedSize
+	if err := r.makeRoom(r.target.getMissingSize() + unsyncedSize + min(size, r.reserveSize)); err != nil {
+		return fmt.Errorf("%w of size=%d: %w", errNoRoomBesideSpool, size, err)
+	}
+	return nil
 }
 
 // receiveFiles copies the storage and checks its own checksums, so that a
@@ -266,12 +282,13 @@ func (r *receiver) receiveFiles(ctx context.Context) error {
 }
 
 func (r *receiver) spoolLog(ctx context.Context, spool *wal.Log) (hasProgress bool, err error) {
+	syncSize := min(cmp.Or(r.reserveSize/unsyncedShare, maxUnsyncedSize), maxUnsyncedSize)
 	err = r.session.client.readLog(ctx, r.session.SessionID, spool.Last(), func(next frame.Frame) error {
 		if err := spool.Append(next); err != nil {
 			return err
 		}
-		if hasProgress = true; spool.UnsyncedSize() > maxUnsyncedSize {
-			return errors.Join(spool.Sync(), spool.Maintain(0))
+		if hasProgress = true; int64(spool.UnsyncedSize()) > syncSize {
+			return errors.Join(spool.Sync(), spool.Maintain(0), r.checkRoomBesideSpool(spool))
 		}
 		return nil
 	})

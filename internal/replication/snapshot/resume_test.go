@@ -105,6 +105,57 @@ func TestFetchMakesRoomForSpooledLog(t *testing.T) {
 	}
 }
 
+func TestFetchChecksRoomWithoutSpooledLog(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor.Commit(1, 10)
+	errFull, callCount := errors.New("another node has filled the disk"), 0
+	err := snapshot.Fetch(t.Context(), snapshot.FetchOptions{
+		FS: vfs.NewMem(), Directory: "/staging", HTTPClient: http.DefaultClient, ClusterID: snapshottest.ClusterID,
+		DonorURLs: func() []string { return []string{donor.URL} },
+		MakeRoom: func(int64) error {
+			if callCount++; callCount > 1 {
+				return errFull
+			}
+			return nil
+		},
+	})
+	if !errors.Is(err, errFull) {
+		t.Fatalf("Fetch returned %v after call_count=%d, expected errFull", err, callCount)
+	}
+}
+
+func TestSpooledSegmentsFitInReserve(t *testing.T) {
+	const reserveSize = 4 << 20
+	donor, disk := snapshottest.NewReplica(t, snapshot.DonorOptions{}), vfs.NewMem()
+	donor.Commit(1, 10)
+	commitOnce := sync.OnceFunc(func() {
+		for range 60 {
+			donor.Commit(1, 100)
+		}
+	})
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if isFileRequest(request) {
+			commitOnce()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	snapshottest.Require(t, snapshot.Fetch(t.Context(), snapshot.FetchOptions{
+		FS: disk, Directory: "/staging", HTTPClient: http.DefaultClient, ClusterID: snapshottest.ClusterID,
+		DonorURLs: func() []string { return []string{donor.URL} }, ReserveSize: reserveSize,
+	}))
+	names, err := disk.List("/staging/log")
+	snapshottest.Require(t, err)
+	var totalSize, maxSize int64
+	for _, name := range names {
+		info, err := disk.Stat("/staging/log/" + name)
+		snapshottest.Require(t, err)
+		totalSize, maxSize = totalSize+info.Size(), max(maxSize, info.Size())
+	}
+	if totalSize < reserveSize || maxSize > reserveSize/2 {
+		t.Errorf("the spool has total_size=%d and a segment of size=%d beside reserve_size=%d", totalSize, maxSize, reserveSize)
+	}
+}
+
 func TestFetchLeavesUnresponsiveDonor(t *testing.T) {
 	const maxDuration = 30 * time.Second
 	for name, suffix := range map[string]string{"export hangs": "/sessions", "transfer hangs": "/part"} {

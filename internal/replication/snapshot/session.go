@@ -155,7 +155,8 @@ func retry(ctx context.Context, attempt func() (hasProgress bool, err error)) er
 		if hasProgress {
 			failureCount = 0
 		}
-		if err == nil || jsonhttp.IsRefusal(err) || errors.Is(err, errSessionStalled) || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
+		isFinal := jsonhttp.IsRefusal(err) || errors.Is(err, errSessionStalled) || errors.Is(err, errNoRoomBesideSpool)
+		if err == nil || isFinal || failureCount == maxAttemptCount || !wakeup.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/cascade/internal/disk/audit"
+	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/frame"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/snapshot"
+	"example.com/cascade/internal/replication/snapshot/snapshottest"
+)
+
+// refillForkedLog refills a node whose log ends in the returned frame of 5 transactions,
+// from a donor that has transactionCount others of donorEpoch in their place.
+func refillForkedLog(t *testing.T, ownEpoch, donorEpoch gtid.Epoch, transactionCount int) (*node, disk, frame.Frame) {
+	deposed, donor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	common := donor.Commit(1, 10)
+	deposed.Replicate(common)
+	donor.Commit(donorEpoch, transactionCount)
+	n, replaced := newRefillingNode(t, donor, common), deposed.Commit(ownEpoch, 5)
+	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(log.Append(replaced), log.Sync(), log.Close()))
+	refilled := refillAndOpen(t, n)
+	if last := refilled.log.Last(); last != donor.Log.Last() {
+		t.Fatalf("last=%s, expected %s", last, donor.Log.Last())
+	}
+	return n, refilled, replaced
+}
+
+func requireOnlyFrame(t *testing.T, expected frame.Frame, visitFrames func(visit func(frame.Frame) error) error) {
+	t.Helper()
+	var positions []gtid.Position
+	requireNoError(t, visitFrames(func(next frame.Frame) error {
+		positions = append(positions, next.Position())
+		return nil
+	}))
+	if !slices.Equal(positions, []gtid.Position{expected.Position()}) {
+		t.Fatalf("positions=%v, expected only %s", positions, expected.Position())
+	}
+}
+
+func TestRefillDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
+	for _, transactionCount := range []int{2, 5, 20} {
+		n, refilled, replaced := refillForkedLog(t, 1, 2, transactionCount)
+		if n.directory.State().Incarnation == "" {
+			t.Errorf("the node has lost its incarnation with transaction_count=%d", transactionCount)
+		}
+		requireNoError(t, lifecycle.MaintainLog(refilled.log, shard.Progress{Verified: true, Commit: refilled.log.Last().Sequence}, 0))
+		requireOnlyFrame(t, replaced, func(visit func(frame.Frame) error) error {
+			return wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit)
+		})
+	}
+}
+
+func TestRefillKeepsLogOfLostBranchForAudit(t *testing.T) {
+	recovered := gtid.Epoch(1).NextGeneration()
+	for _, epochs := range [][2]gtid.Epoch{{1, recovered}, {1, 1 + gtid.RecoveryEpochGap}, {recovered, recovered + 1}} {
+		n, refilled, lost := refillForkedLog(t, epochs[0], epochs[1], 20)
+		if incarnation := n.directory.State().Incarnation; incarnation != "" {
+			t.Errorf("incarnation=%q with epochs=%v, expected none", incarnation, epochs)
+		}
+		requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
+			return audit.VisitErrant(n.directory.Layout, refilled.log, visit)
+		})
+	}
+}
+
+func TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames(t *testing.T) {
+	i := startDiskTasks(t, vfs.NewMem(), "node")
+	applied := snapshottest.NewReplica(t, snapshot.DonorOptions{}).Commit(2, 10)
+	requireNoError(t, errors.Join(i.log.Append(applied), i.log.Sync(), i.engine.Apply([]frame.Frame{applied})))
+	for _, test := range []struct {
+		readerEpoch gtid.Epoch
+		state       shard.DurableState
+		expected    bool
+	}{
+		{1, shard.DurableState{}, true},
+		{1, shard.DurableState{UnsealedFrom: 11}, true},
+		{1, shard.DurableState{UnsealedFrom: 10}, false},
+		{1, shard.DurableState{HasUnverifiedBase: true}, false},
+		{2, shard.DurableState{UnsealedFrom: 10}, true},
+	} {
+		requireNoError(t, i.directory.SaveState(test.state))
+		request := &http.Request{Header: http.Header{logRangeHeader: {fmt.Sprintf(logRangeFormat, 0, 20, test.readerEpoch)}}}
+		if actual := i.isWithinReaderLog(request); actual != test.expected {
+			t.Errorf("isWithinReaderLog() = %t for %+v", actual, test)
+		}
+	}
+}
