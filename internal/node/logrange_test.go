@@ -55,6 +55,7 @@ func TestRefillDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
 		if n.directory.State().Incarnation == "" {
 			t.Errorf("the node has lost its incarnation with transaction_count=%d", transactionCount)
 		}
+		refilled.log.MarkVerified()
 		requireNoError(t, lifecycle.MaintainLog(refilled.log, shard.Progress{Verified: true, Commit: refilled.log.Last().Sequence}, 0))
 		requireOnlyFrame(t, replaced, func(visit func(frame.Frame) error) error {
 			return wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit)
@@ -95,5 +96,36 @@ func TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames(t *testing.T) {
 		if actual := i.isWithinReaderLog(request); actual != test.expected {
 			t.Errorf("isWithinReaderLog() = %t for %+v", actual, test)
 		}
+	}
+}
+
+func TestRefillSavesSealedEndOfKeptLog(t *testing.T) {
+	for name, state := range map[string]shard.DurableState{"extended": {SealsLog: true}, "replaced": {SealsLog: true, SnapshotFrom: 21}} {
+		t.Run(name, func(t *testing.T) {
+			donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+			sealed := donor.Commit(1, 10)
+			n := newRefillingNode(t, donor, sealed)
+			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(log.Append(donor.Commit(1, 10)), log.Sync(), log.Close(), n.directory.SaveState(state)))
+			for range 2 { // No replica starts between the refills.
+				donor.Commit(2, 10)
+				requireNoError(t, n.refillStorage(t.Context()))
+				saved, err := n.directory.ReadState()
+				if end := saved.EndBeforeRefill; err != nil || end == nil || *end != sealed.Position().GTID {
+					t.Fatalf("end_before_refill=%v, expected %s: %v", end, sealed.Position().GTID, err)
+				}
+			}
+		})
+	}
+}
+
+func TestRefillOfEmptyLogSavesZeroEnd(t *testing.T) {
+	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	donor.Commit(1, 10)
+	n := newRefillingNode(t, donor)
+	requireNoError(t, n.refillStorage(t.Context()))
+	if saved, err := n.directory.ReadState(); err != nil || saved.EndBeforeRefill == nil || *saved.EndBeforeRefill != (gtid.GTID{}) {
+		t.Fatalf("end_before_refill=%v, expected the zero GTID: %v", saved.EndBeforeRefill, err)
 	}
 }

@@ -214,6 +214,9 @@ func (n *node) refillStorage(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if err := lifecycle.SaveEndBeforeRefill(n.directory, n.mustReplaceLog()); err != nil {
+		return err
+	}
 	if n.mustReplaceLog() {
 		return n.directory.InstallStaging(n.directory.State().Errant)
 	}

@@ -52,6 +52,39 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 	return log, nil
 }
 
+// SaveEndBeforeRefill must precede the installation of a snapshot that no running replica has fetched (E10).
+// It keeps an end that no start has used yet. replacesLog is true if even a damaged log will be replaced.
+func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
+	state := directory.State()
+	if state.EndBeforeRefill != nil {
+		return nil
+	}
+	sealedSequence := cmp.Or(state.UnsealedFrom, math.MaxUint64) - 1
+	log, err := wal.OpenReadOnly(wal.Options{
+		FS: directory.FS, Directory: directory.LogPath(), VerifyAfter: math.MaxUint64,
+		OnUnsealed: func(sealed gtid.Sequence, _ bool) error {
+			if state.SealsLog {
+				sealedSequence = min(sealedSequence, sealed)
+			}
+			return nil
+		},
+	})
+	var end gtid.Position // After a read error, every mark exceeds the zero result.
+	if err == nil {
+		defer func() { _ = log.Close() }() // The log is read-only.
+		if log.Damaged() && !replacesLog {
+			return nil // OpenLog ends the incarnation, unless the log itself reaches the new storage.
+		}
+		if log.ReportUnsealedFrames() == nil {
+			end = log.Last()
+		}
+		if sealedSequence < end.Sequence {
+			end, _ = log.FindPosition(sealedSequence)
+		}
+	}
+	return updateState(directory, func(state *shard.DurableState) { state.EndBeforeRefill = &end.GTID })
+}
+
 // MaintainLog purges the log to its retention, but no frame after purgeLimit
 // (T6), and settles discards (F6). It leaves an unverified log whole, because a
 // failover can find a fork only among the retained frames (F3).

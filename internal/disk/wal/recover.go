@@ -77,7 +77,7 @@ func (l *Log) open() error {
 			return err
 		}
 	}
-	if err := l.reportUnsealedFrames(); err != nil {
+	if err := l.ReportUnsealedFrames(); err != nil {
 		return err
 	}
 	if err := l.openSyncPoint(); err != nil {

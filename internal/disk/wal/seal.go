@@ -26,8 +26,8 @@ func appendSeal(encodedSyncPoint []byte, sequence gtid.Sequence) []byte {
 	return order.AppendUint64(encoded, xxh3.Hash(encoded[syncPointSize:]))
 }
 
-// reportUnsealedFrames calls Options.OnUnsealed if the log extends beyond a valid seal.
-func (l *Log) reportUnsealedFrames() error {
+// ReportUnsealedFrames calls Options.OnUnsealed if the log extends beyond a valid seal. Open does so, and OpenReadOnly does not.
+func (l *Log) ReportUnsealedFrames() error {
 	if l.options.OnUnsealed == nil {
 		return nil
 	}

@@ -90,6 +90,9 @@ type DurableState struct {
 	UnsealedFrom gtid.Sequence `json:"unsealed_from,omitempty"`
 	// HasUnverifiedBase is true from a start that purged damaged frames until the log has matched a primary's history (F3).
 	HasUnverifiedBase bool `json:"has_unverified_base,omitempty"`
+	// EndBeforeRefill, unless nil, is the sealed end that the log had before a snapshot was installed without a running
+	// replica. The next start checks the marks against it, since the snapshot's frames could hide a rollback (E10).
+	EndBeforeRefill *gtid.GTID `json:"end_before_refill,omitempty"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
 	// Election is nil until the node knows the shard's Origin.

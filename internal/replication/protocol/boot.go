@@ -79,7 +79,11 @@ func (r *Replica) startIncarnation(stateLoss string) {
 	r.boot.phase = bootSaving
 	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch) // A frame may be synced before its promise.
 	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.getSealedEnd()}
-	r.state.PromisedEpoch, r.state.SnapshotFrom = epoch, 0
+	if end := r.state.EndBeforeRefill; end != nil {
+		latest.EndEpoch = max(r.state.PromisedEpoch, end.Epoch)
+		latest.PromisedEpoch, latest.Last = latest.EndEpoch, slices.MinFunc([]gtid.GTID{*end, latest.Last}, gtid.GTID.Compare)
+	}
+	r.state.PromisedEpoch, r.state.SnapshotFrom, r.state.EndBeforeRefill = epoch, 0, nil
 	r.state.BootCounter++
 	r.startElector()
 	predecessors := election.AddPredecessor(*r.state.Election, latest, r.membership.ListMembers())
@@ -98,7 +102,7 @@ func (r *Replica) startIncarnation(stateLoss string) {
 // resumeIncarnation keeps the identity by which a record without an origin names
 // this node, unless the disk has lost state. No process votes or acknowledges without an origin (E13).
 func (r *Replica) resumeIncarnation(lastBoot shard.BootRecord, stateLoss string) {
-	r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
+	r.boot.phase, r.state.SnapshotFrom, r.state.EndBeforeRefill = bootSaving, 0, nil
 	r.state.BootCounter = max(r.state.BootCounter, lastBoot.BootCounter) + 1
 	if stateLoss != "" {
 		r.replaceLostIncarnation(stateLoss)
@@ -142,6 +146,8 @@ func (r *Replica) findStateLoss(view shard.BootView) string {
 		return fmt.Sprintf("boot_counter=%d is not the store's latest, boot_counter=%d", state.BootCounter, view.Boot.BootCounter)
 	case state.Incarnation == view.Watermark.Incarnation && !r.log.History().Contains(acknowledged):
 		return fmt.Sprintf("gtid_set=%s lacks acknowledged gtid=%s", r.log.History(), acknowledged)
+	case state.Incarnation == view.Watermark.Incarnation && state.EndBeforeRefill != nil && state.EndBeforeRefill.Compare(acknowledged) < 0:
+		return fmt.Sprintf("the log ended at gtid=%s before a snapshot, below acknowledged gtid=%s", state.EndBeforeRefill, acknowledged)
 	}
 	return ""
 }
