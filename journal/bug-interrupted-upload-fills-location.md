@@ -10,5 +10,15 @@
 - **Rejected:** an age limit in `listExpiredSinceSnapshot`. That runs during uploads, so it could delete the parts of a slow one.
 - **Cost:** The location stays full until the parts have that age, and the attempt that deletes them still fails.
 
-Another tester, a model, showed that this missed `SIGKILL` with a directory as the location: the unfinished files are hidden from every listing. A write that finds no space now removes
-those of its directory that nobody has written since the process started (`TestFullDirectoryRemovesOnlyAbandonedTemporaryFiles`).
+Another tester, a model, showed that this missed `SIGKILL` with a directory as the location: the unfinished files are hidden from every listing. A write that finds no space then removed
+those of its directory that nobody has written since the process started.
+
+## Without an age limit
+
+Both fixes were partial. The parts blocked snapshots for a day, and a failed write of the log freed neither kind, as the second tester pointed out.
+
+- **Fix:** After any write that finds no space, the archiver deletes its shard's unfinished objects and every part that no snapshot names, unless its own upload is running. A single backup then retries.
+  Unfinished objects also go after each snapshot. They include a bucket's multipart uploads, which nothing had aborted.
+- **Why the age limit could go:** It protected only the upload of a second process, which the manual forbids. On a full location that upload fails anyway, or the audit after it does, before it prunes anything.
+- **Test:** `TestFullLocationIsPrunedOfInterruptedUpload`, which had asserted the wait, `TestInterruptedUploadDoesNotBlockLog`, `TestUnfinishedFilesOfKilledBackupAreDeleted`, `TestBucketAbortsOnlyEarlierMultipartUploads`.
+- **Cost:** Four more listings for each snapshot.

@@ -41,9 +41,10 @@ func (c timeoutConnection) Write(data []byte) (int, error) {
 
 // bucketStore keeps objects below a prefix of an S3-compatible bucket.
 type bucketStore struct {
-	client *minio.Client
-	bucket string
-	prefix string
+	client   *minio.Client
+	bucket   string
+	prefix   string
+	openedAt time.Time
 }
 
 // openBucket takes credentials from the AWS environment variables or the AWS
@@ -78,7 +79,7 @@ func openBucket(location *url.URL, timeout time.Duration) (*bucketStore, error) 
 	if prefix != "" {
 		prefix += "/"
 	}
-	return &bucketStore{client, location.Host, prefix}, err
+	return &bucketStore{client, location.Host, prefix, time.Now()}, err
 }
 
 func (s *bucketStore) Put(ctx context.Context, name string, size int64, contents io.Reader) error {
@@ -106,6 +107,15 @@ func (s *bucketStore) List(ctx context.Context, directory, startAfter string) (o
 
 func (s *bucketStore) Delete(ctx context.Context, name string) error {
 	return s.annotateError("delete", name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+}
+
+func (s *bucketStore) DeleteUnfinished(ctx context.Context, directory string) (err error) {
+	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, s.prefix+directory+"/", true) {
+		if err = errors.Join(err, upload.Err); upload.Err == nil && upload.Initiated.Before(s.openedAt) {
+			err = errors.Join(err, minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID))
+		}
+	}
+	return s.annotateError("abort the multipart uploads of", directory, err)
 }
 
 func (s *bucketStore) annotateError(operation, name string, err error) error {

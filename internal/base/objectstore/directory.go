@@ -39,30 +39,23 @@ func (s directoryStore) Put(_ context.Context, name string, size int64, contents
 	if err := fsutil.CreateDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 		return err
 	}
-	err = fsutil.WriteAtomically(vfs.Default, path, func(file vfs.File) error {
+	return fsutil.WriteAtomically(vfs.Default, path, func(file vfs.File) error {
 		_, err := io.CopyN(file, contents, size)
 		return err
 	})
-	if IsFull(err) {
-		return errors.Join(err, s.removeAbandonedFiles(filepath.Dir(path)))
+}
+
+func (s directoryStore) DeleteUnfinished(ctx context.Context, directory string) error {
+	files, err := s.listFiles(directory, isUnfinished)
+	for _, file := range files {
+		if file.ModifiedAt.Before(s.openedAt) {
+			err = errors.Join(err, s.Delete(ctx, file.Name))
+		}
 	}
 	return err
 }
 
-// removeAbandonedFiles removes the temporary files in directory that nobody has written since the
-// store was opened. A killed process leaves them. If one still has a writer, only that Put fails.
-func (s directoryStore) removeAbandonedFiles(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), fsutil.TemporarySuffix) {
-			continue
-		}
-		if info, statErr := entry.Info(); statErr == nil && info.ModTime().Before(s.openedAt) {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-		}
-	}
-	return err
-}
+func isUnfinished(name string) bool { return strings.HasSuffix(name, fsutil.TemporarySuffix) }
 
 func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	path, err := s.getPath(name)
@@ -72,9 +65,13 @@ func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, erro
 	return os.Open(path)
 }
 
-func (s directoryStore) List(_ context.Context, directory, startAfter string) (objects []Object, err error) {
+func (s directoryStore) List(_ context.Context, directory, startAfter string) ([]Object, error) {
+	return s.listFiles(directory, func(name string) bool { return name > startAfter && !isUnfinished(name) })
+}
+
+func (s directoryStore) listFiles(directory string, isIncluded func(name string) bool) (objects []Object, err error) {
 	err = fs.WalkDir(os.DirFS(s.root), directory, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && name > startAfter && !strings.HasSuffix(name, fsutil.TemporarySuffix) {
+		if err == nil && !entry.IsDir() && isIncluded(name) {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
 				objects = append(objects, Object{name, info.Size(), info.ModTime()})

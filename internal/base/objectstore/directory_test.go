@@ -4,13 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
-	"testing/iotest"
 	"time"
 )
 
-func TestFullDirectoryRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
+func TestDirectoryRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 	root := t.TempDir()
 	store := directoryStore{root, time.Now()}
 	ages := map[string]time.Duration{"abandoned.tmp": time.Hour, "active.tmp": -time.Hour, "complete": time.Hour}
@@ -20,8 +18,8 @@ func TestFullDirectoryRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := store.Put(t.Context(), "new", 1, iotest.ErrReader(syscall.ENOSPC)); !IsFull(err) {
-		t.Fatalf("error=%v, expected ENOSPC", err)
+	if err := store.DeleteUnfinished(t.Context(), "."); err != nil {
+		t.Fatal(err)
 	}
 	for name := range ages {
 		if _, err := os.Stat(filepath.Join(root, name)); os.IsNotExist(err) != (name == "abandoned.tmp") {

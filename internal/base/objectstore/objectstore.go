@@ -33,6 +33,9 @@ type Store interface {
 	List(ctx context.Context, directory, startAfter string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
+	// DeleteUnfinished removes what the Put calls of killed processes have left below directory, which List omits.
+	// It spares what was written since the store was opened. If another Put is still running, only that fails.
+	DeleteUnfinished(ctx context.Context, directory string) error
 }
 
 // IsNotFound reports whether err, from Get or a read, means that the object does not exist.

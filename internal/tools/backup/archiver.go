@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -58,6 +59,10 @@ type Archiver struct {
 	recentScope catalogScope
 	observed    observedSnapshot
 	writeFailed wakeup.Signal
+	// wasFull is set if a write has found no space since the last freeSpace.
+	wasFull atomic.Bool
+	// uploadMutex is held while a snapshot is stored. It is locked before auditMutex.
+	uploadMutex sync.Mutex
 
 	// exportedAt is when this process began its last stored snapshot, by the monotonic clock.
 	exportedAt time.Time
@@ -104,7 +109,7 @@ func (a *Archiver) getState() archiveState {
 func (a *Archiver) BackUp(ctx context.Context) error {
 	for _, runStep := range []func(context.Context) error{a.extendGeneration, a.audit, a.addSnapshot, a.archiveAndReport} {
 		err := runStep(ctx)
-		if isLocationError(err) && a.freeSpace(ctx) {
+		if a.recordFailure(err) && a.freeSpace(ctx) {
 			err = runStep(ctx)
 		}
 		if err != nil {
@@ -131,7 +136,7 @@ func (a *Archiver) repeatStep(ctx context.Context, name string, intervalCount, m
 	for retryCount := 1; ctx.Err() == nil; {
 		nextAt := time.Now().Add(time.Duration(intervalCount) * a.options.ArchiveInterval)
 		err := runStep(ctx)
-		if isLocationError(err) {
+		if a.recordFailure(err) {
 			a.writeFailed.Notify()
 			retryCount = min(2*retryCount, maxRetryCount)
 		} else {
@@ -202,6 +207,7 @@ func (a *Archiver) addSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	a.deleteUnfinishedObjects(ctx)
 	a.auditMutex.Lock()
 	defer a.auditMutex.Unlock()
 	a.recentScope = catalogScope{}

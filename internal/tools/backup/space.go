@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,9 +16,6 @@ import (
 
 // clockDirectory holds an empty object for as long as it takes to read the store's clock.
 const clockDirectory = "clock"
-
-// maxUploadDuration is the age, unless the retention is shorter, from which a part of no snapshot counts as that of an interrupted upload.
-const maxUploadDuration = 24 * time.Hour
 
 // observedSnapshot says since when this process has known the newest complete snapshot, by the monotonic clock.
 type observedSnapshot struct {
@@ -41,10 +36,29 @@ func (a *Archiver) freeSpaceAfterFailures(ctx context.Context) {
 	}
 }
 
-// freeSpace deletes what has passed the retention since the last snapshot, and reports whether there was any.
-func (a *Archiver) freeSpace(ctx context.Context) bool {
+// recordFailure reports whether the location has caused err, and notes for freeSpace whether it is full.
+func (a *Archiver) recordFailure(err error) bool {
+	if isLocationFull(err) {
+		a.wasFull.Store(true)
+	}
+	return isLocationError(err)
+}
+
+func isLocationFull(err error) bool { return isLocationError(err) && objectstore.IsFull(err) }
+
+// freeSpace deletes what has passed the retention since the last snapshot and, from a full
+// location, what interrupted uploads have left. It reports whether that may have freed space.
+func (a *Archiver) freeSpace(ctx context.Context) (mayHaveFreed bool) {
+	// An upload in progress deletes those itself if it fails.
+	if a.wasFull.Swap(false) && a.uploadMutex.TryLock() {
+		err := a.deleteUnusedParts(ctx, true)
+		a.uploadMutex.Unlock()
+		if mayHaveFreed = true; err != nil {
+			a.options.Logger.Warn("cannot delete interrupted uploads from the full location", "error", err)
+		}
+	}
 	if a.options.Retention == 0 {
-		return false
+		return mayHaveFreed
 	}
 	a.auditMutex.Lock()
 	defer a.auditMutex.Unlock()
@@ -54,10 +68,10 @@ func (a *Archiver) freeSpace(ctx context.Context) bool {
 	}
 	if err != nil {
 		a.options.Logger.Warn("cannot prune the location after a failed write", "error", err)
-		return false
+		return mayHaveFreed
 	}
 	a.options.Logger.Info("pruned the location after a failed write", "deleted_object_count", len(names))
-	return len(names) > 0
+	return mayHaveFreed || len(names) > 0
 }
 
 func (a *Archiver) listExpiredSinceSnapshot(ctx context.Context) ([]string, error) {
@@ -93,13 +107,25 @@ func (r Repository) readStoreClock(ctx context.Context) (time.Time, error) {
 // discardUploadIfFull deletes the parts of a snapshot for which cause shows that it does not fit, and those of
 // interrupted uploads. They would keep the space from the log and the next snapshot. No upload may be in progress.
 func (a *Archiver) discardUploadIfFull(ctx context.Context, cause error) error {
-	if !isLocationError(cause) || !objectstore.IsFull(cause) {
+	if !isLocationFull(cause) {
 		return nil
 	}
+	return a.deleteUnusedParts(ctx, false)
+}
+
+// deleteUnusedParts deletes unfinished objects, and the parts that no snapshot names. With keepReusable,
+// it spares those that this process can add to its next snapshot. No upload may be in progress.
+// That of a second process, which a repository must not have, would fail its own audit.
+func (a *Archiver) deleteUnusedParts(ctx context.Context, keepReusable bool) error {
 	a.auditMutex.Lock()
 	defer a.auditMutex.Unlock()
-	var catalog Catalog
 	repository := a.options.Repository
+	a.deleteUnfinishedObjects(ctx)
+	parts, err := repository.Store.List(ctx, repository.formatName(filesDirectory), "")
+	if err != nil {
+		return err
+	}
+	var catalog Catalog
 	// An unreadable description may refer to any part.
 	if err := catalog.readSnapshots(ctx, repository, catalogScope{}); err != nil || len(catalog.damagedSnapshots) > 0 {
 		return err
@@ -108,36 +134,28 @@ func (a *Archiver) discardUploadIfFull(ctx context.Context, cause error) error {
 	for _, s := range catalog.listedSnapshots {
 		maps.Copy(isUsed, catalog.listPartObjects(s.ID))
 	}
-	var names []string
 	for key, value := range a.reusableParts.Range {
-		if object := value.(reusablePart).Object; !isUsed[object] {
+		if object := value.(reusablePart).Object; keepReusable {
+			isUsed[object] = true
+		} else if !isUsed[object] {
 			a.reusableParts.Delete(key)
-			names = append(names, repository.formatName(filesDirectory, object))
 		}
 	}
-	if err := repository.deleteObjects(ctx, names); err != nil {
-		return err
+	var names []string
+	for _, part := range parts {
+		if !isUsed[path.Base(part.Name)] {
+			names = append(names, part.Name)
+		}
 	}
-	// A recent part stays, in case another process is taking a snapshot.
-	names, err := repository.listOldParts(ctx, min(cmp.Or(a.options.Retention, maxUploadDuration), maxUploadDuration))
-	if err != nil {
-		return err
-	}
-	return repository.deleteObjects(ctx, slices.DeleteFunc(names, func(name string) bool { return isUsed[path.Base(name)] }))
+	return repository.deleteObjects(ctx, names)
 }
 
-// listOldParts returns the names of the parts that are at least minAge old by the local clock,
-// and by the store's unless it refuses even an empty object.
-func (r Repository) listOldParts(ctx context.Context, minAge time.Duration) (names []string, err error) {
-	now := time.Now()
-	if storeTime, err := r.readStoreClock(ctx); err == nil && storeTime.Before(now) {
-		now = storeTime
-	}
-	objects, err := r.Store.List(ctx, r.formatName(filesDirectory), "")
-	for _, object := range objects {
-		if now.Sub(object.ModifiedAt) >= minAge {
-			names = append(names, object.Name)
+// deleteUnfinishedObjects only logs a failure, which must not keep other objects from being deleted.
+func (a *Archiver) deleteUnfinishedObjects(ctx context.Context) {
+	repository := a.options.Repository
+	for _, directory := range []string{filesDirectory, logDirectory, snapshotsDirectory, generationsDirectory} {
+		if err := repository.Store.DeleteUnfinished(ctx, repository.formatName(directory)); err != nil {
+			a.options.Logger.Warn("cannot delete unfinished objects", "error", err)
 		}
 	}
-	return names, err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -114,12 +116,11 @@ func TestSnapshotThatDoesNotFitLeavesNoParts(t *testing.T) {
 	f.requireRestore(Target{}, newGTID(1, 5010))
 }
 
-func TestFullLocationIsPrunedOfInterruptedUpload(t *testing.T) {
-	const shortRetention = 100 * time.Millisecond
+// newInterruptedFixture returns a location in which the parts of an interrupted upload leave no room for a snapshot.
+func newInterruptedFixture(t *testing.T) *fixture {
 	f := newFixture(t, t.TempDir())
 	f.Commit(1, 10)
 	f.backUp()
-	recordedCount := len(f.listObjects(filesDirectory))
 	f.Commit(1, 5000)
 	f.runInterval()
 	f.limitLocation(8 << 20) // One snapshot of 5 MB fits, and two do not.
@@ -137,20 +138,54 @@ func TestFullLocationIsPrunedOfInterruptedUpload(t *testing.T) {
 		t.Fatalf("BackUp returned %v, expected its cancellation", err)
 	}
 	f.repository.Store = store
-	uploadedCount := len(f.listObjects(filesDirectory))
-	time.Sleep(2 * shortRetention)
+	return f
+}
 
-	for _, step := range []struct {
-		retention     time.Duration
-		expectedCount int
-	}{{0, uploadedCount}, {time.Hour, uploadedCount}, {shortRetention, recordedCount}} {
+func TestFullLocationIsPrunedOfInterruptedUpload(t *testing.T) {
+	for _, retention := range []time.Duration{0, time.Hour} {
+		f := newInterruptedFixture(t)
 		restarted := f.newArchiver()
-		restarted.options.Retention = step.retention
-		err := restarted.BackUp(t.Context())
-		if partCount := len(f.listObjects(filesDirectory)); !errors.Is(err, syscall.ENOSPC) || partCount != step.expectedCount {
-			t.Fatalf("retention=%s left part_count=%d with error %v, expected %d and ENOSPC", step.retention, partCount, err, step.expectedCount)
+		restarted.options.Retention = retention
+		require(t, restarted.BackUp(t.Context()))
+		f.requireRestore(Target{GTID: newGTID(1, 10)}, newGTID(1, 10))
+		f.requireRestore(Target{}, newGTID(1, 5010))
+	}
+}
+
+func TestInterruptedUploadDoesNotBlockLog(t *testing.T) {
+	f := newInterruptedFixture(t)
+	f.Commit(1, 5000)
+	archiver := f.newArchiver()
+	archiver.options.SnapshotInterval = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var follower sync.WaitGroup
+	follower.Go(func() { archiver.Follow(ctx) })
+	for archiver.getState().generation.getSequence() < 10010 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	cancel()
+	follower.Wait()
+	f.requireRestore(Target{}, newGTID(1, 10010))
+}
+
+func TestUnfinishedFilesOfKilledBackupAreDeleted(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		root := t.TempDir()
+		f := newFixture(t, root)
+		f.Commit(1, 10)
+		f.backUp()
+		f.Commit(1, 10)
+		path, killedAt := filepath.Join(root, f.repository.formatName(filesDirectory, "killed-0.tmp")), time.Now().Add(-time.Hour)
+		require(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, killedAt, killedAt)))
+		f.repository.Store = hookedStore{Store: f.repository.Store, beforePut: func(string) error {
+			if _, err := os.Stat(path); isFull && err == nil {
+				return syscall.ENOSPC
+			}
+			return nil
+		}}
+		f.backUp()
+		if _, err := os.Stat(path); !os.IsNotExist(err) {
+			t.Errorf("path=%s remains with is_full=%t: %v", path, isFull, err)
 		}
 	}
-	f.requireRestore(Target{}, newGTID(1, 5010))
-	f.backUp()
 }

@@ -44,6 +44,8 @@ func mapSources(donorURL string, files []snapshot.File) map[string]partSource {
 
 // takeSnapshot stores a snapshot from donor, in a new generation if one is needed.
 func (a *Archiver) takeSnapshot(ctx context.Context, donor Donor) error {
+	a.uploadMutex.Lock()
+	defer a.uploadMutex.Unlock()
 	if err := a.extendGeneration(ctx); err != nil {
 		return err
 	}
