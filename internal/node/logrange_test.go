@@ -129,3 +129,23 @@ func TestRefillOfEmptyLogSavesZeroEnd(t *testing.T) {
 		t.Fatalf("end_before_refill=%v, expected the zero GTID: %v", saved.EndBeforeRefill, err)
 	}
 }
+
+func TestAuditListsLostFramesOfAbandonedRefill(t *testing.T) {
+	old, survivor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	common := old.Commit(1, 10)
+	survivor.Replicate(common)
+	n, lost := newRefillingNode(t, old, common), old.Commit(1, 5)
+	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
+	requireNoError(t, err)
+	createQuarantinedStorage(t, n, 1)
+	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), errAbandonRefill.Change(n.directory)))
+	for _, current := range []*wal.Log{old.Log, survivor.Log} {
+		requireNoError(t, audit.VisitErrant(n.directory.Layout, current, func(next frame.Frame) error {
+			return fmt.Errorf("position=%s is listed before any recovery", next.Position())
+		}))
+	}
+	survivor.Commit(gtid.Epoch(1).NextGeneration(), 1)
+	requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
+		return audit.VisitErrant(n.directory.Layout, survivor.Log, visit)
+	})
+}

@@ -6,6 +6,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"sort"
 
@@ -46,15 +47,35 @@ func VisitLog(log *wal.Log, after, last gtid.Sequence, visit func(frame.Frame) e
 }
 
 // VisitErrant visits the frames of the kept errant logs that current, the node's
-// present log, does not have (T4).
+// present log, does not have (T4), and those of other quarantined logs that a recovery has lost.
 func VisitErrant(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
 	paths, err := layout.ListErrantLogs()
-	for _, path := range paths {
+	lostPaths, lostErr := listLostLogs(layout, current.History())
+	err = errors.Join(err, lostErr)
+	for _, path := range append(paths, lostPaths...) {
 		if visitErr := visitErrantLog(layout, path, current, visit); visitErr != nil {
 			err = errors.Join(err, fmt.Errorf("read errant log in directory=%s: %w", path, visitErr))
 		}
 	}
 	return err
+}
+
+// listLostLogs returns the logs that were quarantined as corrupt, and whose ends a later recovery has excluded from history.
+func listLostLogs(layout datadir.Layout, history gtid.Set) (lostPaths []string, err error) {
+	paths, err := layout.ListCorruptLogs()
+	for _, path := range paths {
+		switch log, openErr := OpenLog(layout, path); {
+		case errors.Is(openErr, fs.ErrNotExist):
+		case openErr != nil:
+			err = errors.Join(err, openErr)
+		case !history.HasRecoveryAfter(log.Last().Epoch):
+		case !history.MayContain(log.Last().GTID):
+			lostPaths = append(lostPaths, path)
+		case log.Damaged():
+			err = errors.Join(err, fmt.Errorf("the frames after sequence=%d in directory=%s are damaged", log.Last().Sequence, path))
+		}
+	}
+	return lostPaths, err
 }
 
 // visitErrantLog visits the frames of a kept log from the first that provably

@@ -61,10 +61,15 @@ func (d *Directory) Quarantine(reason string) error {
 
 // ListErrantLogs returns the directories of the logs kept for audit, oldest
 // first. It needs no lock.
-func (l Layout) ListErrantLogs() (paths []string, err error) {
+func (l Layout) ListErrantLogs() ([]string, error) { return l.listQuarantinedLogs(kindErrant) }
+
+// ListCorruptLogs is ListErrantLogs for Quarantine. A directory does not exist if only storage was quarantined.
+func (l Layout) ListCorruptLogs() ([]string, error) { return l.listQuarantinedLogs(kindCorrupt) }
+
+func (l Layout) listQuarantinedLogs(kind string) (paths []string, err error) {
 	entries, err := fsutil.ListSorted(l.FS, l.join(quarantineName))
 	for _, entry := range entries {
-		if strings.HasSuffix(entry, "-"+kindErrant) {
+		if strings.HasSuffix(entry, "-"+kind) {
 			paths = append(paths, l.join(quarantineName, entry, logName))
 		}
 	}

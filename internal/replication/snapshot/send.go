@@ -168,7 +168,7 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 // openCursor returns a cursor at after, if the history up to commit holds it.
 func (d *Donor) openCursor(after gtid.Position, commit gtid.Sequence) (*wal.Cursor, error) {
 	history := d.options.Log.History().Prefix(commit)
-	if after.Sequence > commit && after.Epoch >= history.Last().Epoch {
+	if after.Sequence > commit && history.MayReach(after.GTID) {
 		return nil, jsonhttp.Errorf(http.StatusServiceUnavailable, "donor has committed gtid=%s, which is behind position=%s", history.Last(), after)
 	}
 	diverged := jsonhttp.Errorf(http.StatusConflict, "position=%s is not in the donor's history, which ends at gtid=%s", after, history.Last())

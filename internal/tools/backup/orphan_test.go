@@ -32,3 +32,16 @@ func TestUnrecordedChunkOfLostBranchIsIgnored(t *testing.T) {
 		})
 	}
 }
+
+// Two restores of one backup draw random epochs of the same generation.
+func TestBackupContinuesAfterSecondRestoreWithLowerEpoch(t *testing.T) {
+	f, second := newFixture(t, t.TempDir()), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	const secondEpoch gtid.Epoch = 1 << 30
+	second.Replicate(f.Commit(1, 10))
+	f.Commit(secondEpoch+1<<30, 100)
+	f.backUp()
+	last := second.Commit(secondEpoch, 5).Position().GTID
+	f.donorURLs = []string{second.URL}
+	f.backUp()
+	f.requireRestore(Target{}, last)
+}
