@@ -132,6 +132,8 @@ func (e *execution) abortLegs(queued []*Call, legs []paymentLeg, failure command
 			failure.reply += replyError(fmt.Sprintf("; another TRANSFER, at index=%d, has the decline", index))
 		}
 		failure.reply += errorcode.FinalSuffix
+	} else if slices.ContainsFunc(legs, func(leg paymentLeg) bool { return leg.refusal == errPaymentExpired }) {
+		failure.reply = "EXPIRED an earlier attempt may have made a payment whose record is gone, and this one did nothing after " + failure.reply
 	}
 	return failure.formatAbort()
 }

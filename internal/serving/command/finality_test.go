@@ -107,3 +107,14 @@ func TestAbortNamesTheLegThatHasTheDecline(t *testing.T) {
 		t.Errorf("reply=%q", reply)
 	}
 }
+
+func TestFailedRetryOfDeletedPaymentIsNotReportedAsUnpaid(t *testing.T) {
+	for _, payment := range []string{"TRANSFER {s}p {s}a {s}b 1", "IDEMPOTENT {s} 1 id TRANSFER {s}p {s}a {s}b 1"} {
+		connection := newConnection()
+		expectReply(t, connection, "MSET {s}a 10 {s}b 0 {s}count 9223372036854775806", "+OK")
+		expectTransactionReply(t, connection, "*2 :9223372036854775807 ...", "INCR {s}count", payment)
+		expectReply(t, connection, "DEL {s}p", ":1")
+		expectTransactionReply(t, connection, "-EXECABORT index=0 code=EXPIRED ...", "INCR {s}count", payment)
+		expectReply(t, connection, "GET {s}b", "1")
+	}
+}
