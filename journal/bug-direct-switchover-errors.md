@@ -12,4 +12,14 @@ The node-redis error is open. Listing the former primary as a replica would not 
 Listing it as the primary of an empty slot range would keep the connection, by reading the library. But node-redis then also sends it the commands that go to every primary, such as `SCAN`, until a reload that may never come: duplicate keys in place of an error.
 No timing of `MOVED` helps, because the application sends on the old connection until the instant at which the library destroys it. Never redirecting only moves the error to the node's shutdown, and keeps a drain from finishing.
 
+**A failed attempt.** node-redis has one way to leave a node without an error: the push message `SMIGRATED`, after which it awaits its commands in flight. That would also end the `MOVED` for its `WATCH`.
+A prototype sent it from a proxy in front of a real former primary. The library pauses the old connection while it opens the new one, and then moves the queued commands there.
+In 3 of 3 runs a transaction moved without its `WATCH` and overwrote an acknowledged write; without the message it aborted. A node cannot withhold it from watchers, because their `WATCH` can be in flight. The error is the lesser fault.
+
+Three more effects were traced in the libraries' sources, and stay. None gives a wrong answer.
+
+- The dedicated client of valkey-go, which `WATCH` needs, returns every `MOVED` and reloads the topology after a random delay. A loop without a pause gets hundreds. By default only an error causes that reload.
+- ioredis repeats a pipeline with a transaction only if none of its other writes has succeeded. The role can change between the two. Forwarding the transaction would bypass the [check of its watch](bug-watch-on-another-connection.md).
+- redis-py repeats each redirected command of a pipeline alone, so each waits for its own commit. Forwarding for longer only postpones that.
+
 **Test.** `TestTransactionOfValkeyGoIsRedirectedWhileQueued`, seen to fail without the fix. The valkey-go case now holds on real processes.

@@ -11,6 +11,9 @@ Where the format version lacks a status, the key gets a digest, which every buil
 **No fix** exists for `DISKFULL`: a final refusal of any number of keys needs space for each. It remains a refusal of one attempt, like `OOM`.
 A prototype stored the smallest decline, a digest, for each payment on a full disk. On disks of 100 MiB, 454,500 of them used up the reserve in 10 s. From then on `DISKFULL` was again not final,
 and deletions, the way out, were refused for 5 to 10 s after the load had ended. A larger disk only delays that. It would also decline for good the credit or refund of a payment between shards, which applications retry until there is space.
+No encoding helps. With `b` free bits a shard has 2^b states, and more than `b` payment keys have more subsets than that. Two different sets of refused keys then leave the same state, so
+either a refused key can pay, or one that was never sent is declined for good. A filter, or a horizon on time-ordered ids, chooses the second, and strands the money of payments between shards.
+The retry that pays does so once, and says so.
 One part is fixed: an attempt that the primary still holds for a [departed client](bug-departed-client-write.md) no longer pays after its retry got `DISKFULL` (`TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull`).
 Before format version 3 a shard has no sessions or fences, because the builds that may still lead it cannot read them.
 

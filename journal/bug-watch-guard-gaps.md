@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| 14 threads of one `RedisCluster`: 6 transactions passed their watch in 4 crashes of the primary. Now 0. | The first transaction on a pooled connection used up its check. | After an error, the library sends `UNWATCH` exactly if the caller had a watch, even a lost one (read in 6.4, 7.1 and 7.4). That `UNWATCH` restores the check. A caller without a watch still uses it up, so the shard also stores recently watched keys. |
+| 14 threads of one `RedisCluster`: 6 transactions passed their watch in 4 crashes of the primary. Now none in 19. | The first transaction on a pooled connection used up its check. | After an error, the library sends `UNWATCH` exactly if the caller had a watch, even a lost one (read in 6.4, 7.1 and 7.4). That `UNWATCH` restores the check. A caller without a watch still uses it up, so the shard also stores recently watched keys. |
 | A watcher's exit failed a payment 144 times, for 14.8 s. Now once, for 0.1 s. | Nothing told the application's retry from the library's. | Any request but `UNWATCH` after the error proves that a caller without a watch has asked for this payment. Its retry executes. |
 | ioredis 5.4 overwrote a write after any lost connection, with default settings. | It sends no name. | Its ready check, `info` in lower case at the end of the handshake, identifies it. A wrong match only adds refusals. |
 | A proxy closed only the client's side, and ioredis overwrote a write. | The first connection looked open. | A newer connection's transaction on a watched key waits up to 1 s for the watcher's next request. Without one it is checked against that watch. |

@@ -36,3 +36,15 @@ func TestRetryOfPaymentExecutesOnlyIfItsCallerHadNoWatch(t *testing.T) {
 		client.expectReplies(payment, "+OK +QUEUED *1 *2 $2 ok")
 	})
 }
+
+func TestIORedisWithoutNameIsDetectedByItsReadyCheck(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		watching := f.connect()
+		watching.send("info;watch a").readReplies(2)
+		watching.socket.Close()
+		synctest.Wait()
+		reconnected := f.connect()
+		reconnected.send("info").readReplies(1)
+		reconnected.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+	})
+}
