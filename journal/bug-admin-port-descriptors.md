@@ -10,8 +10,8 @@
 
 **Test.** `TestCallersWithoutCertificateHoldBoundedConnections` fails without the fix.
 
-**Cost.** One goroutine for each handshake. The embedded etcd member opens its own listeners, which have no such bound.
+**Cost.** One goroutine for each handshake.
 
-**The etcd listeners** were left so. By etcd's source, they close a connection that has proved no certificate after 10 s, so holding the packaged unit's
-1,048,576 descriptors takes 100,000 new connections a second, and shards work without controllers. `embed.StartEtcd` accepts no listener from its caller. A TCP proxy in
-front could not see the end of a handshake, and one that ended TLS would hide the caller's certificate from the authorizer.
+**The etcd listeners** had no bound either, and `embed.StartEtcd` accepts no listener from its caller. A TCP proxy in front could not see the end of a handshake, and one that ended TLS
+would hide the caller's certificate from the authorizer. With TLS, the member now starts without listeners, and the controller serves etcd's own handlers on two bounded ones.
+`TestCallersWithoutCredentialsAreLimited` fails without that. If over 1,024 nodes are in a handshake with one member at once, the oldest must connect again.

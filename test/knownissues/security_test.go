@@ -18,16 +18,19 @@ import (
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-func TestFailedLoginsAreLimited(t *testing.T) {
-	const attemptCount = 1000
+func TestFailedLoginsAreLimitedAcrossConnections(t *testing.T) {
+	const attemptCount = 200
 	f := startConfiguredFixture(t, devcluster.Options{IsSecure: true})
-	c := f.dialAddress(f.getPrimary().Client.Address, redis.DialUseTLS(true), redis.DialTLSConfig(f.NewClientTLS()))
+	address := f.getPrimary().Client.Address
+	sendLogin := func(password string) string {
+		return f.dialAddress(address, redis.DialUseTLS(true), redis.DialTLSConfig(f.NewClientTLS())).sendCommand("AUTH " + config.DefaultUser + " " + password)
+	}
 	failureCount := 0
-	for failureCount < attemptCount && strings.HasPrefix(c.sendCommand(fmt.Sprintf("AUTH %s wrong%d", config.DefaultUser, failureCount)), "WRONGPASS ") {
+	for failureCount < attemptCount && strings.HasPrefix(sendLogin(fmt.Sprint("wrong", failureCount)), "WRONGPASS ") {
 		failureCount++
 	}
-	reply := c.sendCommand("AUTH " + config.DefaultUser + " " + f.ReadPassword(config.DefaultUser))
-	expectFailure(t, failureCount == attemptCount && reply == "OK", "a login after failure_count=%d on one connection got reply=%q", failureCount, reply)
+	reply := sendLogin(f.ReadPassword(config.DefaultUser))
+	expectFailure(t, failureCount == attemptCount && reply == "OK", "a login after failure_count=%d from one address got reply=%q", failureCount, reply)
 }
 
 func TestRemovedNodeCannotReadRoute(t *testing.T) {

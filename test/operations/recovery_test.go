@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
@@ -316,4 +317,28 @@ func TestPausedShardDoesNotFailOver(t *testing.T) {
 	}
 	h.run("resume 0")
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable })
+}
+
+func TestStoreRecoveryDoesNotWaitForNodeWithoutStorage(t *testing.T) {
+	t.Parallel()
+	const readerID = "s0-reader1"
+	h := startHarness(t, devcluster.Options{HasNoDelay: true})
+	h.run("verify")
+	h.check(h.Stop(readerID))
+	process, err := h.GetProcess(readerID)
+	h.check(err)
+	paths, err := filepath.Glob(filepath.Join(process.DataDirectory, "storage", "MANIFEST-*"))
+	h.check(err)
+	for _, path := range paths {
+		h.check(os.WriteFile(path, []byte(strings.Repeat("damaged", 100)), 0o600))
+	}
+	h.check(h.Partition([]string{readerID}, []string{"s0-relay1", "s0-reader2", "s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}))
+	h.check(h.StartProcesses(readerID))
+	h.waitForNode(readerID, "has no storage", func(status nodeapi.NodeStatus) bool { return status.IsLogUnopened })
+	h.destroy(controllerIDs...)
+	h.startControllers()
+	h.run("recover-store --timeout 1m", "stays the primary")
+	h.check(h.Heal())
+	h.waitForLayout(readerID)
+	h.check(h.WaitUntilHealthy(h.ctx))
 }

@@ -124,6 +124,9 @@ func Decode[Request any](request *http.Request) (Request, error) {
 func WriteError(writer http.ResponseWriter, err error) {
 	failure := &Error{StatusCode: http.StatusServiceUnavailable}
 	errors.As(err, &failure)
+	if failure.StatusCode == http.StatusUnauthorized {
+		writer.Header().Set("Connection", "close") // Each guess of a password costs a handshake.
+	}
 	write(writer, failure.StatusCode, Error{Message: err.Error()})
 }
 

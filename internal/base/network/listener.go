@@ -16,6 +16,17 @@ const (
 	anonymousShareDivisor = 32
 )
 
+// descriptorConn is a connection that holds a file descriptor.
+type descriptorConn interface {
+	net.Conn
+	syscall.Conn
+}
+
+// NewSecureListener is tls.NewListener with a bound on the connections that have not proved a certificate.
+func NewSecureListener(listener net.Listener, configuration *tls.Config) net.Listener {
+	return &secureListener{Listener: listener, configuration: configuration}
+}
+
 // secureListener accepts TLS connections. It bounds those that have not proved
 // a certificate by closing the oldest, so that they can neither take the file
 // descriptors that storage needs nor lock out a new caller.
@@ -25,7 +36,7 @@ type secureListener struct {
 
 	mutex sync.Mutex
 	// anonymous is in the order of arrival, and may include closed sockets.
-	anonymous []*net.TCPConn
+	anonymous []descriptorConn
 }
 
 func (l *secureListener) Accept() (net.Conn, error) {
@@ -38,7 +49,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 		accepted = wrapper.Conn
 	}
 	// A stream over UDP has no file descriptor, and its own limit.
-	if socket, isTCP := accepted.(*net.TCPConn); isTCP {
+	if socket, isTCP := accepted.(descriptorConn); isTCP {
 		l.addAnonymous(socket)
 		go func() {
 			// The owner's deadline or Close ends the handshake. Unlike VerifyConnection, its end proves the private key.
@@ -50,7 +61,7 @@ func (l *secureListener) Accept() (net.Conn, error) {
 	return connection, nil
 }
 
-func (l *secureListener) addAnonymous(socket *net.TCPConn) {
+func (l *secureListener) addAnonymous(socket descriptorConn) {
 	limit := getAnonymousLimit()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -63,10 +74,10 @@ func (l *secureListener) addAnonymous(socket *net.TCPConn) {
 	l.anonymous = append(l.anonymous, socket)
 }
 
-func (l *secureListener) removeAnonymous(socket *net.TCPConn) {
+func (l *secureListener) removeAnonymous(socket descriptorConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.anonymous = slices.DeleteFunc(l.anonymous, func(other *net.TCPConn) bool { return other == socket })
+	l.anonymous = slices.DeleteFunc(l.anonymous, func(other descriptorConn) bool { return other == socket })
 }
 
 func getAnonymousLimit() int {
@@ -75,7 +86,7 @@ func getAnonymousLimit() int {
 	return int(max(1, min(maxAnonymousCount, fileLimit.Cur/anonymousShareDivisor)))
 }
 
-func isClosed(socket *net.TCPConn) bool {
+func isClosed(socket descriptorConn) bool {
 	raw, err := socket.SyscallConn()
 	return err != nil || raw.Control(func(uintptr) {}) != nil
 }

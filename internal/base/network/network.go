@@ -152,7 +152,7 @@ func (n *Network) listen(address string, clientAuth tls.ClientAuthType, hasDatag
 	if err != nil || n.credentials == nil {
 		return listener, err
 	}
-	return &secureListener{Listener: listener, configuration: &tls.Config{GetConfigForClient: n.NewServerTLS(clientAuth)}}, nil
+	return NewSecureListener(listener, &tls.Config{GetConfigForClient: n.NewServerTLS(clientAuth)}), nil
 }
 
 // NewServerTLS returns a tls.Config.GetConfigForClient that always presents the newest certificate, or nil without TLS.

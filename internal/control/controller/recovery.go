@@ -93,7 +93,11 @@ func hasRecordOf(shard planner.Shard, storeID string) bool {
 // reachable node adopt the store (E13).
 func (t *task) rebuildRecord(ctx context.Context, shard planner.Shard, storeID string) (string, error) {
 	if hasRecordOf(shard, storeID) {
-		return cmp.Or(describePendingAdoption(shard, t.adoptOnAllNodes(ctx, shard, newAdoption(shard))), shard.DescribeOutage()), nil
+		// A node without storage cannot adopt before its snapshot ends. The monitor tells it then, like a node that was down.
+		adopters := shard
+		adopters.Health = maps.Clone(shard.Health)
+		maps.DeleteFunc(adopters.Health, func(_ string, health planner.Health) bool { return health.Status.LacksStorage() })
+		return cmp.Or(describePendingAdoption(adopters, t.adoptOnAllNodes(ctx, adopters, newAdoption(shard))), shard.DescribeOutage()), nil
 	}
 	primary, isElected := shard.FindElectedPrimary()
 	if !isElected || shard.IsChangingAckSet(primary) {

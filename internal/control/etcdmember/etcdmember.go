@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync/atomic"
@@ -42,6 +41,9 @@ type Options struct {
 type Member struct {
 	options Options
 	etcd    *embed.Etcd
+	// listeners and listenerFailures are nil without TLS.
+	listeners        *secureListeners
+	listenerFailures chan error
 	// server is etcd.Server for other goroutines, or nil while the member is stopped.
 	server atomic.Pointer[etcdserver.EtcdServer]
 }
@@ -62,12 +64,30 @@ func (m *Member) start(ctx context.Context) error {
 		err = chooseMembership(ctx, m.options, settings)
 	}
 	if err == nil {
-		m.etcd, err = embed.StartEtcd(settings)
+		err = m.startEtcd(settings)
 	}
 	if err != nil {
 		return fmt.Errorf("start the etcd member of controller=%s in directory=%s: %w", m.options.Self.ID, m.options.Self.DataDirectory, err)
 	}
 	m.server.Store(m.etcd.Server)
+	return nil
+}
+
+func (m *Member) startEtcd(settings *embed.Config) (err error) {
+	if settings.ClientTLSInfo.Empty() {
+		m.etcd, err = embed.StartEtcd(settings)
+		return err
+	}
+	if m.listeners, err = openSecureListeners(settings); err != nil {
+		return err
+	}
+	if m.etcd, err = embed.StartEtcd(settings); err != nil {
+		m.listeners.closeClients()
+		m.listeners.closePeers()
+		return err
+	}
+	m.listenerFailures = make(chan error, 2)
+	m.listeners.serveMember(m.etcd, m.listenerFailures)
 	return nil
 }
 
@@ -80,6 +100,8 @@ func (m *Member) Run(ctx context.Context) error {
 			return nil
 		case err := <-m.etcd.Err():
 			return fmt.Errorf("the etcd member failed: %w", err)
+		case err := <-m.listenerFailures:
+			return fmt.Errorf("a listener of the etcd member failed: %w", err)
 		case <-m.etcd.Server.StopNotify():
 			return fmt.Errorf("the etcd member name=%s stopped; it may have been removed from its cluster", m.etcd.Config().Name)
 		case <-ticker:
@@ -101,6 +123,10 @@ func (m *Member) HasLeader() bool {
 func (m *Member) Close() {
 	if m.etcd == nil {
 		return
+	}
+	if m.listeners != nil {
+		m.listeners.closeClients()
+		defer m.listeners.closePeers() // The handover needs them.
 	}
 	m.server.Store(nil)
 	select {
@@ -125,11 +151,6 @@ func buildSettings(options Options, access *authorizer) (settings *embed.Config,
 		// The authority vouches for a peer. Its source address need not match its names.
 		settings.PeerTLSInfo.SkipClientSANVerify = true
 		settings.PeerTLSInfo.AllowedCNs = options.Cluster.ListControllerIDs()
-		// The authorizer sees only gRPC, and etcd would serve these paths to any certificate.
-		refuse := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			http.Error(writer, "the store serves no metrics or debug data", http.StatusForbidden)
-		})
-		settings.UserHandlers = map[string]http.Handler{"/metrics": refuse, "/debug/": refuse}
 		settings.GRPCAdditionalServerOptions = []grpc.ServerOption{
 			grpc.ChainUnaryInterceptor(access.interceptCall), grpc.ChainStreamInterceptor(access.interceptStream),
 		}

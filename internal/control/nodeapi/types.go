@@ -93,6 +93,11 @@ type NodeStatus struct {
 	Events []shard.Event `json:"events,omitempty"`
 }
 
+// LacksStorage reports whether the node runs no replica until it has fetched a snapshot.
+func (s NodeStatus) LacksStorage() bool {
+	return s.State == shard.StateRebuilding && s.Durable.Incarnation == ""
+}
+
 // OpeningDetail is the Detail of a status that lacks the node's log and durable state.
 const OpeningDetail = "the node is opening its data directory"
 

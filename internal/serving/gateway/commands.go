@@ -138,6 +138,7 @@ func (s *session) Authenticate(user, password string) bool {
 	})
 	switch rejection, isRejected := errors.AsType[*routing.RejectionError](err); {
 	case isRejected:
+		s.FailedLoginCount++
 		s.Replies.WriteError(rejection.Error())
 	case err != nil:
 		s.gateway.Logger.Warn("cannot check a client's credentials", "error", err)

@@ -49,6 +49,19 @@ func TestCommandsNeedAuthentication(t *testing.T) {
 	})
 }
 
+func TestFailedLoginsBlockOnlyTheirConnection(t *testing.T) {
+	runGateway(t, Options{RequiresAuthentication: true}, func(f *fixture) {
+		client := f.connect()
+		for range 5 {
+			client.expectReplies("AUTH guess;RESET", "-WRONGPASS +RESET")
+		}
+		for _, login := range []string{"AUTH secret", "HELLO 3 AUTH default secret"} {
+			client.expectReplies(login, "-WRONGPASS this connection has failed_login_count=5, and accepts no further login; reconnect")
+		}
+		f.connect().expectReplies("AUTH secret;INCR a", "+OK :1")
+	})
+}
+
 func TestKnownCredentialsNeedNoNode(t *testing.T) {
 	runGateway(t, Options{RequiresAuthentication: true}, func(f *fixture) {
 		f.connect().expectReplies("AUTH secret", "+OK")

@@ -16,6 +16,8 @@ const (
 	CompatibleVersion = "7.2.4"
 	// maxNameSize bounds the memory that CLIENT SETNAME can pin.
 	maxNameSize = 256
+	// maxFailedLoginCount applies to one connection, so that no client can lock out another.
+	maxFailedLoginCount = 5
 )
 
 // Server is the part of a connection that differs between a node and the gateway.
@@ -35,6 +37,8 @@ type Client struct {
 	Replies *resp.Writer
 	ID      int64
 	Name    string
+	// FailedLoginCount counts the credentials that Server has found wrong. RESET must keep it.
+	FailedLoginCount int
 	// LibraryName is the start of the value of CLIENT SETINFO LIB-NAME.
 	LibraryName string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
@@ -115,13 +119,22 @@ func (c *Client) RunSelect(operands [][]byte) {
 	}
 }
 
+// checkLogin is Server.Authenticate, but checks no credentials after maxFailedLoginCount wrong ones.
+func (c *Client) checkLogin(user, password string) bool {
+	if c.FailedLoginCount >= maxFailedLoginCount {
+		c.Replies.WriteError(errorcode.WrongPassword.Sprintf("this connection has failed_login_count=%d, and accepts no further login; reconnect", c.FailedLoginCount))
+		return false
+	}
+	return c.Server.Authenticate(user, password)
+}
+
 // RunAuth handles AUTH [user] password.
 func (c *Client) RunAuth(operands [][]byte) {
 	switch {
 	case len(operands) > 2:
 		c.writeErrorf("syntax error")
-	case len(operands) == 1 && c.Server.Authenticate("default", string(operands[0])),
-		len(operands) == 2 && c.Server.Authenticate(string(operands[0]), string(operands[1])):
+	case len(operands) == 1 && c.checkLogin("default", string(operands[0])),
+		len(operands) == 2 && c.checkLogin(string(operands[0]), string(operands[1])):
 		c.writeOK()
 	}
 }
@@ -149,7 +162,7 @@ func (c *Client) RunHello(operands [][]byte) {
 			return
 		}
 	}
-	if credentials != nil && !c.Server.Authenticate(string(credentials[0]), string(credentials[1])) {
+	if credentials != nil && !c.checkLogin(string(credentials[0]), string(credentials[1])) {
 		return
 	}
 	if !c.Server.IsAuthenticated() {
