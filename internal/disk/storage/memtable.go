@@ -36,8 +36,9 @@ const (
 // version of the whole table: a reader ignores the writes beyond it.
 type memtable struct {
 	resource
-	arena []byte
-	index atomic.Pointer[slotTable]
+	arena    []byte
+	index    atomic.Pointer[slotTable]
+	overflow overflowIndex
 
 	// The remaining fields belong to the inserting goroutine.
 	arenaSize int
@@ -121,10 +122,10 @@ func (m *memtable) prefetchWrite(hash uint64) {
 }
 
 // findSlot returns the index of the slot of key and the offset of its newest write,
-// or those of an empty slot, whose offset is zero.
+// or those of an empty slot, whose offset is zero. The index may be overflowSlotIndex.
 func (m *memtable) findSlot(hash uint64, key []byte) (slotIndex, offset int) {
 	slots := *m.index.Load()
-	for index := slots.getHomeIndex(hash); ; index = slots.getNextIndex(index) {
+	for index, collisionCount := slots.getHomeIndex(hash), 0; ; index = slots.getNextIndex(index) {
 		slot := slots[index].Load()
 		if slot == 0 {
 			return index, 0
@@ -133,6 +134,9 @@ func (m *memtable) findSlot(hash uint64, key []byte) (slotIndex, offset int) {
 			var write writeset.Write
 			if write.Decode(m.arena[uint32(slot):]); string(write.Key) == string(key) {
 				return index, int(uint32(slot))
+			}
+			if collisionCount++; collisionCount == maxCollisionCount {
+				return overflowSlotIndex, m.overflow.getOffset(hash, key)
 			}
 		}
 	}
@@ -144,11 +148,15 @@ func (m *memtable) insert(hash uint64, key, encoded []byte) {
 	binary.LittleEndian.PutUint32(m.arena[m.arenaSize:], uint32(previous))
 	offset := m.arenaSize + linkSize
 	m.arenaSize = len(bulk.Append(m.arena[:offset], encoded))
-	slots, slot := *m.index.Load(), hash&tagMask|uint64(offset)
-	if slotIndex < m.copiedSlotCount {
-		m.nextIndex.replaceSlot(slots[slotIndex].Load(), slot)
+	if slotIndex == overflowSlotIndex {
+		m.overflow.setOffset(hash, key, offset)
+	} else {
+		slots, slot := *m.index.Load(), hash&tagMask|uint64(offset)
+		if slotIndex < m.copiedSlotCount {
+			m.nextIndex.replaceSlot(slots[slotIndex].Load(), slot)
+		}
+		slots[slotIndex].Store(slot)
 	}
-	slots[slotIndex].Store(slot)
 	if previous == 0 {
 		m.keyCount++
 		m.growIndex()

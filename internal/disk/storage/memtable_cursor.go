@@ -24,6 +24,7 @@ func (c *memtableCursor) appendBatch(entries []entry) ([]entry, error) {
 		}
 		c.remaining.first, c.isDone = batch.last+1, batch.last == c.remaining.last
 		c.collectSlots(slots, batch)
+		c.slots = c.view.table.overflow.appendSlots(c.slots)
 		for _, slot := range c.slots {
 			prefetchBytes(c.view.table.arena[uint32(slot):], 2*cacheLineSize)
 		}

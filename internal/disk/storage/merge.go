@@ -134,6 +134,10 @@ func (m *merger) dropShadowed() error {
 	}
 	kept := m.group[:0]
 	m.keys = m.keys[:0]
+	var keysByFingerprint map[fingerprint][]writeset.Write // Only crafted keys make a group that needs it.
+	if len(m.group) > maxCollisionCount {
+		keysByFingerprint = make(map[fingerprint][]writeset.Write, len(m.group))
+	}
 	for _, candidate := range m.group {
 		if candidate.isPointer() && candidate.isRemoved(m.timeHorizon) {
 			continue
@@ -142,11 +146,19 @@ func (m *merger) dropShadowed() error {
 		if err := m.records.resolveEntry(candidate, &write, &m.reader); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(m.keys, func(newer writeset.Write) bool { return haveSameKey(&newer, &write) }) {
+		newerKeys := m.keys
+		if keysByFingerprint != nil {
+			newerKeys = keysByFingerprint[getFingerprint(&write)]
+		}
+		if !slices.ContainsFunc(newerKeys, func(newer writeset.Write) bool { return haveSameKey(&newer, &write) }) {
 			if candidate.isPointer() {
 				write.Key = slices.Clone(write.Key) // The next record overwrites the reader's memory.
 			}
-			kept, m.keys = append(kept, candidate), append(m.keys, write)
+			if kept, newerKeys = append(kept, candidate), append(newerKeys, write); keysByFingerprint != nil {
+				keysByFingerprint[getFingerprint(&write)] = newerKeys
+			} else {
+				m.keys = newerKeys
+			}
 		} else if candidate.isPointer() && m.visitShadowed != nil {
 			shadowed := write // Only this rare path lets a write escape to the heap.
 			m.visitShadowed(candidate.getLocation(), &shadowed)
