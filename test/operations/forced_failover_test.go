@@ -151,3 +151,42 @@ func TestRemovedVotersThatRestartAreFencedByOneWitness(t *testing.T) {
 		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool { return strings.HasPrefix(status.Detail, "fenced") })
 	}
 }
+
+func TestRecoveryFromOldCopyKeepsLaterMembers(t *testing.T) {
+	t.Parallel()
+	const addedID = "s0-reader3"
+	for _, isHomeLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("is_home_lost=", isHomeLost), func(t *testing.T) {
+			h := startTwoRegions(t, true)
+			h.run("remove-node " + addedID)
+			restoreStore := h.copyStore()
+			h.run("add-node " + addedID)
+			h.run("verify")
+			h.waitForLayout(eastNodeIDs...)
+			if isHomeLost { // Only the added node gets the write.
+				h.check(h.Stop("s0-relay1", "s0-reader1", "s0-reader2"))
+			}
+			h.startPayments()()
+			h.waitForReplication(addedID)
+			if isHomeLost {
+				h.check(h.Kill("home"))
+				h.check(h.Partition([]string{addedID}, []string{"s0-relay1", "s0-reader1", "s0-reader2"}))
+				h.check(h.StartProcesses(eastNodeIDs...))
+			}
+			restoreStore()
+			if isHomeLost {
+				h.waitForLogs("s0-relay1", "s0-reader1", "s0-reader2")
+				h.run("recover-store --accept-data-loss --no-wait --id recovery", "continue from "+addedID)
+				h.check(h.Heal())
+				h.run("operations wait recovery")
+			} else {
+				h.run("recover-store", "stays the primary")
+			}
+			if h.getNode(0, addedID).ID == "" {
+				t.Fatalf("the recovery has dropped node=%s", addedID)
+			}
+			h.startPayments()()
+			h.waitForReplication(addedID)
+		})
+	}
+}

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync/atomic"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
@@ -59,6 +61,24 @@ func (r *fleetReader) readOne(ctx context.Context, id int) (metadata.Shard, erro
 		shard = r.configured[id]
 	}
 	return shard, err
+}
+
+// addConfiguredNodes returns the state that a recovery of view starts from. An old copy of the
+// store gets the members and addresses of the cluster file, which may have changed since.
+func (r *fleetReader) addConfiguredNodes(view planner.Shard) metadata.Shard {
+	if !view.Exists() || !view.IsOldCopy() {
+		return view.Shard
+	}
+	view.Layout = view.Layout.Clone()
+	for id, configured := range r.configured[view.ID].Layout.Nodes {
+		if view.Health[id].Reachable {
+			continue
+		}
+		node := cmp.Or(view.Layout.Nodes[id], configured)
+		node.ClientAddress, node.PeerAddress, node.AdminAddress = configured.ClientAddress, configured.PeerAddress, configured.AdminAddress
+		view.Layout.Nodes[id] = node
+	}
+	return view.Shard
 }
 
 // getLatest returns the last known shards, or those of the cluster file.

@@ -28,6 +28,8 @@ const (
 	// unreachableWait is all that a node gets which did not answer last time.
 	// Its poll goes on, for the next caller.
 	unreachableWait = 50 * time.Millisecond
+	// currentAtJitter bounds the change of an unchanged CurrentAt, which a node converts from two readings of its clock.
+	currentAtJitter = time.Second
 )
 
 // observer polls nodes and remembers their health. It is safe for concurrent use.
@@ -50,6 +52,8 @@ type observedNode struct {
 	trend  planner.Trend
 	// polledAt is when the last poll ended.
 	polledAt time.Time
+	// advancedCurrentAt is the status's CurrentAt at health.AdvancedAt.
+	advancedCurrentAt time.Time
 	// poll is nil unless one is in flight.
 	poll *poll
 	// events holds the node's events that takeEvents has not returned.
@@ -217,8 +221,8 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 	}
 	status.Events = nil
 	advancedAt := n.health.AdvancedAt
-	if status.Commit > n.health.Status.Commit || status.CurrentAt.After(n.health.Status.CurrentAt) {
-		advancedAt = n.polledAt
+	if status.Commit > n.health.Status.Commit || status.CurrentAt.Sub(n.advancedCurrentAt) > currentAtJitter {
+		advancedAt, n.advancedCurrentAt = n.polledAt, status.CurrentAt
 	}
 	n.health = planner.Health{Reachable: true, Status: status, HeardAt: n.polledAt, AdvancedAt: advancedAt}
 }

@@ -43,3 +43,22 @@ func TestRecoveryPlansWithDistantNodeThatHasJustReturned(t *testing.T) {
 		t.Errorf("observeRequestedShards() = %+v, %v; expected r1 to be reachable", shards, err)
 	}
 }
+
+func TestJitterOfCurrentAtIsNoAdvance(t *testing.T) {
+	node, start := &observedNode{}, time.Now()
+	hasAdvanced := func(offset time.Duration) bool {
+		var status nodeapi.NodeStatus
+		status.CurrentAt, node.poll, node.health.AdvancedAt = start.Add(offset), &poll{done: make(chan struct{})}, time.Time{}
+		node.finishPoll(status, nil)
+		return !node.health.AdvancedAt.IsZero()
+	}
+	hasAdvanced(0)
+	for _, offset := range []time.Duration{-time.Nanosecond, time.Nanosecond, -time.Millisecond, 50 * time.Millisecond} {
+		if hasAdvanced(offset) {
+			t.Errorf("offset=%v counts as an advance", offset)
+		}
+	}
+	if !hasAdvanced(600*time.Millisecond) && !hasAdvanced(1200*time.Millisecond) {
+		t.Error("frequent polls hide an advance")
+	}
+}

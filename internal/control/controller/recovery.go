@@ -23,6 +23,19 @@ const adoptTimeout = 10 * time.Second
 
 const storedRecordDetail = "the shard has its new record"
 
+// observeConfiguredNodes returns shards with the members that fleetReader.addConfiguredNodes adds, and their health.
+func (c *controller) observeConfiguredNodes(ctx context.Context, shards ...planner.Shard) []planner.Shard {
+	extended, isChanged := make(fleet), false
+	for _, shard := range shards {
+		extended[shard.ID] = c.fleet.addConfiguredNodes(shard)
+		isChanged = isChanged || !maps.Equal(extended[shard.ID].Layout.Nodes, shard.Layout.Nodes)
+	}
+	if !isChanged {
+		return shards
+	}
+	return c.observer.observe(ctx, extended, maxHealthAge)
+}
+
 func (c *controller) planRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
 	isForced := request.Kind == adminapi.KindForceFailover
 	primary, isElected := shard.FindElectedPrimary()
@@ -76,6 +89,9 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 		if err := t.restoreFormatHold(ctx); err != nil {
 			return describeError(err), nil
 		}
+	}
+	if !hasRecordOf(shard, storeID) {
+		shard = t.observeConfiguredNodes(ctx, shard)[0]
 	}
 	_, isElected := shard.FindElectedPrimary()
 	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && !hasRecordOf(shard, storeID) {
@@ -131,6 +147,7 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil || hasRecordOf(shard, storeID) {
 		return cmp.Or(describeError(err), storedRecordDetail), nil
 	}
+	shard = t.observeConfiguredNodes(ctx, shard)[0]
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
 	}

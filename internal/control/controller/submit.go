@@ -91,7 +91,11 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if isRecovery(request) || request.Kind == adminapi.KindBootstrap { // A node that has just returned may hold the only copy.
 		c.observer.pollUnreachable(ctx, selectShards(stored, ids...))
 	}
-	return c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored)), nil
+	shards := c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored))
+	if isRecovery(request) {
+		shards = c.observeConfiguredNodes(ctx, shards...)
+	}
+	return shards, nil
 }
 
 // planSteps returns the steps of request, or the reason for refusing it. With

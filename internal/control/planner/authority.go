@@ -37,11 +37,16 @@ func (s Shard) followsLaterStore(id string) bool {
 	return origin.Epoch.Generation() > s.Record.Epoch.Generation() || isSameHistory && getRebuildNumber(storeID) > getRebuildNumber(s.Record.StoreID)
 }
 
+// IsOldCopy reports whether the nodes know a later state of the shard than the store has.
+func (s Shard) IsOldCopy() bool {
+	return s.Restored || s.IsLayoutOutdated() || slices.ContainsFunc(s.Layout.ListNodes(), s.hasUnrecordedHistory)
+}
+
 // cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the
 // store loses its drains, pins and pause, which operators may have ended since.
 func (s Shard) cloneCurrentLayout() metadata.Layout {
 	layout := s.Layout.Clone()
-	if s.Restored || s.IsLayoutOutdated() || slices.ContainsFunc(layout.ListNodes(), s.hasUnrecordedHistory) {
+	if s.IsOldCopy() {
 		layout.Paused = false
 		clear(layout.Pins)
 		for id, node := range layout.Nodes {

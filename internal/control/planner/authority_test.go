@@ -183,3 +183,15 @@ func TestLaggingSurvivorRevealsHiddenPrimary(t *testing.T) {
 		}
 	}
 }
+
+func TestForcedFailoverUsesSurvivorsThatFetchSnapshots(t *testing.T) {
+	shardView := setCondition(newShard(0), Down, voterIDs...)
+	for _, id := range shardView.BuildProbeRequest().ReachableIDs {
+		shardView = changeHealth(shardView, id, func(health *Health) {
+			health.Status.State, health.Status.Durable.Incarnation = shard.StateRebuilding, "incarnation"
+		})
+	}
+	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); err != nil {
+		t.Errorf("PlanRecovery() = %v; expected a plan", err)
+	}
+}

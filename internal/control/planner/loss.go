@@ -62,7 +62,8 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 	restartedZones, hasVerifiedVoter := make(map[[2]string]bool), false
 	for _, id := range s.listPossibleVoters() {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
-		case !s.hasUsableLog(id) || status.History.Last().Sequence == 0 || status.Durable.GetSupersedingEpoch() != 0 || status.Durable.IsSuperseded():
+		case !s.hasUsableLog(id) || status.State == shard.StateRebuilding || status.History.Last().Sequence == 0,
+			status.Durable.GetSupersedingEpoch() != 0 || status.Durable.IsSuperseded():
 			missing = append(missing, id)
 		case !status.HasCaughtUp():
 			restarted = append(restarted, id)

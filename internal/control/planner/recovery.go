@@ -171,9 +171,10 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 }
 
 // hasUsableLog reports whether id answers and holds a prefix of the history.
+// A node that fetches a snapshot beside its storage does, and fencing ends that transfer.
 func (s Shard) hasUsableLog(id string) bool {
 	health := s.Health[id]
-	return health.Reachable && !health.Status.Durable.Errant && health.Status.State != shard.StateRebuilding
+	return health.Reachable && !health.Status.Durable.Errant && !health.Status.LacksStorage()
 }
 
 // findMostAdvanced prefers a voter among equal logs. A node that has not caught up

@@ -1,0 +1,14 @@
+# A recovery from an old copy of the store dropped later members
+
+**Found** by a tester, which is a model, on real processes. `recover-store` succeeded, and a relay that had been added since the copy was no member. After a loss of the voters,
+such a node was not considered as the source, even if it alone had the last payments.
+
+**Cause.** The controller used the cluster file only for a shard that the store lacked.
+
+**Fix.** If the nodes show that the store is an old copy, a recovery adds the file's other nodes, and takes its addresses for the nodes that do not answer. The copy's own members stay, so an outdated file hides no log.
+
+**Rejected.** Refusing when the file has another node would also refuse a file that still lists a removed one.
+
+**Test.** `TestRecoveryFromOldCopyKeepsLaterMembers` fails without the fix, with and without a primary.
+
+**Cost.** As with an empty store, a node of the file that release 8207e64 removed becomes a member again, with a warning.
