@@ -17,3 +17,6 @@
 - **Rejected:** requiring the whole reserve. The snapshot of a full shard would never fit on an equal disk, and the deletions that free it may need that voter.
 - **Test:** `TestRefillLeavesRoomToApplySpooledLog`, `TestSpooledSegmentsFitInReserve`, `TestFetchChecksRoomWithoutSpooledLog`. The tester's script now ends healthy, with 75 MiB free.
 - **Cost:** On a nearly full disk a transfer resumes sooner. Nodes that share a disk reserve nothing for each other: if their snapshots fit only singly, each may stop midway and report the missing bytes.
+- **Still open:** With a spool of 56 MiB, which fits, the voter applied everything and then stayed `full`: its storage took 178 MiB, and the others' 126 to 136 (2 of 2 runs).
+  The donor has a large disk, and so runs of 10 MiB. Merging the overwrites with them needs about 44 MiB, and 17 were free. Merging only a node's newest runs should free that space, and was not tried.
+  The reserve exceeds such a compaction on a disk of a few GiB.
