@@ -118,8 +118,8 @@ func (e *execution) putWatchMarkers(watch *Call) error {
 		e.hasWritten = true
 		e.transaction.PutElement(watch.detachable.appendMarkerKey(e.elementKeyBuffer[:0]), binary.AppendUvarint(e.writeBuffer[:0], uint64(e.gtid.Epoch)))
 	}
-	for _, key := range watch.listMarkedKeys() {
-		if err := e.putKeyMarker(watch.detachable, hashWatchedKey(key)); err != nil {
+	for _, keyHash := range watch.listMarkedHashes() {
+		if err := e.putKeyMarker(watch.detachable, keyHash); err != nil {
 			return err
 		}
 	}
@@ -144,12 +144,15 @@ func (e *execution) mayHaveLostWatch(exec *Call) (bool, error) {
 	if slices.ContainsFunc(exec.foreignWatches, func(watch *watchedKey) bool { return !e.primary.watches.isUnmodified(watch) }) {
 		return true, nil
 	}
-	age := time.Since(e.primary.PromotedAt)
-	isFirst := age < detachedWatchLifetime && exec.MayHaveDetachedWatch() && e.isFirstTransaction(&w.checked, exec)
+	age, checked := time.Since(e.primary.PromotedAt), &w.checked
+	if w.isPooled && exec.UsesWatch() {
+		checked = &w.checkedWithWatch
+	}
+	isFirst := age < detachedWatchLifetime && e.isFirstTransaction(checked, exec)
 	if isFirst && age < unmarkedWatchLifetime && e.primary.PromotionFormatVersion < shard.FormatVersion4 {
 		return true, nil
 	}
-	if !isFirst && (!w.isPooled || exec.wasSentWithoutWatch || age >= pooledRetryDuration) {
+	if !isFirst && (!w.isPooled || exec.UsesWatch() || exec.wasSentWithoutWatch || age >= pooledRetryDuration) {
 		return false, nil
 	}
 	if epoch, err := e.getMarkerEpoch(w); err != nil || epoch == 0 || epoch == e.gtid.Epoch {
@@ -158,6 +161,5 @@ func (e *execution) mayHaveLostWatch(exec *Call) (bool, error) {
 	if isFirst {
 		return true, nil
 	}
-	isMarked, err := e.namesMarkedKey(exec)
-	return isMarked && (!exec.UsesWatch() || e.isFirstTransaction(&w.checkedWithWatch, exec)), err
+	return e.namesMarkedKey(exec)
 }

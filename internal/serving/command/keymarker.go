@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // The callers of redis-py share a pool, so one without a WATCH can send a connection's first transaction. The shard therefore
-// also stores the keys that an account has recently watched with that library, in a hash table of bounded size.
+// also stores the keys and slots that an account has recently watched with that library, in a hash table of bounded size.
 //
 //	key:   the key of the account's marker, bucket index (2 bytes)
 //	value: for each key, the oldest first: the high half of its hash (4 bytes), Unix time of a WATCH in seconds (4 bytes)
@@ -25,12 +27,22 @@ const (
 	pooledRetryDuration = 15 * time.Second
 )
 
-// listMarkedKeys returns the keys for which the call stores markers.
-func (c *Call) listMarkedKeys() [][]byte {
+// listMarkedHashes returns those for which the call stores markers.
+func (c *Call) listMarkedHashes() []uint64 {
 	if c.Name() != "watch" || !c.detachable.marksKeys {
 		return nil
 	}
-	return c.keys[:min(len(c.keys), maxMarkedKeyCount)]
+	return c.hashKeys(true)
+}
+
+func (c *Call) hashKeys(includesSlot bool) (hashes []uint64) {
+	if includesSlot {
+		hashes = append(hashes, xxh3.HashSeed([]byte("slot"), uint64(c.slot)+1))
+	}
+	for _, key := range c.keys[:min(len(c.keys), maxMarkedKeyCount)] {
+		hashes = append(hashes, hashWatchedKey(key))
+	}
+	return hashes
 }
 
 func (w *detachableWatch) appendBucketKey(buffer []byte, keyHash uint64) []byte {
@@ -71,13 +83,9 @@ func (e *execution) putKeyMarker(w *detachableWatch, keyHash uint64) error {
 	return nil
 }
 
-// namesMarkedKey reports whether exec names a recently watched key that its own connection does not watch.
+// namesMarkedKey reports whether exec names a recently watched key, or is a payment on a recently watched slot.
 func (e *execution) namesMarkedKey(exec *Call) (bool, error) {
-	for _, key := range exec.keys[:min(len(exec.keys), maxMarkedKeyCount)] {
-		keyHash := hashWatchedKey(key)
-		if slices.ContainsFunc(exec.watches, func(watch *watchedKey) bool { return watch.hash == keyHash }) {
-			continue
-		}
+	for _, keyHash := range exec.hashKeys(exec.HasPayment()) {
 		if age, _, err := e.readKeyMarker(exec.detachable, keyHash); err != nil || age < keyMarkerLifetime {
 			return true, err
 		}

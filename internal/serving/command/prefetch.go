@@ -29,8 +29,8 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 		elementKeys = append(elementKeys, appendFenceKey(nil, c.fence.index))
 	case c.MayHaveDetachedWatch(), c.detachable != nil && c.spec == watchSpec:
 		elementKeys = append(elementKeys, c.detachable.appendMarkerKey(nil))
-		for _, key := range c.listMarkedKeys() {
-			elementKeys = append(elementKeys, c.detachable.appendBucketKey(nil, hashWatchedKey(key)))
+		for _, keyHash := range c.listMarkedHashes() {
+			elementKeys = append(elementKeys, c.detachable.appendBucketKey(nil, keyHash))
 		}
 	}
 	if c.spec != execSpec {

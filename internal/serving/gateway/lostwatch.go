@@ -4,6 +4,9 @@ import "net"
 
 // mayLackWatch reports whether the prepared transaction, whose connection has no watch, may rely on that of another connection.
 func (s *session) mayLackWatch() bool {
+	if s.KeepsWatch {
+		return false
+	}
 	call, history, digest := s.call, s.pipeline.history, s.digestWatch(s.findShard())
 	if s.PoolsWatch && history.RecordPooledTransaction(s.digestAccount().AddCommands(call.VisitCommands)) && call.IsWrite() && call.IsIdempotent() {
 		return false

@@ -48,3 +48,34 @@ func TestIORedisWithoutNameIsDetectedByItsReadyCheck(t *testing.T) {
 		reconnected.expectReplies("MULTI;SET a 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
 	})
 }
+
+func TestTransactionDoesNotPassWatchOfKeyThatItDoesNotName(t *testing.T) {
+	const setName = "CLIENT SETINFO LIB-NAME redis-py;"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies(setName+"WATCH a", "+OK +OK")
+		restart()
+		client := f.connect()
+		client.expectReplies(setName+"MULTI;SET d 1;EXEC", "+OK +OK +QUEUED -UNAVAILABLE")
+		client.expectReplies("MULTI;SET {a}other 1;EXEC", "+OK +QUEUED -UNAVAILABLE")
+		client.expectReplies("MULTI;SET {a}other 1;EXEC", "+OK +QUEUED *1 +OK")
+	})
+}
+
+func TestRedisPyRestartsNoCommittedTransactionWithTwoWatches(t *testing.T) {
+	const setName = "CLIENT SETINFO LIB-NAME redis-py;"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().send(setName + "WATCH {a}earlier;UNWATCH;WATCH a;WATCH {a}1;MULTI;INCR a;EXEC")
+		time.Sleep(dialDelay)
+		restart()
+		f.connect().expectReplies(setName+"WATCH a", "+OK -UNCERTAIN")
+	})
+}
+
+func TestDroppedWatchFailsNoTransactionOfGoRedis(t *testing.T) {
+	const setName = "CLIENT SETINFO LIB-NAME go-redis(,go1);"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies(setName+"WATCH a", "+OK +OK")
+		restart()
+		f.connect().expectReplies(setName+"MULTI;SET a 1;EXEC", "+OK +OK +QUEUED *1 +OK")
+	})
+}

@@ -53,6 +53,8 @@ type Client struct {
 	DetachesWatch bool
 	// PoolsWatch is set for redis-py, whose cluster client repeats a transaction without its WATCH on any pooled connection.
 	PoolsWatch bool
+	// KeepsWatch is set for go-redis, whose transaction never leaves the connection of its WATCH.
+	KeepsWatch bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -68,6 +70,7 @@ func (c *Client) setLibrary(name []byte) {
 	c.DetachesWatch = hasAnyPrefix(name, "ioredis", "iovalkey")
 	c.IsMultiplexing = c.DetachesWatch
 	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
+	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
 

@@ -24,7 +24,11 @@ func (h *History) RecordPooledTransaction(digest Digest) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	h.caller.transaction = digest
-	return h.guard.unwatchedTransactions != nil && h.guard.unwatchedTransactions[uint16(digest>>16)] == digest
+	return h.guard.isUnwatchedLocked(digest)
+}
+
+func (g *Guard) isUnwatchedLocked(digest Digest) bool {
+	return g.unwatchedTransactions != nil && g.unwatchedTransactions[uint16(digest>>16)] == digest
 }
 
 // ClassifyCaller takes the command name of each request of a pooled connection. It reports whether the

@@ -1,6 +1,7 @@
 package replayguard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -28,9 +29,18 @@ func (h *History) setWatchLocked(digest Digest) {
 	for _, key := range h.watchedKeys {
 		h.guard.table.freeSlot(key)
 	}
+	h.watchCommand = 0
+	h.freeBrokenWatchLocked()
 	h.removeOpenKeysLocked()
 	if h.watch, h.watchedKeys = noSlot, nil; digest != 0 {
 		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
+	}
+}
+
+func (h *History) freeBrokenWatchLocked() {
+	if h.brokenWatch != noSlot {
+		h.guard.table.freeSlot(h.brokenWatch)
+		h.brokenWatch = noSlot
 	}
 }
 
@@ -53,7 +63,8 @@ func (h *History) abandonKeysLocked() {
 			h.guard.abandonedSlots = append(h.guard.abandonedSlots, h.guard.table.getDigest(key))
 		}
 	}
-	h.watchedKeys = nil
+	h.guard.addOrphansLocked(h.brokenWatch)
+	h.watchedKeys, h.brokenWatch = nil, noSlot
 	h.removeOpenKeysLocked()
 }
 
@@ -72,6 +83,9 @@ func (h *History) AddWatchedKeys(digest Digest, keys [][]byte, watch any) {
 		return
 	}
 	h.addWatchedKeyLocked(h.digestSlot(digest, keys[0]))
+	if h.poolsWatch && h.brokenWatch == noSlot {
+		h.brokenWatch = h.guard.table.allocateSlot(h.digestBrokenWatch(digest, keys[0]))
+	}
 	for _, key := range keys[:min(len(keys), maxWatchedKeyCount)] {
 		if h.addOpenKeyLocked(h.digestKey(digest, key), watch); h.poolsWatch {
 			h.addWatchedKeyLocked(h.digestKey(digest, key))
@@ -101,6 +115,10 @@ func (h *History) digestSlot(digest Digest, key []byte) Digest {
 	return h.digestKey(digest.Add([]byte("slot")), binary.BigEndian.AppendUint16(nil, uint16(hashslot.Compute(key))))
 }
 
+func (h *History) digestBrokenWatch(digest Digest, key []byte) Digest {
+	return h.digestSlot(digest, key).Add([]byte("broken"))
+}
+
 // getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none.
 func (g *Guard) getLastExpiryLocked(digest Digest) time.Duration {
 	if orphans := g.orphans[digest]; len(orphans) > 0 {
@@ -119,7 +137,8 @@ func (h *History) isSlotAbandonedLocked(digest Digest, keys [][]byte) bool {
 
 // MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled connection
 // says nothing about it, so the result is true for the first one after a watch of its slot was abandoned, and for all that name
-// an abandoned key. If isPayment, the latter ends after pooledRetryDuration.
+// an abandoned key. If isPayment, the latter ends after pooledRetryDuration. For that long after a watching connection has ended
+// other than by its client's close, it is true for all on its slot that no caller without a WATCH is known to have sent.
 func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) bool {
 	g := h.guard
 	g.mutex.Lock()
@@ -136,6 +155,10 @@ func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) boo
 	}
 	if expiry > h.caller.reportedExpiry {
 		h.caller.reportedExpiry = expiry
+		return true
+	}
+	if len(keys) > 0 && !g.isUnwatchedLocked(h.caller.transaction) &&
+		g.getLastExpiryLocked(h.digestBrokenWatch(digest, keys[0])) > g.clock+orphanLifetime-pooledRetryDuration {
 		return true
 	}
 	if isPayment {
@@ -171,11 +194,11 @@ func (h *History) mayHaveLostWatchLocked(digest Digest, keys [][]byte) bool {
 	return mayHaveLost
 }
 
-// SetWatchCommand takes the digest of a pooled WATCH.
+// SetWatchCommand takes the digest of a pooled WATCH. Only a transaction's first counts, because later ones may depend on data.
 func (h *History) SetWatchCommand(digest Digest) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	h.watchCommand = digest
+	h.watchCommand = cmp.Or(h.watchCommand, digest)
 }
 
 // RecordWatchCommand records that WATCH as a write of its transaction's pipeline. If the reply

@@ -77,6 +77,8 @@ func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
 		f.Depose()
 		f.Promote(2)
 		c.send("WATCH {a}").expectReplies("OK")
+		c.expectIncrement("nil")
+		c.send("WATCH {a}").expectReplies("OK")
 		for _, expected := range []string{"[1]", "-UNCERTAIN", "[2]"} {
 			c.expectIncrement(expected)
 		}

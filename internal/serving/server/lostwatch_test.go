@@ -69,7 +69,7 @@ func TestSecondWatchOfRedisPyDoesNotReplaceLostOne(t *testing.T) {
 		c := f.connectRedisPy()
 		for _, expected := range []string{"nil", "[1]"} {
 			c.send("WATCH {a}other").expectReplies("OK")
-			c.expectIncrement(expected)
+			c.expectOtherIncrement(expected)
 		}
 	})
 }
@@ -172,4 +172,23 @@ func TestTransactionOfRedisPyIsForwardedUnlessItsAccountWatches(t *testing.T) {
 		s.former.connectRedisPy().send("WATCH {a}").expectReplies(movedToOther)
 		s.former.connectRedisPy().expectIncrement(movedToOther)
 	})
+}
+
+func TestPaymentDoesNotPassWatchOfKeyThatItDoesNotName(t *testing.T) {
+	loseWatchByReset := func(f *fixture) {
+		watching := f.connectResetting().nameLibrary("redis-py")
+		watching.send("WATCH {a}").expectReplies("OK")
+		watching.closeSocket()
+	}
+	for _, loseWatch := range []func(*fixture){loseWatchByReset, (*fixture).loseRedisPyWatchByElection} {
+		runServer(t, Options{}, func(f *fixture) {
+			f.connect().send("MSET {a}from 5 {a}to 0").expectReplies("OK")
+			loseWatch(f)
+			c, payment := f.connectRedisPy(), []string{"MULTI", "TRANSFER {a}p {a}from {a}to 1", "EXEC"}
+			c.expectOtherIncrement("-UNCERTAIN")
+			c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			c.send(payment...).takeReplies()
+			c.send("GET {a}to").expectReplies("1")
+		})
+	}
 }
