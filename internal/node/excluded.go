@@ -6,7 +6,6 @@ import (
 
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/audit"
-	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 )
 
@@ -28,8 +27,5 @@ func (n *node) visitExcluded(visit func(frame.Frame) error) error {
 		return errOpening
 	}
 	defer i.diskUsers.RUnlock()
-	return errors.Join(
-		i.log.FinalizeDiscards(i.getCommit()),
-		wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit),
-		audit.VisitErrant(n.directory.Layout, i.log, visit))
+	return errors.Join(i.log.FinalizeDiscards(i.getCommit()), audit.VisitExcluded(n.directory.Layout, i.log, visit))
 }

@@ -30,7 +30,7 @@ func TestUnverifiedNodeReportsIncompleteListOfExcludedFrames(t *testing.T) {
 	if err := i.visitExcluded(countFrame); !errors.Is(err, wal.ErrUnverified) || excludedCount != 0 {
 		t.Fatalf("excluded_count=%d and error=%v, expected 0 and wal.ErrUnverified", excludedCount, err)
 	}
-	i.log.MarkVerified()
+	i.log.SetVerified(true)
 	if err := i.visitExcluded(countFrame); err != nil || excludedCount != 1 {
 		t.Fatalf("excluded_count=%d and error=%v with a verified log, expected 1 and none", excludedCount, err)
 	}

@@ -46,6 +46,21 @@ func VisitLog(log *wal.Log, after, last gtid.Sequence, visit func(frame.Frame) e
 	return nil
 }
 
+// VisitExcluded visits the final discards and the errant frames, apart from those that are back in the
+// history of current, the node's present log. A recovery from a node that had missed an earlier one brings them back.
+func VisitExcluded(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
+	visitIfExcluded := func(f frame.Frame) error {
+		if history := current.History(); history.MayContain(f.Position().GTID) && history.HasRecoveryAfter(f.Epoch()) {
+			isContained, err := current.Contains(f.Position())
+			if isContained || errors.Is(err, wal.ErrPurged) && history.Contains(f.Position().GTID) {
+				return nil
+			}
+		}
+		return visit(f)
+	}
+	return errors.Join(wal.ReadFinalDiscards(layout.FS, layout.DiscardPath(), visitIfExcluded), VisitErrant(layout, current, visitIfExcluded))
+}
+
 // VisitErrant visits the frames of the kept errant logs that current, the node's
 // present log, does not have (T4), and those of other quarantined logs that a recovery has lost.
 func VisitErrant(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {

@@ -29,7 +29,7 @@ func TestOnlyVerifiedLogMakesDiscardsFinal(t *testing.T) {
 	}
 	for expectedCount, isVerified := range []bool{false, true} {
 		if isVerified {
-			log.MarkVerified()
+			log.SetVerified(true)
 		}
 		finalCount := 0
 		err := errors.Join(MaintainLog(log, shard.Progress{Commit: 2, Verified: isVerified}, 0),

@@ -88,11 +88,11 @@ func (l *Log) saveDiscard(base gtid.Checkpoint, cursor *Cursor) error {
 	return err
 }
 
-// MarkVerified records that the log has matched a primary's history (D4).
-func (l *Log) MarkVerified() {
+// SetVerified records whether the log has matched a primary's history (D4). An opened log has not.
+func (l *Log) SetVerified(isVerified bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isVerified = true
+	l.isVerified = isVerified
 }
 
 func (l *Log) checkVerified() error {
@@ -107,7 +107,7 @@ func (l *Log) checkVerified() error {
 // FinalizeDiscards settles the provisional discards that the log's history up
 // to the committed sequence decides (F6): frames that it excludes become final,
 // and frames that it includes are forgotten. It does no I/O if none is pending.
-// Before MarkVerified it returns ErrUnverified, since an errant log makes committed frames look replaced.
+// An unverified log returns ErrUnverified, since an errant one makes committed frames look replaced.
 func (l *Log) FinalizeDiscards(committed gtid.Sequence) error {
 	l.maintenanceMutex.Lock()
 	defer l.maintenanceMutex.Unlock()

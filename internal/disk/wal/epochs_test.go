@@ -49,7 +49,7 @@ func TestHashDecidesInsideSummarizedEpochs(t *testing.T) {
 	}
 	appendFrames(t, log, log.Last().Epoch+1, 1)
 	appendEpochs(t, log, 2*gtid.RecentEpochCount)
-	log.MarkVerified()
+	log.SetVerified(true)
 	requireNoError(t, log.FinalizeDiscards(log.Last().Sequence))
 	var discarded []frame.Frame
 	requireNoError(t, ReadFinalDiscards(options.FS, options.DiscardDirectory, func(f frame.Frame) error {
@@ -71,7 +71,7 @@ func TestOnlyDiscardsOfUnacknowledgedWritesArePruned(t *testing.T) {
 			appendFrames(t, log, kept.Epoch.NextGeneration(), 1)
 		}
 		if appendEpochs(t, log, 1); index%10 == 9 {
-			log.MarkVerified()
+			log.SetVerified(true)
 			requireNoError(t, log.FinalizeDiscards(log.Last().Sequence))
 		}
 	}

@@ -44,8 +44,8 @@ var (
 	ErrClosed = errors.New("log is closed")
 	// ErrReadOnly means that the log was opened by OpenReadOnly.
 	ErrReadOnly = errors.New("log is read-only")
-	// ErrUnverified means that MarkVerified has not been called since Open.
-	ErrUnverified = errors.New("log has not matched a primary's history since it was opened")
+	// ErrUnverified means that the log may be errant. See SetVerified.
+	ErrUnverified = errors.New("log has not matched a primary's history yet")
 )
 
 const (

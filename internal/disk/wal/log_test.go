@@ -199,7 +199,7 @@ func TestAlign(t *testing.T) {
 
 func TestOnlyExcludedDiscardsBecomeFinal(t *testing.T) {
 	log := openLog(t, newOptions(vfs.NewMem()))
-	log.MarkVerified()
+	log.SetVerified(true)
 	requireFinal := func(committed gtid.Sequence, expected []frame.Frame) {
 		t.Helper()
 		requireNoError(t, log.FinalizeDiscards(committed))

@@ -26,6 +26,7 @@ func (r *Replica) finishLogComparison(c *campaign, owner string, report LogRepor
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
 		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
+		query.isChosenByRecovery = r.log.Last().Epoch.Generation() < r.getOrigin().Epoch.Generation()
 		r.effects.CompareLog(candidate, query)
 	}
 }
@@ -52,6 +53,8 @@ func (q LogQuery) Compare(owner string, log Log) LogReport {
 			// Only frames that have matched a primary's history are purged (T6).
 		case err != nil && voter.Position.Epoch < log.Last().Epoch:
 			// The election of the log's last epoch gave it every committed frame of older ones (E7).
+		case err != nil && q.isChosenByRecovery:
+			// No other log can win the first election of the origin (E13).
 		case err != nil:
 			return LogReport{Epoch: q.Epoch, Conflicts: []string{owner}}
 		case !isContained:

@@ -18,8 +18,8 @@ type Log interface {
 	History() gtid.Set
 	Checkpoint() gtid.Checkpoint
 	Base() gtid.Sequence
-	// MarkVerified reports that the log has matched a primary's history.
-	MarkVerified()
+	// SetVerified reports whether the log has matched a primary's history.
+	SetVerified(bool)
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
 	// Only these may read the disk. A Replica calls them only to find its seal or its fork point, while it follows no leader.

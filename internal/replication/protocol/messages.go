@@ -130,6 +130,8 @@ type LogQuery struct {
 	Positions []VoterPosition `cbor:"Witnesses"`
 	// hasUnverifiedBase is that of the receiver's state, and is not sent.
 	hasUnverifiedBase bool
+	// isChosenByRecovery is true if the receiver's log precedes its origin's generation, and is not sent.
+	isChosenByRecovery bool
 }
 
 // LogReport names the voters that hold a GTID of the queried log under

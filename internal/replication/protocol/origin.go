@@ -44,10 +44,18 @@ func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 	r.stepDown("the shard has a new origin")
 	r.raisePromise(origin.Epoch)
 	r.copy = nil
-	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	r.forgetVerification()
 	state.Origin, r.state.Election = origin, &state
 	r.startElector()
 	return true
+}
+
+// forgetVerification treats the log as a start does (D4). The recovery behind a new origin may have lost its committed frames.
+func (r *Replica) forgetVerification() {
+	r.stopServing()
+	r.closeFeeds(func(f *feed) bool { return f.isStarted })
+	r.isVerified, r.hasFollowedPrimary, r.freshness = false, false, freshness{}
+	r.log.SetVerified(false)
 }
 
 // AdoptStore makes a node that has an origin trust the rebuilt store storeID (E13).

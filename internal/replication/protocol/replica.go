@@ -91,7 +91,7 @@ type Replica struct {
 	stamp     Stamp
 	freshness freshness
 	// isVerified is true once the log has matched a published primary's
-	// history since this process started.
+	// history since this process started, or adopted its origin.
 	isVerified bool
 	// hasFollowedPrimary is true once that primary was this node or its parent (F3).
 	hasFollowedPrimary bool

@@ -162,7 +162,7 @@ func (r *Replica) markCurrent(stamp Stamp) {
 func (r *Replica) markVerified() {
 	if !r.isVerified {
 		r.isVerified = true
-		r.log.MarkVerified()
+		r.log.SetVerified(true)
 	}
 }
 

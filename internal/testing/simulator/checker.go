@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"slices"
-	"time"
 
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/durability"
@@ -13,14 +12,11 @@ import (
 )
 
 // checker sees every node at once, and checks the safety promises at each step.
-// It keeps the one committed history, which only a primary's commit may extend.
 type checker struct {
 	*simulation
-	// history holds the end of each committed frame at the index of its
-	// sequence, and the zero Position at sequences inside a frame.
-	history []gtid.Position
-	// commitTimes holds the time at which each sequence joined history.
-	commitTimes []time.Duration
+	// branch is the last of branches. Only a recovery that may lose writes adds one.
+	*branch
+	branches []*branch
 	// previous maps the end of each frame that ever existed to its predecessor.
 	previous map[gtid.Position]gtid.Position
 	// configurations holds the payload of each configuration frame.
@@ -35,11 +31,6 @@ type checker struct {
 	logs map[incarnationKey]*wal.Log
 	// origin is that of the last record written, which a restore of the store does not undo.
 	origin *shard.Origin
-	// configuration is the one by which the primary of commitEpoch committed last.
-	configuration durability.Configuration
-	commitEpoch   gtid.Epoch
-	// newestElected owns the highest epoch that the voters have elected.
-	newestElected *epochOwner
 }
 
 // epochOwner is the process that built an epoch's first frame.
@@ -51,17 +42,17 @@ type epochOwner struct {
 type incarnationKey struct{ id, incarnation string }
 
 func newChecker(s *simulation) checker {
+	first := &branch{history: []gtid.Position{{}}}
 	return checker{
-		simulation: s, history: []gtid.Position{{}}, previous: map[gtid.Position]gtid.Position{},
+		simulation: s, branch: first, branches: []*branch{first}, previous: map[gtid.Position]gtid.Position{},
 		configurations: map[gtid.Position]string{},
 		isForged:       map[gtid.Position]bool{}, epochs: map[gtid.Epoch]*epochOwner{}, logs: map[incarnationKey]*wal.Log{},
 	}
 }
 
-func (c *checker) getLastCommitted() gtid.Position { return c.history[len(c.history)-1] }
-
+// isCommitted also holds for a frame that a recovery has lost.
 func (c *checker) isCommitted(position gtid.Position) bool {
-	return int(position.Sequence) < len(c.history) && c.history[position.Sequence] == position
+	return slices.ContainsFunc(c.branches, func(b *branch) bool { return b.contains(position) })
 }
 
 // findEpoch returns the epoch in which sequence was committed, or 0.
@@ -103,14 +94,15 @@ func (c *checker) checkAppend(p *process, f frame.Frame) {
 
 // commit extends the history to position, whose log must contain the history (P1).
 func (c *checker) commit(id string, position gtid.Position) {
-	last := c.getLastCommitted()
+	b := c.findBranch(position.Epoch)
+	last := b.getLastCommitted()
 	if c.findAncestor(position, last.Sequence) != last {
 		c.failf("P1", "primary=%s committed a log that ends at %s and lacks committed frame=%s", id, position, last)
 	}
-	c.history = append(c.history, make([]gtid.Position, position.Sequence-last.Sequence)...)
-	c.recordCommitTimes()
+	b.history = append(b.history, make([]gtid.Position, position.Sequence-last.Sequence)...)
+	b.recordCommitTimes(c.now)
 	for ; position != last; position = c.previous[position] {
-		c.history[position.Sequence] = position
+		b.history[position.Sequence] = position
 		if c.isForged[position] {
 			c.adoptedFrameCount++
 			c.statistics["adopted_forged_frame"]++
@@ -141,7 +133,7 @@ func isRuleMet(configuration durability.Configuration, holders []durability.Memb
 		return len(slices.CompactFunc(slices.Clone(holders), isSame)) - 1
 	}
 	if !configuration.IsPrimaryOptional && !slices.ContainsFunc(holders, func(holder durability.Member) bool { return holder.ID == configuration.Primary }) ||
-		countOthers(func(a, b durability.Member) bool { return a.Zone == b.Zone }) == 0 {
+		countOthers(func(a, b durability.Member) bool { return a.Zone == b.Zone && a.Region == b.Region }) == 0 {
 		return false
 	}
 	switch configuration.Rule {
@@ -163,6 +155,10 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 			c.failf("P2", "node=%s acts as the primary of epoch=%d, which this process has not started", p.id, epoch)
 		}
 	}
+	if c.controller != nil {
+		c.recordSyncedFrames(p, progress.Synced)
+		c.checkReadableBranch(p, progress)
+	}
 	isNewlyReadable := progress.Readable && !p.progress.Readable
 	if p.progress.LeaderEpoch != 0 && progress.LeaderEpoch == 0 && progress.Readable && progress.ReadableFrom < p.progress.Commit {
 		c.failf("P3", "node=%s serves reads from sequence=%d, after it showed sequence=%d as the primary", p.id, progress.ReadableFrom, p.progress.Commit)
@@ -177,7 +173,7 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 	switch {
 	case position.Sequence != progress.Commit || progress.Commit < p.progress.Commit:
 		c.failf("P3", "node=%s moved commit from %d to %d in a log with a frame at %s", p.id, p.progress.Commit, progress.Commit, position)
-	case c.isCommitted(position):
+	case c.isCommitted(position) && (position.Epoch != progress.LeaderEpoch || c.findBranch(position.Epoch).contains(position)):
 	case c.isForged[position] && position == p.storage.applied.Position() && !progress.Readable:
 		// A fault put the frame into storage, and the node does not expose it.
 	case progress.LeaderEpoch != 0:
@@ -202,7 +198,11 @@ func (c *checker) checkShipment(p *process, mode protocol.Mode, frames []frame.F
 }
 
 func (c *checker) checkReply(p *process, r request) {
-	if !c.isCommitted(r.position) {
+	b := c.findBranch(r.epoch)
+	if b.revokedAt != 0 && r.sentAt > b.revokedAt {
+		c.failf("S3", "node=%s answered a request in epoch=%d, whose voters count as revoked since time=%s", p.id, r.epoch, b.revokedAt)
+	}
+	if !b.contains(r.position) {
 		c.failf("P1", "node=%s replied from frame=%s, which is not in the history", p.id, r.position)
 	}
 	if r.position.Sequence < r.acknowledged {
@@ -220,7 +220,7 @@ func (c *checker) checkEvent(p *process, event shard.Event) {
 		c.checkInheritance(p)
 	case event.Kind == shard.EventNewIncarnation:
 		c.checkLostIncarnation(p, event)
-	case event.Kind == shard.EventErrant && !p.isErrant():
+	case event.Kind == shard.EventErrant && !p.isErrant() && c.findBranch(event.Epoch).contains(c.findAncestor(p.log.Last(), p.progress.Commit)):
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}
 }

@@ -16,9 +16,7 @@ type clients struct {
 	// isStopped ends the load.
 	isStopped  bool
 	writeCount int
-	// acknowledged is the highest sequence that any reply has shown.
-	acknowledged gtid.Sequence
-	// lastWriteSentAt is when the newest acknowledged write was sent.
+	// lastWriteSentAt is when the newest acknowledged write of the last branch was sent.
 	lastWriteSentAt time.Duration
 	maxWriteLatency time.Duration
 }
@@ -63,7 +61,7 @@ func (c *clients) sendWrite(p *process) {
 }
 
 func (c *clients) sendRead(p *process) {
-	read := request{epoch: p.progress.LeaderEpoch, sentAt: c.now, position: p.log.Last(), acknowledged: c.acknowledged}
+	read := request{epoch: p.progress.LeaderEpoch, sentAt: c.now, position: p.log.Last(), acknowledged: c.checker.findBranch(p.progress.LeaderEpoch).acknowledged}
 	var err error
 	if read.round, err = p.replica.RequestConfirmation(read.epoch); err == nil {
 		p.requests = append(p.requests, read)
@@ -82,7 +80,11 @@ func (c *clients) releaseReplies(p *process) {
 			return false
 		}
 		c.checker.checkReply(p, r)
-		c.acknowledged = max(c.acknowledged, r.position.Sequence)
+		b := c.checker.findBranch(r.epoch)
+		if b.acknowledged = max(b.acknowledged, r.position.Sequence); b != c.checker.branch {
+			c.statistics["reply_of_old_voters"]++
+			return true
+		}
 		if r.round > 0 {
 			c.statistics["confirmed_read"]++
 			return true

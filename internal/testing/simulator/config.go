@@ -25,8 +25,10 @@ type config struct {
 	voterCount, relayCount, readerCount int
 	// hasRemoteVoter puts voter3 in another region, as cross_region needs.
 	hasRemoteVoter bool
-	rule           durability.Rule
-	minAckSetSize  int
+	// hasDistantZones spreads the relays and readers over three zones, so that they can meet a rule.
+	hasDistantZones bool
+	rule            durability.Rule
+	minAckSetSize   int
 	// recentEpochCount is the number of epochs that the protocol sees exactly in a GTID set.
 	recentEpochCount int
 	// formatVersion is the one at which the shard starts.
@@ -77,7 +79,11 @@ func (c config) buildPlan() shard.Plan {
 	plan := shard.Plan{Rule: c.rule, PreferredPrimary: "voter1", FormatVersion: c.formatVersion}
 	getID := func(role shard.Role, index int) string { return fmt.Sprintf("%s%d", role, index+1) }
 	addReplica := func(role shard.Role, index int, parent string) {
-		plan.Peers = append(plan.Peers, shard.Peer{ID: getID(role, index), Role: role, Zone: "d", Region: "distant", Parent: parent})
+		zone := 'd'
+		if c.hasDistantZones {
+			zone += rune(len(plan.Peers) % 3)
+		}
+		plan.Peers = append(plan.Peers, shard.Peer{ID: getID(role, index), Role: role, Zone: string(zone), Region: "distant", Parent: parent})
 	}
 	for index := range c.readerCount {
 		if c.relayCount > 0 {

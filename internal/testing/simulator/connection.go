@@ -21,6 +21,7 @@ const maxFrameDuration = 400 * time.Millisecond
 type connection struct {
 	child, parent socket
 	subscriber    durability.Member
+	mode          protocol.Mode
 	streamID      protocol.StreamID
 	feedID        protocol.FeedID
 
@@ -102,7 +103,7 @@ func (s *socket) receivePacket() {
 func (p *process) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
 	p.tracef(p.id, "  open stream=%d parent=%s mode=%d epoch=%d after=%s", id, parent, subscription.Mode, subscription.Epoch, subscription.Log.Position())
 	p.openedStreamCount++
-	c := &connection{streamID: id, subscriber: subscription.Child}
+	c := &connection{streamID: id, subscriber: subscription.Child, mode: subscription.Mode}
 	c.child = socket{node: p.node, process: p, peer: &c.parent, receive: c.child.receivePacket, reportClosed: func() {
 		p.tracef(p.id, "  stream=%d closed by parent=%s", id, parent)
 		p.replica.HandleStreamClosed(id)
@@ -115,6 +116,10 @@ func (p *process) OpenStream(id protocol.StreamID, parent string, subscription p
 }
 
 func (p *process) acceptConnection(c *connection, subscription protocol.Subscription) {
+	if !c.child.node.knowsPeer(p.id) || !p.authorizesFeed(c) {
+		c.parent.close()
+		return
+	}
 	p.lastFeedID++
 	c.parent.process, c.feedID = p, p.lastFeedID
 	p.feeds = append(p.feeds, c)

@@ -35,6 +35,7 @@ func guardDataLoss(destroy func(*node, time.Duration) bool) func(*node, time.Dur
 			return
 		}
 		if destroy(n, duration) {
+			n.hasDiskFault = true
 			n.destroyIncarnation()
 		}
 	}
@@ -45,6 +46,7 @@ func (n *node) destroyIncarnation() { n.destroyedIncarnation, n.hasLostData = n.
 func (n *node) replaceDisk(root *inode, duration time.Duration) {
 	n.losePower(duration)
 	n.disk.replaceContents(root)
+	n.hasDiskFault = true
 	n.destroyIncarnation()
 }
 

@@ -10,28 +10,30 @@ import (
 
 // checkElected checks that a winner has everything that older epochs have committed (E7).
 func (c *checker) checkElected(owner *epochOwner) {
-	if last := c.getLastCommitted(); owner.start.Epoch > c.commitEpoch && c.findAncestor(owner.start, last.Sequence) != last {
+	b := c.findBranch(owner.start.Epoch)
+	if last := b.getLastCommitted(); owner.start.Epoch > b.commitEpoch && c.findAncestor(owner.start, last.Sequence) != last {
 		c.failf("E7", "candidate=%s started its epoch at %s in a log that lacks committed frame=%s", owner.process.id, owner.start, last)
 	}
-	if c.newestElected == nil || owner.start.Epoch > c.newestElected.start.Epoch {
-		c.newestElected = owner
+	if b.newestElected == nil || owner.start.Epoch > b.newestElected.start.Epoch {
+		b.newestElected = owner
 	}
 }
 
 // checkElectedCommit follows each commit of p, the primary of epoch.
 func (c *checker) checkElectedCommit(p *process, epoch gtid.Epoch) {
-	c.commitEpoch = epoch
-	if c.newestElected != nil {
-		c.checkElected(c.newestElected)
+	b := c.findBranch(epoch)
+	b.commitEpoch = epoch
+	if b.newestElected != nil {
+		c.checkElected(b.newestElected)
 	}
 	if payload := p.log.Checkpoint().Configuration; payload != p.committedConfiguration {
 		p.committedConfiguration = payload
 		if membership, _ := durability.ParseMembership(payload); membership.Epoch == epoch {
-			c.configuration = membership.Current
+			b.configuration = membership.Current
 		}
 	}
-	if len(c.configuration.AckSet) < c.config.minAckSetSize {
-		c.failf("A1", "primary=%s commits by %+v with min_ack_set_size=%d", p.id, c.configuration, c.config.minAckSetSize)
+	if len(b.configuration.AckSet) < c.config.minAckSetSize {
+		c.failf("A1", "primary=%s commits by %+v with min_ack_set_size=%d", p.id, b.configuration, c.config.minAckSetSize)
 	}
 }
 

@@ -76,9 +76,16 @@ func (s *simulation) injectFaults() {
 		s.checkReparenting()
 		return
 	}
+	s.runFaults(s.drawFaults(faults), 8*time.Second)
+}
+
+func (s *simulation) drawFaults(choices []fault) []fault {
 	share := drawElement(s.random, 0.15, 0.3, 0.6)
-	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !s.drawChance(share) })
-	enabled = append(enabled, drawElement(s.random, faults...))
+	enabled := slices.DeleteFunc(slices.Clone(choices), func(fault) bool { return !s.drawChance(share) })
+	return append(enabled, drawElement(s.random, choices...))
+}
+
+func (s *simulation) runFaults(enabled []fault, maxDuration time.Duration) {
 	s.network.lossProbability = drawElement(s.random, 0, 0, 0.02, 0.2)
 	s.network.duplicateProbability = drawElement(s.random, 0, 0.05, 0.3)
 	s.network.delayProbability = drawElement(s.random, 0, 0, 0.002, 0.02)
@@ -101,7 +108,7 @@ func (s *simulation) injectFaults() {
 		}
 	}
 	interval := drawMilliseconds(s.random, 200, 600, 1500)
-	for end := s.now + s.drawDuration(2*time.Second, 8*time.Second); s.now < end; s.runFor(s.drawDuration(0, interval)) {
+	for end := s.now + s.drawDuration(2*time.Second, maxDuration); s.now < end; s.runFor(s.drawDuration(0, interval)) {
 		s.drawNode().captureImage()
 		inject(s.drawNode())
 	}
@@ -124,6 +131,11 @@ func (s *simulation) listVoters() []*node { return s.nodes[len(s.nodes)-s.config
 
 // stopFaults ends every fault, and leaves a plan that the shard can follow.
 func (s *simulation) stopFaults() {
+	s.repairMachines()
+	s.repairPlan()
+}
+
+func (s *simulation) repairMachines() {
 	s.tracef("FAULT", "all faults stop")
 	s.network.heal()
 	for _, n := range s.nodes {
@@ -132,7 +144,6 @@ func (s *simulation) stopFaults() {
 		n.pause(0)
 		n.start()
 	}
-	s.repairPlan()
 }
 
 func (n *node) losePower(duration time.Duration) {

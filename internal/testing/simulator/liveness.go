@@ -49,6 +49,14 @@ func (s *simulation) checkRecovery() bool {
 	return false
 }
 
+// checkBlockedShard forces a failover, unless an operator would first have to tell forged logs from genuine ones, or to recover the store.
+func (s *simulation) checkBlockedShard() {
+	if !s.store.isRecovering() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasForgedDisk }) {
+		s.startController()
+		s.controller.checkForcedFailover()
+	}
+}
+
 // checkWritesResume checks P4 from the time that its conditions hold, and
 // returns false if they do not.
 func (s *simulation) checkWritesResume() bool {
@@ -179,6 +187,10 @@ func (s *simulation) buildConfiguration(isSelected func(*node) bool) durability.
 
 func (s *simulation) describeShard() string {
 	var text strings.Builder
+	plannedParents := map[string]string{}
+	for _, peer := range s.store.plan.Peers {
+		plannedParents[peer.ID] = cmp.Or(peer.Parent, "primary")
+	}
 	fmt.Fprintf(&text, "\n  store: %s", formatRecord(s.store.record))
 	for _, n := range s.nodes {
 		fmt.Fprintf(&text, "\n  %s: ", n.id)
@@ -186,7 +198,7 @@ func (s *simulation) describeShard() string {
 			status := p.replica.GetStatus()
 			fmt.Fprintf(&text, "%s %s incarnation=%.4s promised_epoch=%d gtid_set=%s base=%d commit=%d parent=%s planned=%s %s",
 				status.Role, status.State, status.Durable.Incarnation, status.Durable.PromisedEpoch, status.History, status.LogBase,
-				status.Commit, status.Parent, s.store.plan.Peers[n.index].Parent, status.Detail)
+				status.Commit, status.Parent, plannedParents[n.id], status.Detail)
 			fmt.Fprintf(&text, " store_id=%s store_revision=%d inherited=%.4s members=%.6v",
 				status.Durable.StoreID, status.Durable.StoreRevision, status.Inherited, status.Membership.ListMembers())
 		}

@@ -90,7 +90,7 @@ func (n *network) transmit(from, to int, deliver func()) {
 // Send implements protocol.Effects.
 func (p *process) Send(to string, message protocol.Message) {
 	receiver := p.findNode(to)
-	if p.network.interceptMessage != nil && p.network.interceptMessage(p.node, receiver, message) {
+	if !p.knowsPeer(to) || p.network.interceptMessage != nil && p.network.interceptMessage(p.node, receiver, message) {
 		return
 	}
 	// The message waits behind the frames on a slow link.
@@ -113,7 +113,7 @@ func (*process) HasUnreadMessage(string) bool { return false }
 // deliverMessage passes message to the process that runs now, which need not
 // be the one that ran when it was sent. expectedMarks are the sender's.
 func (n *node) deliverMessage(from string, message protocol.Message, expectedMarks ...shard.Mark) {
-	if p := n.getRunningProcess(); p != nil {
+	if p := n.getRunningProcess(); p != nil && p.authorizesPeer(from, !message.IsOpenToReplicas()) {
 		p.step(func() {
 			if n.trace != nil {
 				n.tracef(n.id, "  from %s: %s", from, formatMessage(message))

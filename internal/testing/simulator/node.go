@@ -4,9 +4,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 )
+
+var startTime = time.Unix(1_800_000_000, 0)
 
 // node is a machine with its disk. It outlives the processes that run on it.
 type node struct {
@@ -47,10 +50,14 @@ type node struct {
 	rollbacks []rollback
 	// These faults can stay hidden through a change of incarnation.
 	hasLostData, hasForgedDisk, hasDamagedLog bool
+	// hasDiskFault is hasLostData without the loss of an errant log.
+	hasDiskFault bool
 	// leavesSeal makes appendForgedFrames act as another program would. Otherwise it forges the node's seal too (D6).
 	leavesSeal bool
 	// wasErrant is true once the log has been found errant (T4).
 	wasErrant bool
+	// syncedFrames holds each frame that the log has synced under a controller.
+	syncedFrames map[gtid.Position]bool
 	// image is an earlier copy of the disk.
 	image *diskImage
 	// hasOldDisk is true from a rollback behind the watermark until the node has booted.
@@ -60,7 +67,7 @@ type node struct {
 }
 
 func newNode(s *simulation, index int, peer shard.Peer) *node {
-	n := &node{simulation: s, index: index, id: peer.ID, region: peer.Region, machineID: "machine"}
+	n := &node{simulation: s, index: index, id: peer.ID, region: peer.Region, machineID: "machine", syncedFrames: map[gtid.Position]bool{}}
 	n.disk = &fileSystem{root: newDirectory(), random: s.random, waitForSync: n.waitForSync}
 	return n
 }
@@ -77,7 +84,7 @@ func (n *node) waitForSync() {
 
 func (n *node) getLayout() datadir.Layout { return datadir.Layout{FS: n.disk, Path: "/data"} }
 
-func (n *node) getWallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(n.now + n.clockOffset) }
+func (n *node) getWallTime() time.Time { return startTime.Add(n.now + n.clockOffset) }
 
 // getRunningProcess returns the node's process if that has opened its data, or nil.
 func (n *node) getRunningProcess() *process {

@@ -175,6 +175,9 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		p.replica.HandlePlan(p.savedPlan)
 	}
 	p.watchStore()
+	if p.controller != nil {
+		p.schedule(generationCheckInterval, p.watchGeneration)
+	}
 	var tick func()
 	tick = func() {
 		p.tick()

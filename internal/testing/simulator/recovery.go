@@ -160,11 +160,7 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 	for _, n := range s.nodes {
 		n.image = nil // The evidence against an older disk is gone.
 	}
-	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
-	s.marks, s.expectedMarks, s.recoveryEpoch = shard.StoredMarks{}, nil, recovery.Layout.RecoveryEpoch
-	if recovery.IsRebuild {
-		s.marks = shard.StoredMarks{StoreID: s.record.StoreID, Marks: recovery.Marks}
-	}
+	s.resetEvidence(recovery, s.record.StoreID)
 	s.updatePlan(func(plan *shard.Plan) {
 		plan.PreferredPrimary, plan.FailoverPaused = recovery.Layout.PreferredPrimary, recovery.Layout.Paused
 		for _, peer := range recovery.Layout.BuildPlan().Peers {
@@ -176,6 +172,15 @@ func (s *store) storeRecovery(recovery planner.RecoveryPlan) {
 	}
 	recovery.Record.StoreID = s.record.StoreID
 	s.writeRecord(recovery.Record)
+}
+
+// resetEvidence deletes what the store knows of the disks, as a recovery to storeID does.
+func (s *store) resetEvidence(recovery planner.RecoveryPlan, storeID string) {
+	s.boots, s.watermarks, s.isRestored = make([]shard.BootRecord, len(s.nodes)), nil, false
+	s.marks, s.expectedMarks, s.recoveryEpoch = shard.StoredMarks{}, nil, recovery.Layout.RecoveryEpoch
+	if recovery.IsRebuild {
+		s.marks = shard.StoredMarks{StoreID: storeID, Marks: recovery.Marks}
+	}
 }
 
 // awaitFailover follows the recovery source's incarnation until there is a primary.

@@ -45,8 +45,12 @@ func Run(seed uint64, trace io.Writer) (Statistics, error) {
 		s.injectFaults()
 		s.stopFaults()
 		s.checkRecoveryWithDeadNodes()
+		if !s.checkRecovery() {
+			s.checkBlockedShard()
+			return
+		}
 		// Damage that no node has found yet is a fault still to come.
-		if s.checkRecovery() && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasDamagedLog }) && s.drawChance(0.25) {
+		if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.hasDamagedLog }) && s.drawChance(0.25) {
 			s.checkMarksSpread()
 			s.checkFaultTolerance()
 		}
@@ -73,6 +77,8 @@ type simulation struct {
 	store   store
 	clients clients
 	checker checker
+	// controller is nil while the operator edits the plan directly.
+	controller *controller
 
 	// observeEvent, if not nil, sees each protocol event. It must not call a Replica.
 	observeEvent func(*node, shard.Event)

@@ -35,6 +35,28 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
+	if totals := runSeeds(t, Run); totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
+		requireCoverage(t, totals)
+	}
+}
+
+func TestOperationSeeds(t *testing.T) {
+	totals := runSeeds(t, RunOperations)
+	if totals["seeds"] < defaultSeedCount || *isSafetyOnly {
+		return
+	}
+	for _, name := range []string{
+		"completed_add_node", "completed_remove_node", "completed_replace_node", "completed_set_role", "completed_force_failover", "completed_recover_store",
+		"lossy_recovery", "lossless_recovery", "revoking_recovery", "unblocking_failover", "reply_of_old_voters", "fenced_returning_node",
+		"self_fenced_voter", "listed_lost_write",
+	} {
+		if totals[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+}
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) Statistics {
 	var (
 		startedCount atomic.Uint64
 		group        sync.WaitGroup
@@ -42,7 +64,7 @@ func TestSeeds(t *testing.T) {
 		totals       = Statistics{}
 	)
 	runSeed := func(seed uint64) (shouldContinue bool) {
-		statistics, err := Run(seed, getTrace())
+		statistics, err := run(seed, getTrace())
 		mutex.Lock()
 		defer mutex.Unlock()
 		for name, count := range statistics {
@@ -51,7 +73,7 @@ func TestSeeds(t *testing.T) {
 		totals["seeds"]++
 		if violation, ok := errors.AsType[*ViolationError](err); ok && (!*isSafetyOnly || violation.IsSafety()) {
 			totals["failed_seeds"]++
-			t.Errorf("seed=%d: %v\nreplay: go test ./internal/testing/simulator -run TestSeeds -first-seed %[1]d -seed-count 1 -trace-steps", seed, err)
+			t.Errorf("seed=%d: %v\nreplay: go test ./internal/testing/simulator -run %s -first-seed %[1]d -seed-count 1 -trace-steps", seed, err, t.Name())
 		}
 		return totals["failed_seeds"] < *maxFailureCount
 	}
@@ -68,16 +90,14 @@ func TestSeeds(t *testing.T) {
 		fmt.Fprintf(&report, "\n%-28s %d", name, totals[name])
 	}
 	t.Log(report.String())
-	if totals["seeds"] >= defaultSeedCount && !*isSafetyOnly {
-		requireCoverage(t, totals)
-	}
+	return totals
 }
 
 // requireCoverage fails if the seeds passed without reaching the hard cases.
 func requireCoverage(t *testing.T, totals Statistics) {
 	names := []string{
 		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "store_rebuild", "reparenting_run", "resumed_with_dead_nodes",
-		"tolerated_losses", "chained_feed", "fork_search_step", "origin", "refused_disk", string(shard.EventInherited),
+		"tolerated_losses", "unblocking_failover", "chained_feed", "fork_search_step", "origin", "refused_disk", string(shard.EventInherited),
 		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
 	}
 	for _, f := range faults {
@@ -98,12 +118,16 @@ func requireCoverage(t *testing.T, totals Statistics) {
 	}
 }
 
-func TestSeedReplaysExactly(t *testing.T) {
+func TestSeedReplaysExactly(t *testing.T) { requireExactReplay(t, Run) }
+
+func TestOperationSeedReplaysExactly(t *testing.T) { requireExactReplay(t, RunOperations) }
+
+func requireExactReplay(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) {
 	for seed := range 2 * *scenarioSeedCount {
 		var firstTrace, secondTrace bytes.Buffer
-		first, _ := Run(seed, &firstTrace)
-		_, _ = Run(seed, &secondTrace)
-		untraced, _ := Run(seed, nil)
+		first, _ := run(seed, &firstTrace)
+		_, _ = run(seed, &secondTrace)
+		untraced, _ := run(seed, nil)
 		if firstTrace.Len() == 0 || !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
 			t.Errorf("seed=%d gave traces of size=%d and size=%d, expected identical ones", seed, firstTrace.Len(), secondTrace.Len())
 		}

@@ -76,7 +76,7 @@ func (p *process) watchStore() {
 	p.isWatchDue = true
 	var deliver func()
 	deliver = func() {
-		if !p.network.isConnected(p.index, p.network.getStoreIndex()) || p.store.isRecordAbsent {
+		if !p.network.isConnected(p.index, p.network.getStoreIndex()) || p.store.isRecordAbsent || !p.acceptsView() {
 			p.schedule(retransmitInterval, deliver)
 			return
 		}
@@ -85,6 +85,10 @@ func (p *process) watchStore() {
 			p.store.plan.StoreID = p.store.record.StoreID
 		}
 		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
+		if p.controller != nil {
+			p.applyView()
+			return
+		}
 		p.replica.HandlePlan(p.store.plan)
 		p.replica.HandleRecord(p.store.record)
 	}
@@ -97,7 +101,7 @@ func (p *process) watchStore() {
 func (p *process) requestStore(execute func() (reply func())) {
 	storeIndex := p.network.getStoreIndex()
 	p.network.transmit(p.index, storeIndex, func() {
-		if p.store.isRecordAbsent {
+		if p.store.isRecordAbsent || !p.hasStoreAccess() {
 			return
 		}
 		if reply := execute(); reply != nil {

@@ -74,7 +74,7 @@ func TestLogAndDiscardsOfRunningNode(t *testing.T) {
 	requireTransactions(t, layout, SourceLog, Filter{First: 99}, "")
 	requireTransactions(t, layout, SourceLog, Filter{Key: []byte("b")}, "1:2=b 2:5=b")
 	requireTransactions(t, layout, SourceDiscarded, Filter{}, "")
-	log.MarkVerified()
+	log.SetVerified(true)
 	requireNoError(t, log.FinalizeDiscards(5))
 	requireTransactions(t, layout, SourceDiscarded, Filter{}, "1:4=x 1:5=y")
 }

@@ -1,0 +1,286 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/disk/lifecycle"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	monitorInterval = 250 * time.Millisecond
+	// refusalTimeout is how long an operation repeats a refused step.
+	refusalTimeout = 3 * time.Second
+	adoptTimeout   = 10 * time.Second
+)
+
+// controller does the I/O of package controller, beside the store, and leaves the decisions to package planner.
+type controller struct {
+	*simulation
+	layout metadata.Layout
+	// specs describes each node as the cluster file does.
+	specs []metadata.NodeSpec
+	// hasAccessControl keeps the nodes outside the layout from the store.
+	hasAccessControl bool
+	health           map[string]planner.Health
+	trends           map[string]planner.Trend
+	// operations lists those that are running.
+	operations    []*operation
+	recoveryCount int
+	// generation is that of the last recovery, which the operator remembers.
+	generation uint64
+	// recoveredMembers lists the members at that time.
+	recoveredMembers []*node
+	// The shard converges on convergenceTarget, which holds a write that was sent after convergenceStartedAt.
+	convergenceStartedAt time.Duration
+	convergenceTarget    gtid.Sequence
+}
+
+// operation is an operator's request that the controller has accepted.
+type operation struct {
+	request adminapi.Request
+	step    adminapi.Step
+	// storeID is the identity that a recovery gives to the store.
+	storeID string
+}
+
+// startController takes over the store's plan, without the nodes in absent.
+func (s *simulation) startController(absent ...*node) {
+	c := &controller{
+		simulation: s, layout: s.store.pollShard().Layout, hasAccessControl: s.drawChance(0.7),
+		health: map[string]planner.Health{}, trends: map[string]planner.Trend{},
+	}
+	for _, n := range s.nodes {
+		spec := c.layout.Nodes[n.id]
+		spec.ClientAddress, spec.PeerAddress, spec.AdminAddress = n.id+":1", n.id+":2", n.id+":3"
+		c.specs, c.layout.Nodes[n.id] = append(c.specs, spec), spec
+	}
+	for _, n := range absent {
+		delete(c.layout.Nodes, n.id)
+		n.isDead = true
+	}
+	s.controller, c.layout.FormatVersion = c, s.store.plan.FormatVersion
+	c.generation = max(s.store.record.Epoch, s.checker.commitEpoch).Generation()
+	s.store.revision = max(s.store.revision, s.store.plan.LayoutRevision)
+	c.writeLayout(c.layout)
+	c.schedule(monitorInterval, c.monitorShard)
+	for _, n := range s.nodes {
+		if p := n.getRunningProcess(); p != nil {
+			p.schedule(generationCheckInterval, p.watchGeneration)
+		}
+	}
+}
+
+func (c *controller) isMember(id string) bool { return c.layout.Nodes[id].ID != "" }
+
+// isRouted reports whether the store sends clients to node id.
+func (c *controller) isRouted(id string) bool {
+	return !c.store.isRestored && slices.ContainsFunc(c.layout.ListRoutedNodes(), func(spec metadata.NodeSpec) bool { return spec.ID == id && !spec.Drained })
+}
+
+func (c *controller) listMembers() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !c.isMember(n.id) })
+}
+
+func (c *controller) writeLayout(layout metadata.Layout) {
+	c.store.revision++
+	layout.Revision = c.store.revision
+	c.layout, c.store.plan = layout, layout.BuildPlan()
+	c.tracef("store", "layout=%+v", c.store.plan)
+	c.store.notifyWatchers()
+}
+
+// requestStore runs execute after a delay, unless the store has been restored meanwhile.
+func (c *controller) requestStore(execute func()) {
+	index, storeID := c.network.getStoreIndex(), c.store.record.StoreID
+	c.schedule(c.network.drawLatency(index, index), func() {
+		if c.store.record.StoreID == storeID {
+			execute()
+		}
+	})
+}
+
+func (c *controller) swapLayout(layout metadata.Layout) {
+	if revision := c.layout.Revision; !layout.Equal(c.layout) {
+		c.requestStore(func() {
+			if c.layout.Revision == revision {
+				c.writeLayout(layout)
+			}
+		})
+	}
+}
+
+func (c *controller) canReach(n *node) bool {
+	return n.process != nil && !n.process.isPaused() && c.network.isConnected(n.index, c.network.getStoreIndex())
+}
+
+func (p *process) getNodeStatus() nodeapi.NodeStatus {
+	status := nodeapi.NodeStatus{
+		ID: p.id, Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
+		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
+	}
+	status.Clock.Wall = p.getWallTime()
+	if p.replica != nil {
+		status.Status = p.replica.GetStatus()
+	}
+	if !status.CurrentAt.IsZero() {
+		status.LagMs = float64(status.Clock.Wall.Sub(status.CurrentAt).Milliseconds())
+	}
+	return status
+}
+
+// observeShard reads the store and polls the nodes.
+func (c *controller) observeShard() planner.Shard {
+	view := planner.Shard{
+		Shard:  metadata.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored},
+		Health: map[string]planner.Health{}, MinAckSetSize: c.config.minAckSetSize,
+	}
+	now, members := startTime.Add(c.now), c.listMembers()
+	for _, n := range members {
+		health := c.health[n.id]
+		health.IsStopped = n.process == nil && !n.isPoweredOff && c.network.isConnected(n.index, c.network.getStoreIndex())
+		if health.Reachable = c.canReach(n); health.Reachable {
+			status := n.process.getNodeStatus()
+			if status.Commit > health.Status.Commit || status.CurrentAt.After(health.Status.CurrentAt) {
+				health.AdvancedAt = now
+			}
+			health.Status, health.HeardAt = status, now
+		}
+		c.health[n.id], view.Health[n.id] = health, health
+	}
+	view.Restored = view.Restored || view.IsStoreRefused()
+	if reported := view.ApplyReports(); reported.IsWritable() && reported.Record.PrimaryEpoch > view.Record.PrimaryEpoch {
+		view = reported
+	}
+	for _, n := range members {
+		health := view.Health[n.id]
+		health.Condition, c.trends[n.id] = planner.Assess(view, n.id, c.trends[n.id], now)
+		view.Health[n.id] = health
+	}
+	return view
+}
+
+// monitorShard fences the nodes that have missed a recovery, removed voters too, and repairs the tree.
+func (c *controller) monitorShard() {
+	c.schedule(c.drawDuration(monitorInterval, 2*monitorInterval), c.monitorShard)
+	view := c.observeShard()
+	if !view.IsStoreCurrent() {
+		return
+	}
+	layout := planner.Repair(view).Clone()
+	view.Layout = view.Layout.Clone()
+	for _, n := range c.nodes {
+		if spec := layout.Unfenced[n.id]; !c.isMember(n.id) && spec.Role != shard.RoleVoter {
+			delete(layout.Unfenced, n.id)
+		} else if !c.isMember(n.id) && c.canReach(n) {
+			view.Layout.Nodes[n.id], view.Health[n.id] = spec, planner.Health{Reachable: true, Status: n.process.getNodeStatus()}
+		}
+		storeID := view.Health[n.id].Status.Durable.StoreID
+		isBeingRecovered := slices.ContainsFunc(c.operations, func(o *operation) bool { return o.storeID == storeID })
+		if storeID == view.Record.StoreID {
+			delete(layout.Unfenced, n.id)
+		} else if planner.MissedRecovery(view, n.id) && !isBeingRecovered {
+			c.statistics["fenced_returning_node"]++
+			c.requestAdoption(n, nodeapi.AdoptStoreRequest{StoreID: view.Record.StoreID, Origin: view.Record.Origin})
+		}
+	}
+	c.swapLayout(layout)
+}
+
+// requestAdoption sends request to the present process of n.
+func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest) {
+	p := n.getRunningProcess()
+	if p == nil {
+		return
+	}
+	p.schedule(c.network.drawLatency(c.network.getStoreIndex(), n.index), func() {
+		if request.NeedsRestart(p.directory.State()) {
+			p.syncAndStop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, c.random.Uint64())))
+		} else {
+			p.replica.AdoptStore(request.StoreID)
+			p.watchStore()
+		}
+	})
+}
+
+// submitRequest starts an operation other than a recovery, unless the planner refuses it.
+func (c *controller) submitRequest(request adminapi.Request) {
+	view := c.observeShard()
+	fleet := map[int]metadata.Shard{0: view.Shard}
+	var steps []adminapi.Step
+	_, err := planner.SelectShards(request, fleet)
+	if err == nil {
+		steps, err = planner.PlanSteps(request, []planner.Shard{view}, fleet)
+	}
+	if c.tracef("operator", "%v: error=%v", request, err); err == nil {
+		c.runStages(c.startOperation(request, steps[0]), planner.BuildStages(request, steps[0]))
+	}
+}
+
+// startOperation ends the operations that request supersedes.
+func (c *controller) startOperation(request adminapi.Request, step adminapi.Step) *operation {
+	c.operations = slices.DeleteFunc(c.operations, func(o *operation) bool { return planner.IsConflicting(o.request, request, 0, c.layout) })
+	started := &operation{request: request, step: step}
+	c.operations = append(c.operations, started)
+	return started
+}
+
+func (c *controller) endOperation(ended *operation, err error) {
+	if c.tracef("operator", "%v has ended: error=%v", ended.request, err); err == nil {
+		c.statistics["completed_"+string(ended.request.Kind)]++
+	}
+	c.operations = slices.DeleteFunc(c.operations, func(o *operation) bool { return o == ended })
+}
+
+// repeatAttempt calls attempt with the shard's present state until it is done, and then next. It ends o after refusalTimeout of errors.
+func (c *controller) repeatAttempt(o *operation, attempt func(planner.Shard) (isDone bool, err error), next func()) {
+	acceptedAt := c.now
+	var run func()
+	run = func() {
+		if !slices.Contains(c.operations, o) {
+			return
+		}
+		isDone, err := attempt(c.observeShard())
+		if err == nil {
+			acceptedAt = c.now
+		}
+		switch {
+		case err == nil && isDone:
+			next()
+		case c.now-acceptedAt > refusalTimeout:
+			c.endOperation(o, err)
+		default:
+			c.schedule(c.drawDuration(monitorInterval/50, monitorInterval), run)
+		}
+	}
+	run()
+}
+
+func (c *controller) runStages(o *operation, stages []planner.Stage) {
+	if len(stages) == 0 {
+		c.endOperation(o, nil)
+		return
+	}
+	applyStage := func(view planner.Shard) (bool, error) {
+		if view.CheckRecord() != nil || o.storeID == "" && o.step.StoreID != view.Record.StoreID {
+			return false, planner.ErrSuperseded
+		}
+		layout, err := stages[0].Apply(view)
+		c.swapLayout(layout)
+		return layout.Equal(view.Layout), err
+	}
+	checkStage := func(view planner.Shard) (bool, error) {
+		progress, err := stages[0].Check(view)
+		if progress.Successor != "" && view.Health[view.Record.Primary].Reachable {
+			c.requestSwitchover(progress.Successor)
+		}
+		return progress == planner.Progress{}, err
+	}
+	c.repeatAttempt(o, applyStage, func() { c.repeatAttempt(o, checkStage, func() { c.runStages(o, stages[1:]) }) })
+}

@@ -1,0 +1,105 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/shard"
+)
+
+func useDistantZones(c *config) { c.hasDistantZones = true }
+
+// forceFailoverTo separates survivors from the other nodes, lets only them reach the controller, and forces a failover.
+func (s *scenario) forceFailoverTo(survivors ...*node) {
+	s.network.heal()
+	for _, n := range removeNodes(s.nodes, survivors...) {
+		s.separate(n, survivors...)
+		s.separateFromStore(n)
+	}
+	s.runFor(3 * time.Second)
+	branchCount := len(s.checker.branches)
+	s.controller.submitRecovery(adminapi.Request{Kind: adminapi.KindForceFailover, AcceptDataLoss: true})
+	s.waitUntil("the survivors commit", func() bool { return len(s.checker.branches) > branchCount && s.checker.commitEpoch != 0 })
+}
+
+// The old voter sends a pre-vote to a survivor, whose reply has the new origin.
+func TestOldVoterThatAdoptsOriginServesNoLostWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		survivors := []*node{s.findNode("voter2"), s.findNode("voter3")}
+		s.forceFailoverTo(survivors...)
+		follower, oldVoter := removeNodes(survivors, s.getPrimary())[0], s.findNode("voter4")
+		s.separate(oldVoter, s.primary)
+		s.network.cutUntil[oldVoter.index][follower.index], s.network.cutUntil[follower.index][oldVoter.index] = 0, 0
+		s.waitUntil("the old voter adopts the store", func() bool { return oldVoter.getStatus().Durable.StoreID == s.store.record.StoreID })
+		progress := oldVoter.process.progress
+		s.expect(!progress.Readable && !progress.CanDonate && !progress.Verified, "the old voter serves no read, snapshot or child")
+		s.network.heal()
+		s.controller.checkRecovery()
+	})
+}
+
+func TestWriteThatSecondForcedFailoverRestoresIsNotListedAsLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
+		s.forceFailoverTo(replicas...)
+		voters[0].powerOffIndefinitely()
+		voters[1].powerOffIndefinitely()
+		s.network.heal()
+		s.waitUntil("an old voter keeps its log for audit", func() bool {
+			paths, _ := voters[2].getLayout().ListErrantLogs()
+			return len(paths) > 0
+		})
+		for _, n := range s.nodes {
+			n.powerOff()
+		}
+		voters[0].restorePower()
+		voters[1].restorePower()
+		s.forceFailoverTo(voters[:2]...)
+		s.repairMachines()
+		s.controller.checkRecovery()
+	}, useThreeVoters, useDistantZones)
+}
+
+func TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		source, lagging := s.others[0], s.others[1]
+		lagging.powerOffIndefinitely()
+		s.runFor(1500 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		s.runFor(2 * maintenanceInterval)
+		// This is what a start does with such damage.
+		state := source.process.directory.State()
+		state.HasUnverifiedBase = true
+		s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
+		s.expect(source.getStatus().LogBase > lagging.lastBooted.log.Last().Sequence, "the source cannot read the other log's last frame")
+		source.kill()
+		source.start()
+		lagging.restorePower()
+		s.forceFailoverTo(source, lagging)
+	}, useThreeVoters, useOnlyVoters, func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 })
+}
+
+// The former primary's own log still names it as a member, but the leader permits it no uncommitted frames.
+func TestDemotedVoterFindsForkPointInSummary(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		s.separate(s.primary, s.others...)
+		s.extendLog(s.primary, 5)
+		s.runFor(10 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		for range 4 {
+			s.runFor(time.Second)
+			s.requestSwitchover("")
+		}
+		s.runFor(time.Second)
+		s.controller.submitRequest(adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{s.primary.id}, Role: shard.RoleReader})
+		s.waitUntil("the role changes", func() bool { return s.statistics["completed_set_role"] > 0 })
+		s.network.heal()
+		s.primary.restorePower()
+		s.controller.checkRecovery()
+	}, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
+}
