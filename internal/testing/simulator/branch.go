@@ -61,7 +61,7 @@ func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position,
 	}
 	var kept gtid.Sequence
 	for _, position := range survivorEnds {
-		for !c.contains(position) {
+		for !c.contains(position) || c.wasLost(position) {
 			position = c.previous[position]
 		}
 		kept = max(kept, position.Sequence)
@@ -80,6 +80,13 @@ func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position,
 		history: slices.Clone(c.history[:kept+1]), commitTimes: slices.Clone(c.commitTimes[:min(int(kept)+1, len(c.commitTimes))]),
 	}
 	c.branches = append(c.branches, c.branch)
+}
+
+// wasLost reports whether the primary of some later recovery has lacked the frame at position.
+func (c *checker) wasLost(position gtid.Position) bool {
+	return slices.ContainsFunc(c.branches, func(b *branch) bool {
+		return b.firstEpoch > position.Epoch && b.newestElected != nil && c.findAncestor(b.newestElected.start, position.Sequence) != position
+	})
 }
 
 // recordRebuild takes a rebuild of the store from the primary of epoch. That cancels each later recovery, which must have committed nothing that a disk still shows.

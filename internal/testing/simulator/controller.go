@@ -35,7 +35,7 @@ type controller struct {
 	recoveryCount int
 	// generation is that of the last recovery, which the operator remembers.
 	generation uint64
-	// recoveredMembers lists the members at that time.
+	// recoveredMembers lists the nodes that have been members since then.
 	recoveredMembers []*node
 	// The shard converges on convergenceTarget, which holds a write that was sent after convergenceStartedAt.
 	convergenceStartedAt time.Duration
@@ -92,6 +92,7 @@ func (c *controller) writeLayout(layout metadata.Layout) {
 	c.store.revision++
 	layout.Revision = c.store.revision
 	c.layout, c.store.plan = layout, layout.BuildPlan()
+	c.recoveredMembers = slices.DeleteFunc(c.recoveredMembers, func(n *node) bool { return !c.isMember(n.id) })
 	c.tracef("store", "layout=%+v", c.store.plan)
 	c.store.notifyWatchers()
 }
