@@ -55,7 +55,7 @@ func TestRefillDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
 		if n.directory.State().Incarnation == "" {
 			t.Errorf("the node has lost its incarnation with transaction_count=%d", transactionCount)
 		}
-		refilled.log.MarkVerified()
+		refilled.log.SetVerified(true)
 		requireNoError(t, lifecycle.MaintainLog(refilled.log, shard.Progress{Verified: true, Commit: refilled.log.Last().Sequence}, 0))
 		requireOnlyFrame(t, replaced, func(visit func(frame.Frame) error) error {
 			return wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit)

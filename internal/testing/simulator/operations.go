@@ -152,6 +152,11 @@ func (c *controller) checkRecovery() {
 
 // checkForcedFailover checks that a forced failover ends the outage of a blocked shard.
 func (c *controller) checkForcedFailover() {
+	// A primary can go on committing although too few members are left to change its ack set.
+	if id, isElected := c.observeShard().FindElectedPrimary(); isElected {
+		c.findNode(id).losePower(0)
+		c.runFor(refusalTimeout)
+	}
 	c.submitRecovery(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true})
 	if !c.waitForConvergence() {
 		c.failf("P4", "after a forced failover, %s%s", c.findDeviation(), c.describeShard())
