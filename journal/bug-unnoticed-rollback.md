@@ -1,6 +1,6 @@
 # A rolled-back disk can vote
 
-A reviewer, which is a model, found this in the journal. It is fixed for a volume that is rolled back while its machine runs. It remains open if the machine restarts too.
+A reviewer, which is a model, found this in the journal. It is fixed for a volume that is rolled back while its machine runs. If the machine restarts too, it remains open for a write that no answering node has.
 
 **How it shows.** P, V and X hold a write. P and X die, and V returns from a snapshot that is newer than any mark that has left P. V, Y and Z elect a primary without the write.
 
@@ -13,9 +13,17 @@ A reviewer, which is a model, found this in the journal. It is fixed for a volum
 - **Cost:** One write to memory for each sync of a voter's log. It is on the commit path, and was not measured.
 - **Wrong turn:** The first version trusted any mark in the file. A restore on the same machine would then have lost its vote to the mark of the replaced history (`TestHostMarkOfOtherDiskIsIgnored`).
 
+## A write that a relay or reader has
+
+The argument below once left out the replicas. They have a write within milliseconds, whereas marks take up to 2 s. The voters lost such a write, and then rebuilt the replicas as errant.
+
+- **Fix:** A node's answer to a restarted voter names its last committed GTID. That voter's vote counts for no log that ends before it (E12). The voters then copy the write from the replica, and elect.
+- **Tests:** `TestRolledBackVoterElectsNoLogThatReplicaExceeds`, and the mutant `E12-known-commit`.
+- **Cost:** None on the commit path. Without a rollback the rule never refuses, since a winning log has every committed frame.
+
 ## Why the rest has no fix
 
-`TestRollbackIsNoticedWithoutOtherHolders` is an expected failure. After V's machine restarts, the memory and the disks of V, Y, Z and the store are bit for bit those of a run in which the
+`TestRollbackIsNoticedWithoutOtherHolders` is an expected failure. If no replica that answers has the write, and V's machine restarts, the memory and the disks of V, Y, Z and the store are bit for bit those of a run in which the
 write never happened and V only lost power. There, three intact voters in two zones run, and P4 demands an election. Any rule breaks P1 in the first run or P4 in the second.
 
 | attempt | result |

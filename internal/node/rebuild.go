@@ -131,9 +131,19 @@ func (i *instance) checkRoomBeside(missingSize int64) error {
 func (i *instance) rebuild(ctx context.Context, donors []string) error {
 	i.stagingMutex.Lock()
 	defer i.stagingMutex.Unlock()
-	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside, nil)
+	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside, i.validateRebuildCheckpoint)
 	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot(i.log.Last().GTID)))
 	return nil
+}
+
+// validateRebuildCheckpoint rejects storage that the node's own log covers. A donor that has purged the next frame
+// has later storage. A voter takes any, since its only donor may be a candidate that can commit nothing without it (T6).
+func (i *instance) validateRebuildCheckpoint(checkpoint gtid.Checkpoint) error {
+	position, last := checkpoint.Position(), i.log.Last()
+	if i.directory.State().Errant || i.getProgress().IsVoter || position.Compare(last.GTID) > 0 {
+		return nil
+	}
+	return fmt.Errorf("position=%s is no later than the log with last=%s", position, last)
 }
 
 // replaceStorage replaces damaged storage, and keeps the log. Unless ctx ends

@@ -33,6 +33,8 @@ type Ballot struct {
 	IsRestarted bool
 	Penalty     CandidatePenalty `cbor:"Handicap"`
 	Condition   Condition        `cbor:",omitempty"`
+	// KnownCommit is the latest GTID that a mark store has reported as committed to a restarted voter (E12).
+	KnownCommit gtid.GTID `cbor:",omitzero"`
 	// Membership is the one in force at the end of Log. The receiver sets it.
 	Membership durability.Membership `cbor:"-"`
 }
@@ -108,7 +110,9 @@ func (t Tally) FindWinningLog() (Ballot, bool) {
 	}
 	for votes := t.Filter(isMember); len(votes) > 0; {
 		best := votes.FindMostAdvanced()
-		if best.Membership.IsWonBy(votes.Includes) {
+		// Votes can win without a committed frame only if a disk was rolled back (E12).
+		counted := votes.Filter(func(vote Ballot) bool { return vote.KnownCommit.Compare(best.Log.History.Last()) <= 0 })
+		if best.Membership.IsWonBy(counted.Includes) {
 			return best, true
 		}
 		votes.Remove(best.Member.ID)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 )
@@ -16,6 +17,8 @@ type inheritance struct {
 	query election.MarkQuery
 	// refusedBy describes a mark store that knows a later generation, or "" (E13).
 	refusedBy string
+	// knownCommit is the highest MarkReport.Commit. It is up to 2 s newer than any mark.
+	knownCommit gtid.GTID
 	// isGranted is true once query is complete.
 	isGranted          bool
 	askNodes, askStore pacer
@@ -46,6 +49,9 @@ func (r *Replica) handleMarkReport(from string, report MarkReport) {
 		r.observeMarks(report.Marks)
 		r.inheritance.query.RecordAnswer(from)
 		r.addressOwners[from] = report.Responder
+		if report.Commit.Compare(r.inheritance.knownCommit) > 0 {
+			r.inheritance.knownCommit = report.Commit
+		}
 	}
 }
 

@@ -52,7 +52,12 @@ func (r *Replica) saveHostMark() {
 
 func (r *Replica) handleMarkQuery(from string, query MarkQuery) {
 	r.recordProgress()
-	r.send(from, Message{MarkReport: &MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation}})
+	report := MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation}
+	// An unverified log may be errant, and the origin's recovery may have lost an earlier frame.
+	if epoch := r.log.History().EpochAt(r.commit); r.isVerified && epoch > r.getOrigin().Epoch {
+		report.Commit = gtid.GTID{Epoch: epoch, Sequence: r.commit}
+	}
+	r.send(from, Message{MarkReport: &report})
 }
 
 // recordProgress turns what the leader has counted into marks (E11).

@@ -20,10 +20,14 @@ func (r *Replica) getVoter() election.Voter {
 }
 
 func (r *Replica) buildBallot() election.Ballot {
-	return election.Ballot{
+	ballot := election.Ballot{
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
 		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.health.GetCondition(),
 	}
+	if len(r.inherited) > 0 {
+		ballot.KnownCommit = r.inheritance.knownCommit
+	}
+	return ballot
 }
 
 func (r *Replica) getPenalty() election.CandidatePenalty {

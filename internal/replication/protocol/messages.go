@@ -110,6 +110,8 @@ type MarkReport struct {
 	Marks       shard.Marks
 	// Responder is the incarnation that answers at the node's address (D3). Earlier releases send none.
 	Responder string `cbor:",omitempty"`
+	// Commit is the last GTID that the responder knows to be committed since its origin. Earlier releases send none.
+	Commit gtid.GTID `cbor:",omitzero"`
 }
 
 // Introduction says that Member has seen the record of Revision, which has no origin (E13).

@@ -29,6 +29,8 @@ type checker struct {
 	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
+	// hasLostCopy is set by a scenario in which a voter inherits on a disk that lacks a committed frame.
+	hasLostCopy bool
 	// origin is that of the last record written, which a restore of the store does not undo.
 	origin *shard.Origin
 }
@@ -122,7 +124,7 @@ func (c *checker) checkDurability() {
 		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
 		return log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
 	})
-	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
+	if last.Sequence > 0 && !c.hasLostCopy && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }

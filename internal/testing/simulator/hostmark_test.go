@@ -70,3 +70,25 @@ func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
 		s.expectWriteWithin(time.Second)
 	}, useOnlyVoters)
 }
+
+// No mark exceeds the old disk, but the relays and readers have the write that it lacks.
+func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		rolledBack, holder, lagging := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
+		for _, n := range lagging {
+			n.powerOffIndefinitely()
+		}
+		s.captureImage(rolledBack)
+		s.extendLog(s.primary, 1)
+		s.runFor(50 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		holder.powerOffIndefinitely()
+		s.checker.hasLostCopy = true
+		rolledBack.replaceDisk(rolledBack.image.root, 0)
+		for _, n := range lagging {
+			n.restorePower()
+		}
+		s.runFor(10 * time.Second) // The voters may copy the write from a relay, and then elect.
+		s.expectRecovery()
+	})
+}
