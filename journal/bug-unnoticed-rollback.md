@@ -20,6 +20,7 @@ The argument below once left out the replicas. They have a write within millisec
 - **Fix:** A node's answer to a restarted voter names its last committed GTID. That voter's vote counts for no log that ends before it (E12). The voters then copy the write from the replica, and elect.
 - **Tests:** `TestRolledBackVoterElectsNoLogThatReplicaExceeds`, and the mutant `E12-known-commit`. On real processes, 200 of 200 payments were lost in two runs before the fix, and none in two after it.
 - **Cost:** None on the commit path. Without a rollback the rule never refuses, since a winning log has every committed frame.
+- **Side effect:** The rule also hid the mutant `F6-unknown-fork-point`. Its scenario now runs a second time without the new field.
 
 ## Why the rest has no fix
 

@@ -144,6 +144,17 @@ func TestMinorityCannotFinishItsOwnChanges(t *testing.T) {
 // The frames that a voter drops without a known fork point may include the one
 // that replaced a configuration, in which it would then vote again.
 func TestTruncationAtUnknownForkPointRestoresNoOldQuorum(t *testing.T) {
+	testTruncationAtUnknownForkPoint(t, nil)
+	// MarkReport.Commit would stop that vote too, but earlier releases send none.
+	testTruncationAtUnknownForkPoint(t, func(_, _ *node, message protocol.Message) bool {
+		if message.MarkReport != nil {
+			message.MarkReport.Commit = gtid.GTID{}
+		}
+		return false
+	})
+}
+
+func testTruncationAtUnknownForkPoint(t *testing.T, interceptMessage func(from, to *node, message protocol.Message) bool) {
 	runScenario(t, func(s *scenario) {
 		survivors := []*node{s.primary, s.findVoterInOtherZone(s.primary)}
 		stale := removeNodes(s.others, survivors...)
@@ -163,6 +174,7 @@ func TestTruncationAtUnknownForkPointRestoresNoOldQuorum(t *testing.T) {
 			s.switchOverTo(removeNodes(survivors, s.getPrimary())[0])
 		}
 		s.network.heal()
+		s.network.interceptMessage = interceptMessage
 		s.interruptAtEvent(shard.EventDiscarded, voter.restorePower, func(*node) {
 			for _, n := range stale {
 				s.separate(n, survivors...)
