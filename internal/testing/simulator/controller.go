@@ -48,6 +48,8 @@ type operation struct {
 	step    adminapi.Step
 	// storeID is the identity that a recovery gives to the store.
 	storeID string
+	// hasShortfall is true while a recovery waits, because it would keep less than its accepted plan.
+	hasShortfall bool
 }
 
 // startController takes over the store's plan, without the nodes in absent.

@@ -71,8 +71,11 @@ func (c *controller) recoverShard(o *operation) {
 			plan.Record.StoreID = view.NumberRebuild(o.storeID, startTime.Add(c.now))
 			c.replaceShard(plan, func() { c.checker.recordRebuild(plan.Record.Epoch) })
 		}
-		if err != nil || plan.IsRebuild || planner.DescribeShortfall(*o.step.Recovery, plan.Report) != "" {
+		if err != nil || plan.IsRebuild {
 			return false, err
+		}
+		if o.hasShortfall = planner.DescribeShortfall(*o.step.Recovery, plan.Report) != ""; o.hasShortfall {
+			return false, nil
 		}
 		o.step.Recovery = &plan.Report
 		return true, nil

@@ -157,7 +157,14 @@ func (c *controller) checkForcedFailover() {
 		c.findNode(id).losePower(0)
 		c.runFor(refusalTimeout)
 	}
-	c.submitRecovery(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true})
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), AcceptDataLoss: true}
+	c.submitRecovery(request)
+	c.schedule(adoptTimeout, func() {
+		// The fence has found damage in the source's log, and the command asks for consent to the greater loss.
+		if slices.ContainsFunc(c.operations, func(o *operation) bool { return o.hasShortfall && c.findNode(o.step.Recovery.Source).hasDiskFault }) {
+			c.submitRecovery(request)
+		}
+	})
 	if !c.waitForConvergence() {
 		c.failf("P4", "after a forced failover, %s%s", c.findDeviation(), c.describeShard())
 	}
