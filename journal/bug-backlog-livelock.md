@@ -11,7 +11,9 @@ The gateway, the Go client and a forwarding node share this code.
 
 **Test.** `TestBacklogOfOutageFailsNoLaterWrite`, seen to fail without the fix. Both of the tester's cases now recover within a second.
 
-**What remains.** A new call whose timeout is below the round trip is still sent, and its refusal makes the others retry. With five calls a second of 50 ms at a round trip of 70 ms, the tester saw 4 to 10% of
-the calls of 250 ms fail; release 8207e64 fails none.
+**Short timeouts.** A new call whose timeout was below the round trip was still sent, and its refusal made the others retry. With five calls a second of 50 ms at a round trip of 70 ms, the tester saw 4 to 10% of
+the calls of 250 ms fail; release 8207e64 fails none. Such a write now fails unsent if its timeout is below the connection's shortest round trip, of at least two. Unlike a running estimate,
+a minimum does not rise in a pause. Its `CASCADE.DEADLINE` is still sent, so a link that has become faster fails only the writes of one round trip.
+`TestCallWithShortTimeoutFailsNoOtherCall` was seen to fail without that. A connection's first writes, and those that jitter makes late, are still refused by the node.
 
 **Cost.** One more round trip after such an outage. A Go call can fail shortly before its deadline.

@@ -32,3 +32,11 @@ and `MOVED` or `UNCERTAIN` from a former primary. `Close` takes up to a lease if
 **Failed attempt at that case.** A prototype derived each write's send time from its lease, and refused the write if another connection had written one of its keys since. A live sender retries, and a dead one does not.
 That ended the test's bug, but every retry is refused in the same way. Beside a client that set one key 470 times a second, a client with 10 ms of delay completed 0 of 10 writes to it, and 10 of 10 without the rule.
 Locking the key for the retry would let a dead client block an account for a lease. A stock client states no send time at all.
+
+**Why no server can fix it.** Take two histories. In both, A sends `SET k 1` at time 0, the network holds it until time 2, and B's `SET k 2` is acknowledged at time 1.
+In the first, A is killed before B sends, and its FIN is lost or delayed. In the second, A lives behind a slow link and waits for its reply. Until it must answer, the primary receives the same bytes
+at the same times. The first history needs a refusal. The second needs an execution, or else A never writes a contended key, as the prototype showed. Asking A whether it lives only moves the problem:
+A can be killed just after its answer has left. The same holds for a gateway that has passed the write on, and for one that has seen a FIN, which a killed client and `nc -N` both send.
+
+**Why a half-closing client gets `UNAVAILABLE`.** `close` and `shutdown(SHUT_WR)` send the same FIN, so these are two such histories as well. Only a reply shows the difference, by provoking a reset,
+and a lone write has no earlier reply. Here the refusal was chosen, because the client can avoid it by reading before it closes.

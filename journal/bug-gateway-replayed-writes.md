@@ -35,6 +35,12 @@ redis-py's `transaction()` applied twice in 4 of 18 kills: it takes a lost reply
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.
 
+**Why those two cannot be fixed.** In one history, a library sends `INCR k`, a proxy acknowledges the reply and drops it, and the library re-sends on a new connection while the proxy keeps the first open.
+In the other, the reply is read, the connection returns to the pool, and another worker sends its own `INCR k` on a new connection. The gateways and nodes together receive the same packets at the same times,
+whether the second connection goes to the same gateway or to another, so sharing records between gateways does not tell the two apart. The first needs one execution, and the second two. `UNCERTAIN` for both would
+fail every counter that two pooled connections increment. Shared records would help only where the first gateway sees a reset or dies. Every plain write would then need a digest in the log, and a second write
+to withdraw it, and the re-send could still arrive before the first gateway has noticed anything. That part was not built.
+
 **Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
 A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. That is now limited to connections with the watcher's library name (`TestDroppedWatchFailsNoTransactionOfAnotherLibrary`); nothing else identifies the watcher's next connection. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
 

@@ -3,5 +3,6 @@
 - **Found by:** a tester (a model), on real processes.
 - **Symptom:** A gateway that reached one of five voters wrote nothing for 71 s, while status said healthy. With two it waited 31 to 33 s, and with four 11.8 s.
 - **Cause:** `reportUnreachable` dials one random voter in each cycle. A blocked one costs a second dial timeout, and the primary then restarts its [window of 3 s](bug-partly-unreachable-primary.md).
-- **Still open.** No fix was tried. The report could go to a voter whose watcher is connected.
-- **Test:** None.
+- **Fix:** The report goes to a voter whose watcher is connected.
+- **Rejected:** Reporting to all voters, which after a crash would make each client open 16 connections a second.
+- **Test:** `TestUnreachablePrimaryIsReportedForWriterWithoutGap`, seen to fail without the fix.

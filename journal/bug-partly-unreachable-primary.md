@@ -8,4 +8,4 @@ A reviewer, which is a model, found this.
 - **Rejected:** Forwarding through another voter, which would add a route to every rule about retries and order.
 - **Tests:** `TestClientWritesWhileOnlyOthersReachPrimary` and `TestBusyPrimaryHandsOverOnlyForWriterThatStaysCutOff`.
 - **Cost:** If no voter is reachable for all writers, the role moves every 3 s, and they take turns. Pausing failover stops that. Stock libraries send no reports, so they need the gateway.
-- **Open:** A tester showed that a gateway reports with its own account, so one with a read-only `--user` gets no such handover.
+- **A read-only `--user`:** A tester showed that such a gateway got no handover, because it reported with its own account. It now also reports with the account of the last canceled write (`TestUnreachablePrimaryIsReportedForWriterWithoutGap`, seen to fail without the fix). That costs a second connection for each report.

@@ -57,3 +57,13 @@ func TestBacklogOfOutageFailsNoLaterWrite(t *testing.T) {
 		})
 	}
 }
+
+// The first request is never sent, because it waits for its session.
+func TestHalfOpenConnectionFailsOnlyOneRequest(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		f.injectFaults("CASCADE.SESSION", faultDropReplies)
+		client.expectReplies("INCR a", "-UNAVAILABLE")
+		client.expectReplies("INCR a", ":1")
+	})
+}

@@ -66,12 +66,24 @@ type nodeClock struct {
 	// The node's clock was at least reading microseconds at receivedAt.
 	reading    int64
 	receivedAt time.Time
+	// minRoundTrip is the shortest of sampleCount round trips.
+	minRoundTrip time.Duration
+	sampleCount  int
+}
+
+// getMinRoundTrip returns a lease below which a write arrives late, or 0 if that is unknown. One
+// sample may include a pause of the node. The result never excludes a lease that no caller has shortened.
+func (c *nodeClock) getMinRoundTrip() time.Duration {
+	if c.sampleCount < 2 {
+		return 0
+	}
+	return min(c.minRoundTrip, smallWriteLease)
 }
 
 func (c *nodeClock) isKnown() bool { return !c.receivedAt.IsZero() }
 
-// recordReply takes a reply to CASCADE.DEADLINE.
-func (c *nodeClock) recordReply(reply []byte) {
+// recordReply takes the reply to a CASCADE.DEADLINE that was sent at sentAt.
+func (c *nodeClock) recordReply(reply []byte, sentAt time.Time) {
 	reading, err := DecodeReply(reply).AsInt64()
 	if err != nil {
 		return
@@ -79,6 +91,9 @@ func (c *nodeClock) recordReply(reply []byte) {
 	now := time.Now()
 	if c.isKnown() {
 		reading = max(reading, c.translateTime(now)) // The reply may have waited behind others.
+	}
+	if c.sampleCount++; c.sampleCount == 1 || now.Sub(sentAt) < c.minRoundTrip {
+		c.minRoundTrip = now.Sub(sentAt)
 	}
 	c.reading, c.receivedAt = reading, now
 }

@@ -131,6 +131,7 @@ func (d *Dialer) connectWithClock(ctx context.Context, address string, identity 
 	if identity.User != "" || identity.Password != "" {
 		hello = append(hello, "AUTH", cmp.Or(identity.User, "default"), identity.Password)
 	}
+	sentAt := time.Now()
 	// A node without room for a client closes the connection, so only a rejection leaves all
 	// replies. A node that refuses CLIENT CAPA predates forwarding.
 	replies, err := exchangeCommands(socket, d.getResponseTimeout(), hello, []string{"CLIENT", "CAPA", "redirect"}, []string{"INFO", "cluster"}, formatDeadline(0))
@@ -139,7 +140,7 @@ func (d *Dialer) connectWithClock(ctx context.Context, address string, identity 
 	case ParseErrorCode(replies[0]) != "":
 		err = &RejectionError{Reply: replies[0]}
 	default:
-		clock.recordReply(replies[3])
+		clock.recordReply(replies[3], sentAt)
 		err = d.checkClusterID(replies[2])
 	}
 	return socket, clock, err

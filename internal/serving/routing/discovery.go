@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	hedgeDelay = 200 * time.Millisecond
 	// surveyTimeout allows for the handshakes with a distant region.
 	surveyTimeout = 2 * time.Second
+	// outageSurveyInterval is the time between surveys while the primary is not connected.
+	outageSurveyInterval = time.Second
 	// watchDuration is the timeout of one CASCADE.WAITPRIMARY, and watchGrace
 	// how much later the reply may come before the connection is replaced.
 	watchDuration = 2 * time.Second
@@ -51,15 +54,20 @@ type discovery struct {
 	members atomic.Pointer[[]Member]
 	// described is closed once members is set.
 	described chan struct{}
-	// watchers stops the watchVoter of each address. It belongs to refreshMembers.
+	// connectedVoters maps the address of each voter whose watchVoter is connected to its net.Conn.
+	connectedVoters sync.Map
+
+	mutex sync.Mutex
+	// watchers stops the watchVoter of each address.
 	watchers map[string]context.CancelFunc
-	// describedEpoch is that of members, and belongs to refreshMembers too.
+	// describedEpoch is that of members.
 	describedEpoch gtid.Epoch
 }
 
 func startDiscovery(cluster *Cluster, shard *Shard) *discovery {
 	d := &discovery{cluster: cluster, shard: shard, described: make(chan struct{}), watchers: map[string]context.CancelFunc{}}
 	go d.refreshMembers(cluster.ctx)
+	go d.surveyDuringOutages(cluster.ctx)
 	return d
 }
 
@@ -106,6 +114,15 @@ func (d *discovery) refreshMembers(ctx context.Context) {
 	}
 }
 
+// surveyDuringOutages finds the primary of a forced failover while refreshMembers waits for silent voters.
+func (d *discovery) surveyDuringOutages(ctx context.Context) {
+	for wakeup.Sleep(ctx, outageSurveyInterval) {
+		if d.getMembers() != nil && !d.isConnected(d.shard.GetPrimary()) {
+			go d.surveyRegions(ctx) // A silent node must not delay the next survey.
+		}
+	}
+}
+
 // surveyRegions asks a seed, and a relay or reader of each region, for a newer epoch. Voters that
 // a forced failover has replaced may still answer, and know nothing of it.
 func (d *discovery) surveyRegions(ctx context.Context) {
@@ -127,13 +144,21 @@ func (d *discovery) surveyRegions(ctx context.Context) {
 		}()
 	}
 	for range addresses {
-		if description := <-descriptions; description.epoch > d.describedEpoch {
+		if description := <-descriptions; description.epoch > d.getDescribedEpoch() {
 			d.applyDescription(ctx, description)
 		}
 	}
 }
 
+func (d *discovery) getDescribedEpoch() gtid.Epoch {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.describedEpoch
+}
+
 func (d *discovery) applyDescription(ctx context.Context, description shardDescription) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.getMembers() != nil && description.epoch < d.describedEpoch {
 		return
 	}
@@ -181,20 +206,36 @@ func (d *discovery) watchVoter(ctx context.Context, address string) {
 	if route := d.shard.route.Load(); err != nil && address == route.address && !errors.As(err, new(*RejectionError)) {
 		d.reportUnreachable(ctx, route)
 	}
+	if err != nil {
+		return
+	}
+	d.connectedVoters.Store(address, socket)
+	defer d.connectedVoters.CompareAndDelete(address, socket)
 	for err == nil {
 		err = d.waitForPrimary(socket)
 	}
 }
 
-// reportUnreachable tells another voter that the primary of route accepts no connection from here.
-// A primary that no client reaches then gives up its role. The next failure repeats the report.
+func (d *discovery) isConnected(address string) bool {
+	_, isConnected := d.connectedVoters.Load(address)
+	return isConnected
+}
+
+// reportUnreachable tells a connected voter that the primary of route accepts no connection from here.
+// The primary then gives up its role, a busy one only for an account that may write. The next failure repeats the report.
 func (d *discovery) reportUnreachable(ctx context.Context, route *route) {
-	others := slices.DeleteFunc(slices.Clone(d.shard.listVoters()), func(address string) bool { return address == route.address })
+	others := slices.DeleteFunc(slices.Clone(d.shard.listVoters()), func(address string) bool { return !d.isConnected(address) })
 	if len(others) == 0 {
 		return
 	}
-	if socket, err := d.cluster.dialer.connect(ctx, others[rand.IntN(len(others))], d.cluster.identity); err == nil {
-		_, _ = exchangeCommands(socket, watchGrace, []string{"CASCADE.UNREACHABLE", fmt.Sprint(uint64(route.epoch))})
+	identities := []Identity{d.cluster.identity}
+	if writer := d.shard.blockedWriter.Load(); writer != nil && writer.User != d.cluster.identity.User {
+		identities = []Identity{*writer, d.cluster.identity} // A voter drops a report that closely follows another.
+	}
+	for _, identity := range identities {
+		if socket, err := d.cluster.dialer.connect(ctx, others[rand.IntN(len(others))], identity); err == nil {
+			_, _ = exchangeCommands(socket, watchGrace, []string{"CASCADE.UNREACHABLE", fmt.Sprint(uint64(route.epoch))})
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	// A link is reset if a canceled request is unanswered recallTimeout after it was sent. That
 	// removes it from this kernel, which would deliver it after a partition, and from the node.
 	recallTimeout = 750 * time.Millisecond
+	// prerequisiteTimeout replaces it for the prerequisite of an unsent request. A node may hold that for 1 s.
+	prerequisiteTimeout = 2 * recallTimeout
 )
 
 // framingMarker is the argument of the ECHO of Request.VerifiesFraming. No stored value equals it.
@@ -101,6 +103,9 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 			delay = 0 // The node may pace it, and lets the writes of other connections pass.
 		}
 		time.AfterFunc(delay, func() { q.recall(request, a.link) })
+	} else if a != nil && a.prerequisite != nil && time.Since(a.prerequisite.sentAt) >= prerequisiteTimeout && q.isOnlyInternalInFlightLocked() &&
+		a.prerequisite.pendingReplyCount > 0 && !errors.Is(q.lastError, errRecalled) {
+		a.link.close(errRecalled)
 	}
 	if !request.IsAwaited || request.leaseEnd.IsZero() {
 		q.fenceIfUnansweredLocked(request)
@@ -110,6 +115,11 @@ func (q *queue) cancel(request *Request, notExecuted errorcode.Code, reason stri
 	request.Abandon(notExecuted, reason)
 	q.advanceLocked()
 	return !request.deferCompletionLocked()
+}
+
+// isOnlyInternalInFlightLocked reports whether a reset of the link would interrupt no request of a caller.
+func (q *queue) isOnlyInternalInFlightLocked() bool {
+	return !slices.ContainsFunc(q.requests[q.attempt.answeredCount:q.attempt.sentCount], func(sent *Request) bool { return !sent.isInternal })
 }
 
 func (q *queue) recall(canceled *Request, holder *link) {
@@ -260,6 +270,11 @@ func (q *queue) endAttempt(cause error) (hasSucceeded bool) {
 func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	var aborted []*Request
 	defer func() { completeRequests(aborted...) }()
+	abandonRequest := func(request *Request, reason string) {
+		if request.Abandon(errorcode.Unavailable, reason); !request.deferCompletionLocked() {
+			aborted = append(aborted, request)
+		}
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	a, now, fencingToken := q.attempt, time.Now(), q.fence.token.Load()
@@ -272,14 +287,15 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
 		case !leaseEnd.IsZero() && (!now.Before(leaseEnd) || request.lacksTime(now)):
-			if request.Abandon(errorcode.Unavailable, "its timeout expired before a primary could take it"); !request.deferCompletionLocked() {
-				aborted = append(aborted, request)
-			}
+			abandonRequest(request, "its timeout expired before a primary could take it")
 		case !request.isInternal && (a.fenceRequest == nil || a.fenceRequest.fencingToken < fencingToken):
 			a.fenceRequest = q.insertInternalLocked("CASCADE.FENCE", strconv.Itoa(q.fence.index), strconv.FormatInt(fencingToken, 10))
 			batch = q.appendRequestLocked(batch, a.fenceRequest, now)
 		case a.needsDeadline(now, leaseEnd):
 			batch = q.appendDeadlineLocked(batch, now, leaseEnd)
+		// The node would refuse the write, and the requests behind it. Its deadline has been sent, which measures the link again.
+		case !leaseEnd.IsZero() && leaseEnd.Sub(now) < a.link.clock.getMinRoundTrip():
+			abandonRequest(request, "its timeout is below the round trip to the primary")
 		case hasLostWatch && request.number.session != nil:
 			batch, request.pendingReplyCount, request.VerifiesFraming = request.number.appendNumbered(batch, nil), 1, false
 		case hasLostWatch:
@@ -415,7 +431,7 @@ func (q *queue) updateAttemptLocked(request *Request, reply []byte) {
 			q.fence.raiseTo(stored)
 		}
 	case request.readsClock:
-		if a.link.clock.recordReply(reply); request == a.prerequisite {
+		if a.link.clock.recordReply(reply, request.sentAt); request == a.prerequisite {
 			q.changed.Notify()
 		}
 	case request == a.prerequisite:

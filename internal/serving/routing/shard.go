@@ -39,6 +39,8 @@ type Shard struct {
 	fence             fence
 	leaseFloor        leaseFloor
 	sessions          sessionPool
+	// blockedWriter is the Identity of the last canceled write, or nil.
+	blockedWriter atomic.Pointer[Identity]
 
 	mutex  sync.Mutex
 	voters []string

@@ -85,6 +85,9 @@ func (s *Stream) Submit(requests ...*Request) {
 // the request was already finished, or is a write that is unanswered and whose lease has not ended.
 // Once its end is reported, a write does not execute after a later write of any sender.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
+	if request.IsWrite {
+		s.shard.blockedWriter.Store(new(s.links.options.Identity))
+	}
 	return s.queue.cancel(request, notExecuted, reason)
 }
 

@@ -1,16 +1,13 @@
-//go:build knownissues
-
-package knownissues
+package client
 
 import (
 	"context"
-	"strings"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/client"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/command/commandtest"
 	"example.com/cascade/internal/serving/routing/routingtest"
@@ -45,11 +42,12 @@ func newSimulatedCluster(ctx context.Context) *routingtest.Cluster {
 
 func TestCallWithShortTimeoutFailsNoOtherCall(t *testing.T) {
 	const roundTrip = 70 * time.Millisecond
-	var result error
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newSimulatedCluster(t.Context())
-		sender, err := client.Connect(t.Context(), client.Options{Addresses: []string{routingtest.Members[0].Address}, Dial: cluster.Dial, ConnectionCount: 1})
-		requireNoError(t, err)
+		sender, err := Connect(t.Context(), Options{Addresses: []string{routingtest.Members[0].Address}, Dial: cluster.Dial, ConnectionCount: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer sender.Close()
 		cluster.Update(func(state *routingtest.State) { state.LinkDelay = roundTrip })
 		writeKey := func(key string, timeout time.Duration) error {
@@ -58,13 +56,26 @@ func TestCallWithShortTimeoutFailsNoOtherCall(t *testing.T) {
 			reply, _ := sender.Write(ctx, "SET", key, "1")
 			return reply.Error()
 		}
-		requireNoError(t, writeKey("first", time.Minute))
-		requireNoError(t, writeKey("control", 2*roundTrip))
+		if err := errors.Join(writeKey("first", time.Minute), writeKey("control", 2*roundTrip)); err != nil {
+			t.Fatal(err)
+		}
 		var calls sync.WaitGroup
 		defer calls.Wait()
-		calls.Go(func() { _ = writeKey("late", roundTrip/2) })
+		calls.Go(func() {
+			if err := writeKey("late", roundTrip/2); err == nil || errors.Is(err, ErrUncertain) {
+				t.Errorf("a call with a timeout of half a round trip got error=%v, expected a certain failure", err)
+			}
+		})
 		synctest.Wait()
-		result = writeKey("other", 2*roundTrip)
+		if err := writeKey("other", 2*roundTrip); err != nil {
+			t.Errorf("a call with a timeout of two round trips got error=%v", err)
+		}
+
+		cluster.Update(func(state *routingtest.State) { state.LinkDelay = 0 })
+		_ = writeKey("sample", roundTrip/2) // It measures the link, even if it is not sent.
+		synctest.Wait()
+		if err := writeKey("fast", roundTrip/2); err != nil {
+			t.Errorf("a call on a link that has become fast got error=%v", err)
+		}
 	})
-	expectFailure(t, result != nil && strings.Contains(result.Error(), "UNAVAILABLE"), "a call with a timeout of two round trips got error=%v", result)
 }
