@@ -15,6 +15,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
@@ -26,16 +27,7 @@ const (
 	pollInterval    = 20 * time.Millisecond
 )
 
-// expectFailure ends a test: it skips the test if hasBug, and fails it otherwise.
-// hasBug must describe the bug's exact symptom, so that no other error counts as it.
-func expectFailure(t *testing.T, hasBug bool, format string, arguments ...any) {
-	t.Helper()
-	observation := fmt.Sprintf(format, arguments...)
-	if !hasBug {
-		t.Fatalf("the bug did not show: %s; if it is fixed, make this a regression test and update README.md", observation)
-	}
-	t.Skipf("expected failure: %s", observation)
-}
+var expectFailure = knownissuetest.ExpectFailure
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

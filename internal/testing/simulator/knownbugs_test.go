@@ -100,3 +100,47 @@ func TestVoterWithDamagedSyncPointKeepsItsVote(t *testing.T) {
 	runScenario(t, newScript(0), useThreeVoters, useOnlyVoters)
 	runFailingScenario(t, "scenario", newScript(1), useThreeVoters, useOnlyVoters)
 }
+
+// Each writer reaches only one voter, and reports to it while another one leads.
+func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
+	newScript := func(writerCount int) func(*scenario) {
+		return func(s *scenario) {
+			sendReports := func() {
+				for end := s.now + 4*time.Second; s.now < end; s.runFor(250 * time.Millisecond) {
+					for _, reachable := range s.others[:writerCount] {
+						if primary := s.getPrimary(); primary != nil && primary != reachable {
+							reachable.process.step(func() { reachable.process.replica.ReportUnreachable(primary.process.log.Last().Epoch, true) })
+						}
+					}
+				}
+			}
+			sendReports()
+			s.expectNoEvent(shard.EventEstablished, sendReports)
+		}
+	}
+	runScenario(t, newScript(1), useOnlyVoters, useSteadyLoad)
+	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
+}
+
+// A start that finds damage in applied frames sets HasUnverifiedBase. The two running voters are a majority, and have every frame.
+func TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne(t *testing.T) {
+	newScript := func(isDamaged bool) func(*scenario) {
+		return func(s *scenario) {
+			source, lagging := s.others[0], s.others[1]
+			lagging.powerOffIndefinitely()
+			s.runFor(1500 * time.Millisecond)
+			s.primary.powerOffIndefinitely()
+			s.runFor(2 * maintenanceInterval)
+			state := source.process.directory.State()
+			state.HasUnverifiedBase = isDamaged
+			s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
+			source.kill()
+			source.start()
+			lagging.restorePower()
+			s.expectWriteWithin(resumeTimeout)
+		}
+	}
+	useShortLog := func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 }
+	runScenario(t, newScript(false), useThreeVoters, useOnlyVoters, useShortLog)
+	runFailingScenario(t, "scenario", newScript(true), useThreeVoters, useOnlyVoters, useShortLog)
+}

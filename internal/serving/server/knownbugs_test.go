@@ -1,0 +1,29 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/cascade/internal/base/knownissuetest"
+)
+
+// The tests in this file show the README's known issues, and are expected to fail.
+
+// ioredis repeats a redirected pipeline only if none of its writes has succeeded.
+func TestPipelineOfIORedisIsNotSplitAtSwitchover(t *testing.T) {
+	sendPipeline := func(library string) (replies []string) {
+		runSuccession(t, Options{}, func(s *succession) {
+			c := s.former.connect().nameLibrary(library)
+			c.send("INCR {a}").expectReplies("1")
+			s.former.Follow(2, "other")
+			c.send("MULTI", "INCR {a}other").expectReplies("OK", "QUEUED")
+			replies = c.send("EXEC").takeReplies()
+		})
+		return replies
+	}
+	if replies := sendPipeline("other"); !slices.Equal(replies, []string{"[1]"}) {
+		t.Fatalf("another library got replies=%q", replies)
+	}
+	replies := sendPipeline("ioredis")
+	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{movedToOther}), "EXEC got replies=%q, expected [1]", replies)
+}
