@@ -3,19 +3,24 @@ package storetest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/etcdmember"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 )
+
+const bindTimeout = 5 * time.Second
 
 // NewCluster returns a cluster without nodes, whose controllers c1, c2 and so
 // on have free loopback ports and temporary directories.
@@ -59,9 +64,13 @@ func StartMember(t testing.TB, cluster *config.Cluster, index int) (stop func())
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		member, err := etcdmember.Start(ctx, etcdmember.Options{
-			Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler),
-		})
+		options := etcdmember.Options{Cluster: cluster, Self: cluster.Controllers[index], Network: network, Logger: slog.New(slog.DiscardHandler)}
+		member, err := etcdmember.Start(ctx, options)
+		// A child of the test's process holds a copy of each listener from its fork until its exec, even after the listener's Close.
+		for deadline := time.Now().Add(bindTimeout); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+			member, err = etcdmember.Start(ctx, options)
+		}
 		if err == nil {
 			err = member.Run(ctx)
 			member.Close()
