@@ -120,3 +120,19 @@ func TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries(t *testing.T) 
 		c.send("GET {a}to").expectReplies("1")
 	})
 }
+
+// redis-py sends UNWATCH after each error of a caller that had a watch.
+func TestIdenticalPaymentOfWatcherIsRefusedWhileLibraryRetries(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		watching, c := f.connect().nameLibrary("redis-py"), f.connect().nameLibrary("redis-py")
+		watching.send("MSET {a} 5 {a}to 0", "WATCH {a}").expectReplies("OK", "OK")
+		watching.closeSocket()
+		payment := []string{"MULTI", "TRANSFER {a}p {a} {a}to 1", "EXEC"}
+		for range 2 {
+			c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			c.send("UNWATCH").expectReplies("OK")
+			time.Sleep(8 * time.Second)
+		}
+		c.send("GET {a}to").expectReplies("0")
+	})
+}

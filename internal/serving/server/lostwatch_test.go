@@ -65,13 +65,15 @@ func TestCallerWithoutWatchUsesUpNoCheckOfWatchedKey(t *testing.T) {
 }
 
 func TestSecondWatchOfRedisPyDoesNotReplaceLostOne(t *testing.T) {
-	runAfterLostRedisPyWatch(t, func(f *fixture) {
-		c := f.connectRedisPy()
-		for _, expected := range []string{"nil", "[1]"} {
-			c.send("WATCH {a}other").expectReplies("OK")
-			c.expectOtherIncrement(expected)
-		}
-	})
+	for _, expectIncrement := range []func(*client, string){(*client).expectIncrement, (*client).expectOtherIncrement} {
+		runAfterLostRedisPyWatch(t, func(f *fixture) {
+			c := f.connectRedisPy()
+			for _, expected := range []string{"nil", "[1]"} {
+				c.send("WATCH {a}other").expectReplies("OK")
+				expectIncrement(c, expected)
+			}
+		})
+	}
 }
 
 func TestRetryOfPaymentExecutesOnlyIfItsCallerHadNoWatch(t *testing.T) {

@@ -189,3 +189,25 @@ func TestUnfinishedFilesOfKilledBackupAreDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestFullLocationKeepsPartsOfUploadInProgress(t *testing.T) {
+	f := newFixture(t, t.TempDir())
+	f.Commit(1, 10)
+	var archiver *Archiver
+	var partCounts []int
+	f.repository.Store = hookedStore{Store: f.repository.Store, beforePut: func(name string) error {
+		if strings.HasPrefix(name, f.repository.formatName(snapshotsDirectory)) && partCounts == nil {
+			partCounts = append(partCounts, len(f.listObjects(filesDirectory)))
+			archiver.wasFull.Store(true)
+			archiver.freeSpace(t.Context())
+			partCounts = append(partCounts, len(f.listObjects(filesDirectory)))
+		}
+		return nil
+	}}
+	archiver = f.newArchiver()
+	require(t, archiver.BackUp(t.Context()))
+	if len(partCounts) != 2 || partCounts[0] == 0 || partCounts[1] != partCounts[0] {
+		t.Errorf("part_counts=%v before and after freeSpace, expected no deletion", partCounts)
+	}
+	f.requireRestore(Target{}, newGTID(1, 10))
+}
