@@ -17,6 +17,7 @@
 - The first 400 seeds added no node, since all had the same empty address. The test now requires that each kind of operation completes.
 - The checker took two zones of one name in different regions for one zone. No earlier topology had such a pair as its only holders.
 - It required a third forced failover to keep writes that the first had lost and the second had brought back. That command warns that it has missed the second.
+  The same holds for a discarded suffix that only the missed failover had committed (seed 820000859).
 - Its operator never repeated a forced failover. The runbook asks for that if the command waits for a survivor, as when the fence's restart finds damage in its log (seed 810001897).
 
 **Left out.** Forged logs block a forced failover until the operator stops the nodes that status names, so blocked seeds with forged frames force none.

@@ -82,10 +82,10 @@ func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position,
 	c.branches = append(c.branches, c.branch)
 }
 
-// wasLost reports whether the primary of some later recovery has lacked the frame at position.
+// wasLost reports whether a primary of a later epoch, on any branch, has lacked the frame at position.
 func (c *checker) wasLost(position gtid.Position) bool {
 	return slices.ContainsFunc(c.branches, func(b *branch) bool {
-		return b.firstEpoch > position.Epoch && b.newestElected != nil && c.findAncestor(b.newestElected.start, position.Sequence) != position
+		return b.newestElected != nil && b.newestElected.start.Epoch > position.Epoch && c.findAncestor(b.newestElected.start, position.Sequence) != position
 	})
 }
 
