@@ -19,7 +19,7 @@ Waiting for a successor brought that loop back through a third reader, in 1 of 4
 successor, changed nothing. A reader now waits for nobody once a descendant fetches a snapshot: `TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot`.
 
 **Still open.** A later tester killed the relays 1 s into their transfers, and 3 of 10 readers fetched over the long link in each of three runs. The extra ones had probably just adopted
-another reader as their parent, which does not call `awaitNode`. Every run converged within 40 s.
+another reader as their parent, which does not call `awaitNode`. Every run converged within 40 s. No fix was tried, since two earlier changes of this wait caused rare rebuild loops.
 
 In 2 of 7 runs a reader also fetched a snapshot that was no newer than its data: the current donor was busy, and the next one was behind. A relay or reader now rejects such a donor
 (`TestReaderFetchesNoSnapshotThatItsLogCovers`). A voter does not, since its only donor may be a candidate whose storage cannot advance without it.
