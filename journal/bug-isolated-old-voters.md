@@ -11,8 +11,9 @@
 | The old voters reach exactly one survivor. | Fencing needed two witnesses, so that one reader's key cannot stop a shard. | One suffices while the members of other regions are otherwise all silent. | `TestOldVotersThatReachOneSurvivorAreFenced` |
 | The old voters reach only the store, as an external one. | A running voter ignored a record of another store identity. | A record with a primary of a later generation fences it. | `TestOldVotersThatReachOnlyTheStoreAreFenced` |
 | Removed voters restart, and reach one survivor and one node that has missed the failover. | Survivors refuse a removed node's mark queries, and one contradicted witness fenced nobody. They elected a primary after 5 s. | A starting voter asks all members, and one witness suffices unless a voter has a working primary. A first attempt believed readers too, which go on naming a dead primary. | `TestRemovedVotersThatRestartAreFencedByOneWitness` |
+| The same in one region, beside their old store. | The vote did not wait for that check. A tester saw them elect after 200 ms, and lost up to 36 payments. | A restarted voter counts only after one check. | `TestRemovedVotersElectNobodyBesideTheirOldStore` |
 
-**Cost.** A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
+**Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
 
 ## Why the rest has no fix
 

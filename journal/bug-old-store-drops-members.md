@@ -7,6 +7,9 @@ such a node was not considered as the source, even if it alone had the last paym
 
 **Fix.** If the nodes show that the store is an old copy, a recovery adds the file's other nodes, and takes its addresses for the nodes that do not answer. The copy's own members stay, so an outdated file hides no log.
 
+**Wrong turn.** The first fix asked only the copy's members whether it was old. A second tester let those lag, and lost 300 of 300 payments. A recovery now always polls the file's
+other nodes, and believes any of them (`TestLaterMemberAloneRevealsOldCopy`). A silent one delays it by up to 4 s.
+
 **Rejected.** Refusing when the file has another node would also refuse a file that still lists a removed one.
 
 **Test.** `TestRecoveryFromOldCopyKeepsLaterMembers` fails without the fix, with and without a primary.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
@@ -23,7 +22,13 @@ const (
 // watchGeneration fences this node if it is a voter that has missed a forced failover (S3).
 // It asks for routes, which members give even to a node that the shard has removed.
 func (n *node) watchGeneration(ctx context.Context) {
-	for wakeup.Sleep(ctx, generationCheckInterval) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.generationCheckDue:
+		case <-time.After(generationCheckInterval):
+		}
 		i, state := n.instance.Load(), n.directory.State()
 		election := state.Election
 		if i == nil || election == nil || n.view.Load() == nil || !i.getProgress().IsVoter {
@@ -40,13 +45,23 @@ func (n *node) watchGeneration(ctx context.Context) {
 		}
 		// A removed voter gets no answer to its mark queries, so only this check precedes its election (E13).
 		isStarting := i.getProgress().CurrentAt.Before(n.startedAt)
-		if !isStarting && !n.sampleLaterRecovery(ctx, origin) {
-			continue
+		if isStarting || n.sampleLaterRecovery(ctx, origin) {
+			if storeID := nodeapi.ChooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
+				i.fenceOrigin(origin, storeID)
+				continue
+			}
 		}
-		if storeID := nodeapi.ChooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
-			i.fenceOrigin(origin, storeID)
-		}
+		n.isGenerationChecked.Store(true)
 	}
+}
+
+// requestGenerationCheck reports whether watchGeneration has passed a check, and otherwise makes it start one.
+func (n *node) requestGenerationCheck() bool {
+	isChecked := n.isGenerationChecked.Load()
+	if !isChecked {
+		n.generationCheckDue.Notify()
+	}
+	return isChecked
 }
 
 // sampleLaterRecovery reports whether any of generationSampleSize random members knows a recovery after that of origin.

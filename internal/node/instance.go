@@ -125,6 +125,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Log:              d.log,
 		Effects:          effects{i.transport, i},
 		IsRebuildBlocked: func() bool { return n.diskReport.get().RebuildError != "" },
+		MayInherit:       n.requestGenerationCheck,
 		ReadClock:        func() time.Duration { return time.Since(n.startedAt) + i.suspensions.GetTotal() },
 		ShardClock:       n.shardClock,
 		GetService:       i.getService,

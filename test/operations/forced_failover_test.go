@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -187,6 +188,56 @@ func TestRecoveryFromOldCopyKeepsLaterMembers(t *testing.T) {
 			}
 			h.startPayments()()
 			h.waitForReplication(addedID)
+		})
+	}
+}
+
+func TestLaterMemberAloneRevealsOldCopy(t *testing.T) {
+	t.Parallel()
+	const addedID = "s0-reader3"
+	earlierIDs := []string{"s0-relay1", "s0-reader1", "s0-reader2"}
+	h := startTwoRegions(t, false)
+	h.run("verify")
+	h.run("remove-node " + addedID)
+	h.check(h.Stop(earlierIDs...))
+	restoreStore := h.copyStore()
+	h.run("add-node " + addedID)
+	h.writeKey("later")
+	h.waitForReplication(addedID)
+	h.check(h.Kill("home"))
+	restoreStore()
+	h.check(h.StartProcesses(earlierIDs...))
+	h.waitForLogs(earlierIDs...)
+	h.run("force-failover 0 --accept-data-loss", "continue from "+addedID)
+	h.expectKey("later")
+}
+
+func TestRemovedVotersElectNobodyBesideTheirOldStore(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t, devcluster.Options{
+		Topology: filepath.Join("testdata", "two_regions.yaml"), HasNoDelay: true,
+		Configure: func(cluster *config.Cluster) {
+			for index := range cluster.Nodes { // A restarted voter would wait for another region.
+				cluster.Nodes[index].Region = "home"
+			}
+		},
+	})
+	h.run("verify")
+	h.check(h.Kill(homeVoterIDs...))
+	restoreStore := h.copyStore()
+	h.waitForLogs(eastNodeIDs...)
+	h.run("force-failover 0 --accept-data-loss")
+	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
+	h.waitForLayout(eastNodeIDs...)
+	restoreStore()
+	h.check(h.Pause("s0-reader3")) // A silent member delays the voters' check.
+	h.check(h.StartProcesses(homeVoterIDs...))
+	for _, id := range homeVoterIDs {
+		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {
+			if slices.ContainsFunc(status.Events, func(event shard.Event) bool { return event.Kind == shard.EventFailover }) {
+				t.Fatalf("the removed voter=%s has become a primary", id)
+			}
+			return strings.HasPrefix(status.Detail, "fenced")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -68,5 +69,5 @@ func (c *controller) findServer(address string) string {
 			return other.ID
 		}
 	}
-	return c.observer.findNodeID(address)
+	return cmp.Or(c.observer.findNodeID(address), c.unlistedObserver.findNodeID(address))
 }

@@ -55,6 +55,9 @@ type controller struct {
 	metrics    *metrics
 	sessions   *sessionStore
 
+	// unlistedObserver polls, for recoveries, the nodes of the cluster file that the store lacks.
+	unlistedObserver *observer
+
 	controlPlane atomic.Pointer[controlPlane]
 }
 
@@ -123,6 +126,7 @@ func newController(options Options, self config.Controller, store *metadata.Stor
 		audit:      &auditLog{store: store},
 		sessions:   newSessionStore(),
 	}
+	c.unlistedObserver = newObserver(nodes, options.Cluster.ID, options.Cluster.Settings.MinAckSetSize)
 	c.metrics = newMetrics(c)
 	return c
 }

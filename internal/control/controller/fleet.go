@@ -63,22 +63,17 @@ func (r *fleetReader) readOne(ctx context.Context, id int) (metadata.Shard, erro
 	return shard, err
 }
 
-// addConfiguredNodes returns the state that a recovery of view starts from. An old copy of the
-// store gets the members and addresses of the cluster file, which may have changed since.
-func (r *fleetReader) addConfiguredNodes(view planner.Shard) metadata.Shard {
-	if !view.Exists() || !view.IsOldCopy() {
-		return view.Shard
-	}
-	view.Layout = view.Layout.Clone()
+// selectUnlistedNodes returns view with only the nodes of the cluster file that it lacks, or lacks the address of.
+func (r *fleetReader) selectUnlistedNodes(view planner.Shard) metadata.Shard {
+	var unlisted []metadata.NodeSpec
 	for id, configured := range r.configured[view.ID].Layout.Nodes {
-		if view.Health[id].Reachable {
-			continue
-		}
 		node := cmp.Or(view.Layout.Nodes[id], configured)
 		node.ClientAddress, node.PeerAddress, node.AdminAddress = configured.ClientAddress, configured.PeerAddress, configured.AdminAddress
-		view.Layout.Nodes[id] = node
+		if node != view.Layout.Nodes[id] && !view.Health[id].Reachable {
+			unlisted = append(unlisted, node)
+		}
 	}
-	return view.Shard
+	return metadata.Shard{Record: view.Record, Layout: metadata.NewLayout(unlisted, view.Layout.Rule)}
 }
 
 // getLatest returns the last known shards, or those of the cluster file.

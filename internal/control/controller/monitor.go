@@ -57,7 +57,6 @@ func (c *controller) monitor(ctx context.Context) {
 	group.Go(func() { c.watchUnfenced(ctx) })
 	var memory leaderMemory
 	var polledAt, prunedAt time.Time
-	var isStoreCurrent bool
 	for wakeup.Sleep(ctx, monitorInterval) {
 		interval := time.Duration(c.observer.countNodes()) * time.Second / maxPollRate
 		if !c.election.isLeader() {
@@ -72,11 +71,8 @@ func (c *controller) monitor(ctx context.Context) {
 		if err != nil {
 			stored = c.fleet.getLatest()
 		}
-		if isStoreCurrent { // Otherwise a recovery may be polling nodes that the store lacks.
-			c.observer.forgetRemoved(stored)
-		}
+		c.observer.forgetRemoved(stored)
 		shards := c.observer.observe(ctx, stored, monitorInterval/2)
-		isStoreCurrent = !slices.ContainsFunc(shards, planner.Shard.IsOldCopy)
 		if err != nil {
 			inferShards(shards)
 		}

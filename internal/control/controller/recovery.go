@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,17 +24,25 @@ const adoptTimeout = 10 * time.Second
 
 const storedRecordDetail = "the shard has its new record"
 
-// observeConfiguredNodes returns shards with the members that fleetReader.addConfiguredNodes adds, and their health.
-func (c *controller) observeConfiguredNodes(ctx context.Context, shards ...planner.Shard) []planner.Shard {
-	extended, isChanged := make(fleet), false
+// observeConfiguredNodes polls the nodes of the cluster file that shards lack, and adds them where the store is an old copy.
+func (c *controller) observeConfiguredNodes(ctx context.Context, current phase, shards ...planner.Shard) []planner.Shard {
+	unlisted := make(fleet)
 	for _, shard := range shards {
-		extended[shard.ID] = c.fleet.addConfiguredNodes(shard)
-		isChanged = isChanged || !maps.Equal(extended[shard.ID].Layout.Nodes, shard.Layout.Nodes)
+		if shard.Exists() {
+			unlisted[shard.ID] = c.fleet.selectUnlistedNodes(shard)
+		}
 	}
-	if !isChanged {
+	if len(unlisted) == 0 {
 		return shards
 	}
-	return c.observer.observe(ctx, extended, maxHealthAge)
+	if current == phasePlanning {
+		c.unlistedObserver.pollUnreachable(ctx, unlisted)
+	}
+	for _, observed := range c.unlistedObserver.observe(ctx, unlisted, maxHealthAge) {
+		index := slices.IndexFunc(shards, func(shard planner.Shard) bool { return shard.ID == observed.ID })
+		shards[index] = shards[index].ExtendOldCopy(observed)
+	}
+	return shards
 }
 
 func (c *controller) planRecovery(ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
@@ -91,7 +100,7 @@ func (t *task) recoverShard(ctx context.Context, shard planner.Shard) (string, e
 		}
 	}
 	if !hasRecordOf(shard, storeID) {
-		shard = t.observeConfiguredNodes(ctx, shard)[0]
+		shard = t.observeConfiguredNodes(ctx, phaseApplying, shard)[0]
 	}
 	_, isElected := shard.FindElectedPrimary()
 	if t.step.Recovery == nil || isElected && t.request.Kind == adminapi.KindRecoverStore && !hasRecordOf(shard, storeID) {
@@ -147,7 +156,7 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if err != nil || hasRecordOf(shard, storeID) {
 		return cmp.Or(describeError(err), storedRecordDetail), nil
 	}
-	shard = t.observeConfiguredNodes(ctx, shard)[0]
+	shard = t.observeConfiguredNodes(ctx, phaseApplying, shard)[0]
 	if primary, isElected := shard.FindElectedPrimary(); isElected {
 		return "", fmt.Errorf("primary=%s is working again, so no failover is forced", primary)
 	}

@@ -93,7 +93,7 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	}
 	shards := c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored))
 	if isRecovery(request) {
-		shards = c.observeConfiguredNodes(ctx, shards...)
+		shards = c.observeConfiguredNodes(ctx, phasePlanning, shards...)
 	}
 	return shards, nil
 }

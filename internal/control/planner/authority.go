@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -20,10 +21,11 @@ var ErrLogUnknown = errors.New("its log is unknown; wait for it, or stop it to c
 // IsStoreRefused reports whether a node has seen the store of the shard's record go back in time.
 // Only a voter's report counts, or those of two other nodes, so that a reader cannot prevent its own removal.
 func (s Shard) IsStoreRefused() bool {
-	witnesses := s.selectNodes(func(node metadata.NodeSpec) bool {
-		return s.Record.StoreID != "" && (s.Health[node.ID].Status.RestoredStoreID == s.Record.StoreID || s.followsLaterStore(node.ID))
-	})
-	return isCredible(witnesses)
+	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.refusesStore(node.ID) }))
+}
+
+func (s Shard) refusesStore(id string) bool {
+	return s.Record.StoreID != "" && (s.Health[id].Status.RestoredStoreID == s.Record.StoreID || s.followsLaterStore(id))
 }
 
 // followsLaterStore reports whether node id follows the store of a later forced failover, or
@@ -37,16 +39,34 @@ func (s Shard) followsLaterStore(id string) bool {
 	return origin.Epoch.Generation() > s.Record.Epoch.Generation() || isSameHistory && getRebuildNumber(storeID) > getRebuildNumber(s.Record.StoreID)
 }
 
-// IsOldCopy reports whether the nodes know a later state of the shard than the store has.
-func (s Shard) IsOldCopy() bool {
+// isOldCopy reports whether the nodes know a later state of the shard than the store has.
+func (s Shard) isOldCopy() bool {
 	return s.Restored || s.IsLayoutOutdated() || slices.ContainsFunc(s.Layout.ListNodes(), s.hasUnrecordedHistory)
+}
+
+// ExtendOldCopy returns s with the nodes of unlisted, which only the cluster file has, if the store is an
+// old copy. One of those is witness enough, since it may be the only survivor of a later layout.
+func (s Shard) ExtendOldCopy(unlisted Shard) Shard {
+	extended := s
+	extended.Layout, extended.Health = s.Layout.Clone(), maps.Clone(s.Health)
+	maps.Copy(extended.Layout.Nodes, unlisted.Layout.Nodes)
+	maps.Copy(extended.Health, unlisted.Health)
+	for id, health := range unlisted.Health {
+		if health.Reachable && (extended.refusesStore(id) || extended.followsLaterLayout(id)) {
+			extended.Restored = true
+		}
+	}
+	if extended.isOldCopy() {
+		return extended
+	}
+	return s
 }
 
 // cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the
 // store loses its drains, pins and pause, which operators may have ended since.
 func (s Shard) cloneCurrentLayout() metadata.Layout {
 	layout := s.Layout.Clone()
-	if s.IsOldCopy() {
+	if s.isOldCopy() {
 		layout.Paused = false
 		clear(layout.Pins)
 		for id, node := range layout.Nodes {
@@ -60,10 +80,12 @@ func (s Shard) cloneCurrentLayout() metadata.Layout {
 // IsLayoutOutdated reports whether nodes follow a later layout of the same store. Either the
 // layout has changed since it was read, or the store is an old copy. It must not be the base of another.
 func (s Shard) IsLayoutOutdated() bool {
-	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool {
-		status := s.Health[node.ID].Status
-		return status.LayoutStoreID == s.Record.StoreID && status.LayoutRevision > s.Layout.Revision
-	}))
+	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.followsLaterLayout(node.ID) }))
+}
+
+func (s Shard) followsLaterLayout(id string) bool {
+	status := s.Health[id].Status
+	return status.LayoutStoreID == s.Record.StoreID && status.LayoutRevision > s.Layout.Revision
 }
 
 // IsStoreCurrent reports whether the store has a record of the shard, and the nodes know of no later state.

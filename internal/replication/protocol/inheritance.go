@@ -94,6 +94,9 @@ func (r *Replica) advanceInheritance() {
 	if !i.query.HasStoreAnswered() && i.askStore.tryAcquire(r.now, StoreTimeout) {
 		r.effects.ReadBoot()
 	}
+	if mayInherit := r.options.MayInherit; mayInherit != nil && !mayInherit() {
+		return
+	}
 	if !i.isGranted && i.refusedBy == "" && i.query.IsComplete(r.now, r.plan.Peers, r.membership.ListMembers()) {
 		i.isGranted = true
 		r.setPredecessors(r.state.Election.Predecessors)

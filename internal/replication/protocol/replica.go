@@ -37,6 +37,9 @@ type Options struct {
 	GetService func() election.Service
 	// IsRebuildBlocked, unless nil, reports whether the node has no room for the snapshot that it needs.
 	IsRebuildBlocked func() bool
+	// MayInherit, unless nil, is false until the node has asked the members for a later recovery
+	// in a way that they answer even after its removal (E13). It must not block.
+	MayInherit func() bool
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
