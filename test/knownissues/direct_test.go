@@ -86,3 +86,20 @@ func TestWatchOfValkeyGoSucceedsAfterSwitchover(t *testing.T) {
 	err = library.Dedicated(watchKey)
 	expectFailure(t, err != nil && strings.HasPrefix(err.Error(), "MOVED "), "WATCH returned error=%v", err)
 }
+
+// The connections send what redis.asyncio.RedisCluster sends when the MOVED of another command makes it close them all.
+func TestWriteOfAsyncioAppliesOnceAcrossSwitchover(t *testing.T) {
+	f := startFixture(t)
+	closed, other := f.dialPrimary(), f.dialPrimary()
+	closed.expectReply("OK", "CLIENT SETINFO LIB-NAME redis-py")
+	requireNoError(t, errors.Join(closed.Send("INCR", "counter"), closed.Flush()))
+	for other.sendCommand("GET counter") != "1" {
+		requireNoError(t, f.ctx.Err())
+	}
+	f.switchOver()
+	requireNoError(t, closed.Close())
+	reconnected := f.dialPrimary()
+	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME redis-py")
+	reply := reconnected.sendCommand("INCR counter")
+	expectFailure(t, reply == "2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}
