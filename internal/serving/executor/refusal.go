@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/disk/storage"
@@ -12,6 +13,10 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 )
+
+// maxRedialDuration bounds the time from a node's start to the next attempt of a call that found it down.
+// It is twice the default dial timeout of go-redis.
+const maxRedialDuration = 10 * time.Second
 
 // refusal is an error reply in place of a result.
 type refusal struct {
@@ -28,6 +33,7 @@ var (
 	refusalFenced        = refusal{"order", errorcode.TryAgain, errorcode.FencedText}
 	refusalPrecedesWrite = refusal{"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"}
 	refusalWatching      = refusal{"watch", errorcode.Unavailable, "The connection watches keys on a node that cannot serve it; the request was not executed; send UNWATCH and repeat the transaction"}
+	refusalWatchRetry    = refusal{"watch", errorcode.Unavailable, "This node is not a primary that can serve WATCH now; the request was not executed; repeat the transaction"}
 	refusalOvertaken     = refusal{"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"}
 	refusalUncertain     = refusal{"uncertain", errorcode.Uncertain, "The write was sent to replicas and its outcome is unknown; it may have been committed"}
 )
@@ -193,6 +199,9 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 		reason, address = refusalWatching, ""
 	case group.precedesProposedWrite(index):
 		reason, address = refusalPrecedesWrite, ""
+	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load() && (address == "" || e.mayFollowFailedDials()):
+		// The library would spend its attempts on any other reply, and could then get MOVED for the last.
+		reason, address = refusalWatchRetry, ""
 	case stream.isRefusalPartial.Load():
 		reason.code = errorcode.Unavailable
 	case reason == refusalNoPrimary:
@@ -208,6 +217,11 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 	} else {
 		e.writeRefusal(group, reason)
 	}
+}
+
+// mayFollowFailedDials reports whether earlier attempts of a request for another primary may have found this node down.
+func (e *Executor) mayFollowFailedDials() bool {
+	return !e.wasDeposed.Load() && time.Since(e.createdAt) < maxRedialDuration
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {

@@ -23,6 +23,8 @@ type Stream struct {
 	forwardedCount                                atomic.Int32
 	// isResumable is set by Resume.
 	isResumable atomic.Bool
+	// ignoresLastWatchRedirect is set by SetIgnoresLastWatchRedirect.
+	ignoresLastWatchRedirect atomic.Bool
 	// isRefusalPartial is what mayHaveUnreadInput was at the last RefuseBurst.
 	mayHaveUnreadInput, isRefusalPartial atomic.Bool
 	// outageCount counts the bursts that were refused for lack of a primary.
@@ -64,6 +66,11 @@ func (s *Stream) RefuseBurst() {
 
 // SetAwaitingInput records whether the connection has submitted all that it has received, and waits for more.
 func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(!isAwaiting) }
+
+// SetIgnoresLastWatchRedirect records whether the client's library reports success if its last attempt at WATCH gets MOVED.
+func (s *Stream) SetIgnoresLastWatchRedirect(isIgnored bool) {
+	s.ignoresLastWatchRedirect.Store(isIgnored)
+}
 
 // IsResumable reports whether the client has sent CASCADE.RESUME, and so repeats only the requests that were refused.
 func (s *Stream) IsResumable() bool { return s.isResumable.Load() }

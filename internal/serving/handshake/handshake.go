@@ -55,6 +55,8 @@ type Client struct {
 	PoolsWatch bool
 	// KeepsWatch is set for go-redis, whose transaction never leaves the connection of its WATCH.
 	KeepsWatch bool
+	// IgnoresLastWatchRedirect is set for go-redis, whose ClusterClient.Watch returns nil if its last attempt gets MOVED.
+	IgnoresLastWatchRedirect bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -71,6 +73,7 @@ func (c *Client) setLibrary(name []byte) {
 	c.IsMultiplexing = c.DetachesWatch
 	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
 	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
+	c.IgnoresLastWatchRedirect = c.KeepsWatch
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
 

@@ -59,6 +59,10 @@ type fixture struct {
 
 // startFixture serves listener as the primary of epoch 1, which commits at once.
 func startFixture(t *testing.T, options Options, listener net.Listener) *fixture {
+	return startFixtureWithRole(t, options, listener, func(f *fixture) { f.Promote(1) })
+}
+
+func startFixtureWithRole(t *testing.T, options Options, listener net.Listener, setRole func(*fixture)) *fixture {
 	f := &fixture{Node: new(executortest.Node), t: t}
 	f.routes.Store(newTestRoutes())
 	options.NodeID, options.Shard, options.Engine, options.Routes = executortest.NodeID, 1, &f.Engine, f.routes.Load
@@ -68,7 +72,7 @@ func startFixture(t *testing.T, options Options, listener net.Listener) *fixture
 		f.server.newPoller = eventlooptest.NewPoller
 	}
 	f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-	f.Promote(1)
+	setRole(f)
 
 	f.stop = startServices(t, options.Executor, f.server, listener)
 	return f

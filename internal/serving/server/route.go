@@ -80,6 +80,9 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	if call.UsesSession() {
 		call.SetAccount(r.session.user)
 	}
+	if call.Name() == "watch" {
+		r.pipeline.stream.SetIgnoresLastWatchRedirect(r.session.IgnoresLastWatchRedirect)
+	}
 	var err error
 	if !r.shouldReadOnReplica(call, hasToken) {
 		err = r.pipeline.submit()
