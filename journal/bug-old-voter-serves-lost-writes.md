@@ -6,4 +6,4 @@
 - **Fix:** Adopting an origin forgets the verification, as a start does.
 - **Test:** `TestOldVoterThatAdoptsOriginServesNoLostWrite`, and the mutant `D4-new-origin`. It was not shown on real processes.
 - **Cost:** Such a voter serves no read until it has caught up, even if it has lost nothing.
-- **What remains:** A node that is added to the shard while it still follows the old voters is in the routes until the controller's next round fences it.
+- **What remains:** A node that is added to the shard while it still follows the old voters is in the routes until a controller reaches and fences it: `TestAddedNodeServesNoLostWrite`, an expected failure.

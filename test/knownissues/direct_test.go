@@ -3,10 +3,13 @@
 package knownissues
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
+	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -102,4 +105,42 @@ func TestWriteOfAsyncioAppliesOnceAcrossSwitchover(t *testing.T) {
 	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME redis-py")
 	reply := reconnected.sendCommand("INCR counter")
 	expectFailure(t, reply == "2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}
+
+// watchDroppingConnection fails each WATCH with a timeout until remainingCount is used up.
+type watchDroppingConnection struct {
+	net.Conn
+	remainingCount *atomic.Int32
+}
+
+func (c watchDroppingConnection) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("\r\nwatch\r\n")) && c.remainingCount.Add(-1) >= 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Write(data)
+}
+
+func TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts(t *testing.T) {
+	f := startFixture(t)
+	watchAfterSwitchover := func(timeoutCount int32) (hasRun bool, err error) {
+		var remainingCount atomic.Int32
+		remainingCount.Store(timeoutCount)
+		library := goredis.NewClusterClient(&goredis.ClusterOptions{
+			Addrs: []string{f.getPrimary().Client.Address},
+			Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+				dialed, err := new(net.Dialer).DialContext(ctx, network, address)
+				return watchDroppingConnection{dialed, &remainingCount}, err
+			},
+		})
+		defer library.Close()
+		requireNoError(t, library.Set(f.ctx, "key", 1, 0).Err())
+		f.switchOver()
+		err = library.Watch(f.ctx, func(*goredis.Tx) error { hasRun = true; return nil }, "key")
+		return hasRun, err
+	}
+	if hasRun, err := watchAfterSwitchover(2); !hasRun || err != nil {
+		t.Fatalf("after two timeouts, Watch returned error=%v with has_run=%t", err, hasRun)
+	}
+	hasRun, err := watchAfterSwitchover(3)
+	expectFailure(t, !hasRun && err == nil, "Watch returned error=%v with has_run=%t", err, hasRun)
 }

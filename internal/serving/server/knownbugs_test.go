@@ -1,8 +1,11 @@
 package server
 
 import (
+	"net"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"example.com/cascade/internal/base/knownissuetest"
 )
@@ -26,4 +29,16 @@ func TestPipelineOfIORedisIsNotSplitAtSwitchover(t *testing.T) {
 	}
 	replies := sendPipeline("ioredis")
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{movedToOther}), "EXEC got replies=%q, expected [1]", replies)
+}
+
+// TestWatchOfGoRedisIsNotRedirectedJustAfterStart has the cases that get MOVED.
+func TestFirstWatchOfGoRedisIsRedirectedByRestartedNode(t *testing.T) {
+	var reply string
+	synctest.Test(t, func(t *testing.T) {
+		pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
+		f := startFixtureWithRole(t, Options{}, pipes, func(f *fixture) { f.Follow(2, "other") })
+		f.pipes = pipes
+		reply = strings.Join(f.connect().nameLibrary("go-redis").send("WATCH {a}").takeReplies(), ";")
+	})
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNAVAILABLE"), "reply=%q, expected MOVED", reply)
 }
