@@ -6,3 +6,5 @@
 - **Fix:** It makes such requests only if the plan makes it a voter, or the leader has announced itself to it.
 - **Test:** `TestDemotedVoterFindsForkPointInSummary`, and the mutant `F6-former-voter`. It was not shown on real processes.
 - **Cost:** None.
+
+**Still open.** A tester (a model) showed that the node still waits while the store is down, probably because its saved plan names it a voter. No fix was tried. `TestDemotedVoterWithOldForkRejoinsWithoutStore` is an expected failure.

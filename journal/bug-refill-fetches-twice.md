@@ -17,3 +17,5 @@
   A donor that has not matched a primary's log offers storage of a later epoch only if it has sealed all of it (D6), which is the evidence on which it would vote with it.
 - **Rejected:** truncating the kept log first. After a crash the shorter log would contradict the node's marks. A provisional discard changes nothing, and the installation is atomic.
 - **Test:** `TestRefillDiscardsReplacedSuffixAndKeepsIncarnation`, `TestRefillKeepsLogOfLostBranchForAudit`, `TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames`. The tester's script now needs one snapshot and 16 s.
+
+**Still open.** A tester (a model) showed that a suffix which forked over 32 epochs ago leaves no discard. `MayContain` is true inside a summary, so `prepareInstallation` returns before `SaveDiscard`. No fix was tried. `TestRefillKeepsReplacedSuffixOfOldFork` is an expected failure.

@@ -34,3 +34,5 @@ write never happened and V only lost power. There, three intact voters in two zo
 | Let a fourth node hear of each write before it commits. | Not built. With two of five voters lost, there is no fourth. The change to an ack set of three is itself a write that only P, V and X hold. |
 
 A counter in hardware that no snapshot restores would tell the runs apart, but would have to advance with each commit.
+
+**Still open.** A tester (a model) lost 200 of 200 payments that running replicas held, on real processes. They had restarted, and `handleMarkQuery` reports a commit only for a verified log, which needs a primary. No fix was tried. A sealed log of the same origin could report its applied GTID. `TestRollbackIsNoticedBesideRestartedReplicas` is an expected failure.

@@ -167,3 +167,55 @@ func TestAddedNodeServesNoLostWrite(t *testing.T) {
 	runScenario(t, newScript(false))
 	runFailingScenario(t, "P3", newScript(true))
 }
+
+// TestRolledBackVoterElectsNoLogThatReplicaExceeds is the same case without the restart of the relays and readers.
+func TestRollbackIsNoticedBesideRestartedReplicas(t *testing.T) {
+	runFailingScenario(t, "E7", func(s *scenario) {
+		rolledBack, holder, lagging := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
+		for _, n := range lagging {
+			n.powerOffIndefinitely()
+		}
+		s.captureImage(rolledBack)
+		s.extendLog(s.primary, 1)
+		s.runFor(50 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		holder.powerOffIndefinitely()
+		for _, n := range removeNodes(s.nodes, s.listVoters()...) {
+			n.kill()
+			n.start()
+		}
+		s.checker.hasLostCopy = true
+		rolledBack.replaceDisk(rolledBack.image.root, 0)
+		for _, n := range lagging {
+			n.restorePower()
+		}
+		s.runFor(resumeTimeout)
+	})
+}
+
+// TestDemotedVoterFindsForkPointInSummary is the same case with a reachable store.
+func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
+	script := func(s *scenario) {
+		s.startController()
+		s.separate(s.primary, s.others...)
+		s.extendLog(s.primary, 5)
+		s.runFor(10 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		for range 4 {
+			s.runFor(time.Second)
+			s.requestSwitchover("")
+		}
+		s.runFor(time.Second)
+		s.controller.submitRequest(adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{s.primary.id}, Role: shard.RoleReader})
+		s.waitUntil("the role changes", func() bool { return s.statistics["completed_set_role"] > 0 })
+		s.network.heal()
+		s.separateFromStore(s.primary)
+		s.primary.restorePower()
+		s.waitUntil("the demoted voter serves reads", func() bool {
+			p := s.primary.getRunningProcess()
+			return p != nil && p.progress.Readable
+		})
+	}
+	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 32 })
+	runFailingScenario(t, "scenario", script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
+}
