@@ -142,7 +142,8 @@ func (s *session) Authenticate(user, password string) bool {
 		s.Replies.WriteError(rejection.Error())
 	case err != nil:
 		s.gateway.Logger.Warn("cannot check a client's credentials", "error", err)
-		s.Replies.WriteError(errorcode.ClusterDown.Sprintf("no node has checked the credentials; see the gateway's log"))
+		// A library reports this error as the result of the request for which it has reconnected.
+		s.Replies.WriteError(errorcode.Uncertain.Sprintf("no node has checked the credentials, and a request of an earlier connection may have been executed; see the gateway's log"))
 	default:
 		s.setIdentity(user, password)
 		s.isAuthenticated.Store(true)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -29,6 +30,8 @@ type operation struct {
 	redirectCount int
 	// record is 0 unless the operation is a write that a retry would repeat.
 	record replayguard.RecordNumber
+	// mayBeResent marks an idempotent write of a library that re-sends by itself. No record shows whether this is its first attempt.
+	mayBeResent bool
 	// size is what the client's account holds for the operation.
 	size int
 	// upstream is nil until the operation is submitted.
@@ -51,6 +54,15 @@ func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.Record
 func (o *operation) isHarmlessToRepeat() bool {
 	code := routing.ParseErrorCode(o.Reply)
 	return code != "" && code != errorcode.Uncertain && code != errorcode.Executed && !o.MayHaveExecuted && o.RequiresWatch == nil
+}
+
+// reportPossibleResend replaces an UNAVAILABLE that the application would also apply to an earlier attempt of its library.
+func (o *operation) reportPossibleResend() {
+	if o.mayBeResent && routing.ParseErrorCode(o.Reply) == errorcode.Unavailable {
+		_, reason, _ := bytes.Cut(bytes.TrimSpace(o.Reply), []byte(" "))
+		reason = bytes.TrimPrefix(reason, []byte("the request was not executed: "))
+		o.Reply = routing.EncodeError(errorcode.Uncertain.Sprintf("an earlier attempt of the client library may have been executed: %s", reason))
+	}
 }
 
 // refuseAsReplay answers a write that does not execute now, but that a library may have sent before.

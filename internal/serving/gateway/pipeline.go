@@ -244,6 +244,7 @@ func (p *pipeline) finishLocked(finished *operation) {
 	if finished.isFinished = true; finished.record != 0 && finished.isHarmlessToRepeat() {
 		p.history.Withdraw(finished.record)
 	}
+	finished.reportPossibleResend()
 	p.countLocked(finished, -1)
 	p.chargeLocked(finished, len(finished.Reply))
 	if p.releaseUpstreamLocked(finished); p.isAwaited {

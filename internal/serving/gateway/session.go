@@ -203,6 +203,7 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
+	added.mayBeResent = s.ResendsWrites && added.IsWrite && added.IsIdempotent
 	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
 	added.isDataRead = !added.IsWrite && added.StartsWatch == nil
@@ -226,5 +227,6 @@ func (s *session) addOperation(added *operation) {
 		s.pipeline.add(added)
 		return
 	}
+	added.reportPossibleResend()
 	s.pipeline.addReply(added.Reply)
 }
