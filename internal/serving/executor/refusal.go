@@ -199,7 +199,7 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 		reason, address = refusalWatching, ""
 	case group.precedesProposedWrite(index):
 		reason, address = refusalPrecedesWrite, ""
-	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load() && (address == "" || e.mayFollowFailedDials()):
+	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load() && (address == "" || e.mayFollowRestart(group.firstIndex+int64(index))):
 		// The library would spend its attempts on any other reply, and could then get MOVED for the last.
 		reason, address = refusalWatchRetry, ""
 	case stream.isRefusalPartial.Load():
@@ -219,9 +219,10 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 	}
 }
 
-// mayFollowFailedDials reports whether earlier attempts of a request for another primary may have found this node down.
-func (e *Executor) mayFollowFailedDials() bool {
-	return !e.wasDeposed.Load() && time.Since(e.createdAt) < maxRedialDuration
+// mayFollowRestart reports whether this node's restart may have failed earlier attempts of the request at requestIndex of
+// its stream. They may have found the node down, or at any later time have used pooled connections that the restart closed.
+func (e *Executor) mayFollowRestart(requestIndex int64) bool {
+	return !e.wasDeposed.Load() && (requestIndex == 0 || time.Since(e.createdAt) < maxRedialDuration)
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {

@@ -33,5 +33,9 @@ func TestWatchOfGoRedisIsNotRedirectedJustAfterStart(t *testing.T) {
 		f.connect().send("WATCH {a}").expectReplies(movedToOther)
 		time.Sleep(10 * time.Second)
 		c.send("WATCH {a}").expectReplies(movedToOther)
+
+		// Or they may have used pooled TLS connections, whose closure the library does not notice.
+		c = f.connect().nameLibrary("go-redis")
+		c.send("WATCH {a}").send("UNWATCH").send("WATCH {a}").expectReplies("-UNAVAILABLE", "OK", movedToOther)
 	})
 }
