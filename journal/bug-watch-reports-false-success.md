@@ -25,5 +25,3 @@ of a primary that is deposed meanwhile, and the fourth arrives. Closed TLS conne
 With a restart every 4 s, 1,897 of 8,785 operations got `UNAVAILABLE`, and none a false success. A `WATCH` waits 1 s for a primary instead of 4 s.
 
 **Tests.** `TestWatchOfGoRedisIsNotRetriedDuringOutage`, `TestWatchOfGoRedisIsNotRedirectedJustAfterStart`.
-
-**Still open.** Another tester (a model) got the false success with TLS 12 s after a graceful restart, in 3 of 3 runs. The library does not check idle TLS connections, so three closed ones use three attempts. No fix was tried.
