@@ -2,6 +2,9 @@
 
 - **Found by:** a tester (a model), on real processes. Release 8207e64 has it too.
 - **Symptom:** The only old voter with a disk returned with one flipped bit in its log. `inspect --shard` exited with 0 and listed 0 or 5 of 20 lost payments, in 7 of 7 runs.
-- **Cause, by reading:** The node cuts or resets the log before it learns of the recovery, and keeps no record of that. `visitErrantLog` accepts an empty log, and a cut one is no longer `Damaged`.
-- **Still open.** No fix was tried. The node could save the range that the damage removed, and fail the audit if a recovery has excluded it.
-- **Test:** `TestInspectReportsLostWriteOfDamagedLog`, an expected failure.
+- **Cause:** The node cut or reset the log before it learned of the recovery, and kept no record of that. `visitErrantLog` accepted an empty log, and a cut one is no longer `Damaged`.
+- **Fix:** Before the repair, and before a refill replaces the storage, the log writes a gap file with its last known epoch and its sealed sequence. The audit lists what it can read, and fails if a recovery after that epoch starts at or before that sequence. An empty errant log whose base is beyond the fork counts as purged.
+- **Same mistake:** A provisional discard that was renamed to `.corrupt` failed one audit at most. It now fails each, if the history has a recovery.
+- **Rejected:** Failing for any damage before a recovery. A log that was repaired months earlier would fail every audit.
+- **Cost:** One small file for each damaged start. The audit can fail although other nodes have supplied every write. Without a valid seal the end is unknown, so any later recovery fails it until the file is deleted. Intact frames after the damaged one are still not listed.
+- **Tests:** `TestInspectReportsLostWriteOfDamagedLog`, `TestAuditFailsOnlyIfDamageMayHideLostFrames`, `TestAuditFailsForCorruptDiscardAfterRecovery`.

@@ -3,21 +3,12 @@
 package knownissues
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var voterIDs = []string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}
@@ -52,45 +43,4 @@ func TestIsolatedVotersAcknowledgeNothingAfterForcedFailover(t *testing.T) {
 	keyCount, err := survivor.Read(f.ctx, "EXISTS", "key").AsInt64()
 	requireNoError(t, err)
 	expectFailure(t, reply == "OK" && keyCount == 0, "the old primary sent reply=%q, and the new one has key_count=%d", reply, keyCount)
-}
-
-// Only one old voter returns with its disk, and one bit of the lost write is flipped in its log.
-func TestInspectReportsLostWriteOfDamagedLog(t *testing.T) {
-	const key = "lost-write"
-	f := startRecoverableFixture(t)
-	holder := f.getPrimary()
-	requireNoError(t, f.Partition(voterIDs, []string{"east"}))
-	f.dialPrimary().expectReply("OK", "SET "+key+" 1")
-	findSegment := func() (string, []byte) {
-		paths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "log", "*.log"))
-		requireNoError(t, err)
-		for _, path := range paths {
-			if contents, _ := os.ReadFile(path); bytes.Contains(contents, []byte(key)) {
-				return path, contents
-			}
-		}
-		return "", nil
-	}
-	for path, _ := findSegment(); path == ""; path, _ = findSegment() {
-		requireNoError(t, f.ctx.Err())
-		time.Sleep(pollInterval)
-	}
-	requireNoError(t, f.Kill(voterIDs...))
-	f.forceFailover()
-
-	path, contents := findSegment()
-	contents[bytes.Index(contents, []byte(key))] ^= 1
-	requireNoError(t, os.WriteFile(path, contents, 0o600))
-	for _, node := range f.Config.Nodes {
-		if slices.Contains(voterIDs, node.ID) && node.ID != holder.ID {
-			requireNoError(t, os.RemoveAll(node.DataDirectory))
-		}
-	}
-	requireNoError(t, errors.Join(f.Heal(), f.StartProcesses(voterIDs...)))
-	var output []byte
-	err := context.DeadlineExceeded
-	for ; err != nil && f.ctx.Err() == nil; time.Sleep(10 * pollInterval) {
-		output, err = exec.CommandContext(f.ctx, devtest.BuildBinary(t), "inspect", "--shard", "0", "--dir", f.Directory).CombinedOutput()
-	}
-	expectFailure(t, err == nil && !bytes.Contains(output, []byte(key)), "inspect printed output=%q with error=%v, expected key=%s or a failure", output, err, key)
 }

@@ -63,10 +63,11 @@ func VisitExcluded(layout datadir.Layout, current *wal.Log, visit func(frame.Fra
 
 // VisitErrant visits the frames of the kept errant logs that current, the node's
 // present log, does not have (T4), and those of other quarantined logs that a recovery has lost.
+// It then returns an error if damage or a purge may have removed some.
 func VisitErrant(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
 	paths, err := layout.ListErrantLogs()
 	lostPaths, lostErr := listLostLogs(layout, current.History())
-	err = errors.Join(err, lostErr)
+	err = errors.Join(err, lostErr, wal.CheckGaps(layout.FS, layout.DiscardPath(), current.History()))
 	for _, path := range append(paths, lostPaths...) {
 		if visitErr := visitErrantLog(layout, path, current, visit); visitErr != nil {
 			err = errors.Join(err, fmt.Errorf("read errant log in directory=%s: %w", path, visitErr))
@@ -98,17 +99,17 @@ func listLostLogs(layout datadir.Layout, history gtid.Set) (lostPaths []string, 
 // current one no longer has the hashes, only the last frame is known to differ.
 func visitErrantLog(layout datadir.Layout, path string, current *wal.Log, visit func(frame.Frame) error) error {
 	errant, err := OpenLog(layout, path)
-	if err != nil || errant.Base() == errant.Last().Sequence {
+	if err != nil {
 		return err
 	}
 	base, last := errant.Base(), errant.Last().Sequence
 	// The hash chain makes every frame after an errant one errant too.
-	sharedCount := sort.Search(int(last-base-1), func(index int) bool {
+	sharedCount := sort.Search(max(int(last-base)-1, 0), func(index int) bool {
 		isExcluded, searchErr := contradicts(current, errant, base+gtid.Sequence(index)+1)
 		err = errors.Join(err, searchErr)
 		return isExcluded
 	})
-	if err == nil {
+	if err == nil && base < last {
 		err = VisitLog(errant, base+gtid.Sequence(sharedCount), last, visit)
 	}
 	switch {

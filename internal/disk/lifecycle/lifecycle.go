@@ -61,7 +61,7 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 	}
 	sealedSequence := cmp.Or(state.UnsealedFrom, math.MaxUint64) - 1
 	log, err := wal.OpenReadOnly(wal.Options{
-		FS: directory.FS, Directory: directory.LogPath(), VerifyAfter: math.MaxUint64,
+		FS: directory.FS, Directory: directory.LogPath(), DiscardDirectory: directory.DiscardPath(), VerifyAfter: math.MaxUint64,
 		OnUnsealed: func(sealed gtid.Sequence, _ bool) error {
 			if state.SealsLog {
 				sealedSequence = min(sealedSequence, sealed)
@@ -72,6 +72,10 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 	var end gtid.Position // After a read error, every mark exceeds the zero result.
 	if err == nil {
 		defer func() { _ = log.Close() }() // The log is read-only.
+		// OpenLog would record the epoch of the new storage, which may follow a recovery.
+		if err := log.SaveGap(); err != nil {
+			return err
+		}
 		if log.Damaged() && !replacesLog {
 			return nil // OpenLog ends the incarnation, unless the log itself reaches the new storage.
 		}

@@ -19,6 +19,7 @@ import (
 const (
 	provisionalSuffix = ".provisional"
 	finalSuffix       = ".final"
+	corruptSuffix     = ".corrupt"
 	// unacknowledgedSuffix marks a final discard that no recovery caused, so that
 	// none of its writes was ever acknowledged.
 	unacknowledgedSuffix = ".unacknowledged" + finalSuffix
@@ -130,7 +131,7 @@ func (l *Log) FinalizeDiscards(committed gtid.Sequence) error {
 func (l *Log) finalizeDiscard(path string, committed gtid.Set) error {
 	suffix, err := readDiscard(l.options.FS, path)
 	if errors.Is(err, ErrCorrupt) {
-		return errors.Join(err, l.options.FS.Rename(path, path+".corrupt"))
+		return errors.Join(err, l.options.FS.Rename(path, path+corruptSuffix))
 	}
 	if err != nil {
 		return err

@@ -60,7 +60,7 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// DiscardDirectory receives the frames that Truncate removes.
+	// DiscardDirectory receives the frames that Truncate removes, and the gap files.
 	DiscardDirectory string
 	// SegmentSize is the size in bytes at which a segment is full. Its first batch may exceed it.
 	SegmentSize int64
@@ -119,6 +119,8 @@ func (s *segment) getBaseSequence() gtid.Sequence { return s.base.History.Last()
 type Log struct {
 	options Options
 	damaged bool
+	// hasDamagedSuffix is set if the damage may have removed frames at the end.
+	hasDamagedSuffix bool
 	// hasCorruptPrefix is set if Open has skipped damaged frames that storage holds.
 	hasCorruptPrefix bool
 	// syncPointFile is nil in a read-only or closed log.

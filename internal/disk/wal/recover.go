@@ -72,6 +72,9 @@ func (l *Log) open() error {
 			return err
 		}
 	}
+	if err := l.SaveGap(); err != nil {
+		return err
+	}
 	if l.hasCorruptPrefix && l.options.OnCorruptPrefix != nil {
 		if err := l.options.OnCorruptPrefix(); err != nil {
 			return err
@@ -124,6 +127,7 @@ func (l *Log) recover() error {
 	if err := l.verifySegments(synced); err != nil {
 		return err
 	}
+	l.hasDamagedSuffix = l.damaged
 	// These two cost no frame at the end, but leave the log's extent unknown.
 	l.damaged = l.damaged || isSyncPointCorrupt || hasLostPrefix
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -31,17 +32,25 @@ func (l *Log) ReportUnsealedFrames() error {
 	if l.options.OnUnsealed == nil {
 		return nil
 	}
-	encoded, err := markUnreadable(fsutil.ReadFile(l.options.FS, l.getSyncPointPath()))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
-		return nil
-	}
-	if err != nil || len(encoded) < syncPointSize+sealSize {
+	sealed, isForeign, err := l.readSeal()
+	if err != nil || sealed >= l.last.Position().Sequence {
 		return err
 	}
-	seal := encoded[syncPointSize:]
-	sealed := gtid.Sequence(order.Uint64(seal))
-	if xxh3.Hash(seal[:sealChecksumOffset]) != order.Uint64(seal[sealChecksumOffset:]) || sealed >= l.last.Position().Sequence {
-		return nil
+	return l.options.OnUnsealed(sealed, isForeign)
+}
+
+// readSeal returns the highest possible sequence if the log has no valid seal.
+func (l *Log) readSeal() (sealed gtid.Sequence, isForeign bool, err error) {
+	encoded, err := markUnreadable(fsutil.ReadFile(l.options.FS, l.getSyncPointPath()))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		return math.MaxUint64, false, nil
 	}
-	return l.options.OnUnsealed(sealed, !bytes.Equal(seal[8:sealChecksumOffset], encoded[syncPointChecksumOffset:syncPointSize]))
+	if err != nil || len(encoded) < syncPointSize+sealSize {
+		return math.MaxUint64, false, err
+	}
+	seal := encoded[syncPointSize:]
+	if xxh3.Hash(seal[:sealChecksumOffset]) != order.Uint64(seal[sealChecksumOffset:]) {
+		return math.MaxUint64, false, nil
+	}
+	return gtid.Sequence(order.Uint64(seal)), !bytes.Equal(seal[8:sealChecksumOffset], encoded[syncPointChecksumOffset:syncPointSize]), nil
 }

@@ -120,6 +120,11 @@ func (s Set) HasRecoveryAfter(epoch Epoch) bool {
 	return false
 }
 
+// HasRecoveryBetween is HasRecoveryAfter for the epochs that start at or before sequence.
+func (s Set) HasRecoveryBetween(epoch Epoch, sequence Sequence) bool {
+	return s.Truncate(s.getInterval(s.findInterval(sequence)).end).HasRecoveryAfter(epoch)
+}
+
 // Prefix returns the GTIDs of s up to and including sequence. If sequence is
 // inside a summary, it returns only those before the summary.
 func (s Set) Prefix(sequence Sequence) Set {
