@@ -2,9 +2,11 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/shard"
 )
@@ -218,4 +220,15 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 	}
 	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 32 })
 	runFailingScenario(t, "scenario", script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
+}
+
+// A change of the simulator's schedule can hide these violations without a fix. Other seeds must then replace them.
+func TestOperationSeedsWithUntracedViolations(t *testing.T) {
+	for seed, check := range map[uint64]string{780001176: "P3", 780001870: "E7"} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			_, err := RunOperations(seed, getTrace())
+			violation, isViolation := errors.AsType[*ViolationError](err)
+			knownissuetest.ExpectFailure(t, isViolation && violation.Check == check, "error=%v", err)
+		})
+	}
 }
