@@ -18,6 +18,8 @@ type exchange struct {
 	// forwardQueue is nil unless the group may be forwarded, with identity.
 	forwardQueue *forwardQueue
 	identity     routing.Identity
+	// closesOnRedirect is set for redis-py, whose asyncio client re-sends its requests in flight after a MOVED.
+	closesOnRedirect bool
 	// class filled the group, and counts classSize bytes of it as pending.
 	class     *trafficClass
 	classSize int
@@ -44,7 +46,7 @@ func newExchange(p *pipeline) *exchange {
 	}
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
 	if p.session.mayForward() {
-		x.forwardQueue, x.identity = &p.forwardQueue, p.session.getIdentity()
+		x.forwardQueue, x.identity, x.closesOnRedirect = &p.forwardQueue, p.session.getIdentity(), p.session.PoolsWatch
 	}
 	return x
 }

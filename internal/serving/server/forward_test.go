@@ -100,6 +100,15 @@ func TestForwardingUsesClientsPermissions(t *testing.T) {
 	})
 }
 
+func TestPlainWriteOfRedisPyIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		s.former.connectRedisPy().send("INCR {a}").expectReplies(movedToOther)
+		s.former.connectRedisPy().expectIncrement(movedToOther)
+		s.former.connectRedisPy().send("GET {a}").expectReplies("nil")
+	})
+}
+
 func TestSomeRequestsAreRedirectedAtOnce(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
 		watcher := s.former.connect().send("WATCH {a}")

@@ -62,7 +62,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		return false
 	}
 	for call := range x.Calls() {
-		if call.HasDeadline() || call.MayHaveWatchOnPrimary() {
+		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !x.followsWatch() {
 			return false
 		}
 	}

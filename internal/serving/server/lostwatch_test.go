@@ -170,9 +170,13 @@ func TestPauseOfPrimaryDoesNotRestartPeriodOfRefusals(t *testing.T) {
 func TestTransactionOfRedisPyIsForwardedUnlessItsAccountWatches(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
 		s.former.Follow(2, "other")
-		s.former.connectRedisPy().expectIncrement("[1]")
+		payment := []string{"MULTI", "TRANSFER {a}p {a}from {a}to 1", "EXEC"}
+		successor := s.successor.connect()
+		successor.send("MSET {a}from 1 {a}to 0").expectReplies("OK")
+		s.former.connectRedisPy().send(payment...).takeReplies()
+		successor.send("GET {a}to").expectReplies("1")
 		s.former.connectRedisPy().send("WATCH {a}").expectReplies(movedToOther)
-		s.former.connectRedisPy().expectIncrement(movedToOther)
+		s.former.connectRedisPy().send(payment...).expectReplies("OK", "QUEUED", movedToOther)
 	})
 }
 
