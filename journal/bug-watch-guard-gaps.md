@@ -34,6 +34,7 @@ A gateway does not see other gateways' writes, so it cannot tell whether a silen
 
 A tester (a model) then showed two more losses with several threads of redis-py, for which no fix has been tried. Transactions that call `watch()` twice overwrote a payment in 9 of 12 cases after a crash, and 8 of 12 after a gateway's restart.
 With one `WATCH`, 14 of 20 did after the primary had hung for 17 s and died: the 15 s count from the promotion, not from the loss of the connection.
+So did 6 of 6 that wrote the 65th key of a `WATCH`, which is beyond `maxMarkedKeyCount`.
 
 **Tests.** `lostwatch_test.go` of packages `server` and `gateway`. Each was seen to fail without the fix.
 

@@ -84,3 +84,24 @@ func TestRedisPyKeepsWatchAcrossHungPrimary(t *testing.T) {
 	reply := resendAfter(17 * time.Second)
 	knownissuetest.ExpectFailure(t, reply == "[501]", "EXEC got reply=%q, expected an abort", reply)
 }
+
+func TestRedisPyKeepsWatchOfManyKeys(t *testing.T) {
+	resendWithKeyCount := func(keyCount int) (reply string) {
+		runServer(t, Options{}, func(f *fixture) {
+			f.connectRedisPy().send("WATCH " + strings.Join(formatEach(keyCount-1, "{a}%d"), " ") + " {a}").expectReplies("OK")
+			f.Depose()
+			f.Promote(2)
+			f.connect().send("SET {a} 500").expectReplies("OK")
+			c := f.connectRedisPy()
+			c.expectOtherIncrement("-UNCERTAIN")
+			c.send("MULTI", "INCR {a}").expectReplies("OK", "QUEUED")
+			reply = strings.Join(c.send("EXEC").takeReplies(), ";")
+		})
+		return reply
+	}
+	if reply := resendWithKeyCount(64); !strings.HasPrefix(reply, "-UNCERTAIN") {
+		t.Fatalf("reply=%q for the 64th key", reply)
+	}
+	reply := resendWithKeyCount(65)
+	knownissuetest.ExpectFailure(t, reply == "[501]", "EXEC got reply=%q, expected an abort", reply)
+}
