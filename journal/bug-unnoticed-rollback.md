@@ -22,6 +22,16 @@ The argument below once left out the replicas. They have a write within millisec
 - **Cost:** None on the commit path. Without a rollback the rule never refuses, since a winning log has every committed frame.
 - **Side effect:** The rule also hid the mutant `F6-unknown-fork-point`. Its scenario now runs a second time without the new field.
 
+## A relay or reader that has restarted
+
+A tester (a model) lost 200 of 200 payments that restarted replicas held. Only a verified log reported its commit, and verification needs a primary.
+
+- **Fix:** A relay or reader records its commit while it is verified: at once in its host mark, and within 1 s on disk. The next process reports that value. It serves no child, so the shard waits for a voter that has the write, or for a forced failover.
+- **Tests:** `TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds`, `...RebootedReplicaExceeds`, and the mutants `E15-verified-commit` and `E12-verified-commit`.
+- **Cost:** One write to memory for each shipment that advances a replica's commit. It was not measured.
+- **Failed attempt:** Report the applied GTID of a sealed, unverified log, and ignore it once every member has answered without it. By reading, one errant reader and one dead member would then block restarted voters for good. `TestErrantReplicaBlocksNoElectionOfRestartedVoters` guards against that.
+- **Still open:** Every replica stops within 1 s of the write, and its machine restarts too. Its log may have the write, but so may an errant log. `TestRollbackIsNoticedBesideRebootedReplicas` is an expected failure.
+
 ## Why the rest has no fix
 
 `TestRollbackIsNoticedWithoutOtherHolders` is an expected failure. If no replica that answers has the write, and V's machine restarts, the memory and the disks of V, Y, Z and the store are bit for bit those of a run in which the
@@ -34,5 +44,3 @@ write never happened and V only lost power. There, three intact voters in two zo
 | Let a fourth node hear of each write before it commits. | Not built. With two of five voters lost, there is no fourth. The change to an ack set of three is itself a write that only P, V and X hold. |
 
 A counter in hardware that no snapshot restores would tell the runs apart, but would have to advance with each commit.
-
-**Still open.** A tester (a model) lost 200 of 200 payments that running replicas held, on real processes. They had restarted, and `handleMarkQuery` reports a commit only for a verified log, which needs a primary. No fix was tried. A sealed log of the same origin could report its applied GTID. `TestRollbackIsNoticedBesideRestartedReplicas` is an expected failure.

@@ -24,6 +24,8 @@ type Mark struct {
 	Reached gtid.GTID `json:"reached"`
 	// Committed is the last committed transaction that it acknowledged.
 	Committed gtid.GTID `json:"committed,omitzero"`
+	// VerifiedCommit is the latest value for ElectionState.VerifiedCommit. Only a host mark has it (E15).
+	VerifiedCommit gtid.GTID `json:"verified_commit,omitzero" cbor:"-"`
 }
 
 // Marks holds at most one mark for each process, the highest first. It must not be modified.

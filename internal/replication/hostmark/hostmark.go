@@ -1,4 +1,4 @@
-// Package hostmark keeps a voter's own mark in its machine's memory. The mark outlives the
+// Package hostmark keeps a node's own mark in its machine's memory. The mark outlives the
 // process, and no snapshot of a disk contains it, so it proves a rollback of the data directory (E15).
 package hostmark
 

@@ -90,12 +90,14 @@ func (r *Replica) startIncarnation(stateLoss string) {
 	r.state.Incarnation = shard.NewIncarnation(predecessors, r.options.Random.Uint64())
 	if stateLoss != "" {
 		predecessors = nil
+		r.markStore.verifiedCommit = gtid.GTID{} // A copied disk may be of another history.
 		r.replaceLostIncarnation(stateLoss)
 	}
 	r.setPredecessors(predecessors)
 	// The mark of a disk that a restore has replaced belongs to another history.
 	if slices.ContainsFunc(r.options.HostMarks, latest.SharesDiskWith) {
 		r.eraseRolledBack(r.options.HostMarks)
+		r.markStore.raiseVerifiedCommit(r.options.HostMarks[0].VerifiedCommit)
 	}
 }
 

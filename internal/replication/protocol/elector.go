@@ -35,7 +35,7 @@ type elector struct {
 // startElector starts afresh from the origin in the node's state.
 func (r *Replica) startElector() {
 	r.elector = elector{}
-	r.markStore, r.inheritance = markStore{marks: &r.state.Election.Marks}, inheritance{}
+	r.markStore, r.inheritance = markStore{marks: &r.state.Election.Marks, verifiedCommit: r.state.Election.VerifiedCommit}, inheritance{}
 	r.primary, r.inherited = primaryState{}, nil
 	r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.getOrigin().Epoch)
 	r.loadMembership()
@@ -88,6 +88,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 }
 
 func (r *Replica) advanceElection() {
+	r.recordVerifiedCommit()
 	r.advanceMarks(r.isVoter() || r.elector.preVotes.HasMember(r.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if r.leadership != nil {

@@ -37,7 +37,7 @@ func (r *Replica) eraseRolledBack(marks shard.Marks) {
 
 func (r *Replica) setPredecessors(predecessors []shard.Predecessor) {
 	state := *r.state.Election
-	state.Predecessors, state.HasInherited = predecessors, r.inheritance.isGranted
+	state.Predecessors, state.HasInherited, state.VerifiedCommit = predecessors, r.inheritance.isGranted, r.markStore.verifiedCommit
 	r.state.Election = &state
 	if r.inherited = nil; state.HasInherited {
 		r.inherited = state.ListPredecessors()
@@ -117,6 +117,8 @@ func (r *Replica) isAwaitingMarks(id string) bool {
 // describeInheritance returns a clause about the mark stores that this voter awaits, or "".
 func (r *Replica) describeInheritance() string {
 	switch i := &r.inheritance; {
+	case len(r.inherited) > 0 && i.knownCommit.Compare(r.log.Last().GTID) > 0:
+		return fmt.Sprintf("; this voter has restarted, and counts only for a log with committed gtid=%s", i.knownCommit)
 	case i.isGranted || len(r.state.Election.Predecessors) == 0:
 		return ""
 	case i.refusedBy != "":

@@ -11,9 +11,11 @@ import (
 // markStore holds what this node has recorded of all voters (E11).
 type markStore struct {
 	// marks is shared with feeds, and so replaced rather than modified.
-	marks     *shard.Marks
-	isUnsaved bool
-	save      pacer
+	marks *shard.Marks
+	// verifiedCommit stays true whatever another program does to the log, unlike the applied GTID after a start.
+	verifiedCommit gtid.GTID
+	isUnsaved      bool
+	save           pacer
 }
 
 func (s *markStore) merge(marks shard.Marks) {
@@ -22,13 +24,22 @@ func (s *markStore) merge(marks shard.Marks) {
 	}
 }
 
+// raiseVerifiedCommit reports whether commit was later than verifiedCommit.
+func (s *markStore) raiseVerifiedCommit(commit gtid.GTID) bool {
+	if commit.Compare(s.verifiedCommit) <= 0 {
+		return false
+	}
+	s.verifiedCommit, s.isUnsaved = commit, true
+	return true
+}
+
 // flush returns state, or a copy with the present marks if they are due to be saved.
 func (s *markStore) flush(now time.Duration, state *shard.ElectionState) *shard.ElectionState {
 	if !s.isUnsaved || !s.save.tryAcquire(now, markInterval) {
 		return state
 	}
 	flushed := *state
-	flushed.Marks, s.isUnsaved = *s.marks, false
+	flushed.Marks, flushed.VerifiedCommit, s.isUnsaved = *s.marks, s.verifiedCommit, false
 	return &flushed
 }
 
@@ -43,20 +54,41 @@ func (r *Replica) saveHostMark() {
 	if reached == r.hostMarked {
 		return
 	}
+	r.writeHostMark(reached)
+}
+
+func (r *Replica) writeHostMark(reached gtid.GTID) {
 	r.hostMarked = reached
 	if !r.log.History().Contains(reached) {
 		reached.Sequence = 0
 	}
-	r.effects.SaveHostMark(shard.Mark{Node: r.options.ID, Incarnation: r.state.Incarnation, Reached: reached})
+	r.effects.SaveHostMark(shard.Mark{Node: r.options.ID, Incarnation: r.state.Incarnation, Reached: reached, VerifiedCommit: r.markStore.verifiedCommit})
+}
+
+// recordVerifiedCommit keeps the commit for the next process, which no primary may be left to verify (E12).
+func (r *Replica) recordVerifiedCommit() {
+	if r.isVerified && !r.isVoter() && r.markStore.raiseVerifiedCommit(r.getKnownCommit()) {
+		r.writeHostMark(gtid.GTID{Epoch: r.savedState.PromisedEpoch, Sequence: r.log.Synced()})
+	}
+}
+
+// getKnownCommit returns the last GTID that is known to be committed since the origin, or zero.
+func (r *Replica) getKnownCommit() gtid.GTID {
+	commit := r.markStore.verifiedCommit
+	// An unverified log may be errant.
+	if current := (gtid.GTID{Epoch: r.log.History().EpochAt(r.commit), Sequence: r.commit}); r.isVerified && current.Compare(commit) > 0 {
+		commit = current
+	}
+	// The origin's recovery may have lost an earlier frame.
+	if epoch := r.getOrigin().Epoch; commit.Epoch <= epoch || commit.Epoch.Generation() != epoch.Generation() {
+		return gtid.GTID{}
+	}
+	return commit
 }
 
 func (r *Replica) handleMarkQuery(from string, query MarkQuery) {
 	r.recordProgress()
-	report := MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation}
-	// An unverified log may be errant, and the origin's recovery may have lost an earlier frame.
-	if epoch := r.log.History().EpochAt(r.commit); r.isVerified && epoch > r.getOrigin().Epoch {
-		report.Commit = gtid.GTID{Epoch: epoch, Sequence: r.commit}
-	}
+	report := MarkReport{Incarnation: query.Incarnation, Marks: *r.markStore.marks, Responder: r.state.Incarnation, Commit: r.getKnownCommit()}
 	r.send(from, Message{MarkReport: &report})
 }
 

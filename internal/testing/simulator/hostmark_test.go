@@ -73,6 +73,40 @@ func TestHostMarkOfOtherDiskIsIgnored(t *testing.T) {
 
 // No mark exceeds the old disk, but the relays and readers have the write that it lacks.
 func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
+	testRollbackBesideReplicas(t, 0, func(*node) {})
+}
+
+func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
+	testRollbackBesideReplicas(t, 0, func(replica *node) {
+		replica.kill()
+		replica.start()
+	})
+}
+
+func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
+	testRollbackBesideReplicas(t, 1500*time.Millisecond, func(replica *node) { replica.losePower(0) })
+}
+
+// The reader has applied and sealed frames that no voter has, and the election needs every running voter.
+func TestErrantReplicaBlocksNoElectionOfRestartedVoters(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.expectWrites()
+		for _, voter := range s.listVoters() {
+			voter.powerOffIndefinitely()
+		}
+		reader := s.findNode("reader1")
+		reader.kill()
+		s.expect(reader.appendForgedFrames(100, true), "frames can be forged")
+		reader.start()
+		for _, voter := range s.listVoters()[2:] {
+			voter.restorePower()
+		}
+		s.expectWriteWithin(resumeTimeout)
+	})
+}
+
+// testRollbackBesideReplicas calls restartReplica for each relay and reader once the voters have been down for restartDelay.
+func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restartReplica func(*node)) {
 	runScenario(t, func(s *scenario) {
 		rolledBack, holder, lagging := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
 		for _, n := range lagging {
@@ -83,6 +117,13 @@ func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
 		s.runFor(50 * time.Millisecond)
 		s.primary.powerOffIndefinitely()
 		holder.powerOffIndefinitely()
+		if restartDelay > 0 {
+			rolledBack.pause(forever)
+			s.runFor(restartDelay)
+		}
+		for _, replica := range removeNodes(s.nodes, s.listVoters()...) {
+			restartReplica(replica)
+		}
 		s.checker.hasLostCopy = true
 		rolledBack.replaceDisk(rolledBack.image.root, 0)
 		for _, n := range lagging {

@@ -170,8 +170,8 @@ func TestAddedNodeServesNoLostWrite(t *testing.T) {
 	runFailingScenario(t, "P3", newScript(true))
 }
 
-// TestRolledBackVoterElectsNoLogThatReplicaExceeds is the same case without the restart of the relays and readers.
-func TestRollbackIsNoticedBesideRestartedReplicas(t *testing.T) {
+// TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds is the same case with a later power loss of the relays and readers.
+func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
 	runFailingScenario(t, "E7", func(s *scenario) {
 		rolledBack, holder, lagging := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
 		for _, n := range lagging {
@@ -183,8 +183,7 @@ func TestRollbackIsNoticedBesideRestartedReplicas(t *testing.T) {
 		s.primary.powerOffIndefinitely()
 		holder.powerOffIndefinitely()
 		for _, n := range removeNodes(s.nodes, s.listVoters()...) {
-			n.kill()
-			n.start()
+			n.losePower(0)
 		}
 		s.checker.hasLostCopy = true
 		rolledBack.replaceDisk(rolledBack.image.root, 0)
