@@ -10,6 +10,9 @@ such a node was not considered as the source, even if it alone had the last paym
 **Wrong turn.** The first fix asked only the copy's members whether it was old. A second tester let those lag, and lost 300 of 300 payments. A recovery now always polls the file's
 other nodes, and believes any of them (`TestLaterMemberAloneRevealsOldCopy`). A silent one delays it by up to 4 s.
 
+With TLS that still missed a later member at the address of a replaced one, since the controller expected the certificate of the node in the copy. A third tester (a model) lost 300 of 300 payments.
+The controller now accepts either (`TestRecoveryFromOldCopyFindsMemberAtReusedAddress`). It goes on accepting the node of the file at that address until it restarts.
+
 **Rejected.** Refusing when the file has another node would also refuse a file that still lists a removed one.
 
 **Test.** `TestRecoveryFromOldCopyKeepsLaterMembers` fails without the fix, with and without a primary.

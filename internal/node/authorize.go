@@ -96,12 +96,13 @@ func (n *node) getMembers() map[string]metadata.NodeSpec {
 	return nil
 }
 
-// findServer returns the ID of the member that should answer at address.
-func (n *node) findServer(address string) string {
+// findServers returns the IDs of the members that may answer at address.
+func (n *node) findServers(address string) []string {
+	var ids []string
 	for id, member := range n.getMembers() {
 		if address == member.PeerAddress || address == member.AdminAddress || address == member.ClientAddress {
-			return id
+			ids = append(ids, id)
 		}
 	}
-	return ""
+	return ids
 }

@@ -148,7 +148,7 @@ func (n *node) serve(ctx context.Context) (err error) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	n.Network.ExpectServers(n.findServer)
+	n.Network.ExpectServers(n.findServers)
 	n.followStore(background, &goroutines)
 	goroutines.Go(func() { n.serveAdmin(background, listener) })
 	goroutines.Go(func() { n.trackBackupProgress(background) })

@@ -212,6 +212,38 @@ func TestLaterMemberAloneRevealsOldCopy(t *testing.T) {
 	h.expectKey("later")
 }
 
+func TestRecoveryFromOldCopyFindsMemberAtReusedAddress(t *testing.T) {
+	t.Parallel()
+	const replacedID, addedID = "s0-reader2", "s0-reader3"
+	laggingIDs := []string{"s0-relay1", "s0-reader1"}
+	h := startTwoRegions(t, true)
+	h.run("verify")
+	h.run("remove-node " + addedID)
+	h.check(h.Stop(eastNodeIDs...))
+	restoreStore := h.copyStore()
+	h.run("remove-node " + replacedID)
+	replaced, err := h.Config.FindNode(replacedID)
+	h.check(err)
+	h.Config.Nodes = slices.DeleteFunc(slices.Clone(h.Config.Nodes), func(node config.Node) bool { return node.ID == replacedID })
+	added := &h.Config.Nodes[slices.IndexFunc(h.Config.Nodes, func(node config.Node) bool { return node.ID == addedID })]
+	added.Client, added.Peer, added.Admin = replaced.Client, replaced.Peer, replaced.Admin
+	path := filepath.Join(h.Directory, config.FileName)
+	h.check(os.Remove(path))
+	h.check(h.Config.Create(path))
+	h.check(h.StartProcesses(addedID))
+	h.run("add-node " + addedID)
+	h.startPayments()()
+	h.waitForReplication(addedID)
+	h.check(h.Kill("home"))
+	restoreStore()
+	h.check(h.StartProcesses(laggingIDs...))
+	h.waitForLogs(laggingIDs...)
+	h.run("force-failover 0 --accept-data-loss", addedID)
+	if h.getNode(0, addedID).ID == "" {
+		t.Fatalf("the recovery has dropped node=%s", addedID)
+	}
+}
+
 func TestRemovedVotersElectNobodyBesideTheirOldStore(t *testing.T) {
 	t.Parallel()
 	h := startHarness(t, devcluster.Options{

@@ -42,7 +42,7 @@ type Network struct {
 	credentials   *credentialStore // Nil without TLS.
 	httpClient    *http.Client
 	suspensions   datagramSuspensions
-	findServer    atomic.Pointer[func(address string) string]
+	findServers   atomic.Pointer[func(address string) []string]
 }
 
 // New returns a Network. It fails if the certificates cannot be loaded.
@@ -82,10 +82,10 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// ExpectServers makes Dial accept only the certificate of the process that
-// findServer names for the address. One host's processes share its addresses.
-func (n *Network) ExpectServers(findServer func(address string) (identity string)) {
-	n.findServer.Store(&findServer)
+// ExpectServers makes Dial accept only the certificate of a process that
+// findServers names for the address. One host's processes share its addresses.
+func (n *Network) ExpectServers(findServers func(address string) (identities []string)) {
+	n.findServers.Store(&findServers)
 }
 
 // Dial connects to another process's listener and completes the TLS handshake, if any.
@@ -102,8 +102,12 @@ func (n *Network) dialSecurely(ctx context.Context, dial DialFunc, address strin
 		return connection, nil
 	}
 	configuration := n.NewClientTLS()
-	if findServer := n.findServer.Load(); findServer != nil {
-		configuration = n.NewClientTLS((*findServer)(address))
+	if findServers := n.findServers.Load(); findServers != nil {
+		identities := (*findServers)(address)
+		if len(identities) == 0 {
+			identities = []string{""} // An empty list would accept every identity.
+		}
+		configuration = n.NewClientTLS(identities...)
 	}
 	configuration.ServerName, _, _ = net.SplitHostPort(address)
 	client := tls.Client(connection, configuration)

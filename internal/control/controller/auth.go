@@ -1,9 +1,9 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
@@ -62,12 +62,14 @@ func requireOperator(request *http.Request) error {
 	return nil
 }
 
-// findServer returns the id of the process that should answer at address.
-func (c *controller) findServer(address string) string {
+// findServers returns the IDs of the processes that may answer at address.
+// An old copy of the store and the cluster file can name different nodes there.
+func (c *controller) findServers(address string) []string {
 	for _, other := range c.Cluster.Controllers {
 		if address == other.StorePeer.Address || address == other.Admin.Address {
-			return other.ID
+			return []string{other.ID}
 		}
 	}
-	return cmp.Or(c.observer.findNodeID(address), c.unlistedObserver.findNodeID(address))
+	ids := []string{c.observer.findNodeID(address), c.unlistedObserver.findNodeID(address)}
+	return slices.DeleteFunc(ids, func(id string) bool { return id == "" })
 }

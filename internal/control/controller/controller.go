@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	c := newController(options, self, store)
 	c.member = member
-	options.Network.ExpectServers(c.findServer)
+	options.Network.ExpectServers(c.findServers)
 	group.Go(func() error { return c.serve(ctx, listener) })
 	for _, run := range []func(context.Context){
 		c.operations.watch,
