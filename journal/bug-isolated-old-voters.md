@@ -12,8 +12,9 @@
 | The old voters reach only the store, as an external one. | A running voter ignored a record of another store identity. | A record with a primary of a later generation fences it. | `TestOldVotersThatReachOnlyTheStoreAreFenced` |
 | Removed voters restart, and reach one survivor and one node that has missed the failover. | Survivors refuse a removed node's mark queries, and one contradicted witness fenced nobody. They elected a primary after 5 s. | A starting voter asks all members, and one witness suffices unless a voter has a working primary. A first attempt believed readers too, which go on naming a dead primary. | `TestRemovedVotersThatRestartAreFencedByOneWitness` |
 | The same in one region, beside their old store. | The vote did not wait for that check. A tester saw them elect after 200 ms, and lost up to 36 payments. | A restarted voter counts only after one check. | `TestRemovedVotersElectNobodyBesideTheirOldStore` |
+| They start before their network. | A check that nobody had answered counted, and a silent member delayed the next. A tester lost up to 34 payments. | A restarted voter takes election messages from a voter only after a check that started once it had heard from that voter. | `TestRemovedVotersThatStartBeforeTheirNetworkElectNobody` |
 
-**Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
+**Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms, and elects with another voter 2 s after it first hears from it. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
 
 ## Why the rest has no fix
 

@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
@@ -22,6 +25,18 @@ const (
 // watchGeneration fences this node if it is a voter that has missed a forced failover (S3).
 // It asks for routes, which members give even to a node that the shard has removed.
 func (n *node) watchGeneration(ctx context.Context) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-n.peerChecks.due: // It does not queue behind a check that waits for a silent member.
+				checks.Go(func() { n.checkGeneration(ctx) })
+			}
+		}
+	})
 	for {
 		select {
 		case <-ctx.Done():
@@ -29,29 +44,69 @@ func (n *node) watchGeneration(ctx context.Context) {
 		case <-n.generationCheckDue:
 		case <-time.After(generationCheckInterval):
 		}
-		i, state := n.instance.Load(), n.directory.State()
-		election := state.Election
-		if i == nil || election == nil || n.view.Load() == nil || !i.getProgress().IsVoter {
-			continue
+		n.checkGeneration(ctx)
+	}
+}
+
+// checkGeneration is one check of watchGeneration. Calls may overlap.
+func (n *node) checkGeneration(ctx context.Context) {
+	peerIDs := n.peerChecks.listPeers()
+	i, state := n.instance.Load(), n.directory.State()
+	election := state.Election
+	if i == nil || election == nil || n.view.Load() == nil || !i.getProgress().IsVoter {
+		return
+	}
+	origin := election.Origin
+	if state.IsSuperseded() {
+		i.fenceOrigin(origin, shard.FormatSupersededStoreID(state.PromisedEpoch))
+		return
+	}
+	if record := n.view.Load().Record; record.StoreID != state.StoreID && record.Primary != "" && record.PrimaryEpoch.Generation() > origin.Epoch.Generation() {
+		i.fenceOrigin(origin, shard.FormatSupersededStoreID(record.PrimaryEpoch))
+		return
+	}
+	// A removed voter gets no answer to its mark queries, so only this check precedes its election (E13).
+	isStarting := i.getProgress().CurrentAt.Before(n.startedAt)
+	if isStarting || n.sampleLaterRecovery(ctx, origin) {
+		if storeID := nodeapi.ChooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
+			i.fenceOrigin(origin, storeID)
+			return
 		}
-		origin := election.Origin
-		if state.IsSuperseded() {
-			i.fenceOrigin(origin, shard.FormatSupersededStoreID(state.PromisedEpoch))
-			continue
-		}
-		if record := n.view.Load().Record; record.StoreID != state.StoreID && record.Primary != "" && record.PrimaryEpoch.Generation() > origin.Epoch.Generation() {
-			i.fenceOrigin(origin, shard.FormatSupersededStoreID(record.PrimaryEpoch))
-			continue
-		}
-		// A removed voter gets no answer to its mark queries, so only this check precedes its election (E13).
-		isStarting := i.getProgress().CurrentAt.Before(n.startedAt)
-		if isStarting || n.sampleLaterRecovery(ctx, origin) {
-			if storeID := nodeapi.ChooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
-				i.fenceOrigin(origin, storeID)
-				continue
-			}
-		}
-		n.isGenerationChecked.Store(true)
+	}
+	n.peerChecks.markChecked(peerIDs)
+	n.isGenerationChecked.Store(true)
+}
+
+// peerChecks records, for each voter that has contacted this process, whether a check that started afterwards has passed.
+type peerChecks struct {
+	mutex     sync.Mutex
+	isChecked map[string]bool
+	due       wakeup.Signal
+}
+
+// requestCheck reports whether a check has passed that started after the first call with id. That call starts one.
+func (c *peerChecks) requestCheck(id string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isChecked, isKnown := c.isChecked[id]
+	if !isKnown {
+		c.isChecked[id] = false
+		c.due.Notify()
+	}
+	return isChecked
+}
+
+func (c *peerChecks) listPeers() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.isChecked))
+}
+
+func (c *peerChecks) markChecked(ids []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range ids {
+		c.isChecked[id] = true
 	}
 }
 

@@ -126,6 +126,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Effects:          effects{i.transport, i},
 		IsRebuildBlocked: func() bool { return n.diskReport.get().RebuildError != "" },
 		MayInherit:       n.requestGenerationCheck,
+		MayElectWith:     n.peerChecks.requestCheck,
 		ReadClock:        func() time.Duration { return time.Since(n.startedAt) + i.suspensions.GetTotal() },
 		ShardClock:       n.shardClock,
 		GetService:       i.getService,

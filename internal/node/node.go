@@ -72,6 +72,7 @@ type node struct {
 	// isGenerationChecked is set once watchGeneration has found no later recovery. generationCheckDue wakes it.
 	isGenerationChecked atomic.Bool
 	generationCheckDue  wakeup.Signal
+	peerChecks          peerChecks
 	// isFetchingSnapshot is set during fetchSnapshot.
 	isFetchingSnapshot atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
@@ -109,6 +110,7 @@ func Run(ctx context.Context, options Options) error {
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
 	n.generationCheckDue = wakeup.New()
+	n.peerChecks = peerChecks{isChecked: make(map[string]bool), due: wakeup.New()}
 	n.metrics = newMetrics(n)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)

@@ -48,6 +48,9 @@ func (r *Replica) handleMarkReport(from string, report MarkReport) {
 	if report.Incarnation == r.state.Incarnation {
 		r.observeMarks(report.Marks)
 		r.inheritance.query.RecordAnswer(from)
+		if r.isMember(from) {
+			r.requestPeerCheck(from) // Early, so that the check delays no election.
+		}
 		r.addressOwners[from] = report.Responder
 		if report.Commit.Compare(r.inheritance.knownCommit) > 0 {
 			r.inheritance.knownCommit = report.Commit
@@ -112,6 +115,11 @@ func (r *Replica) sendMarkQuery(id string) {
 // isAwaitingMarks reports whether this voter has inherited without the answer of node id.
 func (r *Replica) isAwaitingMarks(id string) bool {
 	return len(r.inherited) > 0 && !r.inheritance.query.HasAnswered(id)
+}
+
+// requestPeerCheck returns the result of Options.MayElectWith for node id.
+func (r *Replica) requestPeerCheck(id string) bool {
+	return r.options.MayElectWith == nil || id == r.options.ID || r.options.MayElectWith(id)
 }
 
 // describeInheritance returns a clause about the mark stores that this voter awaits, or "".

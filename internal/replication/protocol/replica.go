@@ -40,6 +40,9 @@ type Options struct {
 	// MayInherit, unless nil, is false until the node has asked the members for a later recovery
 	// in a way that they answer even after its removal (E13). It must not block.
 	MayInherit func() bool
+	// MayElectWith, unless nil, is like MayInherit, but counts only a check that started after its
+	// first call with id. An earlier one may have run without a network.
+	MayElectWith func(id string) bool
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
@@ -261,6 +264,8 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.handleLogQuery(from, *message.LogQuery)
 	case message.isPartOfElection() && r.isAwaitingMarks(from):
 		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
+	case message.isPartOfElection() && len(r.inherited) > 0 && r.isVoter() && !r.requestPeerCheck(from):
+		// The sender repeats the message (E13).
 	case message.Suspicion != nil:
 		r.handleSuspicion(from, *message.Suspicion)
 	case message.VoteRequest != nil:
