@@ -2,7 +2,7 @@ package simulator
 
 import (
 	"errors"
-	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -221,13 +221,18 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 	runFailingScenario(t, "scenario", script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
 }
 
-// A change of the simulator's schedule can hide these violations without a fix. Other seeds must then replace them.
-func TestOperationSeedsWithUntracedViolations(t *testing.T) {
-	for seed, check := range map[uint64]string{780001176: "P3", 780001870: "E7"} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			_, err := RunOperations(seed, getTrace())
-			violation, isViolation := errors.AsType[*ViolationError](err)
-			knownissuetest.ExpectFailure(t, isViolation && violation.Check == check, "error=%v", err)
-		})
-	}
+// A change of the simulator's schedule can hide the violation of a seed without a fix. Another seed must then replace it.
+func expectSeedViolation(t *testing.T, run func(uint64, io.Writer) (Statistics, error), seed uint64, check string) {
+	t.Helper()
+	_, err := run(seed, getTrace())
+	violation, isViolation := errors.AsType[*ViolationError](err)
+	knownissuetest.ExpectFailure(t, isViolation && violation.Check == check, "error=%v", err)
+}
+
+func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
+	expectSeedViolation(t, RunOperations, 780001870, "E7")
+}
+
+func TestNeededVoterAwaitsNoSnapshotOfRelay(t *testing.T) {
+	expectSeedViolation(t, Run, 812402401, "P4")
 }
