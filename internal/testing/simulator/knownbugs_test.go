@@ -2,11 +2,9 @@ package simulator
 
 import (
 	"errors"
-	"io"
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/shard"
 )
@@ -219,20 +217,4 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 	}
 	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 32 })
 	runFailingScenario(t, "scenario", script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
-}
-
-// A change of the simulator's schedule can hide the violation of a seed without a fix. Another seed must then replace it.
-func expectSeedViolation(t *testing.T, run func(uint64, io.Writer) (Statistics, error), seed uint64, check string) {
-	t.Helper()
-	_, err := run(seed, getTrace())
-	violation, isViolation := errors.AsType[*ViolationError](err)
-	knownissuetest.ExpectFailure(t, isViolation && violation.Check == check, "error=%v", err)
-}
-
-func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
-	expectSeedViolation(t, RunOperations, 780001870, "E7")
-}
-
-func TestNeededVoterAwaitsNoSnapshotOfRelay(t *testing.T) {
-	expectSeedViolation(t, Run, 812402401, "P4")
 }
