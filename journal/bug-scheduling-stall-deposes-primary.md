@@ -24,4 +24,5 @@ Fault tests also had write gaps of 101 to 152 ms without an election, with and w
 `TestConcurrentVoterMovesKeepTheAckSet` once failed so at a load average of 150. Its longest gap, of 292 ms, came before the first move. In 28 further runs beside an fsync probe, no gap exceeded 49 ms.
 
 `TestGatewayExecutesOnceAndInOrderThroughFailovers` once hung in CI. Its switchover had succeeded, and 130 ms later a needless failover elected the former primary again, so the test waited for
-another id for ever. After that step it now accepts a later epoch too. Its faults, workload and assertions are unchanged.
+another id for ever. It now waits for another voter's promotion in the audit log, and so does `TestSecureDeployment`. Reviewers, which are models, rejected two
+earlier forms as weaker: one accepted any later epoch, and one named the successor and delayed a restart.

@@ -43,12 +43,11 @@ func switchOver(ctx context.Context, t *testing.T, cluster *devcluster.Cluster) 
 	t.Helper()
 	before, err := cluster.WaitForShard(ctx, 0, func(status adminapi.ShardStatus) bool { return status.Writable })
 	requireNoError(t, err)
-	successor := before.AckSet[slices.IndexFunc(before.AckSet, func(id string) bool { return id != before.Primary })]
-	requireNoError(t, cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), To: successor}))
+	requireNoError(t, cluster.ExecuteUntilDone(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}))
 	promotions := adminapi.EventFilter{Kinds: []string{string(shard.EventSwitchover), string(shard.EventFailover)}}
 	_, err = cluster.WaitForShard(ctx, 0, func(adminapi.ShardStatus) bool {
 		events, err := cluster.Admin.ListEvents(ctx, promotions)
-		return err == nil && slices.ContainsFunc(events, func(event adminapi.Event) bool { return event.Actor == successor && event.Epoch > before.Epoch })
+		return err == nil && slices.ContainsFunc(events, func(event adminapi.Event) bool { return event.Actor != before.Primary && event.Epoch > before.Epoch })
 	})
 	requireNoError(t, errors.Join(err, cluster.WaitUntilHealthy(ctx)))
 }

@@ -3,15 +3,18 @@ package deployment_test
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
@@ -216,13 +219,18 @@ func TestSecureDeployment(t *testing.T) {
 	})
 
 	// The handover and the rejoin open new connections, with the renewed certificates.
-	primary = d.findPrimary(t)
-	stopped := d.processes[primary.ID]
+	before := readShardStatus(t, d.directory)
+	stopped := d.processes[before.Primary]
 	requireNoError(t, stopped.Process.Signal(syscall.SIGTERM))
 	requireNoError(t, stopped.Wait())
 	logs := stopped.readOutput()
-	waitUntil(t, "another voter is the primary", func() bool { return readShardStatus(t, d.directory).Primary != primary.ID })
-	d.startProcess(t, "node", primary.ID)
+	d.startProcess(t, "node", before.Primary)
+	// Unlike status, the event outlasts a successor that a stall of the host deposes.
+	waitUntil(t, "another voter is promoted", func() bool {
+		var list adminapi.EventList
+		requireNoError(t, json.Unmarshal([]byte(expectSuccess(t, "", "events", "--dir", d.directory, "--kind", "switchover,failover", "--json")), &list))
+		return slices.ContainsFunc(list.Events, func(event adminapi.Event) bool { return event.Actor != before.Primary && event.Epoch > before.Epoch })
+	})
 	d.waitUntilHealthy(t)
 	expectSuccess(t, "", "verify", "--dir", d.directory)
 
