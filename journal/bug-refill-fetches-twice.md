@@ -18,4 +18,4 @@
 - **Rejected:** truncating the kept log first. After a crash the shorter log would contradict the node's marks. A provisional discard changes nothing, and the installation is atomic.
 - **Test:** `TestRefillDiscardsReplacedSuffixAndKeepsIncarnation`, `TestRefillKeepsLogOfLostBranchForAudit`, `TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames`. The tester's script now needs one snapshot and 16 s.
 
-**Still open.** A tester (a model) showed that a suffix which forked over 32 epochs ago leaves no discard. `MayContain` is true inside a summary, so `prepareInstallation` returns before `SaveDiscard`. No fix was tried. `TestRefillKeepsReplacedSuffixOfOldFork` is an expected failure.
+A suffix that forked over 32 epochs ago [needs the donors' logs](bug-refill-drops-old-fork.md).

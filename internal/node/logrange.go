@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -78,24 +79,21 @@ func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
 	return nil
 }
 
-// installRefill installs the staged storage, with the staged log if that supersedes the kept one.
+// prepareRefill returns the function that installs the staged storage, with the staged log if that supersedes the kept one.
 // A kept log that is damaged or unreadable stays, so that the next instance handles its damage.
-func (n *node) installRefill() error {
+func (n *node) prepareRefill(ctx context.Context) (install func() error, err error) {
 	log, err := wal.OpenReadOnly(wal.Options{
 		FS: n.FS, Directory: n.directory.LogPath(), DiscardDirectory: n.directory.DiscardPath(), VerifyAfter: math.MaxUint64, MustExist: true,
 	})
 	if err != nil {
-		return n.directory.InstallStagedStorage()
+		return n.directory.InstallStagedStorage, nil //nolint:nilerr // The next instance handles a damaged log.
 	}
-	install, err := n.prepareInstallation(log)
-	if err := errors.Join(err, log.Close()); err != nil {
-		return err
-	}
-	return install()
+	install, err = n.prepareInstallation(ctx, log)
+	return install, errors.Join(err, log.Close())
 }
 
 // prepareInstallation compares the staged snapshot with the kept log, and returns the function that installs it.
-func (n *node) prepareInstallation(log *wal.Log) (install func() error, err error) {
+func (n *node) prepareInstallation(ctx context.Context, log *wal.Log) (install func() error, err error) {
 	staging := datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}
 	staged, err := audit.OpenLog(staging, staging.LogPath())
 	if err != nil {
@@ -103,6 +101,11 @@ func (n *node) prepareInstallation(log *wal.Log) (install func() error, err erro
 	}
 	defer func() { _ = staged.Close() }() // The log is read-only.
 	last, history := log.Last(), staged.History()
+	if history.MayContain(last.GTID) || isSuffixUncommitted(log.History(), history) {
+		if err := n.saveSummarizedFork(ctx, log, staged); err != nil {
+			return nil, err
+		}
+	}
 	switch commonSequence := history.MaxCommonPrefix(log.History()); {
 	case log.Damaged() || history.Last().Compare(last.GTID) <= 0:
 	case history.MayContain(last.GTID):

@@ -43,14 +43,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 ) error {
 	n.isFetchingSnapshot.Store(true)
 	defer n.isFetchingSnapshot.Store(false)
-	listDonorURLs := func() (urls []string) {
-		for _, id := range listDonors() {
-			if spec, found := n.getMembers()[id]; found {
-				urls = append(urls, n.Network.URL(spec.AdminAddress))
-			}
-		}
-		return urls
-	}
+	listDonorURLs := func() []string { return n.listAdminURLs(listDonors()) }
 	isDistant := func(url string) bool {
 		return n.getRole() == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool {
 			return n.Network.URL(member.AdminAddress) == url && member.Region != n.spec.Region
@@ -80,6 +73,16 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 			return fmt.Errorf("fetch a snapshot: %w", err)
 		}
 	}
+}
+
+// listAdminURLs returns the URLs of those of ids that are members.
+func (n *node) listAdminURLs(ids []string) (urls []string) {
+	for _, id := range ids {
+		if spec, found := n.getMembers()[id]; found {
+			urls = append(urls, n.Network.URL(spec.AdminAddress))
+		}
+	}
+	return urls
 }
 
 // listDonors returns the other members. The primary, which has the most to do, comes last.
@@ -217,20 +220,30 @@ func (n *node) refillStorage(ctx context.Context) error {
 	if err := n.directory.RemoveStorage(); err != nil { // A crash may have interrupted it.
 		return err
 	}
-	if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRefillRoom, n.validateRefillCheckpoint); errors.Is(context.Cause(ctx), errAbandonRefill) {
+	install, err := n.stageRefill(ctx)
+	switch {
+	case errors.Is(context.Cause(ctx), errAbandonRefill):
 		return errAbandonRefill
-	} else if ctx.Err() != nil {
+	case ctx.Err() != nil:
 		return nil //nolint:nilerr // The next start continues.
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	if err := lifecycle.SaveEndBeforeRefill(n.directory, n.mustReplaceLog()); err != nil {
 		return err
 	}
-	if n.mustReplaceLog() {
-		return n.directory.InstallStaging(n.directory.State().Errant)
+	return install()
+}
+
+// stageRefill fetches a snapshot, and returns the function that installs it.
+func (n *node) stageRefill(ctx context.Context) (install func() error, err error) {
+	if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRefillRoom, n.validateRefillCheckpoint); err != nil {
+		return nil, err
 	}
-	return n.installRefill()
+	if n.mustReplaceLog() {
+		return func() error { return n.directory.InstallStaging(n.directory.State().Errant) }, nil
+	}
+	return n.prepareRefill(ctx)
 }
 
 // checkRefillRoom is checkRoom, but keeps the storage in quarantine only if the reserve stays available too.

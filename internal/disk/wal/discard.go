@@ -71,8 +71,8 @@ func readDiscard(fileSystem vfs.FS, path string) (discard, error) {
 }
 
 // saveDiscard writes the cursor's remaining frames, which follow base, to a
-// provisional discard file. They were uncommitted, so they fit in memory.
-func (l *Log) saveDiscard(base gtid.Checkpoint, cursor *Cursor) error {
+// discard file with nameSuffix. They were uncommitted, so they fit in memory.
+func (l *Log) saveDiscard(base gtid.Checkpoint, cursor *Cursor, nameSuffix string) error {
 	suffix := discard{base: base}
 	for last := l.Last().Sequence; cursor.Position().Sequence < last; {
 		frames, err := cursor.Next(last, maxReadSize)
@@ -84,7 +84,7 @@ func (l *Log) saveDiscard(base gtid.Checkpoint, cursor *Cursor) error {
 	if err := fsutil.CreateDirectory(l.options.FS, l.options.DiscardDirectory); err != nil {
 		return err
 	}
-	err := suffix.write(l.options.FS, l.options.DiscardDirectory, provisionalSuffix)
+	err := suffix.write(l.options.FS, l.options.DiscardDirectory, nameSuffix)
 	l.setHasProvisionalDiscards(true)
 	return err
 }

@@ -44,7 +44,7 @@ func (l *Log) Truncate(sequence gtid.Sequence) error {
 	}
 	end := cursor.Position()
 	base := gtid.Checkpoint{History: l.History().Truncate(end.GTID), Hash: end.Hash, Configuration: l.revertConfiguration(end.Sequence)}
-	if err := l.saveDiscard(base, cursor); err != nil {
+	if err := l.saveDiscard(base, cursor, provisionalSuffix); err != nil {
 		return fmt.Errorf("truncate log to sequence=%d: %w", sequence, err)
 	}
 	return l.fail(l.restart(base, true))
@@ -53,13 +53,22 @@ func (l *Log) Truncate(sequence gtid.Sequence) error {
 // SaveDiscard saves the frames that end after sequence as Truncate does, but leaves the log unchanged.
 // It is for a log, possibly read-only, that a snapshot is about to replace.
 func (l *Log) SaveDiscard(sequence gtid.Sequence) error {
+	return l.saveFramesAfter(sequence, provisionalSuffix)
+}
+
+// SaveFinalDiscard is SaveDiscard for frames that the caller has proven to be replaced by a later epoch, without a recovery.
+func (l *Log) SaveFinalDiscard(sequence gtid.Sequence) error {
+	return l.saveFramesAfter(sequence, unacknowledgedSuffix)
+}
+
+func (l *Log) saveFramesAfter(sequence gtid.Sequence, nameSuffix string) error {
 	cursor, err := l.NewCursorNear(sequence)
 	if err != nil {
 		return fmt.Errorf("save the frames after sequence=%d: %w", sequence, err)
 	}
 	defer cursor.Close()
 	end := cursor.Position()
-	return l.saveDiscard(gtid.Checkpoint{History: l.History().Truncate(end.GTID), Hash: end.Hash}, cursor)
+	return l.saveDiscard(gtid.Checkpoint{History: l.History().Truncate(end.GTID), Hash: end.Hash}, cursor, nameSuffix)
 }
 
 // Reset durably drops all frames and continues the log after checkpoint. The

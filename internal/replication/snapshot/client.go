@@ -47,6 +47,20 @@ func (c Client) ReadLog(ctx context.Context, after gtid.Position, visit func(fra
 	return c.readLog(ctx, "", after, visit)
 }
 
+// Contains reports whether a committed frame of the donor ends at position. It returns
+// an error if the donor cannot tell, because it is behind position or has purged it.
+func (c Client) Contains(ctx context.Context, position gtid.Position) (bool, error) {
+	errHasSuccessor := errors.New("a frame follows the position")
+	err := c.ReadLog(ctx, position, func(frame.Frame) error { return errHasSuccessor })
+	if err == nil || errors.Is(err, errHasSuccessor) {
+		return true, nil
+	}
+	if response, found := errors.AsType[*jsonhttp.Error](err); found && response.StatusCode == http.StatusConflict {
+		return false, nil
+	}
+	return false, err
+}
+
 func (c Client) readLog(ctx context.Context, sessionID string, after gtid.Position, visit func(frame.Frame) error) error {
 	query := url.Values{"after": {after.GTID.String()}, "hash": {strconv.FormatUint(after.Hash, 16)}, "session": {sessionID}}
 	err := c.readStream(ctx, logPath, query, func(body io.Reader) error {
