@@ -34,12 +34,14 @@ type fixture struct {
 	location   string
 	repository Repository
 	donorURLs  []string
+	// donorEpoch is the Donor.LastEpoch of all donorURLs.
+	donorEpoch gtid.Epoch
 	reported   nodeapi.BackupProgress
 }
 
 func (f *fixture) ListDonors(context.Context) (donors []Donor, err error) {
 	for _, url := range f.donorURLs {
-		donors = append(donors, Donor{URL: url, CurrentAt: time.Now()})
+		donors = append(donors, Donor{URL: url, CurrentAt: time.Now(), LastEpoch: f.donorEpoch})
 	}
 	return donors, nil
 }

@@ -91,6 +91,9 @@ func TestListDonorsPrefersCurrentHistory(t *testing.T) {
 			var indexes []int
 			for _, donor := range donors {
 				indexes = append(indexes, slices.Index(urls, donor.URL))
+				if expected := testCase.statuses[indexes[len(indexes)-1]].History.Last().Epoch; donor.LastEpoch != expected {
+					t.Errorf("last_epoch=%d, expected %d", donor.LastEpoch, expected)
+				}
 			}
 			if !slices.Equal(indexes, testCase.expectedIndexes) {
 				t.Fatalf("ListDonors returned the nodes %v, expected %v", indexes, testCase.expectedIndexes)

@@ -21,7 +21,7 @@ func (a *Archiver) extendGeneration(ctx context.Context) error {
 	attemptCount, discontinuityCount := 0, 0
 	err := a.tryDonors(ctx, func(donor Donor) error {
 		err := a.archiveLogLocked(ctx, donor)
-		if attemptCount++; snapshot.IsDiscontinuity(err) {
+		if attemptCount++; snapshot.IsDiscontinuity(err) || err != nil && a.state.generation.End.History.SkipsOriginOf(donor.LastEpoch) {
 			discontinuityCount++
 		}
 		return err

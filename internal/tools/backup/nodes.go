@@ -33,6 +33,8 @@ type Donor struct {
 	// CurrentAt is a time at which it had every committed transaction.
 	CurrentAt     time.Time
 	FormatVersion shard.FormatVersion
+	// LastEpoch is that of its log's last frame, or 0 if its log is empty.
+	LastEpoch gtid.Epoch
 }
 
 // Nodes reaches the nodes of one shard directly. The controllers only tell it
@@ -83,7 +85,9 @@ func (n *Nodes) ListDonors(ctx context.Context) (donors []Donor, err error) {
 		}
 		// LagMs alone is no bound: an idle replica and a primary, even a deposed one, report 0.
 		lag := max(time.Duration(status.LagMs*float64(time.Millisecond)), status.Clock.Wall.Sub(status.CurrentAt))
-		donorsByID.Store(member.ID, Donor{URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-lag), FormatVersion: status.Durable.FormatVersion})
+		donorsByID.Store(member.ID, Donor{
+			URL: n.formatURL(member.AdminAddress), CurrentAt: requestedAt.Add(-lag), FormatVersion: status.Durable.FormatVersion, LastEpoch: status.History.Last().Epoch,
+		})
 		return err
 	})
 	for _, node := range RankDonors(members) {

@@ -45,3 +45,45 @@ func TestBackupContinuesAfterSecondRestoreWithLowerEpoch(t *testing.T) {
 	f.backUp()
 	f.requireRestore(Target{}, last)
 }
+
+func TestBackupContinuesAfterRestoreToBeforeForcedFailover(t *testing.T) {
+	const secondEpoch gtid.Epoch = 1 << 30
+	for name, abandonedEpochs := range map[string][]gtid.Epoch{
+		"no earlier frame": {secondEpoch.NextGeneration()},
+		"lower origin":     {secondEpoch / 2, secondEpoch.NextGeneration()},
+		"higher origin":    {secondEpoch * 2, secondEpoch.NextGeneration()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, second := newFixture(t, t.TempDir()), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+			second.Replicate(f.Commit(1, 10))
+			for _, epoch := range abandonedEpochs {
+				f.Commit(epoch, 100)
+			}
+			f.backUp()
+			last := second.Commit(secondEpoch, 5).Position().GTID
+			f.donorURLs, f.donorEpoch = []string{second.URL}, secondEpoch
+			f.backUp()
+			catalog, err := f.repository.ReadCatalog(t.Context())
+			require(t, err)
+			plan, err := f.repository.PlanRestore(t.Context(), Target{})
+			require(t, err)
+			if windows := catalog.ListWindows(); plan.Last != last || len(windows) != 2 || windows[0].LastGTID != f.Log.Last().GTID {
+				t.Fatalf("last=%s windows=%v, expected last=%s and the abandoned history too", plan.Last, windows, last)
+			}
+		})
+	}
+}
+
+func TestOldVoterStartsNoGenerationAfterArchivedForcedFailover(t *testing.T) {
+	const originEpoch gtid.Epoch = 1 << 30
+	f, old := newFixture(t, t.TempDir()), snapshottest.NewReplica(t, snapshot.DonorOptions{})
+	old.Replicate(f.Commit(originEpoch, 10))
+	f.Commit(originEpoch.NextGeneration(), 100)
+	f.backUp()
+	f.donorURLs, f.donorEpoch = []string{old.URL}, old.Commit(originEpoch+500, 5).Epoch()
+	err := f.newArchiver().BackUp(t.Context())
+	plan, planErr := f.repository.PlanRestore(t.Context(), Target{})
+	if err == nil || planErr != nil || plan.Last != f.Log.Last().GTID {
+		t.Fatalf("error=%v and last=%s, expected an error and last=%s: %v", err, plan.Last, f.Log.Last().GTID, planErr)
+	}
+}
