@@ -29,8 +29,8 @@ type checker struct {
 	epochs            map[gtid.Epoch]*epochOwner
 	// logs holds the log that each incarnation last booted with.
 	logs map[incarnationKey]*wal.Log
-	// hasLostCopy is set by a scenario in which a voter inherits on a disk that lacks a committed frame.
-	hasLostCopy bool
+	// lostCopy is set by a scenario in which a voter inherits on a disk that lacks a committed frame.
+	lostCopy lostCopy
 	// origin is that of the last record written, which a restore of the store does not undo.
 	origin *shard.Origin
 }
@@ -39,6 +39,12 @@ type checker struct {
 type epochOwner struct {
 	process *process
 	start   gtid.Position
+}
+
+// lostCopy makes node id count as a holder while the history ends at position.
+type lostCopy struct {
+	id       string
+	position gtid.Position
 }
 
 type incarnationKey struct{ id, incarnation string }
@@ -122,14 +128,16 @@ func (c *checker) checkDurability() {
 	last := c.getLastCommitted()
 	holders := slices.DeleteFunc(slices.Clone(c.configuration.AckSet), func(member durability.Member) bool {
 		log := c.logs[incarnationKey{member.ID, member.Incarnation}]
-		return log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
+		isLacking := log == nil || log.Synced() < last.Sequence || !log.History().MayContain(last.GTID)
+		return isLacking && c.lostCopy != lostCopy{member.ID, last}
 	})
-	if last.Sequence > 0 && !c.hasLostCopy && !isRuleMet(c.configuration, holders) {
+	if last.Sequence > 0 && !isRuleMet(c.configuration, holders) {
 		c.failf("durability", "committed frame=%s is durable only on %v, with %+v", last, holders, c.configuration)
 	}
 }
 
 // isRuleMet restates the rules, so that the checker does not trust package durability.
+// A zone's name is unique only within its region.
 func isRuleMet(configuration durability.Configuration, holders []durability.Member) bool {
 	countOthers := func(isSame func(a, b durability.Member) bool) int {
 		return len(slices.CompactFunc(slices.Clone(holders), isSame)) - 1
@@ -175,7 +183,7 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 	switch {
 	case position.Sequence != progress.Commit || progress.Commit < p.progress.Commit:
 		c.failf("P3", "node=%s moved commit from %d to %d in a log with a frame at %s", p.id, p.progress.Commit, progress.Commit, position)
-	case c.isCommitted(position) && (position.Epoch != progress.LeaderEpoch || c.findBranch(position.Epoch).contains(position)):
+	case c.isCommittedFor(p, progress, position):
 	case c.isForged[position] && position == p.storage.applied.Position() && !progress.Readable:
 		// A fault put the frame into storage, and the node does not expose it.
 	case progress.LeaderEpoch != 0:
@@ -185,6 +193,28 @@ func (c *checker) checkProgress(p *process, progress *shard.Progress) {
 	default:
 		c.failf("P3", "node=%s takes frame=%s as committed, but the history ends at %s without it", p.id, position, c.getLastCommitted())
 	}
+}
+
+// isCommittedFor reports whether p may publish position as committed without extending the history.
+// A frame that a recovery has lost qualifies only on a node that has not adopted the origin of that
+// recovery, or that has found it in its storage and does not expose it.
+func (c *checker) isCommittedFor(p *process, progress *shard.Progress, position gtid.Position) bool {
+	if progress.LeaderEpoch != 0 {
+		return c.findBranch(progress.LeaderEpoch).contains(position)
+	}
+	if position == p.storage.applied.Position() && !progress.Readable {
+		return c.isCommitted(position)
+	}
+	first := slices.Index(c.branches, c.findBranch(p.getOriginEpoch()))
+	return slices.ContainsFunc(c.branches[first:], func(b *branch) bool { return b.contains(position) })
+}
+
+// getOriginEpoch returns the epoch of the origin on the node's disk, or 0.
+func (p *process) getOriginEpoch() gtid.Epoch {
+	if state := p.directory.State().Election; state != nil {
+		return state.Origin.Epoch
+	}
+	return 0
 }
 
 func (c *checker) checkApply(p *process, f frame.Frame) {
@@ -222,9 +252,15 @@ func (c *checker) checkEvent(p *process, event shard.Event) {
 		c.checkInheritance(p)
 	case event.Kind == shard.EventNewIncarnation:
 		c.checkLostIncarnation(p, event)
-	case event.Kind == shard.EventErrant && !p.isErrant() && c.findBranch(event.Epoch).contains(c.findAncestor(p.log.Last(), p.progress.Commit)):
+	case event.Kind == shard.EventErrant && !p.isErrant() && !c.hasLostFrame(p, event.Epoch):
 		c.failf("T4", "node=%s is declared errant, but no fault has changed its log", p.id)
 	}
+}
+
+// hasLostFrame reports whether p takes a frame as committed that a recovery has removed from the branch of epoch.
+func (c *checker) hasLostFrame(p *process, epoch gtid.Epoch) bool {
+	position := c.findAncestor(p.log.Last(), p.progress.Commit)
+	return len(c.branches) > 1 && c.isCommitted(position) && !c.findBranch(epoch).contains(position)
 }
 
 // hasErrantFrame reports whether the log that ends at position has a forged frame

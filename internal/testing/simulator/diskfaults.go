@@ -124,7 +124,7 @@ func (n *node) flipBit(duration time.Duration) bool {
 }
 
 // forgeFrames mostly leaves it at one voter, since several often block a failover for good.
-func (n *node) forgeFrames(duration time.Duration) bool {
+func (n *node) forgeFrames(duration time.Duration, leavesSeal bool) bool {
 	if n.hasOldDisk {
 		return false // Frames forged up to the watermark would hide an old disk from D2.
 	}
@@ -133,7 +133,7 @@ func (n *node) forgeFrames(duration time.Duration) bool {
 	}
 	n.kill()
 	n.schedule(duration, n.start)
-	n.leavesSeal = n.drawChance(0.3)
+	n.leavesSeal = leavesSeal
 	return n.appendForgedFrames(1+n.random.IntN(8), n.drawChance(0.5))
 }
 

@@ -56,7 +56,8 @@ var faults = []fault{
 	{"cloned_disk", guardDataLoss((*node).cloneDisk)},
 	{"bit_flip", guardDataLoss((*node).flipBit)},
 	{"zeroed_log_tail", guardDataLoss((*node).zeroLogTail)},
-	{"errant_frames", guardDataLoss((*node).forgeFrames)},
+	{"errant_frames", guardDataLoss(func(n *node, duration time.Duration) bool { return n.forgeFrames(duration, false) })},
+	{"unsealed_frames", guardDataLoss(func(n *node, duration time.Duration) bool { return n.forgeFrames(duration, true) })},
 
 	{"reparent", func(n *node, _ time.Duration) { n.reparentAtRandom() }},
 	{"switchover", func(n *node, _ time.Duration) { n.requestSwitchover(drawElement(n.random, "", n.drawNode().id)) }},

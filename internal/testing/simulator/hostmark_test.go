@@ -124,7 +124,7 @@ func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restar
 		for _, replica := range removeNodes(s.nodes, s.listVoters()...) {
 			restartReplica(replica)
 		}
-		s.checker.hasLostCopy = true
+		s.checker.lostCopy = lostCopy{rolledBack.id, s.checker.getLastCommitted()}
 		rolledBack.replaceDisk(rolledBack.image.root, 0)
 		for _, n := range lagging {
 			n.restorePower()

@@ -183,7 +183,7 @@ func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
 		for _, n := range removeNodes(s.nodes, s.listVoters()...) {
 			n.losePower(0)
 		}
-		s.checker.hasLostCopy = true
+		s.checker.lostCopy = lostCopy{rolledBack.id, s.checker.getLastCommitted()}
 		rolledBack.replaceDisk(rolledBack.image.root, 0)
 		for _, n := range lagging {
 			n.restorePower()

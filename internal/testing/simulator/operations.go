@@ -14,7 +14,7 @@ import (
 
 // machineFaults are the faults that need no operator, apart from forged frames and jumps of a clock, which a recovery's report takes at face value.
 var machineFaults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-	return slices.Contains([]string{"store_restore", "reparent", "change_rule", "change_peer", "errant_frames", "clock_jump"}, f.name)
+	return slices.Contains([]string{"store_restore", "reparent", "change_rule", "change_peer", "errant_frames", "unsealed_frames", "clock_jump"}, f.name)
 })
 
 var memberChanges = []fault{

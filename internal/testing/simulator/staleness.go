@@ -21,21 +21,24 @@ func (b *branch) recordCommitTimes(now time.Duration) {
 
 // checkCurrentAt checks that a node lacks no frame that was committed before it claims to have been current (T7).
 func (c *checker) checkCurrentAt(p *process, state *protocol.FeedState) {
-	next, epoch := int(state.Commit)+1, state.Stamp.Epoch
-	if len(c.branches) > 1 && p.directory.State().Election != nil {
-		epoch = max(epoch, p.directory.State().Election.Origin.Epoch)
+	next, claimedAt := int(state.Commit)+1, time.Duration(state.CurrentAt-protocol.ClockOrigin)
+	getExcess := func(b *branch) time.Duration {
+		if next >= len(b.commitTimes) {
+			return 0
+		}
+		return claimedAt - p.convertToClock(b.commitTimes[next])
+	}
+	position := c.findAncestor(p.log.Last(), state.Commit)
+	own := c.findBranch(max(state.Stamp.Epoch, p.getOriginEpoch()))
+	excess := getExcess(own)
+	if index := slices.IndexFunc(c.branches, func(b *branch) bool { return b.contains(position) }); index >= 0 && !own.contains(position) {
+		excess = max(excess, getExcess(c.branches[index]))
 	}
 	// A node that is catching up may not know yet that its parent is on a later branch.
-	for _, b := range slices.Backward(c.branches) {
-		if next >= len(b.commitTimes) {
-			return
-		}
-		excess := time.Duration(state.CurrentAt-protocol.ClockOrigin) - p.convertToClock(b.commitTimes[next])
-		if excess <= 0 {
-			return
-		}
-		if b.firstEpoch <= epoch {
-			c.failf("T7", "node=%s lacks sequence=%d, and claims to have been current %v after its commit", p.id, next, excess)
-		}
+	isCurrentWith := func(b *branch) bool {
+		return b.firstEpoch > own.firstEpoch && b.contains(position) && getExcess(b) <= 0
+	}
+	if excess > 0 && !slices.ContainsFunc(c.branches, isCurrentWith) {
+		c.failf("T7", "node=%s lacks sequence=%d, and claims to have been current %v after its commit", p.id, next, excess)
 	}
 }
