@@ -231,7 +231,11 @@ func (s *parentSearch) awaitNode(id string, until time.Duration) {
 
 // awaitsRegionSnapshot reports whether a reader should wait to copy the
 // snapshot of a node above it, instead of fetching its own from another region (T6).
+// One that is still a member does not, since writes may be waiting for it.
 func (s *parentSearch) awaitsRegionSnapshot(now time.Duration, tree treeView) bool {
+	if tree.isVoter {
+		return false
+	}
 	hasNearbyDonor := slices.ContainsFunc(tree.peers, func(peer shard.Peer) bool {
 		return peer.Region == tree.self.Region && slices.Contains(s.purged, peer.ID)
 	})

@@ -23,7 +23,3 @@ func expectSeedViolation(t *testing.T, run func(uint64, io.Writer) (Statistics, 
 func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
 	expectSeedViolation(t, RunOperations, 780001870, "E7")
 }
-
-func TestNeededVoterAwaitsNoSnapshotOfRelay(t *testing.T) {
-	expectSeedViolation(t, Run, 812402401, "P4")
-}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -280,4 +281,36 @@ func TestRelayLeavesSlowParent(t *testing.T) {
 		s.expectRecovery()
 		s.expect(relay.getStatus().Parent == slowParent.id, "the relay returns to its planned parent")
 	}, func(c *config) { c.relayCount = 1 })
+}
+
+// The rule needs a member that the plan has made a reader again. Its relay's snapshot never arrives.
+func TestNeededVoterAwaitsNoSnapshotOfRelay(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reader, relay, remote := s.findNode("reader1"), s.findNode("relay1"), s.findNode("voter3")
+		setRole := func(role shard.Role) {
+			s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[reader.index].Role = role })
+		}
+		relay.powerOffIndefinitely()
+		setRole(shard.RoleVoter)
+		s.waitUntilAckSetHas(4)
+		s.runFor(5 * time.Second)
+		s.interruptAtEvent(shard.EventRebuild, relay.restorePower, func(*node) { s.separate(relay, s.nodes...) })
+		reader.powerOffIndefinitely()
+		s.extendLog(s.primary, 200)
+		s.runFor(time.Second)
+		remote.powerOffIndefinitely()
+		setRole(shard.RoleReader)
+		s.runFor(2 * maintenanceInterval)
+		s.network.heal()
+		s.separate(relay, s.listVoters()...)
+		isRebuilt := false
+		s.observeEvent = func(n *node, event shard.Event) {
+			isRebuilt = isRebuilt || n == reader && event.Kind == shard.EventRebuild
+		}
+		reader.restorePower()
+		s.expectWriteWithin(resumeTimeout)
+		s.expect(isRebuilt, "the reader was behind the retained log")
+	}, useThreeVoters, func(c *config) {
+		c.rule, c.hasRemoteVoter, c.relayCount, c.readerCount, c.retentionSize = durability.CrossRegion, true, 1, 1, 2048
+	})
 }
