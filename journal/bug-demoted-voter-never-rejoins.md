@@ -7,4 +7,11 @@
 - **Test:** `TestDemotedVoterFindsForkPointInSummary`, and the mutant `F6-former-voter`. It was not shown on real processes.
 - **Cost:** None.
 
-**Still open.** A tester (a model) showed that the node still waits while the store is down, probably because its saved plan names it a voter. No fix was tried. `TestDemotedVoterWithOldForkRejoinsWithoutStore` is an expected failure.
+## Without the store
+
+A tester (a model) showed that the node still waited while the store was down.
+
+- **Cause:** Its saved plan named it a voter, which the first fix took for the leader's permission.
+- **Fix:** Only the leader's word counts: it has announced itself, or has reported the conflict on a stream that only a voter may open.
+- **Test:** `TestDemotedVoterWithOldForkRejoinsWithoutStore`, which fails without the fix.
+- **Cost:** None.

@@ -11,6 +11,8 @@ type forkSearch struct {
 	epoch  gtid.Epoch
 	// The leader has every frame that ends at or before low, and none that ends after high.
 	low, high gtid.Sequence
+	// isAdmittedAsVoter is true if the leader's last refusal came on a stream that only a voter may open.
+	isAdmittedAsVoter bool
 }
 
 // recordConflict takes the leader's refusal of a log that ended at sequence

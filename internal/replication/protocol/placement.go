@@ -36,8 +36,8 @@ func (r *Replica) getPlannedSource() source {
 	switch {
 	case r.fork.isRunning():
 		planned = source{parent: r.fork.leader, testedSequence: r.fork.getMiddle()}
-		// A former voter may be a member only by its own log, and the leader then permits it only committed frames.
-		if r.self.Role == shard.RoleVoter || r.now < r.leader.announcedUntil {
+		// A former voter may be one only by its own log and saved plan, and the leader then permits it only committed frames.
+		if r.fork.isAdmittedAsVoter || r.now < r.leader.announcedUntil {
 			planned.mode, planned.epoch = ModeCopy, r.fork.epoch // The leader may not have committed anything yet.
 		}
 	case r.isVoter():

@@ -109,6 +109,7 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 	}
 	r.raisePromise(refusal.Epoch)
 	r.fork.recordConflict(s.parent, refusal, s.start.Sequence, r.log.History(), r.commit)
+	r.fork.isAdmittedAsVoter = s.mode != ModeCommitted
 	// Every leader of an origin has its source's log, and may need this node in order to be confirmed.
 	precedesOrigin := last.Generation() < r.getOrigin().Epoch.Generation() && refusal.Epoch >= r.getOrigin().Epoch
 	if !r.continueForkSearch() && (refusal.IsConfirmed || precedesOrigin) {

@@ -103,3 +103,30 @@ func TestDemotedVoterFindsForkPointInSummary(t *testing.T) {
 		s.controller.checkRecovery()
 	}, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
 }
+
+// TestDemotedVoterFindsForkPointInSummary is the same case with a reachable store.
+func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
+	script := func(s *scenario) {
+		s.startController()
+		s.separate(s.primary, s.others...)
+		s.extendLog(s.primary, 5)
+		s.runFor(10 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		for range 4 {
+			s.runFor(time.Second)
+			s.requestSwitchover("")
+		}
+		s.runFor(time.Second)
+		s.controller.submitRequest(adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{s.primary.id}, Role: shard.RoleReader})
+		s.waitUntil("the role changes", func() bool { return s.statistics["completed_set_role"] > 0 })
+		s.network.heal()
+		s.separateFromStore(s.primary)
+		s.primary.restorePower()
+		s.waitUntil("the demoted voter serves reads", func() bool {
+			p := s.primary.getRunningProcess()
+			return p != nil && p.progress.Readable
+		})
+	}
+	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 32 })
+	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
+}
