@@ -32,9 +32,7 @@ and so does one on a pooled connection that is older than a silent watcher's las
 Refusing a whole slot for 15 s is possible after every worker's exit, and for other writes after every switchover. It is not done: a ledger's book is one slot, and a plain write cannot be retried after `UNCERTAIN`.
 A gateway does not see other gateways' writes, so it cannot tell whether a silent watch is intact. It leaves loopback connections alone, whose end only a local proxy can hide, so that a slow watcher fails no healthy client there.
 
-A tester (a model) then showed two more losses with several threads of redis-py, for which no fix has been tried. Transactions that call `watch()` twice overwrote a payment in 9 of 12 cases after a crash, and 8 of 12 after a gateway's restart.
-With one `WATCH`, 14 of 20 did after the primary had hung for 17 s and died: the 15 s count from the promotion, not from the loss of the connection.
-So did 6 of 6 that wrote the 65th key of a `WATCH`, which is beyond `maxMarkedKeyCount`.
+A tester (a model) then showed more losses with several threads of redis-py. [Their fix](bug-pooled-watch.md) also refuses whole slots.
 
 **Tests.** `lostwatch_test.go` of packages `server` and `gateway`. Each was seen to fail without the fix.
 

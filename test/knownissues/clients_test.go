@@ -29,21 +29,6 @@ func TestTransactionOfUnnamedLibraryKeepsWatch(t *testing.T) {
 	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
 }
 
-// The two connections send what ioredis sends if the network delays its close between WATCH and EXEC.
-func TestTransactionOnOtherKeyKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {
-	f := startFixture(t)
-	watching, other := f.dialPrimary(), f.dialPrimary()
-	watching.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
-	watching.expectReply("OK", "WATCH {a}limit")
-	other.expectReply("OK", "MSET {a}limit 0 {a}balance 500")
-
-	reconnected := f.dialPrimary()
-	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
-	reply := reconnected.sendTransaction("SET {a}balance 1")
-	balance := other.sendCommand("GET {a}balance")
-	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
-}
-
 func TestUnrelatedTransactionSucceedsAfterSwitchover(t *testing.T) {
 	f := startFixture(t)
 	watching := f.dialPrimary()

@@ -17,8 +17,8 @@ import (
 //	key:   prefixFence, the unused fence index 0 (2 bytes), hash of the account (8 bytes)
 //	value: epoch of the first WATCH (uvarint)
 
-// detachedWatchLifetime exceeds the 15 minutes for which Linux retransmits to a silent former primary.
-const detachedWatchLifetime = 20 * time.Minute
+// DetachedWatchLifetime exceeds the 15 minutes for which Linux retransmits to a silent former primary.
+const DetachedWatchLifetime = 20 * time.Minute
 
 // unmarkedWatchLifetime applies to every account if the former primary may have been a build that stores no markers.
 const unmarkedWatchLifetime = time.Minute
@@ -40,7 +40,8 @@ type detachableWatch struct {
 	// isPooled is set if other callers may use the connection before the one whose WATCH was lost.
 	isPooled bool
 	// marksKeys is never set for a read-only account, which must not be able to grow the log.
-	marksKeys bool
+	marksKeys   bool
+	retryPeriod RetryPeriod
 	// checked is nil until the executor has run a transaction. A pooled connection's transactions with a WATCH use checkedWithWatch.
 	checked, checkedWithWatch atomic.Pointer[checkedTransaction]
 }
@@ -52,9 +53,9 @@ type checkedTransaction struct {
 }
 
 // GuardDetachedWatches says that the client's library may send WATCH and EXEC on different connections.
-func (s *Session) GuardDetachedWatches(accountName string, isPooled, mayWrite bool) {
+func (s *Session) GuardDetachedWatches(accountName string, isPooled, mayWrite bool, retryPeriod RetryPeriod) {
 	if account := hashAccount(accountName); s.detachable == nil || s.detachable.account != account {
-		s.detachable = &detachableWatch{account: account, isPooled: isPooled, marksKeys: isPooled && mayWrite}
+		s.detachable = &detachableWatch{account: account, isPooled: isPooled, marksKeys: isPooled && mayWrite, retryPeriod: retryPeriod}
 	}
 }
 
@@ -71,6 +72,9 @@ func (c *Call) GetWatchedKeys() WatchedKeys { return c.watches }
 func (c *Call) AddForeignWatch(keys WatchedKeys) {
 	c.foreignWatches = append(c.foreignWatches, keys...)
 }
+
+// InvalidateTransaction makes an EXEC of a library that detaches or pools its watches fail like one whose WATCH was lost.
+func (c *Call) InvalidateTransaction() { c.AddForeignWatch(WatchedKeys{{}}) }
 
 // MarkSentWithoutWatch says that a caller without a WATCH has sent an identical transaction.
 // If that is an idempotent write, the call is the same request, and relies on no watch.
@@ -101,6 +105,12 @@ func (w *detachableWatch) recordRefusal(exec *Call) {
 	}
 }
 
+// HasWatchMarker reports whether the account of a call that MayHaveDetachedWatch has ever sent WATCH with such a library.
+func (c *Call) HasWatchMarker(reader Reader) (bool, error) {
+	_, found, err := reader.GetElement(c.detachable.appendMarkerKey(nil), nil)
+	return found, err
+}
+
 // getMarkerEpoch returns 0 if the account has no marker.
 func (e *execution) getMarkerEpoch(w *detachableWatch) (gtid.Epoch, error) {
 	encoded, _, err := e.reader.GetElement(w.appendMarkerKey(e.elementKeyBuffer[:0]), e.readBuffer[:0])
@@ -118,12 +128,7 @@ func (e *execution) putWatchMarkers(watch *Call) error {
 		e.hasWritten = true
 		e.transaction.PutElement(watch.detachable.appendMarkerKey(e.elementKeyBuffer[:0]), binary.AppendUvarint(e.writeBuffer[:0], uint64(e.gtid.Epoch)))
 	}
-	for _, keyHash := range watch.listMarkedHashes() {
-		if err := e.putKeyMarker(watch.detachable, keyHash); err != nil {
-			return err
-		}
-	}
-	return nil
+	return e.putKeyMarkers(watch)
 }
 
 // isFirstTransaction reports whether exec is the first of the epoch that is passed with checked.
@@ -148,18 +153,19 @@ func (e *execution) mayHaveLostWatch(exec *Call) (bool, error) {
 	if w.isPooled && exec.UsesWatch() {
 		checked = &w.checkedWithWatch
 	}
-	isFirst := age < detachedWatchLifetime && e.isFirstTransaction(checked, exec)
+	isFirst := age < DetachedWatchLifetime && e.isFirstTransaction(checked, exec)
 	if isFirst && age < unmarkedWatchLifetime && e.primary.PromotionFormatVersion < shard.FormatVersion4 {
 		return true, nil
 	}
-	if !isFirst && (!w.isPooled || exec.UsesWatch() || exec.wasSentWithoutWatch || age >= pooledRetryDuration) {
+	if age >= DetachedWatchLifetime || !isFirst && !w.isPooled {
 		return false, nil
 	}
 	if epoch, err := e.getMarkerEpoch(w); err != nil || epoch == 0 || epoch == e.gtid.Epoch {
 		return false, err
 	}
-	if isFirst {
+	if !w.isPooled {
 		return true, nil
 	}
-	return e.namesMarkedKey(exec)
+	mayHaveLost, err := e.mayHaveLostPooledWatch(exec)
+	return mayHaveLost || isFirst, err
 }

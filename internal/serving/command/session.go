@@ -191,7 +191,7 @@ func (s *Session) addWatches(call *Call) error {
 	}
 	count := len(s.watches)
 	if count <= MaxWatchedKeyCount {
-		call.earlierWatches = s.watchCalls.add()
+		call.earlierWatches = s.watchCalls.add(call.keys[0])
 		return nil
 	}
 	for _, watch := range call.watches {

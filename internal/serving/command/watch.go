@@ -42,12 +42,14 @@ type watchOutcomes struct {
 	reportedCount atomic.Int64
 	// lastCallAt is a reading of readClock.
 	lastCallAt atomic.Int64
+	// firstKeyHash is that of the first key of the first call.
+	firstKeyHash uint64
 }
 
 // add counts a WATCH call, and returns those before it.
-func (w *WatchCalls) add() WatchCalls {
+func (w *WatchCalls) add(firstKey []byte) WatchCalls {
 	if w.outcomes == nil {
-		w.outcomes = new(watchOutcomes)
+		w.outcomes = &watchOutcomes{firstKeyHash: hashWatchedKey(firstKey)}
 	}
 	w.outcomes.lastCallAt.Store(readClock())
 	earlier := *w
@@ -93,6 +95,17 @@ type watchTable struct {
 	versions map[uint64]gtid.GTID
 	// modified holds the hashes of the keys that the open transaction has written.
 	modified []uint64
+	// abortedSignatures holds the arguments of recordAbort.
+	abortedSignatures map[uint64]bool
+}
+
+// recordAbort implements WatchEvidence.RecordAbort.
+func (t *watchTable) recordAbort(signature uint64) (isFirst bool) {
+	if t.abortedSignatures == nil || len(t.abortedSignatures) >= maxWatchTableSize {
+		t.abortedSignatures = map[uint64]bool{}
+	}
+	isFirst, t.abortedSignatures[signature] = !t.abortedSignatures[signature], true
+	return isFirst
 }
 
 func hashWatchedKey(key []byte) uint64 { return xxh3.Hash(key) }
@@ -138,6 +151,9 @@ func runWatch(e *execution, call *Call) error {
 	}
 	return nil
 }
+
+// AddLostWatch makes the next EXEC abort, and keeps the watched keys. It must follow a WATCH.
+func (s *Session) AddLostWatch() { s.watches[0] = new(watchedKey) }
 
 // InvalidateWatches frees the watched keys. The next EXEC aborts, because it depends on a key that was never registered.
 func (s *Session) InvalidateWatches() { s.watches = map[uint64]*watchedKey{0: {}} }

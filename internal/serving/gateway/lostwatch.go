@@ -16,9 +16,17 @@ func (s *session) mayLackWatch() bool {
 	if !isLoopback(s.socket.RemoteAddr()) && history.HasSilentWatches(digest, call.Keys(), openedAt) {
 		s.pipeline.dispatch()
 		s.socket.Detach()
-		hasSilentWatch = len(history.WaitForSilentWatches(digest, call.Keys(), openedAt)) > 0
+		_, hasSilentWatch = history.WaitForSilentWatches(digest, call.Keys(), openedAt)
 	}
-	return history.MayLackWatch(digest, call.Keys(), call.HasPayment() && call.IsIdempotent()) || hasSilentWatch
+	return history.MayLackWatch(digest, call) || hasSilentWatch
+}
+
+// checkWatchedTransaction precedes the admission of a prepared transaction whose connection has a watch.
+func (s *session) checkWatchedTransaction() {
+	if s.pipeline.history.MayContinueLostWatch(s.digestWatch(s.findShard()), s.call) {
+		s.watch.Invalidate()
+	}
+	s.pipeline.history.RetainWatchedKeys()
 }
 
 func isLoopback(address net.Addr) bool {

@@ -79,3 +79,31 @@ func TestDroppedWatchFailsNoTransactionOfGoRedis(t *testing.T) {
 		f.connect().expectReplies(setName+"MULTI;SET a 1;EXEC", "+OK +OK +QUEUED *1 +OK")
 	})
 }
+
+func TestSecondWatchOfEachThreadAbortsAfterRestart(t *testing.T) {
+	const setName, increment = "CLIENT SETINFO LIB-NAME redis-py;", "MULTI;INCR {a}other;EXEC"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies(setName+"WATCH a;WATCH {a}limit;UNWATCH;WATCH a", "+OK +OK +OK +OK +OK")
+		restart()
+		client := f.connect()
+		client.expectReplies(setName+"PING", "+OK +PONG")
+		for range 3 {
+			client.expectReplies("WATCH {a}limit;"+increment, "+OK +OK +QUEUED *-1")
+		}
+		client.expectReplies("WATCH a;WATCH {a}limit;"+increment, "+OK +OK +OK +QUEUED *1 :1")
+	})
+}
+
+// The gateway is killed before it replies to EXEC. Another thread's identical transaction takes the record of that write.
+func TestResentTransactionKeepsWatchBesideIdenticalOne(t *testing.T) {
+	const setName, transaction = "CLIENT SETINFO LIB-NAME redis-py;", "MULTI;SET a 1;EXEC"
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().send(setName + "WATCH a;" + transaction)
+		time.Sleep(dialDelay)
+		restart()
+		other := f.connect()
+		other.expectReplies(setName+"WATCH a {a}other;"+transaction, "+OK +OK +OK +QUEUED -UNCERTAIN")
+		other.expectReplies("SET a 500", "+OK")
+		other.expectReplies(transaction, "+OK +QUEUED -UNAVAILABLE")
+	})
+}

@@ -35,6 +35,9 @@ func (s *session) admitOperation(added *operation) bool {
 		}
 		return added.Reply == nil
 	}
+	if added.RequiresWatch != nil {
+		s.checkWatchedTransaction()
+	}
 	hasLostWatch := added == s.transaction && s.watch == nil && s.mayLackWatch()
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {

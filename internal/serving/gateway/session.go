@@ -160,8 +160,10 @@ func (s *session) addWatch() {
 			s.pipeline.history.SetWatch(s.digestWatch(s.findShard()))
 		}
 	}
-	if added.StartsWatch = s.watch; s.shardCount > 0 {
-		s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call.Keys(), nil)
+	if added.StartsWatch = s.watch; s.shardCount > 0 && !s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call, nil) {
+		s.watch.Invalidate()
+		s.Replies.WriteError(errorcode.OutOfMemory.Sprintf("the gateway has no room to record the WATCH; check the free space of --state-dir"))
+		return
 	}
 	s.addCall(added)
 }

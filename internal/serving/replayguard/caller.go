@@ -24,11 +24,18 @@ func (h *History) RecordPooledTransaction(digest Digest) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	h.caller.transaction = digest
-	return h.guard.isUnwatchedLocked(digest)
+	return h.guard.isExemptLocked(digest)
 }
 
-func (g *Guard) isUnwatchedLocked(digest Digest) bool {
-	return g.unwatchedTransactions != nil && g.unwatchedTransactions[uint16(digest>>16)] == digest
+func (g *Guard) isExemptLocked(digest Digest) bool {
+	return g.exemptions != nil && g.exemptions[uint16(digest>>16)] == digest
+}
+
+func (g *Guard) addExemptionLocked(digest Digest) {
+	if g.exemptions == nil {
+		g.exemptions = new([1 << 16]Digest)
+	}
+	g.exemptions[uint16(digest>>16)] = digest
 }
 
 // ClassifyCaller takes the command name of each request of a pooled connection. It reports whether the
@@ -43,10 +50,8 @@ func (h *History) ClassifyCaller(commandName []byte) (hadWatch bool) {
 		h.caller = pooledCaller{}
 		return true
 	default:
-		if g.unwatchedTransactions == nil {
-			g.unwatchedTransactions = new([1 << 16]Digest)
-		}
-		g.unwatchedTransactions[uint16(digest>>16)], h.caller.transaction = digest, 0
+		g.addExemptionLocked(digest)
+		h.caller.transaction = 0
 	}
 	return false
 }

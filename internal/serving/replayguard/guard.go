@@ -56,10 +56,13 @@ type Guard struct {
 	expiries []expiry
 	// abandonedSlots holds the orphans that stand for a watched slot, the oldest first. Its elements are never overwritten.
 	abandonedSlots []Digest
-	// openWatches maps a key to the open connections that watch it, and those to the argument of AddWatchedKeys.
-	openWatches map[Digest]map[*History]any
-	// unwatchedTransactions is a direct-mapped cache of those that a caller without a WATCH has sent. It is nil before the first.
-	unwatchedTransactions *[1 << 16]Digest
+	// openWatches maps a hash slot to the open connections that watch it, and those to the arguments of AddWatchedKeys.
+	openWatches map[Digest]map[*History][]any
+	// exemptions is a direct-mapped cache of the transactions that a caller without a WATCH has sent,
+	// and of the signatures of aborted ones. It is nil before the first.
+	exemptions *[1 << 16]Digest
+	// usages holds the results of digestUsage that are in the table.
+	usages map[Digest]bool
 	// unsettledCounts counts the records of suspended histories, whose writes may still execute.
 	unsettledCounts map[Digest]int
 	// The writes of the previous process, whose digests are inherited, may execute for a lease after openedAt.
@@ -69,7 +72,7 @@ type Guard struct {
 
 // New returns a Guard whose records end with the process.
 func New() *Guard {
-	return &Guard{orphans: map[Digest][]orphan{}, unsettledCounts: map[Digest]int{}, openWatches: map[Digest]map[*History]any{}}
+	return &Guard{orphans: map[Digest][]orphan{}, unsettledCounts: map[Digest]int{}, openWatches: map[Digest]map[*History][]any{}, usages: map[Digest]bool{}}
 }
 
 // Open returns a Guard that keeps its records in the file at path, and takes those that it finds for orphans.

@@ -122,10 +122,10 @@ type History struct {
 	poolsWatch  bool
 	caller      pooledCaller
 	watchedKeys []slot
-	// brokenWatch stands for the hash slot of a pooled WATCH. The client's own close does not make it an orphan.
-	brokenWatch slot
-	// openKeys lists this history's entries in Guard.openWatches.
-	openKeys []Digest
+	// hasUnrecordedKeys is set once the watch has exceeded maxWatchedKeyCount.
+	hasUnrecordedKeys bool
+	// openSlots lists this history's entries in Guard.openWatches.
+	openSlots []Digest
 	// watchCommand is set by SetWatchCommand.
 	watchCommand Digest
 	// undelivered holds the digests that SettleUndelivered has made orphans.
@@ -148,7 +148,7 @@ type History struct {
 
 // NewHistory returns the History of a new connection. Settle must follow its last record.
 func (g *Guard) NewHistory(libraryTimeout time.Duration) *History {
-	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot, brokenWatch: noSlot}
+	return &History{guard: g, libraryTimeout: libraryTimeout, watch: noSlot}
 }
 
 // BeginRead precedes each read from the client, which has sent requestCount requests so far.
@@ -369,10 +369,7 @@ func (h *History) mayResend(sent batch, ending Ending) bool {
 func (h *History) Suspend(ending Ending) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	if ending == EndingClose {
-		h.freeBrokenWatchLocked()
-	}
-	if h.abandonKeysLocked(); h.detachesWatch && ending == EndingClose {
+	if h.abandonKeysLocked(); h.detachesWatch && ending == EndingClose && !h.hasUnrecordedKeys {
 		h.setWatchLocked(0) // The client has probably exited, so only the watched slots are suspect.
 	} else if h.detachesWatch {
 		h.abandonWatchLocked()

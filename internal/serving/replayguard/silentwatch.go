@@ -2,7 +2,6 @@ package replayguard
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -14,39 +13,41 @@ import (
 // maxWatchSilence is how long a transaction waits for a silent connection, from the last input of that one.
 const maxWatchSilence = time.Second
 
-func (h *History) addOpenKeyLocked(key Digest, watch any) {
-	if len(h.openKeys) == maxWatchedKeyCount || slices.Contains(h.openKeys, key) {
-		return
+func (h *History) addOpenSlotLocked(hashSlot Digest, watch any) {
+	if h.guard.openWatches[hashSlot] == nil {
+		h.guard.openWatches[hashSlot] = map[*History][]any{}
 	}
-	if h.guard.openWatches[key] == nil {
-		h.guard.openWatches[key] = map[*History]any{}
+	watches, isOpen := h.guard.openWatches[hashSlot][h]
+	if !isOpen {
+		h.openSlots = append(h.openSlots, hashSlot)
 	}
-	h.guard.openWatches[key][h], h.openKeys = watch, append(h.openKeys, key)
+	if watch != nil {
+		watches = append(watches, watch)
+	}
+	h.guard.openWatches[hashSlot][h] = watches
 }
 
-func (h *History) removeOpenKeysLocked() {
-	for _, key := range h.openKeys {
-		if delete(h.guard.openWatches[key], h); len(h.guard.openWatches[key]) == 0 {
-			delete(h.guard.openWatches, key)
+func (h *History) removeOpenSlotsLocked() {
+	for _, hashSlot := range h.openSlots {
+		if delete(h.guard.openWatches[hashSlot], h); len(h.guard.openWatches[hashSlot]) == 0 {
+			delete(h.guard.openWatches, hashSlot)
 		}
 	}
-	h.openKeys = nil
+	h.openSlots = nil
 }
 
-// findSilentWatches also returns the time of the last input of their connections.
+// findSilentWatches also returns the time of the last input of their connections, which is zero without one.
 func (h *History) findSilentWatches(digest Digest, keys [][]byte, openedAt time.Time) (watches []any, inputAt time.Time) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	isFirst := h.detachesWatch && !h.isWatchRenewed || h.poolsWatch && !h.caller.hasReportedSilence
-	if !isFirst || len(h.guard.openWatches) == 0 || time.Since(openedAt) >= orphanLifetime {
+	if !isFirst || len(keys) == 0 || len(h.guard.openWatches) == 0 || time.Since(openedAt) >= orphanLifetime {
 		return nil, time.Time{}
 	}
-	for _, key := range keys {
-		for other, watch := range h.guard.openWatches[h.digestKey(digest, key)] {
-			if other.inputAt.Before(openedAt) && time.Since(other.inputAt) < orphanLifetime {
-				if watches = append(watches, watch); other.inputAt.After(inputAt) {
-					inputAt = other.inputAt
-				}
+	for other, added := range h.guard.openWatches[h.digestSlot(digest, keys[0])] {
+		if other.inputAt.Before(openedAt) && time.Since(other.inputAt) < orphanLifetime {
+			if watches = append(watches, added...); other.inputAt.After(inputAt) {
+				inputAt = other.inputAt
 			}
 		}
 	}
@@ -56,19 +57,19 @@ func (h *History) findSilentWatches(digest Digest, keys [][]byte, openedAt time.
 // HasSilentWatches reports whether a transaction without a WATCH, whose connection was opened
 // at openedAt, must call WaitForSilentWatches. Both calls precede MayLackWatch.
 func (h *History) HasSilentWatches(digest Digest, keys [][]byte, openedAt time.Time) bool {
-	watches, _ := h.findSilentWatches(digest, keys, openedAt)
-	return len(watches) > 0
+	_, inputAt := h.findSilentWatches(digest, keys, openedAt)
+	return !inputAt.IsZero()
 }
 
-// WaitForSilentWatches blocks for at most maxWatchSilence, and returns the watches of keys that are still silent.
-func (h *History) WaitForSilentWatches(digest Digest, keys [][]byte, openedAt time.Time) (watches []any) {
+// WaitForSilentWatches blocks for at most maxWatchSilence, and returns the watches in the hash slot of keys that are still silent.
+func (h *History) WaitForSilentWatches(digest Digest, keys [][]byte, openedAt time.Time) (watches []any, isSilent bool) {
+	var inputAt time.Time
 	wakeup.PollUntil(context.Background(), func() bool {
-		var inputAt time.Time
 		watches, inputAt = h.findSilentWatches(digest, keys, openedAt)
 		return time.Since(inputAt) >= maxWatchSilence
 	})
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	h.caller.hasReportedSilence = len(watches) > 0
-	return watches
+	h.caller.hasReportedSilence = !inputAt.IsZero()
+	return watches, h.caller.hasReportedSilence
 }

@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/hashslot"
+	"example.com/cascade/internal/serving/command"
 )
 
-// pooledRetryDuration exceeds the sum of redis-py's default delays before its retries.
-const pooledRetryDuration = 15 * time.Second
-
-// maxWatchedKeyCount bounds the keys that a history records.
+// maxWatchedKeyCount bounds the keys or slots that a history records. Beyond it, all count as watched.
 const maxWatchedKeyCount = 64
 
 // SetWatch records what the connection watches, or nothing if digest is zero.
@@ -29,18 +27,10 @@ func (h *History) setWatchLocked(digest Digest) {
 	for _, key := range h.watchedKeys {
 		h.guard.table.freeSlot(key)
 	}
-	h.watchCommand = 0
-	h.freeBrokenWatchLocked()
-	h.removeOpenKeysLocked()
+	h.watchCommand, h.hasUnrecordedKeys = 0, false
+	h.removeOpenSlotsLocked()
 	if h.watch, h.watchedKeys = noSlot, nil; digest != 0 {
 		h.watch, h.isWatchRenewed = h.guard.table.allocateSlot(digest), true
-	}
-}
-
-func (h *History) freeBrokenWatchLocked() {
-	if h.brokenWatch != noSlot {
-		h.guard.table.freeSlot(h.brokenWatch)
-		h.brokenWatch = noSlot
 	}
 }
 
@@ -63,9 +53,8 @@ func (h *History) abandonKeysLocked() {
 			h.guard.abandonedSlots = append(h.guard.abandonedSlots, h.guard.table.getDigest(key))
 		}
 	}
-	h.guard.addOrphansLocked(h.brokenWatch)
-	h.watchedKeys, h.brokenWatch = nil, noSlot
-	h.removeOpenKeysLocked()
+	h.watchedKeys = nil
+	h.removeOpenSlotsLocked()
 }
 
 // ExpectPooledWatch says that the library may repeat the transactions of several lost connections on any one of its pool.
@@ -75,31 +64,57 @@ func (h *History) ExpectPooledWatch() {
 	h.poolsWatch = true
 }
 
-// AddWatchedKeys records the keys of a detachable or pooled WATCH of digest, until the next SetWatch. WaitForSilentWatches returns watch.
-func (h *History) AddWatchedKeys(digest Digest, keys [][]byte, watch any) {
+// AddWatchedKeys records the keys of a detachable or pooled WATCH of digest, until the next SetWatch. WaitForSilentWatches
+// returns watch, unless that is nil. If the result is false the table is full, and the client must get an error.
+func (h *History) AddWatchedKeys(digest Digest, call *command.Call, watch any) (isRecorded bool) {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if !h.poolsWatch && !h.detachesWatch {
-		return
+		return true
 	}
-	h.addWatchedKeyLocked(h.digestSlot(digest, keys[0]))
-	if h.poolsWatch && h.brokenWatch == noSlot {
-		h.brokenWatch = h.guard.table.allocateSlot(h.digestBrokenWatch(digest, keys[0]))
+	keys := call.Keys()
+	h.addOpenSlotLocked(h.digestSlot(digest, keys[0]), watch)
+	if h.hasUnrecordedKeys {
+		return !h.poolsWatch || h.guard.addUsagesLocked(digest, call)
 	}
-	for _, key := range keys[:min(len(keys), maxWatchedKeyCount)] {
-		if h.addOpenKeyLocked(h.digestKey(digest, key), watch); h.poolsWatch {
-			h.addWatchedKeyLocked(h.digestKey(digest, key))
-		}
+	digests := []Digest{h.digestSlot(digest, keys[0])}
+	if !h.poolsWatch {
+		h.hasUnrecordedKeys = len(h.watchedKeys) >= maxWatchedKeyCount
+		return h.addWatchedKeysLocked(digests)
 	}
+	if h.hasUnrecordedKeys = len(h.watchedKeys)+len(keys) > maxWatchedKeyCount; h.hasUnrecordedKeys {
+		digests, keys = append(digests, h.digestAllKeys(digest, keys[0])), nil
+	}
+	for _, key := range keys {
+		digests = append(digests, h.digestKey(digest, key))
+	}
+	return h.addWatchedKeysLocked(digests) && h.guard.addUsagesLocked(digest, call)
 }
 
-func (h *History) addWatchedKeyLocked(digest Digest) {
-	if len(h.watchedKeys) > maxWatchedKeyCount || slices.ContainsFunc(h.watchedKeys, func(key slot) bool { return h.guard.table.getDigest(key) == digest }) {
-		return
-	}
-	if recorded := h.guard.table.allocateSlot(digest); recorded != noSlot {
+func (h *History) addWatchedKeysLocked(digests []Digest) (isRecorded bool) {
+	for _, digest := range digests {
+		if slices.ContainsFunc(h.watchedKeys, func(key slot) bool { return h.guard.table.getDigest(key) == digest }) {
+			continue
+		}
+		recorded := h.guard.table.allocateSlot(digest)
+		if recorded == noSlot {
+			h.hasUnrecordedKeys = false
+			return false
+		}
 		h.watchedKeys = append(h.watchedKeys, recorded)
 	}
+	return true
+}
+
+// RetainWatchedKeys records the watched keys like writes of the transaction that ends the watch. If its reply
+// is lost, the library sends it again without the watch, and another caller's identical one may have taken its record.
+func (h *History) RetainWatchedKeys() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	for _, key := range h.watchedKeys {
+		h.appendRecordLocked(key)
+	}
+	h.watchedKeys = nil
 }
 
 // digestKey separates the two kinds of library.
@@ -115,12 +130,16 @@ func (h *History) digestSlot(digest Digest, key []byte) Digest {
 	return h.digestKey(digest.Add([]byte("slot")), binary.BigEndian.AppendUint16(nil, uint16(hashslot.Compute(key))))
 }
 
-func (h *History) digestBrokenWatch(digest Digest, key []byte) Digest {
-	return h.digestSlot(digest, key).Add([]byte("broken"))
+// digestAllKeys stands for every key in the hash slot of key.
+func (h *History) digestAllKeys(digest Digest, key []byte) Digest {
+	return h.digestSlot(digest, key).Add([]byte("all keys"))
 }
 
-// getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none.
+// getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none. An unsettled record counts as a new orphan.
 func (g *Guard) getLastExpiryLocked(digest Digest) time.Duration {
+	if g.unsettledCounts[digest] > 0 {
+		return g.clock + orphanLifetime
+	}
 	if orphans := g.orphans[digest]; len(orphans) > 0 {
 		return orphans[len(orphans)-1].expiresAt
 	}
@@ -128,43 +147,11 @@ func (g *Guard) getLastExpiryLocked(digest Digest) time.Duration {
 }
 
 func (h *History) isSlotAbandonedLocked(digest Digest, keys [][]byte) bool {
-	if len(keys) == 0 || len(h.guard.orphans)+len(h.lostSlots) == 0 {
+	if len(keys) == 0 || len(h.guard.orphans)+len(h.guard.unsettledCounts)+len(h.lostSlots) == 0 {
 		return false
 	}
 	watched := h.digestSlot(digest, keys[0])
-	return len(h.guard.orphans[watched]) > 0 || slices.Contains(h.lostSlots, watched)
-}
-
-// MayLackWatch is MayHaveLostWatch for a transaction on keys that has no WATCH. Another caller's use of a pooled connection
-// says nothing about it, so the result is true for the first one after a watch of its slot was abandoned, and for all that name
-// an abandoned key. If isPayment, the latter ends after pooledRetryDuration. For that long after a watching connection has ended
-// other than by its client's close, it is true for all on its slot that no caller without a WATCH is known to have sent.
-func (h *History) MayLackWatch(digest Digest, keys [][]byte, isPayment bool) bool {
-	g := h.guard
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if !h.poolsWatch {
-		return h.mayHaveLostWatchLocked(digest, keys)
-	}
-	if len(g.orphans) == 0 {
-		return false
-	}
-	expiry, minKeyExpiry := g.getLastExpiryLocked(digest), g.clock
-	if len(keys) > 0 {
-		expiry = max(expiry, g.getLastExpiryLocked(h.digestSlot(digest, keys[0])))
-	}
-	if expiry > h.caller.reportedExpiry {
-		h.caller.reportedExpiry = expiry
-		return true
-	}
-	if len(keys) > 0 && !g.isUnwatchedLocked(h.caller.transaction) &&
-		g.getLastExpiryLocked(h.digestBrokenWatch(digest, keys[0])) > g.clock+orphanLifetime-pooledRetryDuration {
-		return true
-	}
-	if isPayment {
-		minKeyExpiry += orphanLifetime - pooledRetryDuration
-	}
-	return slices.ContainsFunc(keys, func(key []byte) bool { return g.getLastExpiryLocked(h.digestKey(digest, key)) > minKeyExpiry })
+	return h.guard.getLastExpiryLocked(watched) > 0 || slices.Contains(h.lostSlots, watched)
 }
 
 // ExpectDetachedWatch says that the library has one connection, and sends its transaction on the next however that one ends.

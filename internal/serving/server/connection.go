@@ -296,7 +296,7 @@ func (c *connection) handleRequest() {
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
 		if local.execute(c, call.Arguments); c.session.DetachesWatch || c.session.PoolsWatch {
-			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch, c.session.role != config.RoleReadOnly)
+			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch, c.session.role != config.RoleReadOnly, &c.server.replays.retryPeriod)
 		}
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()

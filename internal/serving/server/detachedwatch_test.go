@@ -86,7 +86,8 @@ func TestOtherCallerOfPooledConnectionUsesUpNoCheck(t *testing.T) {
 		watching.closeSocket()
 		c.expectIncrement("-UNCERTAIN")
 		c.expectIncrement("-UNCERTAIN")
-		c.send("MULTI", "INCR {a}other", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+		c.expectOtherIncrement("-UNCERTAIN")
+		c.expectOtherIncrement("[1]")
 		time.Sleep(time.Minute + time.Second)
 		c.expectIncrement("[3]")
 	})
@@ -110,14 +111,18 @@ func TestExitOfWatchingClientFailsNoTransactionOnAnotherSlot(t *testing.T) {
 func TestExitOfWatchingClientFailsPaymentsOnlyWhileLibraryRetries(t *testing.T) {
 	runServer(t, Options{}, func(f *fixture) {
 		watching, c := f.connect().nameLibrary("redis-py"), f.connect().nameLibrary("redis-py")
-		watching.send("MSET {a} 5 {a}to 0", "WATCH {a}").expectReplies("OK", "OK")
+		watching.send("MSET {a} 5 {a}from 5 {a}to 0", "WATCH {a}").expectReplies("OK", "OK")
 		watching.closeSocket()
 		for _, key := range []string{"{a}p1", "{a}p2"} {
 			c.send("MULTI", "TRANSFER "+key+" {a} {a}to 1", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
 			time.Sleep(8 * time.Second)
 		}
-		c.send("MULTI", "TRANSFER {a}p3 {a} {a}to 1", "EXEC").takeReplies()
+		c.send("MULTI", "TRANSFER {a}p3 {a}from {a}to 1", "EXEC").takeReplies()
 		c.send("GET {a}to").expectReplies("1")
+		payment := []string{"MULTI", "TRANSFER {a}p4 {a} {a}to 1", "EXEC"}
+		c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		c.send(payment...).takeReplies()
+		c.send("GET {a}to").expectReplies("2")
 	})
 }
 
@@ -133,6 +138,10 @@ func TestIdenticalPaymentOfWatcherIsRefusedWhileLibraryRetries(t *testing.T) {
 			c.send("UNWATCH").expectReplies("OK")
 			time.Sleep(8 * time.Second)
 		}
-		c.send("GET {a}to").expectReplies("0")
+		c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		c.send("UNWATCH", "GET {a}to").expectReplies("OK", "0")
+		time.Sleep(45 * time.Second)
+		c.send(payment...).takeReplies()
+		c.send("GET {a}to").expectReplies("1")
 	})
 }

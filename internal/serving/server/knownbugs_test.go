@@ -44,64 +44,17 @@ func TestFirstWatchOfGoRedisIsRedirectedByRestartedNode(t *testing.T) {
 	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNAVAILABLE"), "reply=%q, expected MOVED", reply)
 }
 
-// resendPastWatch returns the reply to the EXEC of a caller whose watched key has changed. prepare runs first on its pooled connection.
-func resendPastWatch(t *testing.T, prepare func(c *client)) (reply string) {
+// The application computes for longer than the retry period, and another thread's transaction comes first.
+func TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch(t *testing.T) {
+	var reply string
 	runServer(t, Options{}, func(f *fixture) {
 		f.loseRedisPyWatchByElection()
 		f.connect().send("SET {a} 500").expectReplies("OK")
 		c := f.connectRedisPy()
-		prepare(c)
-		c.send("MULTI", "INCR {a}").expectReplies("OK", "QUEUED")
+		c.expectOtherIncrement("-UNCERTAIN")
+		time.Sleep(17 * time.Second)
+		c.send("MULTI", "INCR {a}unwatched").expectReplies("OK", "QUEUED")
 		reply = strings.Join(c.send("EXEC").takeReplies(), ";")
 	})
-	return reply
-}
-
-func TestSecondWatchOfRedisPyKeepsFirstBesideOtherThread(t *testing.T) {
-	watchOtherKey := func(c *client) { c.send("WATCH {a}other").expectReplies("OK") }
-	if reply := resendPastWatch(t, watchOtherKey); reply != "nil" {
-		t.Fatalf("a single thread got reply=%q", reply)
-	}
-	reply := resendPastWatch(t, func(c *client) {
-		watchOtherKey(c)
-		c.expectOtherIncrement("nil")
-		watchOtherKey(c)
-	})
-	knownissuetest.ExpectFailure(t, reply == "[501]", "EXEC got reply=%q, expected an abort", reply)
-}
-
-// The library retries only once the hung primary has died. Another thread's transaction comes first.
-func TestRedisPyKeepsWatchAcrossHungPrimary(t *testing.T) {
-	resendAfter := func(hangDuration time.Duration) string {
-		return resendPastWatch(t, func(c *client) {
-			time.Sleep(hangDuration)
-			c.expectOtherIncrement("-UNCERTAIN")
-		})
-	}
-	if reply := resendAfter(3 * time.Second); !strings.HasPrefix(reply, "-UNCERTAIN") {
-		t.Fatalf("reply=%q after a short hang", reply)
-	}
-	reply := resendAfter(17 * time.Second)
-	knownissuetest.ExpectFailure(t, reply == "[501]", "EXEC got reply=%q, expected an abort", reply)
-}
-
-func TestRedisPyKeepsWatchOfManyKeys(t *testing.T) {
-	resendWithKeyCount := func(keyCount int) (reply string) {
-		runServer(t, Options{}, func(f *fixture) {
-			f.connectRedisPy().send("WATCH " + strings.Join(formatEach(keyCount-1, "{a}%d"), " ") + " {a}").expectReplies("OK")
-			f.Depose()
-			f.Promote(2)
-			f.connect().send("SET {a} 500").expectReplies("OK")
-			c := f.connectRedisPy()
-			c.expectOtherIncrement("-UNCERTAIN")
-			c.send("MULTI", "INCR {a}").expectReplies("OK", "QUEUED")
-			reply = strings.Join(c.send("EXEC").takeReplies(), ";")
-		})
-		return reply
-	}
-	if reply := resendWithKeyCount(64); !strings.HasPrefix(reply, "-UNCERTAIN") {
-		t.Fatalf("reply=%q for the 64th key", reply)
-	}
-	reply := resendWithKeyCount(65)
-	knownissuetest.ExpectFailure(t, reply == "[501]", "EXEC got reply=%q, expected an abort", reply)
+	knownissuetest.ExpectFailure(t, reply == "[1]", "EXEC got reply=%q, expected an abort", reply)
 }

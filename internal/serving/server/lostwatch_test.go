@@ -54,12 +54,16 @@ func TestCallerWithoutWatchUsesUpNoCheckOfWatchedKey(t *testing.T) {
 	runAfterLostRedisPyWatch(t, func(f *fixture) {
 		c := f.connectRedisPy()
 		c.expectOtherIncrement("-UNCERTAIN")
-		c.send("MULTI", "INCR {a}unwatched", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+		for _, expected := range []string{"-UNCERTAIN", "[1]"} {
+			c.send("MULTI", "INCR {a}unwatched", "EXEC").expectReplies("OK", "QUEUED", expected)
+		}
 		time.Sleep(14 * time.Second)
 		c.expectIncrement("-UNCERTAIN")
 		c.send("UNWATCH").expectReplies("OK")
 		c.expectOtherIncrement("-UNCERTAIN")
 		time.Sleep(time.Minute)
+		c.send("MULTI", "INCR {a}later", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+		time.Sleep(20 * time.Minute)
 		c.expectIncrement("[1]")
 	})
 }
@@ -195,6 +199,20 @@ func TestPaymentDoesNotPassWatchOfKeyThatItDoesNotName(t *testing.T) {
 			c.send(payment...).expectReplies("OK", "QUEUED", "-UNCERTAIN")
 			c.send(payment...).takeReplies()
 			c.send("GET {a}to").expectReplies("1")
+		})
+	}
+}
+
+func TestTransactionOnOtherKeyKeepsWatchAcrossUnnoticedDisconnect(t *testing.T) {
+	for _, library := range []string{"ioredis", "redis-py"} {
+		runServer(t, Options{}, func(f *fixture) {
+			f.connect().nameLibrary(library).watchKeys(formatEach(100, "{a}%d")...).watchKeys("{a}limit")
+			f.connect().send("MSET {a}limit 0 {a}balance 500").expectReplies("OK")
+			time.Sleep(50 * time.Millisecond)
+			reconnected := f.connect().nameLibrary(library).send("MULTI", "SET {a}balance 1", "EXEC")
+			time.Sleep(2 * time.Second)
+			reconnected.expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			f.connect().send("GET {a}balance").expectReplies("500")
 		})
 	}
 }

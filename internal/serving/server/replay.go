@@ -27,8 +27,11 @@ type replayTracker struct {
 	guard *replayguard.Guard
 	// connections has a key for each *connection with a history.
 	connections sync.Map
-	// poolingAccounts has a key for each user who has sent this node a WATCH on a pooled connection.
+	// poolingAccounts has a key for each user who is known to have sent a WATCH on a pooled connection.
 	poolingAccounts sync.Map
+	// unmarkedEpochs maps a user to the last applied epoch in which storage had no marker of such a WATCH.
+	unmarkedEpochs sync.Map
+	retryPeriod    retryPeriod
 }
 
 func (t *replayTracker) advanceHistories(ctx context.Context) {
@@ -86,19 +89,22 @@ func (c *connection) advanceHistory() {
 // admitCall records the prepared call. If it must not execute, admitCall replies and returns false.
 func (c *connection) admitCall(call *command.Call) bool {
 	startsWatch := (c.session.DetachesWatch || c.session.PoolsWatch) && call.Name() == "watch"
-	isTransaction := call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch()
+	endsWatch := c.hasRecordedWatch && call.Name() == "exec"
+	isTransaction := call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch() || endsWatch
 	if !c.session.ResendsWrites || call.UsesSession() || call.IsIdempotent() && !isTransaction && !startsWatch {
 		return true
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
 	digest := account.AddCommands(call.VisitCommands)
 	if startsWatch {
-		if c.recordWatch(account, call); !c.session.PoolsWatch {
-			return true
+		if isRecorded := c.recordWatch(account, call); !isRecorded || !c.session.PoolsWatch {
+			return isRecorded
 		}
 		history.SetWatchCommand(digest)
-	} else if call.IsWrite() && call.UsesWatch() {
-		history.RecordWatchCommand()
+	} else if call.UsesWatch() {
+		if c.checkWatchedTransaction(account, call); call.IsWrite() {
+			history.RecordWatchCommand()
+		}
 	}
 	hasLostWatch := call.MayHaveDetachedWatch() && c.mayLackWatch(account, digest, call)
 	number, verdict := history.RecordWrite(digest, 0, true)

@@ -152,6 +152,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
 	s.forwarder.ctx = ctx
+	s.replays.retryPeriod.ctx, s.replays.retryPeriod.options = ctx, &s.options
 	go s.replays.advanceHistories(ctx)
 	loop := eventloop.Start(poller)
 	defer loop.Close()

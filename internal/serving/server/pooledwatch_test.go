@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// In these tests, each transaction on connection c stands for another thread of one redis-py client.
+
+// runAfterLostWatch runs prepare on a connection whose watch is then lost, in each of two ways.
+func runAfterLostWatch(t *testing.T, prepare func(watching *client), test func(f *fixture, c *client)) {
+	for name, loseWatch := range map[string]func(*fixture, *client){
+		"close":    func(_ *fixture, watching *client) { watching.closeSocket() },
+		"election": func(f *fixture, _ *client) { f.Depose(); f.Promote(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{}, func(f *fixture) {
+				watching := f.connectRedisPy()
+				prepare(watching)
+				loseWatch(f, watching)
+				f.connect().send("SET {a} 500").expectReplies("OK")
+				test(f, f.connectRedisPy())
+			})
+		})
+	}
+}
+
+func (c *client) watchKeys(keys ...string) *client {
+	c.t.Helper()
+	c.send("WATCH " + strings.Join(keys, " ")).expectReplies("OK")
+	return c
+}
+
+func TestSecondWatchOfRedisPyKeepsFirstBesideOtherThread(t *testing.T) {
+	runAfterLostWatch(t, func(watching *client) { watching.watchKeys("{a}") }, func(_ *fixture, c *client) {
+		c.watchKeys("{a}other").expectOtherIncrement("nil")
+		c.watchKeys("{a}other").expectIncrement("nil")
+		c.watchKeys("{a}").expectIncrement("[501]")
+		// No transaction of the account has had two WATCH calls, so this is a repeat.
+		c.watchKeys("{a}other").expectIncrement("[502]")
+	})
+}
+
+func TestSecondWatchOfEachThreadAborts(t *testing.T) {
+	prepare := func(watching *client) {
+		watching.watchKeys("{a}").watchKeys("{a}limit").expectOtherIncrement("[1]")
+		watching.watchKeys("{a}")
+	}
+	runAfterLostWatch(t, prepare, func(_ *fixture, c *client) {
+		for range 3 {
+			c.watchKeys("{a}limit").expectOtherIncrement("nil")
+		}
+		c.watchKeys("{a}").watchKeys("{a}limit").expectOtherIncrement("[2]")
+		c.watchKeys("{a}").expectIncrement("nil")
+		c.watchKeys("{a}").expectIncrement("[501]")
+		time.Sleep(16 * time.Second)
+		c.watchKeys("{a}limit").expectOtherIncrement("[3]")
+	})
+}
+
+func TestRedisPyKeepsWatchOfManyKeys(t *testing.T) {
+	for name, prepare := range map[string]func(*client){
+		"one call":  func(watching *client) { watching.watchKeys(append(formatEach(64, "{a}%d"), "{a}")...) },
+		"two calls": func(watching *client) { watching.watchKeys(formatEach(64, "{a}%d")...).watchKeys("{a}") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAfterLostWatch(t, prepare, func(_ *fixture, c *client) {
+				c.expectOtherIncrement("-UNCERTAIN")
+				c.expectIncrement("-UNCERTAIN")
+				time.Sleep(30 * time.Second)
+				c.send("MULTI", "DECR {a}", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			})
+		})
+	}
+}
+
+func TestTransactionOfManyKeysKeepsWatchOfItsLast(t *testing.T) {
+	runAfterLostWatch(t, func(watching *client) { watching.watchKeys("{a}") }, func(_ *fixture, c *client) {
+		c.expectOtherIncrement("-UNCERTAIN")
+		time.Sleep(30 * time.Second)
+		c.send("MULTI", "DEL "+strings.Join(formatEach(100, "{a}%d"), " ")+" {a}", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
+	})
+}
+
+// The library retries only once the hung primary has died.
+func TestRedisPyKeepsWatchAcrossHungPrimary(t *testing.T) {
+	for _, hangDuration := range []time.Duration{3 * time.Second, 17 * time.Second, 10 * time.Minute} {
+		var diesAt time.Time
+		dial := func(_ context.Context, _ string) (net.Conn, error) {
+			if time.Now().After(diesAt) {
+				return nil, syscall.ECONNREFUSED
+			}
+			socket, _ := net.Pipe()
+			return socket, nil
+		}
+		runServer(t, Options{Dial: dial}, func(f *fixture) {
+			diesAt = time.Now().Add(hangDuration)
+			f.loseRedisPyWatchByElection()
+			c := f.connectRedisPy()
+			c.expectOtherIncrement("-UNCERTAIN")
+			time.Sleep(hangDuration + 14*time.Second)
+			c.send("MULTI", "INCR {a}unwatched", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
+			time.Sleep(3 * time.Minute)
+			c.send("MULTI", "INCR {a}later", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+			c.expectIncrement("-UNCERTAIN")
+			c.expectIncrement("[1]")
+		})
+	}
+}
+
+func TestWatchOnNewPrimaryNeitherHidesNorAddsLostKey(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		f.loseRedisPyWatchByElection()
+		c := f.connectRedisPy()
+		c.expectOtherIncrement("-UNCERTAIN")
+		time.Sleep(time.Minute)
+		c.watchKeys("{a}", "{a}new").send("UNWATCH").expectReplies("OK")
+		c.send("MULTI", "INCR {a}new", "EXEC").expectReplies("OK", "QUEUED", "[1]")
+		c.expectIncrement("-UNCERTAIN")
+	})
+}
+
+// The WATCH went to the primary before this node, and the next one cannot check a forwarded transaction.
+func TestTransactionOfAccountThatWatchedElsewhereIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.loseRedisPyWatchByElection()
+		s.former.server.replays.poolingAccounts.Clear()
+		s.former.Follow(3, "other")
+		s.former.connectRedisPy().send("MULTI", "TRANSFER {a}p {a} {a}to 1", "EXEC").expectReplies("OK", "QUEUED", movedToOther)
+	})
+}

@@ -1,0 +1,40 @@
+# Threads of redis-py passed a WATCH
+
+**Found by** a tester (a model), on real processes. Transactions that call `watch()` twice overwrote a payment in 9 of 12 cases after a crash, and 8 of 12 after a gateway's restart.
+With one `WATCH`, 14 of 20 did after the primary had hung for 17 s and died. So did 6 of 6 that wrote the 65th key of a `WATCH`.
+
+**Cause.** `TransactionStrategy` of redis-py 7.4, synchronous or not, answers a lost connection by taking any pooled one and repeating only the failed command. The synchronous one also leaves a working connection when
+another thread reloads the topology. [The guard](bug-watch-guard-gaps.md) checked a connection's first transaction, which another thread can use up. Its other checks ended at a timer or a cap, and then let everything execute.
+
+**Invariant.** While a library's retries may be arriving, a transaction on the slot of a lost watch executes only with evidence that its caller has lost none, and no evidence depends on who used the connection before.
+Without a `WATCH`, the evidence is an identical refused transaction that no `UNWATCH` followed. With one, it is that the transaction watches each lost key that it names, and has as many `WATCH` calls as any of its account.
+A bound that is reached counts more keys as lost, never fewer. `command/lostwatch.go` has the rule, for the stored markers and for the records of a gateway or node.
+
+| Gap | Fix |
+|---|---|
+| A second `watch()` after the loss | Each later `WATCH` records its position and its first key. A transaction that may be the rest of another aborts. |
+| The 15 s counted from the promotion | They count from when every other voter has answered a probe or refused its connection. Lost keys stay suspect for 20 minutes. |
+| Over 64 keys in a `WATCH` or a transaction | The whole slot counts as watched. |
+| A transaction that names no watched key | The retry period covers the slot, for plain writes and after a client's close too. So does the check of silent connections. |
+| By reading: a full bucket evicted markers, a full disk stored none, and a full record file dropped the watch | Colliding markers share a cell. A full disk stores one marker for all slots. A `WATCH` that cannot be recorded gets `OOM`. |
+| By reading: a watch was forgotten at `EXEC`, and another thread's identical transaction could take the record of that write | Its keys are kept until the reply is read. |
+| By reading: a former primary that had seen no `WATCH` itself forwarded the transaction unchecked | It reads the account's marker. |
+
+**Rejected.**
+
+- Aborting every transaction with a `WATCH` if any lost key has changed. A ledger's keys always have.
+- Never letting an aborted transaction's repeat execute. `WATCH a` before a payment from `a` to `b` is ordinary, and would spin for 20 minutes after each switchover.
+- Refusing a slot for those 20 minutes, which needs no probe. A book is one slot.
+- Trusting a repeat only on the same connection. An application that sleeps before its retry would starve.
+- Counting the lost watchers down as they show themselves. One that has exited never does, and a second `WATCH` never shows.
+
+**What remains, and why.** The rest of a transaction is byte for byte what a new caller may send, and a caller can pause for any time. A guard that never ends therefore refuses each unwatched transaction once for ever,
+and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or repeats an aborted one, and another thread came first
+(`TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch`). A client that cannot reach a former primary which answers the probe can also be that late. A library that hides its name gives no evidence at all.
+
+**Tests.** `pooledwatch_test.go` and `lostwatch_test.go` of package `server`, `lostwatch_test.go` of `gateway`, and `TestBoundsOfMarkersForgetNoWatchedKey`, seen to fail without the fix. The `OOM` of a full record file has no test.
+`TestThreadsOfRedisPyPassNoWatch` runs 16 threads of the real library through switchovers, kills, hangs of 17 s and restarts of the gateway. With seed 2 and eight faults each, 9 direct transactions passed their watch before the fix, and 6 through the gateway. None did after it.
+Its first version had no writer besides the threads, which all wait during a hang, and it passed a build without the probe.
+
+**Cost.** In that run a fault came every 20 to 37 s, and unwatched transactions were never retried: 97% of the direct ones failed, against 25% before, and 72% against 56% through the gateway. Accounts that do not mix them with `WATCH` on a slot are unaffected.
+A transaction with fewer `WATCH` calls than its account's others can abort for the whole retry period, which a silent voter extends to 20 minutes. An account's markers take at most 3.4 MB. Speed was not measured.
