@@ -11,6 +11,7 @@ Two designs were rejected unbuilt. A minute of `UNCERTAIN` after each start miss
 
 **Cost.** Such a library no longer learns that a first attempt was not executed. The action is the same: re-send it unchanged. No library repeats an `AUTH` by itself after `UNCERTAIN`.
 
-**Limits.** A library that hides its name is not recognized. The refusals of a node, such as `TRYAGAIN` on a direct connection, still describe only one attempt, as docs/guarantees.md says.
+**Second fix.** A reviewer (a model) noted that a library which hides its name, or connects directly, still got `UNAVAILABLE`. Any pooled connection can carry a re-send, so no idempotent write of a stock client gets it now,
+from a gateway or a node. `TRYAGAIN` must keep its code, which libraries retry, so its text and that of `OOM` and `IOERR` now speak of this attempt. `resentpayment_test.go` of package `server` fails without that.
 
 **Test.** `TestResentPaymentIsNotReportedAsUnexecuted` and `TestUncheckedCredentialsReportNoRequestAsUnexecuted`, both seen to fail without the fix. The tester's script now gets `UNCERTAIN` in 3 of 3 calls.

@@ -129,7 +129,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	}
 	if request.call.IsWrite() && !p.admitWrite(group, request.call) {
 		group.Stream.RefuseWrites()
-		p.writeRefusal(group, refusalOvertaken)
+		p.writeRefusalOfCall(group, request.call, refusalOvertaken)
 		return true
 	}
 	replyStart := len(group.Replies.Buffer)

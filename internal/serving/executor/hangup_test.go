@@ -42,7 +42,7 @@ func TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull(t *testing.T) {
 		f.executor.checkSpace = func() error { return nil }
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 		retry.expectReplies("-DISKFULL")
-		late.expectReplies("-UNAVAILABLE")
+		late.expectReplies("-UNCERTAIN an earlier attempt of the client library may have been executed: The client has closed its connection")
 	})
 }
 

@@ -36,7 +36,7 @@ func TestSlowCommandsLinkedToPaymentAreRefused(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		group.expectReplies("-OOM The request was not executed: its commands delay other clients")
+		group.expectReplies("-OOM This attempt was not executed: its commands delay other clients")
 	})
 }
 

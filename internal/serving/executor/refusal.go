@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/serving/command"
 )
 
 // maxRedialDuration bounds the time from a node's start to the next attempt of a call that found it down.
@@ -215,8 +216,17 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 	if address != "" && call.Slot() >= 0 {
 		e.WriteRedirect(&group.Replies, call.Slot(), address)
 	} else {
-		e.writeRefusal(group, reason)
+		e.writeRefusalOfCall(group, call, reason)
 	}
+}
+
+// writeRefusalOfCall is writeRefusal for a call that a stock library may have sent before, on another connection.
+func (e *Executor) writeRefusalOfCall(group *Group, call *command.Call, reason refusal) {
+	message := reason.code.Sprintf("%s", reason.text)
+	if call.IsWrite() && call.IsIdempotent() && !group.Stream.IsResumable() {
+		message = errorcode.QualifyForResend(message)
+	}
+	e.WriteRefusal(&group.Replies, reason.reason, message)
 }
 
 // mayFollowRestart reports whether this node's restart may have failed earlier attempts of the request at requestIndex of
@@ -259,13 +269,13 @@ func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
 	case errors.As(err, new(diskFullError)):
 		e.WriteRefusal(replies, "disk_full", errorcode.DiskFull.Sprintf("%v", err))
 	case errors.As(err, new(limitError)):
-		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
+		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err))
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
-		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("The request was not executed: %v", err))
+		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err))
 	case errors.Is(err, storage.ErrHashCollisions):
-		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("The request was not executed: %v", storage.ErrHashCollisions))
+		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("This attempt was not executed: %v", storage.ErrHashCollisions))
 	default:
 		e.logLimiter.Do(func() { e.logger.Error("storage read failed", "error", err) })
-		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("The request was not executed: a storage read failed; see the node's log"))
+		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("This attempt was not executed: a storage read failed; see the node's log"))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
@@ -35,31 +34,4 @@ func TestRequestWaitsForKeyOfDirectClientsLargeWrite(t *testing.T) {
 		t.Fatalf("the bug did not show: reply=%q; if it is fixed, make this a regression test and update README.md", reply)
 	}
 	t.Skipf("expected failure: reply=%q, expected :0", reply)
-}
-
-// transaction() of redis-py starts again with WATCH, because the gateway was killed before it replied to EXEC.
-func TestRepeatedWatchOfCommittedPaymentIsNotReportedAsUnexecuted(t *testing.T) {
-	const setName = "CLIENT SETINFO LIB-NAME redis-py"
-	repeatWatch := func(partitionDuration time.Duration) (reply string) {
-		runWithRestart(t, func(f *fixture, restart func()) {
-			client := f.connect()
-			client.expectReplies(setName+";MSET a 5 {a}to 0", "+OK +OK")
-			client.expectReplies("WATCH a", "+OK")
-			client.send("MULTI;TRANSFER {a}p a {a}to 1;EXEC")
-			time.Sleep(dialDelay)
-			f.connect().expectReplies("GET {a}to", "$1 1")
-			f.Update(func(state *routingtest.State) { state.PartitionEnd = time.Now().Add(partitionDuration) })
-			restart()
-			client = f.connect()
-			client.expectReplies(setName, "+OK")
-			reply = client.send("WATCH a").readReplies(1)
-			time.Sleep(partitionDuration)
-		})
-		return reply
-	}
-	if reply := repeatWatch(0); !strings.HasPrefix(reply, "-UNCERTAIN") {
-		t.Fatalf("reply=%q without a partition", reply)
-	}
-	reply := repeatWatch(time.Minute)
-	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNAVAILABLE"), "reply=%q, expected UNCERTAIN", reply)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
@@ -30,7 +29,7 @@ type operation struct {
 	redirectCount int
 	// record is 0 unless the operation is a write that a retry would repeat.
 	record replayguard.RecordNumber
-	// mayBeResent marks an idempotent write of a library that re-sends by itself. No record shows whether this is its first attempt.
+	// mayBeResent marks an idempotent write, or a WATCH with which redis-py may restart a transaction. No record shows whether this is its first attempt.
 	mayBeResent bool
 	// size is what the client's account holds for the operation.
 	size int
@@ -58,10 +57,8 @@ func (o *operation) isHarmlessToRepeat() bool {
 
 // reportPossibleResend replaces an UNAVAILABLE that the application would also apply to an earlier attempt of its library.
 func (o *operation) reportPossibleResend() {
-	if o.mayBeResent && routing.ParseErrorCode(o.Reply) == errorcode.Unavailable {
-		_, reason, _ := bytes.Cut(bytes.TrimSpace(o.Reply), []byte(" "))
-		reason = bytes.TrimPrefix(reason, []byte("the request was not executed: "))
-		o.Reply = routing.EncodeError(errorcode.Uncertain.Sprintf("an earlier attempt of the client library may have been executed: %s", reason))
+	if o.mayBeResent {
+		o.QualifyReplyForResend()
 	}
 }
 

@@ -205,7 +205,7 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
-	added.mayBeResent = s.ResendsWrites && added.IsWrite && added.IsIdempotent
+	added.mayBeResent = added.IsWrite && added.IsIdempotent || added.StartsWatch != nil && s.PoolsWatch
 	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
 	added.isDataRead = !added.IsWrite && added.StartsWatch == nil

@@ -164,6 +164,13 @@ func (r *Request) Abandon(notExecuted errorcode.Code, reason string) {
 	r.commands, r.isAbandoned = nil, true
 }
 
+// QualifyReplyForResend applies errorcode.QualifyForResend to the reply of a finished request.
+func (r *Request) QualifyReplyForResend() {
+	if ParseErrorCode(r.Reply) == errorcode.Unavailable {
+		r.Reply = EncodeError(errorcode.QualifyForResend(getErrorMessage(r.Reply)))
+	}
+}
+
 func (r *Request) finish(reply []byte) {
 	r.Reply, r.isFinished = reply, true
 	r.number.release()

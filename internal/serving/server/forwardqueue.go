@@ -192,6 +192,9 @@ func (q *forwardQueue) writeReply(request *forwardedRequest) {
 		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
 		return
 	}
+	if request.IsWrite && request.IsIdempotent {
+		request.QualifyReplyForResend()
+	}
 	// Nothing has predicted the size of the reply, and the stream cannot wait for one client.
 	if err := x.Memory.Grow(len(x.Replies.Buffer)+len(request.Reply), false); err != nil {
 		dropped := routing.Request{IsWrite: request.IsWrite, MayHaveExecuted: true}

@@ -170,7 +170,11 @@ func (r *router) checkSlot(slot int) bool {
 	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
 		r.server.executor.WriteRedirect(r.replies, slot, primary.ClientAddress)
 	} else {
-		r.refuse("no_primary", errorcode.Unavailable, "shard=%d has no published primary", shard)
+		message := errorcode.Unavailable.Sprintf("shard=%d has no published primary", shard)
+		if call := r.pipeline.call; call.IsWrite() && call.IsIdempotent() && !r.pipeline.stream.IsResumable() {
+			message = errorcode.QualifyForResend(message)
+		}
+		r.server.executor.WriteRefusal(r.replies, "no_primary", message)
 	}
 	return false
 }
