@@ -16,9 +16,12 @@ No timing of `MOVED` helps, because the application sends on the old connection 
 A prototype sent it from a proxy in front of a real former primary. The library pauses the old connection while it opens the new one, and then moves the queued commands there.
 In 3 of 3 runs a transaction moved without its `WATCH` and overwrote an acknowledged write; without the message it aborted. A node cannot withhold it from watchers, because their `WATCH` can be in flight. The error is the lesser fault.
 
-Three more effects were traced in the libraries' sources, and stay. None gives a wrong answer.
+The dedicated client of valkey-go, which `WATCH` needs, returns every `MOVED`, and a loop without a pause got hundreds. Its watched transactions are now [forwarded](bug-watch-reports-false-success.md)
+(`TestWatchOfValkeyGoSucceedsAfterSwitchover`). By default only an error makes it reload the topology, so an application that sends nothing else stays on the former primary, and gets errors when that stops.
+The `WATCH` of node-redis is not forwarded: nothing ties the cluster client's transaction to that connection.
 
-- The dedicated client of valkey-go, which `WATCH` needs, returns every `MOVED` and reloads the topology after a random delay. A loop without a pause gets hundreds. By default only an error causes that reload.
+Two more effects were traced in the libraries' sources, and stay. None gives a wrong answer.
+
 - ioredis repeats a pipeline with a transaction only if none of its other writes has succeeded. The role can change between the two. Forwarding the transaction would bypass the [check of its watch](bug-watch-on-another-connection.md).
 - redis-py repeats each redirected command of a pipeline alone, so each waits for its own commit. Forwarding for longer only postpones that.
 

@@ -4,24 +4,26 @@
 Under load it also followed 5 of 8 graceful restarts of a primary, and 2 of 6 kills on 8207e64.
 
 **Cause.** The library makes four attempts at `WATCH`. If the last gets `MOVED`, it overwrites the error with the result of looking up the named node, and returns that nil.
-Two things let a call reach its fourth attempt and then get `MOVED`:
+Three things let a call reach its fourth attempt and then get `MOVED`:
 
 - The fix of [repeated pipelines](../docs/serving.md#refusals) answered `TRYAGAIN` and `MOVED` to the same node in turn. 8207e64 did not have this case.
 - Three attempts found a node down, and the fourth reached it just after its restart as a replica.
+- Three attempts timed out on a primary that was deposed meanwhile, or used TLS connections that a restart had closed.
 
-**Fix.** A node gives a `WATCH` of go-redis no reply that the library retries, other than a real redirect. It gives no redirect either within 10 s of its start,
-twice the library's dial timeout, unless it has led since. The reply is `UNAVAILABLE`, which ends the call with an error.
+**Two attempts that only narrowed it.** A restarted node answered `UNAVAILABLE` for 10 s, and then also to each connection's first request. Testers passed both, since no node can count a call's attempts.
+With a restart every 4 s they cost 1,897 of 8,785 operations. Both are removed.
 
-**First attempt.** The 10 s alone were not enough. Another tester, a model, showed that go-redis does not check an idle TLS connection, so three pooled ones that the restart had
-closed used up three attempts 12 s later (3 of 3). The fourth then opens a connection. Such a node therefore never redirects a `WATCH` that is its connection's first request.
+**Fix.** No node answers a `WATCH` of go-redis with `MOVED`. `Watch` never reloads the topology, so an error in its place would fail an application for up to a minute after every switchover.
+`READONLY` does cause a reload, but the library overwrites that error in the same way. Any node therefore forwards the `WATCH` and its transaction, on a connection for that client alone, as the gateway does.
+An `EXEC` is forwarded only if every one of its `WATCH` commands was, and aborts otherwise. Reads after the `WATCH` are forwarded too. What cannot be forwarded gets `UNAVAILABLE`.
 
-**Rejected.** Never redirecting this `WATCH` would close the remaining case. But `Watch` does not reload the topology, so an application that sends nothing else
-would fail for up to a minute after every switchover.
+**A second cause**, found by reading the same loop: a last attempt that finds the node's pool closed also returns nil. The library closes it a minute after a topology reply has omitted the node, and three attempts to dial a dead host take 76 s.
+With a dialer that timed out and a killed primary, 6 of 6 such calls returned nil. `CLUSTER SHARDS` now lists those voters to go-redis, as failed, and the same calls returned the dial error.
 
-**What remains.** A call can still reach its fourth attempt without the node's knowledge: if three attempts time out or fail in the network, as during a pause or partition
-of a primary that is deposed meanwhile, and the fourth arrives. Closed TLS connections can do the same if the fourth attempt takes a connection that another caller has just opened, or if the node has led since its restart. The gateway never answers `MOVED`.
+**What remains.** With `DisableIdentity`, go-redis is recognized only by the lower-case `auth` of its `HELLO`. Without a password it looks like an ioredis without a name, for which a forwarded `WATCH` would lose more watches.
+Its `CLIENT MAINT_NOTIFICATIONS` was tried as a sign, but is sent only until one connection has refused it. A voter that has been removed, or whose whole shard is omitted, cannot be listed.
 
-**Cost.** An application that sends only `Watch` calls directly gets errors for up to 10 s after its former primary restarts, and then one on each new connection to it. Any other command reloads the topology and ends that.
-With a restart every 4 s, 1,897 of 8,785 operations got `UNAVAILABLE`, and none a false success. A `WATCH` waits 1 s for a primary instead of 4 s.
+**Cost.** Until the library reloads, a watched transaction takes one more hop and one more connection, and a drain waits for it. A client whose topology lacks a shard gets `UNAVAILABLE` for its `WATCH` there until then.
+With 24 callers of go-redis and valkey-go, 24 switchovers gave no error and no lost update in 14,030 transactions. With eight of them replaced by kills, none of 17,354 was lost.
 
-**Tests.** `TestWatchOfGoRedisIsNotRetriedDuringOutage`, `TestWatchOfGoRedisIsNotRedirectedJustAfterStart`.
+**Tests.** `TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts` on real processes, and `watchredirect_test.go` and `forwardedwatch_test.go` of package `server`.

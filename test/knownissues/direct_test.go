@@ -8,14 +8,12 @@ import (
 	"errors"
 	"net"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
-	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
@@ -76,20 +74,6 @@ func TestDirectLibraryWithoutTimeoutLeavesSilentPrimary(t *testing.T) {
 	expectFailure(t, len(result) == 0, "SET has result_count=%d at duration=%s after the failover, expected 1", len(result), observedDuration)
 }
 
-func TestWatchOfValkeyGoSucceedsAfterSwitchover(t *testing.T) {
-	f := startFixture(t)
-	library, err := valkey.NewClient(valkey.ClientOption{InitAddress: []string{f.getPrimary().Client.Address}, DisableCache: true})
-	requireNoError(t, err)
-	defer library.Close()
-	watchKey := func(c valkey.DedicatedClient) error {
-		return errors.Join(c.Do(f.ctx, c.B().Watch().Key("key").Build()).Error(), c.Do(f.ctx, c.B().Unwatch().Build()).Error())
-	}
-	requireNoError(t, library.Dedicated(watchKey))
-	f.switchOver()
-	err = library.Dedicated(watchKey)
-	expectFailure(t, err != nil && strings.HasPrefix(err.Error(), "MOVED "), "WATCH returned error=%v", err)
-}
-
 // The connections send what redis.asyncio.RedisCluster sends when the MOVED of another command makes it close them all.
 func TestWriteOfAsyncioAppliesOnceAcrossSwitchover(t *testing.T) {
 	f := startFixture(t)
@@ -120,27 +104,21 @@ func (c watchDroppingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts(t *testing.T) {
+func TestWatchOfUnnamedGoRedisReportsNoFalseSuccess(t *testing.T) {
 	f := startFixture(t)
-	watchAfterSwitchover := func(timeoutCount int32) (hasRun bool, err error) {
-		var remainingCount atomic.Int32
-		remainingCount.Store(timeoutCount)
-		library := goredis.NewClusterClient(&goredis.ClusterOptions{
-			Addrs: []string{f.getPrimary().Client.Address},
-			Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
-				dialed, err := new(net.Dialer).DialContext(ctx, network, address)
-				return watchDroppingConnection{dialed, &remainingCount}, err
-			},
-		})
-		defer library.Close()
-		requireNoError(t, library.Set(f.ctx, "key", 1, 0).Err())
-		f.switchOver()
-		err = library.Watch(f.ctx, func(*goredis.Tx) error { hasRun = true; return nil }, "key")
-		return hasRun, err
-	}
-	if hasRun, err := watchAfterSwitchover(2); !hasRun || err != nil {
-		t.Fatalf("after two timeouts, Watch returned error=%v with has_run=%t", err, hasRun)
-	}
-	hasRun, err := watchAfterSwitchover(3)
+	var remainingCount atomic.Int32
+	remainingCount.Store(3)
+	library := goredis.NewClusterClient(&goredis.ClusterOptions{
+		Addrs: []string{f.getPrimary().Client.Address}, DisableIdentity: true,
+		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialed, err := new(net.Dialer).DialContext(ctx, network, address)
+			return watchDroppingConnection{dialed, &remainingCount}, err
+		},
+	})
+	defer library.Close()
+	requireNoError(t, library.Set(f.ctx, "key", 1, 0).Err())
+	f.switchOver()
+	hasRun := false
+	err := library.Watch(f.ctx, func(*goredis.Tx) error { hasRun = true; return nil }, "key")
 	expectFailure(t, !hasRun && err == nil, "Watch returned error=%v with has_run=%t", err, hasRun)
 }

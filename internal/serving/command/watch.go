@@ -68,6 +68,14 @@ func (c *Call) FollowsWatch() bool {
 	return c.earlierWatches.IsAnyAccepted() && c.earlierWatches.reportedCount < c.earlierWatches.count
 }
 
+// WatchID is equal for the WATCH calls and the EXEC of one transaction.
+type WatchID struct{ outcomes *watchOutcomes }
+
+// IdentifyWatch takes a call that UsesWatch, and also counts the earlier WATCH calls of its transaction.
+func (c *Call) IdentifyWatch() (id WatchID, earlierCount int64) {
+	return WatchID{c.earlierWatches.outcomes}, c.earlierWatches.count
+}
+
 // RecordLostWatch must precede an error reply that tells the application to repeat its transaction.
 // The call must be one that FollowsWatch. The next EXEC stays guarded. Any goroutine may call it.
 func (c *Call) RecordLostWatch() {

@@ -157,8 +157,6 @@ type Executor struct {
 	createdAt     time.Time
 	// hungUpCount counts the streams between RecordHangUp and CloseStream.
 	hungUpCount atomic.Int64
-	// wasDeposed is set once an epoch that this node led has ended.
-	wasDeposed atomic.Bool
 
 	inboxMutex sync.Mutex
 	inbox      []*Group

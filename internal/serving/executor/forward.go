@@ -19,7 +19,7 @@ func (p *pipeline) forwardOrRefuse(group *Group, reason refusal) {
 
 func (g *Group) canForward() bool {
 	return g.Forward != nil && !g.followsRefusal() && !g.precedesProposedWrite(0) && g.burst >= g.Stream.firstWritableBurst.Load() &&
-		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesWatch() || r.call.UsesSession() })
+		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesSession() })
 }
 
 // Calls returns the requests in order.

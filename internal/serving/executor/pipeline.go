@@ -132,7 +132,6 @@ func (p *pipeline) receive() {
 	}
 	if p.abandonEpoch(); p.epoch != 0 {
 		p.deposedAt = p.now
-		p.wasDeposed.Store(true)
 	}
 	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
 	p.settings.PromotedAt, p.settings.PromotionFormatVersion = p.now, progress.FormatVersion

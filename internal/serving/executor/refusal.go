@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/disk/storage"
@@ -14,10 +13,6 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 )
-
-// maxRedialDuration bounds the time from a node's start to the next attempt of a call that found it down.
-// It is twice the default dial timeout of go-redis.
-const maxRedialDuration = 10 * time.Second
 
 // refusal is an error reply in place of a result.
 type refusal struct {
@@ -200,8 +195,8 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 		reason, address = refusalWatching, ""
 	case group.precedesProposedWrite(index):
 		reason, address = refusalPrecedesWrite, ""
-	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load() && (address == "" || e.mayFollowRestart(group.firstIndex+int64(index))):
-		// The library would spend its attempts on any other reply, and could then get MOVED for the last.
+	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load():
+		// No node can know that this attempt is not the last.
 		reason, address = refusalWatchRetry, ""
 	case stream.isRefusalPartial.Load():
 		reason.code = errorcode.Unavailable
@@ -227,12 +222,6 @@ func (e *Executor) writeRefusalOfCall(group *Group, call *command.Call, reason r
 		message = errorcode.QualifyForResend(message)
 	}
 	e.WriteRefusal(&group.Replies, reason.reason, message)
-}
-
-// mayFollowRestart reports whether this node's restart may have failed earlier attempts of the request at requestIndex of
-// its stream. They may have found the node down, or at any later time have used pooled connections that the restart closed.
-func (e *Executor) mayFollowRestart(requestIndex int64) bool {
-	return !e.wasDeposed.Load() && (requestIndex == 0 || time.Since(e.createdAt) < maxRedialDuration)
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {

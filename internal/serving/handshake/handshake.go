@@ -57,6 +57,8 @@ type Client struct {
 	KeepsWatch bool
 	// IgnoresLastWatchRedirect is set for go-redis, whose ClusterClient.Watch returns nil if its last attempt gets MOVED.
 	IgnoresLastWatchRedirect bool
+	// NeedsForwardedWatch is set for go-redis, and for valkey-go, whose dedicated client follows no MOVED.
+	NeedsForwardedWatch bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -74,12 +76,17 @@ func (c *Client) setLibrary(name []byte) {
 	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
 	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
 	c.IgnoresLastWatchRedirect = c.KeepsWatch
+	c.NeedsForwardedWatch = c.IgnoresLastWatchRedirect || c.NeedsQueuedRedirect
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
 
 // DetectLibrary takes the arguments of each request, and reports whether it has set LibraryName. Old versions of ioredis,
 // and those with disableClientInfo, send no name, but end their handshake with a ready check: INFO in lower case.
 func (c *Client) DetectLibrary(arguments [][]byte) bool {
+	// With DisableIdentity, go-redis sends no name. It differs from ioredis in the case of this option.
+	if c.LibraryName == "" && len(arguments) > 2 && string(arguments[0]) == "hello" && string(arguments[2]) == "auth" {
+		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
+	}
 	if c.isPastHandshake || slices.Contains([]string{"auth", "client", "hello", "readonly", "select"}, string(arguments[0])) {
 		return false
 	}

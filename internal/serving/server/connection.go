@@ -128,6 +128,7 @@ func (c *connection) run() {
 	c.session.reset()
 	c.releaseInput()
 	c.output.waitUntilIdle()
+	c.pipeline.forwardQueue.closeWatchStream()
 	c.settleHistory()
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.discardInput()

@@ -20,6 +20,8 @@ type exchange struct {
 	identity     routing.Identity
 	// closesOnRedirect is set for redis-py, whose asyncio client re-sends its requests in flight after a MOVED.
 	closesOnRedirect bool
+	// forwardsWatch is handshake.Client.NeedsForwardedWatch.
+	forwardsWatch bool
 	// class filled the group, and counts classSize bytes of it as pending.
 	class     *trafficClass
 	classSize int
@@ -47,6 +49,7 @@ func newExchange(p *pipeline) *exchange {
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
 	if p.session.mayForward() {
 		x.forwardQueue, x.identity, x.closesOnRedirect = &p.forwardQueue, p.session.getIdentity(), p.session.PoolsWatch
+		x.forwardsWatch = p.session.NeedsForwardedWatch
 	}
 	return x
 }
@@ -66,9 +69,10 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 	target.Submit(&x.Group)
 }
 
-func (x *exchange) followsWatch() bool {
+// needsWatch reports whether some request starts a watch or relies on one.
+func (x *exchange) needsWatch() bool {
 	for call := range x.Calls() {
-		if call.FollowsWatch() {
+		if call.FollowsWatch() || call.UsesWatch() {
 			return true
 		}
 	}

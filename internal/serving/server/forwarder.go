@@ -30,10 +30,11 @@ const (
 // forwarder holds what the connections of a former primary share. It is safe for concurrent use.
 type forwarder struct {
 	// ctx is that of Server.Serve.
-	ctx      context.Context
-	options  *Options
-	topology *topology
-	metrics  *metrics
+	ctx         context.Context
+	options     *Options
+	topology    *topology
+	metrics     *metrics
+	connections *registry
 
 	mutex     sync.Mutex
 	redirects *rate.Limiter
@@ -55,7 +56,7 @@ type streamKey struct {
 
 func newForwarder(server *Server) *forwarder {
 	return &forwarder{
-		options: &server.options, topology: server.topology, metrics: server.metrics,
+		options: &server.options, topology: server.topology, metrics: server.metrics, connections: &server.connections,
 		redirects: rate.NewLimiter(rate.Every(redirectInterval), 1), streams: make(map[streamKey]*routing.Stream),
 	}
 }
@@ -98,18 +99,30 @@ func (f *forwarder) recordTimeout() {
 func (f *forwarder) getStream(key streamKey) *routing.Stream {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.shard == nil {
-		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, len(f.options.Routes().Shards))
-		go f.followPrimary(f.publishPrimary())
-	}
 	if f.streams[key] == nil {
 		options := routing.StreamOptions{Identity: key.identity}
 		if key.hasPayment {
 			options.HasStandby, options.WriteInterval = true, routing.BatchingInterval
 		}
-		f.streams[key] = f.shard.OpenStream(f.ctx, options)
+		f.streams[key] = f.getShardLocked().OpenStream(f.ctx, options)
 	}
 	return f.streams[key]
+}
+
+// openPrivateStream is getStream for a stream that no other client uses.
+func (f *forwarder) openPrivateStream(identity routing.Identity) (*routing.Stream, context.CancelFunc) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	ctx, cancel := context.WithCancel(f.ctx)
+	return f.getShardLocked().OpenStream(ctx, routing.StreamOptions{Identity: identity}), cancel
+}
+
+func (f *forwarder) getShardLocked() *routing.Shard {
+	if f.shard == nil {
+		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, len(f.options.Routes().Shards))
+		go f.followPrimary(f.publishPrimary())
+	}
+	return f.shard
 }
 
 // publishPrimary names this node too, whose re-election may find forwarded requests unanswered.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -35,6 +36,9 @@ type forwardQueue struct {
 	// lastReplyAt is when the new primary last answered a request.
 	lastReplyAt time.Time
 	isAborted   bool
+	// watchStream is nil unless a WATCH has been forwarded recently.
+	watchStream *watchStream
+	watch       forwardedWatch
 }
 
 type forwardedRequest struct {
@@ -45,6 +49,8 @@ type forwardedRequest struct {
 	stream    *routing.Stream
 	queuedAt  time.Time
 	isPayment bool
+	// watchCall is nil unless the request is a WATCH.
+	watchCall *command.Call
 	// A request that isAnswered without a Reply is refused by this node.
 	isAnswered bool
 	// timer is set on the last request of exchange.
@@ -58,16 +64,19 @@ func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.followsWatch() {
+	if q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.needsWatch() {
 		return false
 	}
 	for call := range x.Calls() {
-		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !x.followsWatch() {
+		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !x.needsWatch() {
 			return false
 		}
 	}
+	if !q.prepareWatchesLocked(x) {
+		return false
+	}
 	// MOVED would make a library continue on another connection, without its watch.
-	if !x.followsWatch() && (q.hasUnforwardable.Load() || q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
+	if !x.needsWatch() && (q.hasUnforwardable.Load() || q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
 		q.redirectedAfter = deposedAt
 		return false
 	}
@@ -85,6 +94,9 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 			q.requests[index].RecordsReply = true
 		}
 		request.OnComplete = func() { q.handleReply(request) }
+		if call.UsesWatch() {
+			q.attachWatchLocked(request, call)
+		}
 		call.VisitCommands(request.AppendCommand)
 		q.requests = append(q.requests, request)
 	}
@@ -188,6 +200,7 @@ func (q *forwardQueue) deliverReplies() {
 
 func (q *forwardQueue) writeReply(request *forwardedRequest) {
 	x := request.exchange
+	defer request.recordWatchReply()
 	if request.Reply == nil {
 		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
 		return

@@ -1,11 +1,9 @@
 package server
 
 import (
-	"net"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/cascade/internal/base/knownissuetest"
@@ -32,18 +30,6 @@ func TestPipelineOfIORedisIsNotSplitAtSwitchover(t *testing.T) {
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{movedToOther}), "EXEC got replies=%q, expected [1]", replies)
 }
 
-// TestWatchOfGoRedisIsNotRedirectedJustAfterStart has the cases that get MOVED.
-func TestFirstWatchOfGoRedisIsRedirectedByRestartedNode(t *testing.T) {
-	var reply string
-	synctest.Test(t, func(t *testing.T) {
-		pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
-		f := startFixtureWithRole(t, Options{}, pipes, func(f *fixture) { f.Follow(2, "other") })
-		f.pipes = pipes
-		reply = strings.Join(f.connect().nameLibrary("go-redis").send("WATCH {a}").takeReplies(), ";")
-	})
-	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNAVAILABLE"), "reply=%q, expected MOVED", reply)
-}
-
 // The application computes for longer than the retry period, and another thread's transaction comes first.
 func TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch(t *testing.T) {
 	var reply string
@@ -57,4 +43,14 @@ func TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch(t *testing.T) {
 		reply = strings.Join(c.send("EXEC").takeReplies(), ";")
 	})
 	knownissuetest.ExpectFailure(t, reply == "[1]", "EXEC got reply=%q, expected an abort", reply)
+}
+
+// node-redis needs a client of one node for WATCH, and that follows no MOVED.
+func TestWatchOfNodeRedisSucceedsAfterSwitchover(t *testing.T) {
+	var replies []string
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		replies = s.former.connect().nameLibrary("node-redis").send("WATCH {a}").takeReplies()
+	})
+	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{movedToOther}), "WATCH got replies=%q, expected OK", replies)
 }

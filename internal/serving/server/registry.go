@@ -162,6 +162,15 @@ func (r *registry) reserveSocket() bool {
 	}
 }
 
+// tryReserveSocket counts a socket that the node opens on behalf of a client, if there is room without an eviction.
+func (r *registry) tryReserveSocket() bool {
+	if r.socketCount.Add(1) > r.limit.Load() {
+		r.releaseSocket()
+		return false
+	}
+	return true
+}
+
 func (r *registry) releaseSocket() {
 	r.socketCount.Add(-1)
 	r.socketReleased.Notify()

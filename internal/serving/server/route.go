@@ -73,7 +73,7 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
 	token, hasToken := call.ReadAfter()
-	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call.Slot()) || hasToken && !r.waitForToken(token, receivedAt) {
+	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(token, receivedAt) {
 		call.RecordRefusal()
 		return
 	}
@@ -108,7 +108,7 @@ func (r *router) redirectQueuedCall() {
 		return
 	}
 	r.replies.Buffer = r.replies.Buffer[:len(r.replies.Buffer)-len(queuedReply)]
-	if !r.checkSlot(call.Slot()) {
+	if !r.checkSlot(call) {
 		r.session.Abort()
 		return
 	}
@@ -152,9 +152,9 @@ func (r *router) checkPermission(call *command.Call) bool {
 	return err == nil
 }
 
-// checkSlot reports whether this node's shard owns slot, and otherwise replies.
-func (r *router) checkSlot(slot int) bool {
-	routes := r.getRoutes()
+// checkSlot reports whether this node's shard owns the slot of call, and otherwise replies.
+func (r *router) checkSlot(call *command.Call) bool {
+	slot, routes := call.Slot(), r.getRoutes()
 	if !r.server.topology.checkRoutes(r.replies, routes) {
 		r.pipeline.stream.RefuseBurst()
 		return false
@@ -167,7 +167,9 @@ func (r *router) checkSlot(slot int) bool {
 		return true
 	}
 	r.server.options.VerifyRoutes()
-	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
+	if call.Name() == "watch" && r.session.IgnoresLastWatchRedirect {
+		r.refuse("watch", errorcode.Unavailable, "slot=%d belongs to shard=%d; the request was not executed; reload the topology and repeat the transaction", slot, shard)
+	} else if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
 		r.server.executor.WriteRedirect(r.replies, slot, primary.ClientAddress)
 	} else {
 		message := errorcode.Unavailable.Sprintf("shard=%d has no published primary", shard)
@@ -218,6 +220,9 @@ func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
 	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
 	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
 		return false
+	}
+	if r.session.NeedsForwardedWatch && r.session.IsWatching() {
+		return false // A local value can be older than a forwarded WATCH.
 	}
 	// The node may be promoted, and execute the connection's held writes, meanwhile.
 	r.pipeline.drain()

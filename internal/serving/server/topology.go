@@ -73,6 +73,21 @@ type shardView struct {
 	metadata.ShardRoute
 	// members starts with the primary.
 	members []metadata.NodeSpec
+	// failedVoters is empty until addFailedVoters. Only CLUSTER SHARDS lists them.
+	failedVoters []metadata.NodeSpec
+}
+
+// addFailedVoters keeps go-redis from closing its pool of a former primary. A ClusterClient.Watch
+// that is still dialing that node would return nil if its last attempt found the pool closed.
+func addFailedVoters(shards []shardView) {
+	for index := range shards {
+		view := &shards[index]
+		for _, node := range view.Nodes {
+			if node.Role == shard.RoleVoter && node.ID != view.Primary && !isListable(view.ShardRoute, &node) {
+				view.failedVoters = append(view.failedVoters, node)
+			}
+		}
+	}
 }
 
 // getRoute returns the route of shard. A node learns its own shard's primary from
@@ -108,7 +123,7 @@ func (t *topology) listShards(routes *metadata.Routes, clientName string, client
 		route := t.getRoute(routes, shard)
 		if primary, ok := route.FindNode(route.Primary); ok && (connectivity == Connected || primary.ID != t.options.NodeID) {
 			members := append([]metadata.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
-			shards = append(shards, shardView{route, members})
+			shards = append(shards, shardView{ShardRoute: route, members: members})
 		}
 	}
 	return shards

@@ -1,41 +1,86 @@
 package server
 
 import (
+	"context"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	goredis "github.com/redis/go-redis/v9"
 )
 
 // ClusterClient.Watch returns nil without calling its function if its fourth attempt gets MOVED.
 func TestWatchOfGoRedisIsNotRetriedDuringOutage(t *testing.T) {
-	runServer(t, Options{}, func(f *fixture) {
-		f.Depose()
-		c := f.connect().nameLibrary("go-redis")
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Depose()
+		c := s.former.connect().nameLibrary("go-redis")
 		for range 4 {
 			c.send("WATCH {a}")
 			time.Sleep(holdDuration)
 			c.send("UNWATCH").expectReplies("-UNAVAILABLE", "OK")
 		}
-		f.Follow(2, "other")
-		c.send("WATCH {a}").expectReplies(movedToOther)
+		s.former.Follow(2, "other")
+		c.send("WATCH {a}").expectReplies("OK")
 	})
 }
 
-// The first three attempts of the call may have found the node down.
-func TestWatchOfGoRedisIsNotRedirectedJustAfterStart(t *testing.T) {
+func TestWatchOfGoRedisIsNeverRedirected(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		c := s.former.connect().nameLibrary("go-redis")
+		c.send("WATCH {b}").expectReplies("-UNAVAILABLE")
+		s.isPartitioned.Store(true)
+		s.former.Follow(2, "other")
+		c.send("WATCH {a}")
+		time.Sleep(forwardTimeout)
+		c.expectReplies("-UNAVAILABLE")
+		s.isPartitioned.Store(false)
+		time.Sleep(forwardingPeriod)
+		c.send("GET {a}").send("WATCH {a}").expectReplies(movedToOther, "OK")
+		c.expectIncrement("[1]")
+		s.former.connect().send("WATCH {a}").expectReplies(movedToOther)
+	})
+}
+
+func TestWatchOfGoRedisIsNotRedirectedWithoutForwarding(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
 		f := startFixtureWithRole(t, Options{}, pipes, func(f *fixture) { f.Follow(2, "other") })
 		f.pipes = pipes
 		c := f.connect().nameLibrary("go-redis")
-		c.send("WATCH {a}").send("UNWATCH").send("GET {a}").expectReplies("-UNAVAILABLE", "OK", movedToOther)
-		f.connect().send("WATCH {a}").expectReplies(movedToOther)
-		time.Sleep(10 * time.Second)
-		c.send("WATCH {a}").expectReplies(movedToOther)
+		for range 2 {
+			c.send("WATCH {a}").send("GET {a}").expectReplies("-UNAVAILABLE", movedToOther)
+			time.Sleep(forwardingPeriod)
+		}
+	})
+}
 
-		// Or they may have used pooled TLS connections, whose closure the library does not notice.
-		c = f.connect().nameLibrary("go-redis")
-		c.send("WATCH {a}").send("UNWATCH").send("WATCH {a}").expectReplies("-UNAVAILABLE", "OK", movedToOther)
+func TestGoRedisWithoutNameIsRecognizedByItsLogin(t *testing.T) {
+	runSuccession(t, Options{Users: newTestAccounts()}, func(s *succession) {
+		s.former.Follow(2, "other")
+		library := goredis.NewClient(&goredis.Options{
+			Addr: "127.0.0.1:6379", Username: "operator", Password: "all", DisableIdentity: true, MaxRetries: -1,
+			Dialer: func(ctx context.Context, _, _ string) (net.Conn, error) { return s.former.pipes.dial(ctx) },
+		})
+		defer library.Close()
+		if err := library.Watch(s.former.t.Context(), func(*goredis.Tx) error { return nil }, "{a}"); err != nil {
+			t.Errorf("Watch returned error=%v, expected it to be forwarded", err)
+		}
+	})
+}
+
+// Watch also returns nil if its last attempt finds that the library has closed the pool of an unlisted node.
+func TestGoRedisIsToldOfFailedVoters(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		routes := newTestRoutes()
+		routes.Shards[1].Unavailable = []string{"other", "far"}
+		f.routes.Store(routes)
+		for library, isListed := range map[string]bool{"go-redis": true, "valkey": false} {
+			reply := f.connect().nameLibrary(library).send("CLUSTER SHARDS").takeReplies()[0]
+			if strings.Contains(reply, "endpoint other role replica replication-offset 0 health fail") != isListed || strings.Count(reply, "fail") > 1 {
+				t.Errorf("library=%s got reply=%q, expected is_listed=%t for the voter alone", library, reply, isListed)
+			}
+		}
 	})
 }
