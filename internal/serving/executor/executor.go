@@ -157,6 +157,8 @@ type Executor struct {
 	createdAt     time.Time
 	// hungUpCount counts the streams between RecordHangUp and CloseStream.
 	hungUpCount atomic.Int64
+	// depositionCount counts the epochs that this node has led and that have ended.
+	depositionCount atomic.Uint64
 
 	inboxMutex sync.Mutex
 	inbox      []*Group

@@ -22,6 +22,17 @@ func (g *Group) canForward() bool {
 		!slices.ContainsFunc(g.requests, func(r request) bool { return r.isUncertain || r.call.UsesSession() })
 }
 
+// RecordRefusal must precede a reply that makes the client of stream send a request again.
+func (e *Executor) RecordRefusal(stream *Stream) {
+	stream.refusedDeposition.Store(e.depositionCount.Load())
+}
+
+// HasRefused reports whether stream has had a refusal since the node last lost the primary role, or the node never had it.
+// A request that is forwarded after that could overtake the client's retry, whichever burst it arrives in.
+func (e *Executor) HasRefused(stream *Stream) bool {
+	return stream.refusedDeposition.Load() == e.depositionCount.Load()
+}
+
 // Calls returns the requests in order.
 func (g *Group) Calls() iter.Seq[*command.Call] {
 	return func(yield func(*command.Call) bool) {

@@ -132,6 +132,7 @@ func (p *pipeline) receive() {
 	}
 	if p.abandonEpoch(); p.epoch != 0 {
 		p.deposedAt = p.now
+		p.depositionCount.Add(1)
 	}
 	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
 	p.settings.PromotedAt, p.settings.PromotionFormatVersion = p.now, progress.FormatVersion

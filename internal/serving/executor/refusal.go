@@ -207,7 +207,9 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 		}
 		reason.code = errorcode.TryAgain
 	}
-	call.RecordRefusal()
+	if call.RecordRefusal(); call.Name() != "watch" { // Session.DropRefusedWatches guards what follows a WATCH.
+		e.RecordRefusal(stream)
+	}
 	if address != "" && call.Slot() >= 0 {
 		e.WriteRedirect(&group.Replies, call.Slot(), address)
 	} else {

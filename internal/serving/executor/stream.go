@@ -29,6 +29,8 @@ type Stream struct {
 	mayHaveUnreadInput, isRefusalPartial atomic.Bool
 	// outageCount counts the bursts that were refused for lack of a primary.
 	outageCount atomic.Uint64
+	// refusedDeposition is Executor.depositionCount at the last RecordRefusal, or 0.
+	refusedDeposition atomic.Uint64
 	// lastProposedIndex is the index of the last write that may have committed although an earlier request is unanswered.
 	lastProposedIndex atomic.Int64
 	// hungUpAt is nil until Executor.RecordHangUp.

@@ -291,3 +291,44 @@ func TestWriteWithDeadlineIsNotForwarded(t *testing.T) {
 		c.send("INCR {a}").expectReplies(movedToOther)
 	})
 }
+
+// A library writes a long pipeline in parts, and re-sends the refused ones only after the last reply.
+func TestNothingIsForwardedAfterRefusalOfItsConnection(t *testing.T) {
+	for name, refuse := range map[string]func(s *succession, c *client){
+		"plain write of redis-py": func(s *succession, c *client) {
+			s.former.Follow(2, "other")
+			c.nameLibrary("redis-py").send("INCR {a}").expectReplies(movedToOther)
+		},
+		"large request": func(s *succession, c *client) {
+			s.former.Follow(2, "other")
+			c.send("SET {a} " + strings.Repeat("x", 2<<20)).expectReplies(movedToOther)
+		},
+		"queued command of valkey-go": func(s *succession, c *client) {
+			s.former.Follow(2, "other")
+			c.nameLibrary("valkey").send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", movedToOther, "-EXECABORT")
+		},
+		"slow pipeline": func(s *succession, c *client) {
+			s.former.Follow(2, "other")
+			resume := s.successor.pauseReplication()
+			c.send("GET {a}", "INCR {a}")
+			time.Sleep(maxForwardDelay)
+			resume()
+			c.expectReplies("nil", movedToOther)
+		},
+		"election": func(s *succession, c *client) {
+			s.former.Depose()
+			c.send("INCR {a}")
+			time.Sleep(holdDuration)
+			c.expectReplies("-TRYAGAIN")
+			s.former.Follow(2, "other")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSuccession(t, Options{}, func(s *succession) {
+				c := s.former.connect()
+				refuse(s, c)
+				c.send("TRANSFER {a}p {a} {a}to 1").expectReplies(movedToOther)
+			})
+		})
+	}
+}

@@ -28,8 +28,6 @@ type forwardQueue struct {
 	hasUnforwardable atomic.Bool
 
 	mutex sync.Mutex
-	// redirectedAfter identifies the loss of the primary role after which the connection got MOVED.
-	redirectedAfter time.Time
 	// The first sentCount requests have been submitted to their stream.
 	requests  []*forwardedRequest
 	sentCount int
@@ -76,8 +74,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		return false
 	}
 	// MOVED would make a library continue on another connection, without its watch.
-	if !x.needsWatch() && (q.hasUnforwardable.Load() || q.redirectedAfter.Equal(deposedAt) || q.forwarder.tryRedirect(deposedAt)) {
-		q.redirectedAfter = deposedAt
+	if !x.needsWatch() && (q.hasUnforwardable.Load() || q.forwarder.options.Executor.HasRefused(x.Stream) || q.forwarder.tryRedirect(deposedAt)) {
 		return false
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))

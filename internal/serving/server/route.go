@@ -117,6 +117,7 @@ func (r *router) redirectQueuedCall() {
 	if address := r.server.topology.findPeerAddress(progress.Primary); address != "" && progress.LeaderEpoch == 0 && !progress.PrimaryLost {
 		r.session.Abort()
 		r.pipeline.stream.RefuseBurst()
+		r.server.executor.RecordRefusal(&r.pipeline.stream)
 		r.server.executor.WriteRedirect(r.replies, call.Slot(), address)
 	} else {
 		r.replies.Buffer = append(r.replies.Buffer, queuedReply...)
