@@ -34,7 +34,7 @@ export async function serveRequests(library: Library): Promise<never> {
     const [batching, ...commands] = line.split(";");
     try {
       const reply = await library[batching as keyof Library](...commands.map(parseCommand));
-      console.log(`+${[reply].flat(2).join(" ").trim()}`);
+      console.log(`+${[reply].flat(2).join(" ").replaceAll("\n", "\\n")}`);
     } catch (error) {
       console.log(`-${String(error).replaceAll("\n", " ")}`);
     }
