@@ -52,14 +52,43 @@ func (s Shard) ExtendOldCopy(unlisted Shard) Shard {
 	maps.Copy(extended.Layout.Nodes, unlisted.Layout.Nodes)
 	maps.Copy(extended.Health, unlisted.Health)
 	for id, health := range unlisted.Health {
-		if health.Reachable && (extended.refusesStore(id) || extended.followsLaterLayout(id)) {
+		if health.Reachable && (extended.refusesStore(id) || extended.followsLaterLayout(id) || s.isUnrecordedMember(id, health.Status)) {
 			extended.Restored = true
 		}
 	}
 	if extended.isOldCopy() {
 		return extended
 	}
+	s.Unlisted = unlisted.Health
 	return s
+}
+
+// isUnrecordedMember reports whether node id has received data under this store, which knows it neither as a
+// member nor as a removed one. Revisions do not show that, since each command on an old copy raises them.
+func (s Shard) isUnrecordedMember(id string, status nodeapi.NodeStatus) bool {
+	_, isMember := s.Layout.Nodes[id]
+	_, wasRemoved := s.Layout.MinIssueTimes[id]
+	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && status.History.Last().Sequence > 0
+}
+
+// checkUnlistedLogs refuses to continue from sourceID while a node outside the layout has a later log. Only the operator
+// knows whether the store is an old copy that lacks the node's return, or the node was removed and must not be trusted.
+func (s Shard) checkUnlistedLogs(sourceID string) error {
+	sourceLast, unlisted := s.Health[sourceID].Status.History.Last(), Shard{Health: s.Unlisted}
+	for _, id := range slices.Sorted(maps.Keys(s.Unlisted)) {
+		if err := s.Unlisted[id].checkLogKnown(id); err != nil {
+			return err
+		}
+		if last := s.Unlisted[id].Status.History.Last(); unlisted.hasUsableLog(id) && last.Compare(sourceLast) > 0 {
+			remedy := "add-node " + id
+			if _, isMember := s.Layout.Nodes[id]; isMember {
+				remedy = "readdress"
+			}
+			return fmt.Errorf("node=%s of the cluster file has gtid=%s, which no reachable member has; run `cascade %s --no-wait` to keep its log, or stop it",
+				id, last, remedy)
+		}
+	}
+	return nil
 }
 
 // cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the
@@ -141,11 +170,19 @@ func (s Shard) checkSingleHistory() error {
 // checkLogsKnown keeps a node that has not opened its log from counting as empty.
 func (s Shard) checkLogsKnown() error {
 	for _, node := range s.Layout.ListNodes() {
-		if health := s.Health[node.ID]; health.Reachable && health.Status.Detail == nodeapi.OpeningDetail {
-			return fmt.Errorf("node=%s is opening its data directory: %w", node.ID, ErrLogUnknown)
-		} else if health.Reachable && health.Status.IsLogUnopened {
-			return fmt.Errorf("node=%s is replacing its storage: %w", node.ID, ErrLogUnknown)
+		if err := s.Health[node.ID].checkLogKnown(node.ID); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (h Health) checkLogKnown(id string) error {
+	switch {
+	case h.Reachable && h.Status.Detail == nodeapi.OpeningDetail:
+		return fmt.Errorf("node=%s is opening its data directory: %w", id, ErrLogUnknown)
+	case h.Reachable && h.Status.IsLogUnopened:
+		return fmt.Errorf("node=%s is replacing its storage: %w", id, ErrLogUnknown)
 	}
 	return nil
 }

@@ -2,12 +2,14 @@ package planner
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
@@ -193,5 +195,60 @@ func TestForcedFailoverUsesSurvivorsThatFetchSnapshots(t *testing.T) {
 	}
 	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); err != nil {
 		t.Errorf("PlanRecovery() = %v; expected a plan", err)
+	}
+}
+
+// unlistNode returns the shard without node id, and that node as the cluster file's. It follows the layout after the shard's.
+func unlistNode(shardView Shard, id string) (listed, unlisted Shard) {
+	health := shardView.Health[id]
+	health.Status.LayoutStoreID, health.Status.LayoutRevision = shardView.Record.StoreID, shardView.Layout.Revision+1
+	unlisted.Health, unlisted.Layout.Nodes = map[string]Health{id: health}, map[string]metadata.NodeSpec{id: shardView.Layout.Nodes[id]}
+	shardView.Layout, shardView.Health = shardView.Layout.Clone(), maps.Clone(shardView.Health)
+	delete(shardView.Layout.Nodes, id)
+	delete(shardView.Health, id)
+	return shardView, unlisted
+}
+
+// Each command on the old copy raises its layout's revision. With TLS the later member cannot read that store, and so does not refuse it.
+func TestRecoveryFromChangedOldCopyKeepsLaterMember(t *testing.T) {
+	const laterID = "east-reader0"
+	for _, commandCount := range []int64{0, 2} {
+		oldCopy, unlisted := unlistNode(newShard(0), laterID)
+		oldCopy.Layout.Revision += commandCount
+		if extended := oldCopy.ExtendOldCopy(unlisted); extended.Layout.Nodes[laterID].ID == "" || !NeedsRecovery(extended) {
+			t.Errorf("after command_count=%d a recovery drops node=%s", commandCount, laterID)
+		}
+	}
+}
+
+func TestRecoveryAddsNoRemovedOrEmptyNode(t *testing.T) {
+	const id = "east-reader0"
+	removed, unlistedRemoved := unlistNode(newShard(0), id)
+	removed.Layout.MinIssueTimes[id] = metadata.AllRevoked
+	lacking, unlistedEmpty := unlistNode(changeHealth(newShard(0), id, func(health *Health) { health.Status.History = gtid.Set{} }), id)
+	removed.Layout.Revision, lacking.Layout.Revision = removed.Layout.Revision+1, lacking.Layout.Revision+1
+	for name, shardView := range map[string]Shard{"removed": removed.ExtendOldCopy(unlistedRemoved), "empty": lacking.ExtendOldCopy(unlistedEmpty)} {
+		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		if _, isMember := plan.Layout.Nodes[id]; err != nil || isMember || NeedsRecovery(shardView) {
+			t.Errorf("the %s node has is_member=%t after PlanRecovery() = %v, and NeedsRecovery() = %t", name, isMember, err, NeedsRecovery(shardView))
+		}
+	}
+}
+
+// The old copy has the node's removal, but not its return.
+func TestRecoveryIgnoresNoLaterLogOutsideTheLayout(t *testing.T) {
+	const id = "east-reader0"
+	for expected, change := range map[string]func(*Health){
+		"add-node " + id: func(health *Health) {
+			health.Status.History = health.Status.History.Extend(gtid.GTID{Epoch: 1, Sequence: 500})
+		},
+		"is opening": func(health *Health) { health.Status.History, health.Status.Detail = gtid.Set{}, nodeapi.OpeningDetail },
+	} {
+		oldCopy, unlisted := unlistNode(changeHealth(setCondition(newShard(0), Down, voterIDs...), id, change), id)
+		oldCopy.Layout.MinIssueTimes[id] = metadata.AllRevoked
+		oldCopy.Layout.Revision += 2
+		if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, oldCopy.ExtendOldCopy(unlisted), nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("PlanRecovery() = %v; expected a refusal with %q", err, expected)
+		}
 	}
 }

@@ -117,6 +117,9 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 	shardView.Layout = shardView.cloneCurrentLayout()
 	source, found := shardView.findMostAdvanced()
+	if err := shardView.checkUnlistedLogs(source.ID); err != nil {
+		return RecoveryPlan{}, err
+	}
 	if !found {
 		return RecoveryPlan{}, errors.New("no node with a usable log is reachable")
 	}

@@ -20,6 +20,8 @@ type Shard struct {
 	metadata.Shard
 	// Health has an entry for each node that was polled. It must not be changed.
 	Health map[string]Health
+	// Unlisted has, for a recovery, an entry for each node of the cluster file that Layout lacks, or has at another address.
+	Unlisted map[string]Health
 	// MinAckSetSize is the size below which a primary keeps its ack set (A1).
 	MinAckSetSize int
 }
