@@ -19,5 +19,4 @@ The controller now accepts either (`TestRecoveryFromOldCopyFindsMemberAtReusedAd
 
 **Cost.** As with an empty store, a node of the file that release 8207e64 removed becomes a member again, with a warning.
 
-**Still open.** A tester (a model) ran `drain` and `remove-node` for the dead voters on the old copy. Both failed, but raised its layout revision past that of the later member, which then was no witness. A forced failover kept 0 of 300 payments.
-No fix was tried. `ExtendOldCopy` could also believe an unlisted node whose log has the origin of the record and is longer than that of every reachable member. That would add a removed node again if the cluster file still lists it.
+**Later.** [Commands on the old copy](bug-changed-old-copy-drops-member.md) could still hide that it was old.

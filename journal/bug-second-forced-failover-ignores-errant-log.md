@@ -1,14 +1,21 @@
 # A second forced failover ignores the only log that holds old writes
 
-- **Found by:** seed 780001870 of `TestOperationSeeds`. It was not shown on real processes.
+- **Found by:** seed 780001870 of `TestOperationSeeds`. On real processes the second failover then lost every key.
 - **Symptom:** A forced failover makes a voter errant, and its source then loses its disk. A second forced failover continues from an empty node, and rebuilds the errant voter,
   which held 112 committed frames (E7). The operator has accepted data loss, and is told that the source has no transactions. But the warning names only the writes since the first failover.
 - **Cause:** `hasUsableLog` excludes an errant log whole, although its part before the fork is committed history.
-- **Still open.** No fix was tried. Excluding errant nodes from the checker makes the seed pass, but hides the false warning.
-- **Test:** `TestSecondForcedFailoverKeepsPrefixOfErrantLog`, an expected failure.
+- **Fix:** A node records the epoch of the primary that declares it errant. If that is of a later generation than its log, a forced failover has abandoned the log, and the next one may choose it
+  as it would have before the declaration. The chosen node clears the flag when it boots from the record that names it. Any log of the later generation still outranks it.
+  The warning now also names the writes after the source's last one, and `remove-node` and `drain` count such a log as data.
+- **Rejected:** Telling the cause by the node's promise. A repeated forced failover raises the promise of a node with forged frames too, whose log would then win.
+  Cutting the log at the fork is impossible, since storage has applied the later frames. Excluding errant nodes from the checker makes the seed pass, but hides the false warning.
+- **Tests:** `TestSecondForcedFailoverContinuesFromErrantLog` on real processes, `TestSecondForcedFailoverKeepsPrefixOfErrantLog` and `TestFixedOperationSeeds` in the simulator,
+  and `TestRecoveryTakesErrantLogOnlyIfForcedFailoverAbandonedIt`.
+- **Wrong turns, in the test:** A killed old voter had not flushed the abandoned write to storage, so it discarded it and was never errant. A slow link that stayed on then looked like a stuck election.
+- **Cost:** The writes that the first failover discarded return, as the warning says. The state file has one more field. A node that an earlier release declared errant lacks it, and is still ignored, as is one with foreign frames.
 
 Two other seeds of that run failed P3 on commit 0b530db:
 
 - 780005568 is a case of [an old voter that serves lost writes](bug-old-voter-serves-lost-writes.md). A fenced node returns to the routes, restarts on a copy of its disk from before the fence,
   and follows the old primary. A later change of the schedule hides it, without a fix.
-- 780001176 is an error of the simulator, whose `getNodeStatus` omits `Unfenced`. With that field the seed passes; it has not been added yet.
+- 780001176 is an error of the simulator, whose `getNodeStatus` omitted `Unfenced` and `MinIssueTimes`. It now reports both.

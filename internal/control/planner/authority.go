@@ -79,7 +79,7 @@ func (s Shard) checkUnlistedLogs(sourceID string) error {
 		if err := s.Unlisted[id].checkLogKnown(id); err != nil {
 			return err
 		}
-		if last := s.Unlisted[id].Status.History.Last(); unlisted.hasUsableLog(id) && last.Compare(sourceLast) > 0 {
+		if last := s.Unlisted[id].Status.History.Last(); unlisted.hasSourceLog(id) && last.Compare(sourceLast) > 0 {
 			remedy := "add-node " + id
 			if _, isMember := s.Layout.Nodes[id]; isMember {
 				remedy = "readdress"

@@ -149,7 +149,8 @@ func describeRisk(report adminapi.Recovery) string {
 	}
 	if report.LostEpoch != 0 {
 		causes = append(causes, fmt.Sprintf("%s has missed the forced failover that led to epoch=%d", report.Source, report.LostEpoch))
-		return strings.Join(causes, ", and ") + ", so every write acknowledged since that failover may be lost, and writes that it discarded may return"
+		return fmt.Sprintf("%s, so every write acknowledged since that failover may be lost, as may any earlier one after %s, and writes that it discarded may return",
+			strings.Join(causes, ", and "), report.History.Last())
 	}
 	if len(causes) == 0 {
 		return ""

@@ -69,7 +69,7 @@ func RebindSource(shardView Shard, history gtid.Set) (shard.Record, bool) {
 	isRenewed := status.State != shard.StateStarting && status.Durable.StoreID == record.StoreID && status.Durable.Incarnation != source.Incarnation
 	source.Incarnation = status.Durable.Incarnation
 	record.RecoverySource = &source
-	return record, isRenewed && shardView.hasUsableLog(source.ID) && status.History.Equal(history)
+	return record, isRenewed && shardView.hasSourceLog(source.ID) && status.History.Equal(history)
 }
 
 // MissedRecovery reports whether node id still belongs to the store from before
@@ -180,11 +180,18 @@ func (s Shard) hasUsableLog(id string) bool {
 	return health.Reachable && !health.Status.Durable.Errant && !health.Status.LacksStorage()
 }
 
+// hasSourceLog reports whether a recovery can continue from the log of id. An abandoned
+// log may be the last that holds the writes from before the failover that abandoned it.
+func (s Shard) hasSourceLog(id string) bool {
+	health := s.Health[id]
+	return s.hasUsableLog(id) || health.Reachable && health.Status.HasAbandonedLog() && !health.Status.LacksStorage()
+}
+
 // findMostAdvanced prefers a voter among equal logs. A node that has not caught up
 // since it started may be errant, and is ignored if the others hold every write.
 func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
 	isUnverified := func(node metadata.NodeSpec) bool { return !s.Health[node.ID].Status.HasCaughtUp() }
-	candidates := s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) })
+	candidates := s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasSourceLog(node.ID) })
 	if missing, restarted := s.listUnprovenVoters(); len(missing)+len(restarted) == 0 {
 		candidates = slices.DeleteFunc(candidates, isUnverified)
 	}
@@ -202,7 +209,7 @@ func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
 // the nodes nearest to target or source.
 func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 	anchor, isMember := s.Layout.Nodes[cmp.Or(target, source.ID)]
-	if !isMember || !s.hasUsableLog(anchor.ID) {
+	if !isMember || anchor.ID != source.ID && !s.hasUsableLog(anchor.ID) {
 		return fmt.Errorf("target=%s is not a reachable node of this shard with a usable log", target)
 	}
 	for _, node := range s.Layout.ListNodes() {

@@ -136,3 +136,17 @@ func TestRebindSourceRequiresSameLog(t *testing.T) {
 		t.Error("RebindSource accepted a source that lost its log")
 	}
 }
+
+func TestRecoveryTakesErrantLogOnlyIfForcedFailoverAbandonedIt(t *testing.T) {
+	const errantID = "east-reader0"
+	for errantEpoch, isExpected := range map[gtid.Epoch]bool{0: false, 2: false, gtid.Epoch(1).NextGeneration(): true} {
+		shardView := extendLog(setCondition(newShard(0), Down, voterIDs...), errantID, gtid.GTID{Epoch: 1, Sequence: 120})
+		shardView = changeHealth(shardView, errantID, func(health *Health) {
+			health.Status.Durable.Errant, health.Status.Durable.ErrantEpoch = true, errantEpoch
+		})
+		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		if err != nil || (plan.Report.Source == errantID) != isExpected {
+			t.Errorf("with errant_epoch=%d, PlanRecovery() has source=%s and error=%v", errantEpoch, plan.Report.Source, err)
+		}
+	}
+}

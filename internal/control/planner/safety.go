@@ -72,13 +72,13 @@ func checkCopies(before, after Shard) error {
 	sourceIDs := durability.ListIDs(before.Record.GetMembership().ListMembers())
 	for _, node := range before.Layout.ListNodes() {
 		changed, last := after.Layout.Nodes[node.ID], before.Health[node.ID].Status.History.Last()
-		hasData := before.hasUsableLog(node.ID) && last.Sequence > 0
+		hasData := before.hasSourceLog(node.ID) && last.Sequence > 0
 		if isRecovering && belongsInAckSet(node) && !belongsInAckSet(changed) && (hasData || slices.Contains(sourceIDs, node.ID)) {
 			return fmt.Errorf("voter=%s holds the data of a recovery that has no primary yet; let that recovery finish", node.ID)
 		}
 		isReleased := changed.ID == "" || changed.Drained && !node.Drained
 		if hasData && isReleased && !slices.ContainsFunc(after.Layout.ListNodes(), func(other metadata.NodeSpec) bool {
-			return !other.Drained && before.hasUsableLog(other.ID) && before.Health[other.ID].Status.History.Last().Compare(last) >= 0
+			return !other.Drained && before.hasSourceLog(other.ID) && before.Health[other.ID].Status.History.Last().Compare(last) >= 0
 		}) {
 			return fmt.Errorf("the shard has no working primary, and no remaining node is known to hold gtid=%s of node=%s", last, node.ID)
 		}

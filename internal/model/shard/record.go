@@ -80,6 +80,8 @@ type DurableState struct {
 	StoreRevision int64  `json:"store_revision"`
 	// Errant is set once a primary has declared this node errant (T4).
 	Errant bool `json:"errant"`
+	// ErrantEpoch is the epoch of that primary. It means nothing without Errant, and an earlier release drops it.
+	ErrantEpoch gtid.Epoch `json:"errant_epoch,omitempty"`
 	// SnapshotFrom is, until the next start, the first sequence that the log
 	// lacked when the node found that no other node retains it, or 0 (T6).
 	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`

@@ -55,5 +55,11 @@ type Status struct {
 	PrimaryClockOffset time.Duration `json:"-"`
 }
 
+// HasAbandonedLog reports whether the node is errant because a forced failover has left its log behind.
+// That log is the history of an earlier generation, and the present one up to the fork (S3).
+func (s Status) HasAbandonedLog() bool {
+	return s.Durable.Errant && s.History.Last().Epoch.Generation() < s.Durable.ErrantEpoch.Generation()
+}
+
 // HasCaughtUp reports whether the log has held the whole committed history since the node started.
 func (s Status) HasCaughtUp() bool { return s.CurrentAt.After(s.ReplicaStartedAt) }

@@ -47,6 +47,9 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 		return
 	}
 	r.state.StoreID, r.state.FormatVersion = view.Record.StoreID, max(r.state.FormatVersion, shard.FormatVersion2)
+	if source := view.Record.RecoverySource; source != nil && source.ID == r.options.ID {
+		r.state.Errant = false // The recovery has made this log the history (S3).
+	}
 	if origin != nil {
 		r.state.Election = &shard.ElectionState{Origin: *origin}
 		r.startIncarnation(stateLoss)

@@ -120,7 +120,7 @@ func (r *Replica) handleConflict(s *stream, refusal Refusal) {
 func (r *Replica) declareErrant(s *stream, refusal Refusal) {
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
 		s.start, r.log.History(), refusal.History, s.parent)
-	r.state.Errant = true
+	r.state.Errant, r.state.ErrantEpoch = true, refusal.Epoch
 	r.stopServing()
 }
 

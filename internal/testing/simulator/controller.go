@@ -127,6 +127,7 @@ func (p *process) getNodeStatus() nodeapi.NodeStatus {
 	status := nodeapi.NodeStatus{
 		ID: p.id, Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
 		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
+		Unfenced: p.savedLayout.Unfenced, MinIssueTimes: p.savedLayout.MinIssueTimes,
 	}
 	status.Clock.Wall = p.getWallTime()
 	if p.replica != nil {

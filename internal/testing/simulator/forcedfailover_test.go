@@ -130,3 +130,39 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 32 })
 	runScenario(t, script, useOnlyVoters, func(c *config) { c.recentEpochCount = 1 })
 }
+
+// TestOperationSeeds has found a bug with each of these seeds.
+func TestFixedOperationSeeds(t *testing.T) {
+	for _, seed := range []uint64{780001176, 780001870, 780005568} {
+		if _, err := RunOperations(seed, getTrace()); err != nil {
+			t.Errorf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
+// The survivors of the first failover lose their disks while the old voters are errant, and have no snapshot yet.
+func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
+		s.forceFailoverTo(replicas...)
+		errant := s.interruptAtEvent(shard.EventRebuild, func() {
+			voters[1].powerOffIndefinitely()
+			voters[2].powerOffIndefinitely()
+			s.network.heal()
+		}, func(*node) {
+			for _, n := range replicas {
+				n.emptyDisk(time.Second)
+			}
+		})
+		s.runFor(3 * time.Second)
+		s.expect(errant == voters[0] && errant.getStatus().State == shard.StateErrant, "the old voter is errant")
+		last := errant.process.log.Last()
+		s.forceFailoverTo(append(replicas, errant)...)
+		s.expect(s.checker.contains(last), "the history has the errant log")
+		voters[1].restorePower()
+		voters[2].restorePower()
+		s.repairMachines()
+		s.controller.checkRecovery()
+	}, useThreeVoters, useDistantZones)
+}

@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -36,6 +37,8 @@ type node struct {
 	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).
 	savedPlan   shard.Plan
 	savedRecord shard.Record
+	// savedLayout is the rest of that view, under a controller.
+	savedLayout metadata.Layout
 
 	// hostMarks is in the machine's memory (E15).
 	hostMarks shard.Marks

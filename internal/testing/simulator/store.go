@@ -86,6 +86,7 @@ func (p *process) watchStore() {
 		}
 		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
 		if p.controller != nil {
+			p.savedLayout = p.controller.layout
 			p.applyView()
 			return
 		}
