@@ -151,7 +151,7 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 	if hasRecordOf(shard, storeID) {
 		return t.awaitFailover(ctx, shard), nil
 	}
-	probeErr := t.probeHiddenPrimaries(ctx, shard)
+	pendingProbe, probeErr := t.probeHiddenPrimaries(ctx, shard)
 	shard, err := t.observeShard(ctx) // The probes can take seconds.
 	if err != nil || hasRecordOf(shard, storeID) {
 		return cmp.Or(describeError(err), storedRecordDetail), nil
@@ -164,8 +164,8 @@ func (t *task) forceRecovery(ctx context.Context, shard planner.Shard, storeID s
 		return "", err
 	}
 	// Fencing stops a working primary, so check first that the recovery can succeed.
-	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || err != nil {
-		return pending, err
+	if _, pending, err := t.reviseRecovery(ctx, shard); pending != "" || pendingProbe != "" || err != nil {
+		return cmp.Or(pending, pendingProbe), err
 	}
 	const fencedNotice = "the other nodes are fenced, and stay so until a recovery succeeds"
 	fenced := t.adoptOnAllNodes(ctx, shard, nodeapi.AdoptStoreRequest{StoreID: storeID})

@@ -139,7 +139,8 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 	if len(refusals) > 0 {
 		return steps, planner.JoinErrors(refusals)
 	}
-	return steps, c.probeHiddenPrimaries(ctx, shardsToFence...)
+	_, err := c.probeHiddenPrimaries(ctx, shardsToFence...) // The step waits for the nodes that do not answer.
+	return steps, err
 }
 
 // cancel ends operation id, unless it has finished. The leader stops its steps.
