@@ -11,3 +11,6 @@ unfinished recovery.
 **Test.** `TestOnlyCopiesAreNotReleased` fails on 8207e64.
 
 **Cost.** None.
+
+**Later.** A reviewer (a model) saw that a node which fetches a snapshot counted as a remaining copy, although it may remove its storage to make room. It no longer does
+(`TestNodeThatFetchesSnapshotIsNoRemainingCopy` fails without the fix). This was not shown on real processes.

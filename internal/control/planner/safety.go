@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
 )
 
 // canMeetRule reports whether voters, with one of them as the primary, form an
@@ -78,7 +79,9 @@ func checkCopies(before, after Shard) error {
 		}
 		isReleased := changed.ID == "" || changed.Drained && !node.Drained
 		if hasData && isReleased && !slices.ContainsFunc(after.Layout.ListNodes(), func(other metadata.NodeSpec) bool {
-			return !other.Drained && before.hasSourceLog(other.ID) && before.Health[other.ID].Status.History.Last().Compare(last) >= 0
+			// A node that fetches a snapshot may remove its storage to make room.
+			status := before.Health[other.ID].Status
+			return !other.Drained && before.hasUsableLog(other.ID) && status.State != shard.StateRebuilding && status.History.Last().Compare(last) >= 0
 		}) {
 			return fmt.Errorf("the shard has no working primary, and no remaining node is known to hold gtid=%s of node=%s", last, node.ID)
 		}

@@ -28,6 +28,17 @@ func TestOnlyCopiesAreNotReleased(t *testing.T) {
 	}
 }
 
+func TestNodeThatFetchesSnapshotIsNoRemainingCopy(t *testing.T) {
+	last := gtid.GTID{Epoch: 1, Sequence: 120}
+	lost := extendLog(extendLog(setCondition(newShard(0), Down, voterIDs...), "east-relay1", last), "west-reader0", last)
+	for state, isCopy := range map[shard.State]bool{shard.StateConnecting: true, shard.StateRebuilding: false} {
+		shardView := changeHealth(lost, "west-reader0", func(health *Health) { health.Status.State = state })
+		if _, err := execute(shardView, newDrain("east-relay1")); (err == nil) != isCopy {
+			t.Errorf("a drain returned %v while the only other holder has state=%s", err, state)
+		}
+	}
+}
+
 func TestReplacementWaitsForDrainedSuccessor(t *testing.T) {
 	added := metadata.NodeSpec{ID: "v6", Role: shard.RoleVoter, Zone: "c", Region: "home"}
 	shardView, drained := newShard(0), added
