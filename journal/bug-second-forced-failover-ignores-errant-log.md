@@ -17,5 +17,7 @@
 Two other seeds of that run failed P3 on commit 0b530db:
 
 - 780005568 is a case of [an old voter that serves lost writes](bug-old-voter-serves-lost-writes.md). A fenced node returns to the routes, restarts on a copy of its disk from before the fence,
-  and follows the old primary. A later change of the schedule hides it, without a fix.
+  and follows the old primary. That journal has the fix.
 - 780001176 is an error of the simulator, whose `getNodeStatus` omitted `Unfenced` and `MinIssueTimes`. It now reports both.
+
+Seed 1400001156 was another error of the simulator. Its controller never admitted the certificate of a node that was added again, so a recovery of the store took that node for removed, and lacked a zone.

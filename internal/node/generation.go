@@ -22,11 +22,12 @@ const (
 	generationSampleSize    = 4
 )
 
-// watchGeneration fences this node if it is a voter that has missed a forced failover (S3).
+// watchGeneration fences this node if it has missed a forced failover, and is a voter or an election asks for it (S3).
 // It asks for routes, which members give even to a node that the shard has removed.
 func (n *node) watchGeneration(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
+	checks.Go(func() { n.runReadCheck(ctx) })
 	checks.Go(func() {
 		for {
 			select {
@@ -43,8 +44,20 @@ func (n *node) watchGeneration(ctx context.Context) {
 			return
 		case <-n.generationCheckDue:
 		case <-time.After(generationCheckInterval):
+			if i := n.instance.Load(); i == nil || !i.getProgress().IsVoter {
+				continue
+			}
 		}
 		n.checkGeneration(ctx)
+	}
+}
+
+// runReadCheck asks the members for a later recovery, unless the store answers first.
+func (n *node) runReadCheck(ctx context.Context) {
+	for wakeup.Sleep(ctx, generationCheckInterval) && !n.readCheck.HasPassed() {
+		if election := n.directory.State().Election; election != nil && n.view.Load() != nil {
+			n.readCheck.ObserveRoutes(election.Origin, n.queryRoutes(ctx, n.listOtherMembers()))
+		}
 	}
 }
 
@@ -53,7 +66,7 @@ func (n *node) checkGeneration(ctx context.Context) {
 	peerIDs := n.peerChecks.listPeers()
 	i, state := n.instance.Load(), n.directory.State()
 	election := state.Election
-	if i == nil || election == nil || n.view.Load() == nil || !i.getProgress().IsVoter {
+	if i == nil || election == nil || n.view.Load() == nil {
 		return
 	}
 	origin := election.Origin

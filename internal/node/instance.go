@@ -127,6 +127,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		IsRebuildBlocked: func() bool { return n.diskReport.get().RebuildError != "" },
 		MayInherit:       n.requestGenerationCheck,
 		MayElectWith:     n.peerChecks.requestCheck,
+		MayServeReads:    n.readCheck.PermitsReads,
 		ReadClock:        func() time.Duration { return time.Since(n.startedAt) + i.suspensions.GetTotal() },
 		ShardClock:       n.shardClock,
 		GetService:       i.getService,

@@ -21,6 +21,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
@@ -73,6 +74,7 @@ type node struct {
 	isGenerationChecked atomic.Bool
 	generationCheckDue  wakeup.Signal
 	peerChecks          peerChecks
+	readCheck           nodeapi.ReadCheck
 	// isFetchingSnapshot is set during fetchSnapshot.
 	isFetchingSnapshot atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.

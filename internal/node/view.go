@@ -49,7 +49,10 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() { n.filterViews(views, viewFile) })
 	goroutines.Go(func() {
 		defer close(views)
-		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) { views <- &view })
+		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
+			n.readCheck.ObserveRecord(view.Record)
+			views <- &view
+		})
 	})
 }
 

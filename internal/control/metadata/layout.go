@@ -78,6 +78,7 @@ type Layout struct {
 	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
 	// Unfenced holds the nodes that a recovery could not reach, as they were before it, until they
 	// adopt its store. They may serve a lost history. A voter's entry outlasts its removal.
+	// A node that is added after a recovery may serve that history too. Its entry has only its ID.
 	Unfenced map[string]NodeSpec `json:"unfenced,omitempty"`
 	// MinIssueTimes maps each ID that has ever been removed to the Unix time before which
 	// its certificates are revoked. That is AllRevoked until the ID's new node has answered.
@@ -124,6 +125,24 @@ func (l Layout) HasSameIntent(other Layout) bool {
 		l.RecoveryEpoch == other.RecoveryEpoch && l.FormatVersion == other.FormatVersion &&
 		maps.Equal(l.Nodes, other.Nodes) && maps.Equal(l.Pins, other.Pins)
 }
+
+// AddNode adds node to a result of Clone.
+func (l Layout) AddNode(node NodeSpec) {
+	l.Nodes[node.ID] = node
+	if _, isUnfenced := l.Unfenced[node.ID]; !isUnfenced && l.RecoveryEpoch != 0 {
+		l.Unfenced[node.ID] = NodeSpec{ID: node.ID}
+	}
+}
+
+// MarkUnfenced records node in Unfenced of a result of Clone, unless an earlier recovery has.
+func (l Layout) MarkUnfenced(node NodeSpec) {
+	if !l.HasMissedRecovery(node.ID) {
+		l.Unfenced[node.ID] = node
+	}
+}
+
+// HasMissedRecovery reports whether node id is unfenced because a recovery could not reach it.
+func (l Layout) HasMissedRecovery(id string) bool { return l.Unfenced[id].Role != "" }
 
 // ListNodes returns the members sorted by ID.
 func (l Layout) ListNodes() []NodeSpec {

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/cascade/internal/control/metadata"
@@ -14,8 +13,8 @@ func (s Shard) restoreExclusions(layout metadata.Layout, sourceID string) {
 		return
 	}
 	source, unconfirmedIDs := s.Health[sourceID].Status, s.listUnconfirmedMembers()
-	for id, node := range source.Unfenced {
-		layout.Unfenced[id] = cmp.Or(layout.Unfenced[id], node)
+	for _, node := range source.Unfenced {
+		layout.MarkUnfenced(node)
 	}
 	for id, issueTime := range source.MinIssueTimes {
 		layout.MinIssueTimes[id] = max(layout.MinIssueTimes[id], issueTime)

@@ -95,7 +95,7 @@ func buildAddition(members []metadata.NodeSpec) Stage {
 		existing, isMember := shard.Layout.Nodes[added.ID]
 		switch existing.Drained = added.Drained; {
 		case !isMember:
-			shard.Layout.Nodes[added.ID] = added
+			shard.Layout.AddNode(added)
 		case existing != added:
 			return fmt.Errorf("node=%s already exists with another role, location or address; use `cascade set-role` or `cascade readdress`, or remove it first", added.ID)
 		}

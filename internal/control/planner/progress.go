@@ -84,7 +84,7 @@ func (s Shard) describePendingNode(node metadata.NodeSpec) string {
 		return s.describeState(node.ID)
 	}
 	if _, isUnfenced := s.Layout.Unfenced[node.ID]; isUnfenced {
-		return node.ID + " missed a recovery, and is not in the clients' routes yet"
+		return node.ID + " may have missed a recovery, and is not in the clients' routes yet"
 	}
 	if health.Status.Role != node.Role {
 		return fmt.Sprintf("%s has role=%s, not yet role=%s", node.ID, health.Status.Role, node.Role)

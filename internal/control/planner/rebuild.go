@@ -61,7 +61,7 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 	layout.Rule, layout.FormatVersion, layout.RecoveryEpoch = shardView.Record.Rule, primary.Durable.FormatVersion, origin.Epoch
 	for _, node := range layout.ListNodes() {
 		role := shardView.getReportedRole(node)
-		if _, isUnfenced := layout.Unfenced[node.ID]; isUnfenced && role == shard.RoleVoter && !shardView.isInAckSet(node.ID) {
+		if layout.HasMissedRecovery(node.ID) && role == shard.RoleVoter && !shardView.isInAckSet(node.ID) {
 			role = shard.RoleReader // The forced failover that it missed has replaced it.
 		}
 		if role != node.Role {

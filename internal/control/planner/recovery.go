@@ -162,7 +162,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	shardView.Record, shardView.Layout = plan.Record, shardView.Layout.Clone()
 	for id, node := range shardView.Layout.Nodes {
 		if !shardView.Health[id].Reachable {
-			shardView.Layout.Unfenced[id] = cmp.Or(shardView.Layout.Unfenced[id], node)
+			shardView.Layout.MarkUnfenced(node)
 		}
 	}
 	if err := shardView.replaceVoters(source, request.To); err != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	// MayElectWith, unless nil, is like MayInherit, but counts only a check that started after its
 	// first call with id. An earlier one may have run without a network.
 	MayElectWith func(id string) bool
+	// MayServeReads, unless nil, is false while a forced failover may have replaced the history of origin (D4). It must not block.
+	MayServeReads func(storeID string, origin *shard.Origin) bool
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.

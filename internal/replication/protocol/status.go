@@ -18,7 +18,7 @@ func (r *Replica) publish() {
 		Synced:        r.log.Synced(),
 		Commit:        r.commit,
 		Verified:      r.isVerified,
-		Readable:      r.isReadable,
+		Readable:      r.servesReads(),
 		ReadableFrom:  r.readableFrom,
 		CanDonate:     r.isReadable || r.isChosen || r.isBestSurvivor(),
 		CurrentAt:     r.convertToTime(r.freshness.currentAt),
@@ -34,6 +34,11 @@ func (r *Replica) publish() {
 		progress.PrimaryLost = r.leader.id == "" || r.leader.id == r.options.ID
 	}
 	r.effects.Publish(r.annotate(progress, state))
+}
+
+func (r *Replica) servesReads() bool {
+	isPermitted := r.options.MayServeReads == nil || r.options.MayServeReads(r.state.StoreID, r.getOrigin())
+	return r.isReadable && (isPermitted || r.leadership != nil)
 }
 
 // GetStatus describes the replica to an operator.
@@ -93,7 +98,7 @@ func (r *Replica) describeState() (shard.State, string) {
 		return shard.StateConnecting, failover
 	case current == nil || current.isSilent(r.now):
 		return shard.StateConnecting, r.upstream.plannedError
-	case current.isBehind || !r.isReadable:
+	case current.isBehind || !r.servesReads():
 		return shard.StateCatchingUp, ""
 	}
 	return shard.StateStreaming, ""

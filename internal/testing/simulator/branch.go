@@ -101,11 +101,9 @@ func (c *checker) recordRebuild(epoch gtid.Epoch) {
 }
 
 // checkReadableBranch checks that a node in the clients' routes serves no frame that a recovery has lost (P3).
-// One that was no member at that recovery is in the routes from its addition, and so until it is fenced.
 func (c *checker) checkReadableBranch(p *process, progress *shard.Progress) {
 	applied := p.storage.applied.Position()
-	isCovered := slices.Contains(c.controller.recoveredMembers, p.node) || p.directory.State().StoreID == c.store.record.StoreID
-	if isCovered && progress.Readable && c.commitEpoch != 0 && !c.contains(applied) && c.controller.isRouted(p.id) {
+	if progress.Readable && c.commitEpoch != 0 && !c.contains(applied) && c.controller.isRouted(p.id) {
 		c.failf("P3", "node=%s is in the routes, and serves lost frame=%s", p.id, applied)
 	}
 }

@@ -35,8 +35,6 @@ type controller struct {
 	recoveryCount int
 	// generation is that of the last recovery, which the operator remembers.
 	generation uint64
-	// recoveredMembers lists the nodes that have been members since then.
-	recoveredMembers []*node
 	// The shard converges on convergenceTarget, which holds a write that was sent after convergenceStartedAt.
 	convergenceStartedAt time.Duration
 	convergenceTarget    gtid.Sequence
@@ -94,7 +92,6 @@ func (c *controller) writeLayout(layout metadata.Layout) {
 	c.store.revision++
 	layout.Revision = c.store.revision
 	c.layout, c.store.plan = layout, layout.BuildPlan()
-	c.recoveredMembers = slices.DeleteFunc(c.recoveredMembers, func(n *node) bool { return !c.isMember(n.id) })
 	c.tracef("store", "layout=%+v", c.store.plan)
 	c.store.notifyWatchers()
 }
@@ -175,6 +172,10 @@ func (c *controller) monitorShard() {
 	c.schedule(c.drawDuration(monitorInterval, 2*monitorInterval), c.monitorShard)
 	view := c.observeShard()
 	if !view.IsStoreCurrent() {
+		return
+	}
+	if layout := planner.AdmitCertificates(view); !layout.Equal(view.Layout) {
+		c.swapLayout(layout)
 		return
 	}
 	layout := planner.Repair(view).Clone()

@@ -128,7 +128,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	description := planner.DescribeRecovery(fenced, plan)
 	c.replaceShard(plan, func() {
 		c.tracef("operator", "%s", strings.Join(description, "; "))
-		c.generation, c.recoveredMembers = plan.Record.Epoch.Generation(), c.listMembers()
+		c.generation = plan.Record.Epoch.Generation()
 		c.checker.recordRecovery(plan.Record.Epoch, survivorEnds, plan.Report, description)
 	})
 }

@@ -133,7 +133,7 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 
 // TestOperationSeeds has found a bug with each of these seeds.
 func TestFixedOperationSeeds(t *testing.T) {
-	for _, seed := range []uint64{780001176, 780001870, 780005568} {
+	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156} {
 		if _, err := RunOperations(seed, getTrace()); err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
 		}
@@ -165,4 +165,50 @@ func TestSecondForcedFailoverKeepsPrefixOfErrantLog(t *testing.T) {
 		s.repairMachines()
 		s.controller.checkRecovery()
 	}, useThreeVoters, useDistantZones)
+}
+
+// The reader still follows the old voters, and no controller reaches it.
+func TestAddedNodeServesNoLostWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		c, reader := s.controller, s.findNode("reader1")
+		s.forceFailoverTo(s.findNode("voter2"), s.findNode("voter3"))
+		c.submitRequest(adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{reader.id}})
+		s.waitUntil("the reader is removed", func() bool { return !c.isMember(reader.id) })
+		s.runFor(3 * monitorInterval)
+		c.submitRequest(adminapi.Request{Kind: adminapi.KindAddNode, Node: &c.specs[reader.index]})
+		s.waitUntil("the reader is added", func() bool { return c.isMember(reader.id) })
+		s.runFor(time.Second)
+		s.network.heal()
+		c.checkRecovery()
+	})
+}
+
+// The reader restarts on a copy of its disk from before the fence. It reaches the old voters, and the store or one survivor.
+func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {
+	for _, reachesStore := range []bool{true, false} {
+		runScenario(t, func(s *scenario) {
+			s.startController()
+			reader, witness := s.findNode("reader1"), s.findNode("voter2")
+			survivors := []*node{witness, s.findNode("voter3"), reader}
+			s.captureImage(reader)
+			image, plan, record := reader.image, reader.savedPlan, reader.savedRecord
+			s.forceFailoverTo(survivors...)
+			s.runFor(time.Second)
+			s.expect(s.controller.isRouted(reader.id), "the reader is in the routes")
+			reader.replaceDisk(image.root, time.Second)
+			reader.savedPlan, reader.savedRecord = plan, record
+			for _, n := range removeNodes(s.nodes, survivors...) {
+				s.network.cutUntil[reader.index][n.index], s.network.cutUntil[n.index][reader.index] = 0, 0
+			}
+			if s.separate(reader, survivors[1]); reachesStore {
+				s.separate(reader, witness)
+			} else {
+				s.separateFromStore(reader)
+			}
+			s.runFor(5 * time.Second)
+			s.network.heal()
+			s.controller.checkRecovery()
+		})
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -144,28 +143,6 @@ func TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne(t *testing.T) {
 	useShortLog := func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 }
 	runScenario(t, newScript(false), useThreeVoters, useOnlyVoters, useShortLog)
 	runFailingScenario(t, "scenario", newScript(true), useThreeVoters, useOnlyVoters, useShortLog)
-}
-
-// The reader still follows the old voters, and no controller reaches it. The checker exempts it unless it is in recoveredMembers.
-func TestAddedNodeServesNoLostWrite(t *testing.T) {
-	newScript := func(isAddedAgain bool) func(*scenario) {
-		return func(s *scenario) {
-			s.startController()
-			c, reader := s.controller, s.findNode("reader1")
-			s.forceFailoverTo(s.findNode("voter2"), s.findNode("voter3"))
-			if isAddedAgain {
-				c.submitRequest(adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{reader.id}})
-				s.waitUntil("the reader is removed", func() bool { return !c.isMember(reader.id) })
-				s.runFor(3 * monitorInterval)
-				c.submitRequest(adminapi.Request{Kind: adminapi.KindAddNode, Node: &c.specs[reader.index]})
-				s.waitUntil("the reader is added", func() bool { return c.isMember(reader.id) })
-				c.recoveredMembers = append(c.recoveredMembers, reader)
-			}
-			s.runFor(time.Second)
-		}
-	}
-	runScenario(t, newScript(false))
-	runFailingScenario(t, "P3", newScript(true))
 }
 
 // TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds is the same case with a later power loss of the relays and readers.

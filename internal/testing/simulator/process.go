@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
@@ -33,6 +34,8 @@ type process struct {
 	replica   *protocol.Replica
 	progress  shard.Progress
 	feedState protocol.FeedState
+
+	readCheck nodeapi.ReadCheck
 
 	logWorker, stateWorker, maintenanceWorker *worker
 
@@ -164,7 +167,10 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
-		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
+		ReadClock: func() time.Duration { return p.convertToClock(p.now) },
+		MayServeReads: func(storeID string, origin *shard.Origin) bool {
+			return p.readCheck.PermitsReads(storeID, origin) || p.controller == nil
+		},
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,

@@ -76,7 +76,11 @@ func (p *process) watchStore() {
 	p.isWatchDue = true
 	var deliver func()
 	deliver = func() {
-		if !p.network.isConnected(p.index, p.network.getStoreIndex()) || p.store.isRecordAbsent || !p.acceptsView() {
+		isAnswered := p.network.isConnected(p.index, p.network.getStoreIndex()) && !p.store.isRecordAbsent
+		if isAnswered && p.hasStoreAccess() && !p.store.isRestored {
+			p.readCheck.ObserveRecord(p.store.record)
+		}
+		if !isAnswered || !p.acceptsView() {
 			p.schedule(retransmitInterval, deliver)
 			return
 		}

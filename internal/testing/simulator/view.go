@@ -59,7 +59,7 @@ func (p *process) applyView() {
 func (p *process) watchGeneration() {
 	p.schedule(generationCheckInterval, p.watchGeneration)
 	state := p.directory.State()
-	if state.Election == nil || !p.progress.IsVoter {
+	if state.Election == nil {
 		return
 	}
 	var reports []nodeapi.RouteReport
@@ -71,6 +71,9 @@ func (p *process) watchGeneration() {
 		if n != p.node {
 			reports = append(reports, report)
 		}
+	}
+	if p.readCheck.ObserveRoutes(state.Election.Origin, reports); !p.progress.IsVoter {
+		return
 	}
 	storeID := nodeapi.ChooseFencedStoreID(state.Election.Origin, reports, p.progress.CurrentAt.IsZero())
 	if state.IsSuperseded() {
