@@ -237,7 +237,8 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 		})
 		isSufficient := s.canMeetRule(voters)
 		if len(candidates) == 0 && !isSufficient {
-			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; start an empty node in another zone, with `cascade add-node NODE --no-wait` if it is new", listIDs(voters), s.Layout.Rule)
+			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; start an empty node in another zone, with `cascade add-node NODE --no-wait` if it is new, "+
+				"or with a new id in the controllers' cluster file if the store is lost or restored", listIDs(voters), s.Layout.Rule)
 		}
 		if isSufficient {
 			candidates = slices.DeleteFunc(candidates, func(node metadata.NodeSpec) bool { return node.Region != anchor.Region })

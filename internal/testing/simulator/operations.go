@@ -128,7 +128,9 @@ func (c *controller) checkRecovery() {
 			c.generation = 0 // Every node answers, so a generation that none of them knows is unused.
 			c.listAllNodesInClusterFile()
 			c.submitRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true})
-			c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored })
+			if !c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
+				c.startAllNodes() // A refused recovery may ask for an empty node in another zone.
+			}
 		}
 	}
 	if !c.runUntil(adoptTimeout, func() bool { return c.observeShard().IsWritable() }) {
@@ -169,6 +171,13 @@ func (c *controller) checkForcedFailover() {
 		c.failf("P4", "after a forced failover, %s%s", c.findDeviation(), c.describeShard())
 	}
 	c.statistics["unblocking_failover"]++
+}
+
+func (c *controller) startAllNodes() {
+	for _, n := range c.nodes {
+		n.restorePower()
+	}
+	c.runFor(refusalTimeout)
 }
 
 // enlistAllNodes adds and undrains every node, so that a forced failover finds enough voters.
