@@ -180,6 +180,7 @@ func RestartWithSnapshot(last gtid.GTID) error {
 func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) error {
 	return &RestartError{Reason: "adopt store_id=" + storeID, Change: func(directory *datadir.Directory) error {
 		return updateState(directory, func(state *shard.DurableState) {
+			state.RecordSupersession(origin)
 			state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil
 			if isUnused := state.Incarnation == "" || state.IsUnusedRestore(); origin == nil && !isUnused {
 				state.Incarnation = incarnation

@@ -78,6 +78,9 @@ type DurableState struct {
 	// StoreID and StoreRevision name the newest shard record seen (S3).
 	StoreID       string `json:"store_id"`
 	StoreRevision int64  `json:"store_revision"`
+	// SupersededBy is the epoch of a forced failover that the node has missed, from its fence until it boots from a store
+	// of that generation or a later one (S3). An earlier release drops it.
+	SupersededBy gtid.Epoch `json:"superseded_by,omitempty"`
 	// Errant is set once a primary has declared this node errant (T4).
 	Errant bool `json:"errant"`
 	// ErrantEpoch is the epoch of that primary. It means nothing without Errant, and an earlier release drops it.

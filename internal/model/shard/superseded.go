@@ -20,13 +20,22 @@ func FormatSupersededStoreID(epoch gtid.Epoch) string {
 	return supersededPrefix + strconv.FormatUint(uint64(epoch), 10)
 }
 
-// GetSupersedingEpoch returns the argument of FormatSupersededStoreID, or 0 for any other StoreID.
+// GetSupersedingEpoch returns the later of SupersededBy and the argument of FormatSupersededStoreID. Either may be 0.
 func (s DurableState) GetSupersedingEpoch() gtid.Epoch {
 	text, found := strings.CutPrefix(s.StoreID, supersededPrefix)
 	if epoch, err := strconv.ParseUint(text, 10, 64); found && err == nil {
-		return gtid.Epoch(epoch)
+		return max(gtid.Epoch(epoch), s.SupersededBy)
 	}
-	return 0
+	return s.SupersededBy
+}
+
+// RecordSupersession must precede a change of StoreID to that of a record with origin, which may be nil.
+// It keeps what the node knows of a forced failover, so that an older store cannot take the node back.
+func (s *DurableState) RecordSupersession(origin *Origin) {
+	s.SupersededBy = s.GetSupersedingEpoch()
+	if origin != nil && s.PromisedEpoch != 0 && origin.Epoch.Generation() > s.PromisedEpoch.Generation() {
+		s.SupersededBy = max(s.SupersededBy, origin.Epoch)
+	}
 }
 
 // IsSuperseded reports whether the node has met an epoch of a forced failover, on a stream, but still has

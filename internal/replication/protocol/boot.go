@@ -47,6 +47,7 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 		return
 	}
 	r.state.StoreID, r.state.FormatVersion = view.Record.StoreID, max(r.state.FormatVersion, shard.FormatVersion2)
+	r.state.SupersededBy = 0
 	if source := view.Record.RecoverySource; source != nil && source.ID == r.options.ID {
 		r.state.Errant = false // The recovery has made this log the history (S3).
 	}
@@ -131,6 +132,8 @@ func (r *Replica) findStoreMismatch(record shard.Record) string {
 	switch {
 	case r.state.StoreID != "" && record.StoreID != r.state.StoreID:
 		return fmt.Sprintf("store_id=%s differs from store_id=%s on disk; recover the store", record.StoreID, r.state.StoreID)
+	case record.Epoch.Generation() < r.state.SupersededBy.Generation():
+		return fmt.Sprintf("store has epoch=%d, and lacks the forced failover that led to epoch=%d; recover the store", record.Epoch, r.state.SupersededBy)
 	case record.Revision < r.state.StoreRevision || record.Origin == nil && record.Epoch < r.state.PromisedEpoch:
 		return fmt.Sprintf("store has revision=%d epoch=%d, older than revision=%d promised_epoch=%d on disk; recover the store",
 			record.Revision, record.Epoch, r.state.StoreRevision, r.state.PromisedEpoch)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -211,4 +212,23 @@ func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {
 			s.controller.checkRecovery()
 		})
 	}
+}
+
+// A controller fences the voter, which cannot read that controller's store. The old store then returns, beside the other old voters.
+func TestOldStoreTakesNoFencedVoterBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		voter, record := s.others[0], s.store.record
+		later := shard.Origin{StoreID: "later", Epoch: record.Epoch.NextGeneration()}
+		s.controller.requestAdoption(voter, nodeapi.AdoptStoreRequest{StoreID: later.StoreID, Origin: &later})
+		isFenced := func() bool {
+			return voter.getRunningProcess() == nil || voter.getStatus().Durable.GetSupersedingEpoch() == later.Epoch && voter.getStatus().State == shard.StateStarting
+		}
+		s.waitUntil("the voter adopts the later store", func() bool { return voter.getRunningProcess() != nil && voter.getStatus().Durable.StoreID == later.StoreID })
+		s.expectThroughout(3*time.Second, "the voter stays fenced", func() bool { return voter.getRunningProcess() == nil || voter.getStatus().Durable.StoreID == later.StoreID })
+
+		// A controller of an earlier release does not know the reason.
+		s.controller.requestAdoption(voter, nodeapi.AdoptStoreRequest{StoreID: record.StoreID, Origin: record.Origin})
+		s.expectThroughout(3*time.Second, "the voter refuses the old store", isFenced)
+	}, useOnlyVoters)
 }
