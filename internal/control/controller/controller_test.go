@@ -60,6 +60,22 @@ func TestDrainIsLimitedAndResumesOnAnotherController(t *testing.T) {
 	}
 }
 
+func TestSwitchoverNamesPrimaryThatFailoverChose(t *testing.T) {
+	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0]
+	planned := s.execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0), DryRun: true}).Steps[0].Successor
+	s.setSwitchoverHook(func(context.Context) error {
+		failing := s.Shards[0]
+		failing.Change(s.ctx, func() { failing.IsDown[before.Primary], failing.IsDown[planned] = true, true })
+		return errors.New("the primary has failed")
+	})
+	step := s.execute(adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}).Steps[0]
+	primary := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0].Primary
+	if step.Successor != primary || !slices.Contains(step.Changes, primary+" became the primary instead") {
+		t.Errorf("successor=%s with changes=%q; expected primary=%s", step.Successor, step.Changes, primary)
+	}
+}
+
 func TestRequestsAreIdempotentAndAudited(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
 	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards

@@ -151,6 +151,9 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 	var switched nodeapi.SwitchoverResult
 	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
 		progress, err := stage.Check(shard)
+		if err == nil && progress == (planner.Progress{}) && t.request.Kind == adminapi.KindSwitchover && t.step.Successor != "" {
+			t.adoptSuccessor(shard.Record.Primary) // A failover may have preceded the switchover.
+		}
 		if err != nil || progress.Successor == "" {
 			return progress.Pending, err
 		}
