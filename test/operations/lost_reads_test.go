@@ -32,7 +32,7 @@ func (h *harness) readLocally(id, key string) string {
 	_, err = fmt.Fprintf(connection, "*1\r\n$8\r\nREADONLY\r\n*2\r\n$3\r\nGET\r\n$%d\r\n%s\r\n", len(key), key)
 	h.check(err)
 	lines := bufio.NewScanner(connection)
-	if !lines.Scan() || !lines.Scan() {
+	if lines.Scan(); !lines.Scan() { // The first line answers READONLY.
 		h.Fatalf("node=%s sent no reply: error=%v", id, lines.Err())
 	}
 	return lines.Text()
