@@ -3,11 +3,15 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/valkey-io/valkey-go"
 
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -18,6 +22,8 @@ const (
 	bufferSizePerCall = 16
 )
 
+var errSilent = errors.New("the node has sent nothing")
+
 // connection is a pipelined connection to one replica that redials on demand and
 // never re-sends a command.
 type connection struct {
@@ -26,12 +32,30 @@ type connection struct {
 	close    context.CancelFunc
 	opened   chan struct{} // Closed once pipeline is set.
 	pipeline valkey.Client
+	lifetime context.Context
+	// inputAt is the time of the last input, or nil.
+	inputAt atomic.Pointer[time.Time]
 }
 
-// openConnection starts connecting to address and returns without waiting.
-func (c *Client) openConnection(address string, scale int) *connection {
+// timedSocket records the time of each input.
+type timedSocket struct {
+	net.Conn
+	inputAt *atomic.Pointer[time.Time]
+}
+
+func (s timedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if count > 0 {
+		s.inputAt.Store(new(time.Now()))
+	}
+	return count, err
+}
+
+// openConnection starts connecting to address and returns without waiting. A negative pingInterval disables
+// the library's PING, which closes the connection if it waits behind a reply for ResponseTimeout.
+func (c *Client) openConnection(address string, scale int, pingInterval time.Duration) *connection {
 	lifetime, cancel := context.WithCancel(c.lifetime)
-	n := &connection{address: address, close: cancel, opened: make(chan struct{})}
+	n := &connection{address: address, close: cancel, opened: make(chan struct{}), lifetime: lifetime}
 	go func() {
 		// With ForceSingleClient the only error is that of the first dial, and
 		// the pipeline is usable: the first call dials again and reports it.
@@ -40,7 +64,7 @@ func (c *Client) openConnection(address string, scale int) *connection {
 			Username:            c.options.Username,
 			Password:            c.options.Password,
 			ClientSetInfo:       valkey.DisableClientSetInfo,
-			Dialer:              net.Dialer{Timeout: routing.DialTimeout},
+			Dialer:              net.Dialer{Timeout: routing.DialTimeout, KeepAlive: pingInterval},
 			ConnWriteTimeout:    c.options.ResponseTimeout,
 			RingScaleEachConn:   scale,
 			ReadBufferEachConn:  bufferSizePerCall << scale,
@@ -52,7 +76,11 @@ func (c *Client) openConnection(address string, scale int) *connection {
 			DisableCache:        true,
 			DisableRetry:        true,
 			DialCtxFn: func(context.Context, string, *net.Dialer, *tls.Config) (net.Conn, error) {
-				return c.dialer.OpenVerifiedSocket(lifetime, address, c.identity)
+				socket, err := c.dialer.OpenVerifiedSocket(lifetime, address, c.identity)
+				if err != nil {
+					return nil, err
+				}
+				return timedSocket{socket, &n.inputAt}, nil
 			},
 		})
 		close(n.opened)
@@ -73,4 +101,25 @@ func (n *connection) send(ctx context.Context, commands ...[]string) []Reply {
 		completed[index] = n.pipeline.B().Arbitrary(command...).Build()
 	}
 	return n.pipeline.DoMulti(ctx, completed...)
+}
+
+// sendUntilSilent is send for a reply of any size. It closes the connection once no input has arrived for maxSilence.
+func (n *connection) sendUntilSilent(ctx context.Context, maxSilence time.Duration, commands ...[]string) []Reply {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for delay := maxSilence; wakeup.Sleep(ctx, delay); {
+			if inputAt := n.inputAt.Load(); inputAt != nil && time.Since(*inputAt) < maxSilence {
+				delay = maxSilence - time.Since(*inputAt)
+				continue
+			}
+			cancel(errSilent)
+		}
+	}()
+	replies := n.send(ctx, commands...)
+	if errors.Is(context.Cause(ctx), errSilent) {
+		n.close()
+		return repeatError(fmt.Errorf("%w for timeout=%s: %w", errSilent, maxSilence, context.DeadlineExceeded), len(commands))
+	}
+	return replies
 }

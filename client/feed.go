@@ -177,15 +177,13 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 }
 
 func (f *feed) send(ctx context.Context, address string, commands ...[]string) []Reply {
-	ctx, cancel := context.WithTimeout(ctx, f.shard.client.options.ResponseTimeout+feedBlockMs*time.Millisecond)
-	defer cancel()
-	return f.connect(address).send(ctx, commands...)
+	return f.connect(address).sendUntilSilent(ctx, f.shard.client.options.ResponseTimeout+feedBlockMs*time.Millisecond, commands...)
 }
 
 func (f *feed) connect(address string) *connection {
-	if f.connection == nil || f.connection.address != address {
+	if f.connection == nil || f.connection.address != address || f.connection.lifetime.Err() != nil {
 		f.disconnect()
-		f.connection = f.shard.client.openConnection(address, feedScale)
+		f.connection = f.shard.client.openConnection(address, feedScale, -1)
 	}
 	return f.connection
 }

@@ -109,7 +109,7 @@ func (c *Client) getReplicaConnection(address string) *connection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.replicaConnections[address] == nil {
-		c.replicaConnections[address] = c.openConnection(address, replicaScale)
+		c.replicaConnections[address] = c.openConnection(address, replicaScale, valkey.DefaultTCPKeepAlive)
 	}
 	return c.replicaConnections[address]
 }
