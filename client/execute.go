@@ -60,7 +60,7 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 		deadline = callerDeadline
 	}
 	getDeadline := func() time.Time { return deadline }
-	streams := map[*shard]*routing.Stream{}
+	streams, lastRequests := map[*shard]*routing.Stream{}, map[*shard]*routing.Request{}
 	for index := range requests {
 		request := &requests[index]
 		if !isOpen || request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
@@ -73,7 +73,7 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 			streams[request.shard] = stream
 		}
 		request.stream, request.OnComplete, request.GetDeadline = streams[request.shard], countFinished, getDeadline
-		request.IsAwaited = true
+		request.IsAwaited, request.Predecessor, lastRequests[request.shard] = true, lastRequests[request.shard], &request.Request
 		request.stream.Submit(&request.Request)
 	}
 	countFinished()

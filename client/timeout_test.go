@@ -79,3 +79,42 @@ func TestCallWithShortTimeoutFailsNoOtherCall(t *testing.T) {
 		}
 	})
 }
+
+// slowContext delays each call of Err, as a busy machine delays a batch between two of its requests.
+type slowContext struct{ context.Context }
+
+func (c slowContext) Err() error {
+	time.Sleep(time.Millisecond)
+	return c.Context.Err()
+}
+
+// The first payment's timeout is below the known round trip. Its attempt measures the link again, which has become fast.
+func TestBatchSendsNoPaymentAfterUnsentOne(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(t.Context())
+		sender, err := Connect(t.Context(), Options{Addresses: []string{routingtest.Members[0].Address}, Dial: cluster.Dial, ConnectionCount: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer sender.Close()
+		cluster.Update(func(state *routingtest.State) { state.LinkDelay = roundTrip })
+		for _, balance := range [][2]string{{"{a}first", "1"}, {"{a}second", "0"}, {"{a}third", "0"}} {
+			if reply, _ := sender.Write(t.Context(), "SET", balance[0], balance[1]); reply.Error() != nil {
+				t.Fatal(reply.Error())
+			}
+		}
+		cluster.Update(func(state *routingtest.State) { state.LinkDelay = 0 })
+		payments := []Payment{{Key: "{a}p1", From: "{a}first", To: "{a}second", Amount: 1}, {Key: "{a}p2", From: "{a}second", To: "{a}third", Amount: 1}}
+		ctx, cancel := context.WithTimeout(t.Context(), roundTrip/2)
+		defer cancel()
+		if results := sender.TransferBatch(slowContext{ctx}, payments); results[0].Err == nil {
+			t.Fatal("the first payment was sent, expected its timeout to be too short")
+		}
+		for index, result := range sender.TransferBatch(t.Context(), payments) {
+			if result.Err != nil {
+				t.Errorf("the retry of the payment at index=%d got error=%v", index, result.Err)
+			}
+		}
+	})
+}
