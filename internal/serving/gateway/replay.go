@@ -130,6 +130,7 @@ func (c *connection) handleHangUp() {
 
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it
 // is still reading. Otherwise it aborts the connection, because the client may re-send the unread input.
+// redis-py never half-closes. With asyncio and TLS it acknowledges and discards the replies that follow its close.
 func (c *connection) verifyHalfClose() {
 	if c.handleHangUp(); !c.pipeline.history.HasRecords() {
 		return
@@ -140,7 +141,7 @@ func (c *connection) verifyHalfClose() {
 	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
 	defer cancel()
 	wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
-	if c.isHalfClosed = c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
+	if c.isHalfClosed = !c.session.PoolsWatch && c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
 		c.pipeline.history.Settle(true)
 	} else {
 		c.abortForClient()

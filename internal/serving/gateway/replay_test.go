@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 // runWithRestart runs test on a gateway with a state file. restart starts a second gateway on a
@@ -248,5 +249,22 @@ func TestRedisPyRestartsNoCommittedTransactionAfterKill(t *testing.T) {
 		client := f.connect()
 		client.expectReplies(watch, "+OK -UNCERTAIN")
 		client.expectReplies("UNWATCH;WATCH a;MULTI;INCR a;EXEC", "+OK +OK +OK +QUEUED *1 :6")
+	})
+}
+
+func TestWriteOfRedisPyIsNotRepeatedAfterCloseThatDrainsItsReply(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		input, requests := io.Pipe()
+		replies, output := net.Pipe()
+		defer replies.Close()
+		go func() { _, _ = io.Copy(io.Discard, replies) }()
+		f.sockets <- halfClosablePipe{output, input}
+		f.connect().expectReplies("INCR {a}other", ":1")
+		f.Update(func(state *routingtest.State) { state.LinkDelay = 20 * time.Millisecond })
+		_, _ = requests.Write([]byte("CLIENT SETINFO LIB-NAME redis-py\r\nINCR a\r\n"))
+		time.Sleep(time.Millisecond)
+		requests.Close()
+		time.Sleep(time.Second)
+		f.connect().expectReplies("INCR a", "-UNCERTAIN")
 	})
 }
