@@ -14,4 +14,6 @@ Two designs were rejected unbuilt. A minute of `UNCERTAIN` after each start miss
 **Second fix.** A reviewer (a model) noted that a library which hides its name, or connects directly, still got `UNAVAILABLE`. Any pooled connection can carry a re-send, so no idempotent write of a stock client gets it now,
 from a gateway or a node. `TRYAGAIN` must keep its code, which libraries retry, so its text and that of `OOM` and `IOERR` now speak of this attempt. `resentpayment_test.go` of package `server` fails without that.
 
+**Third fix.** A tester (a model) got `UNAVAILABLE` from the `COMMAND` with which the asyncio `RedisCluster` reconnects, in 3 of 3 runs. The commands of a handshake now get `UNCERTAIN` too (`TestHandshakeReportsNoRequestAsUnexecuted`).
+
 **Test.** `TestResentPaymentIsNotReportedAsUnexecuted` and `TestUncheckedCredentialsReportNoRequestAsUnexecuted`, both seen to fail without the fix. The tester's script now gets `UNCERTAIN` in 3 of 3 calls.

@@ -70,6 +70,7 @@ func (s *session) runLocalCommand(local *localCommand) {
 func (s *session) forwardKeyless([][]byte) {
 	keyless := newOperation()
 	keyless.shard, keyless.class, keyless.isKeyless = int(s.gateway.upstreams.keylessShard.Load()), classSharedRead, true
+	keyless.mayBeResent = true // A library raises the error of its handshake as the result of the request for which it has reconnected.
 	keyless.AppendCommand(s.call.Arguments)
 	s.addOperation(keyless)
 }

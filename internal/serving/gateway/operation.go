@@ -29,7 +29,7 @@ type operation struct {
 	redirectCount int
 	// record is 0 unless the operation is a write that a retry would repeat.
 	record replayguard.RecordNumber
-	// mayBeResent marks an idempotent write, or a WATCH with which redis-py may restart a transaction. No record shows whether this is its first attempt.
+	// mayBeResent marks an idempotent write, or a command that may precede a re-sent one. No record shows whether an earlier attempt has executed.
 	mayBeResent bool
 	// size is what the client's account holds for the operation.
 	size int

@@ -66,3 +66,12 @@ func TestRepeatedWatchOfCommittedPaymentIsNotReportedAsUnexecuted(t *testing.T) 
 		}
 	}
 }
+
+// The asyncio RedisCluster of redis-py sends COMMAND before it re-sends a payment.
+func TestHandshakeReportsNoRequestAsUnexecuted(t *testing.T) {
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.Pause("voter1:1")
+		restart()
+		f.connect().expectReplies("CLIENT SETINFO LIB-NAME redis-py;COMMAND", "+OK -UNCERTAIN")
+	})
+}
