@@ -6,3 +6,6 @@
 - **Fix:** The report goes to a voter whose watcher is connected.
 - **Rejected:** Reporting to all voters, which after a crash would make each client open 16 connections a second.
 - **Test:** `TestUnreachablePrimaryIsReportedForWriterWithoutGap`, seen to fail without the fix.
+
+A reviewer (a model) then suspected that a read-only account can mask the report. It could: the gateway reported only for the account of the last canceled write, which may lack the permission to write. It now reports for each such account, to different voters.
+The same test has that case, seen to fail without the fix. It was not run on real processes.

@@ -15,4 +15,6 @@ A request that waits for a locked key looks the same as one to a silent primary.
 `TestRequestsWaitForKeyOfLargeWriteWhilePrimaryAnswers` was seen to fail without that.
 
 Probing for any slow request was tried for a lone large write, and failed `TestOutageIsAnsweredBeforeLibrariesTimeOut`: if only one connection loses its replies, the error then comes after a library's timeout.
-So a request that waits over 1.75 s for the large writes of direct clients or other gateways still fails.
+
+The missing evidence is on the node, which now reports `has_large_requests` in `INFO clients`. The gateway probes for any request that has waited a third of its timeout, and restarts the timeouts only if the primary reports one.
+That covers the large writes of direct clients and other gateways (`TestRequestWaitsForKeyOfDirectClientsLargeWrite`, formerly an expected failure). A slow shard costs each gateway two more connections a second. While large requests keep arriving, the error for a connection that loses its replies comes later.

@@ -159,6 +159,8 @@ type Executor struct {
 	hungUpCount atomic.Int64
 	// depositionCount counts the epochs that this node has led and that have ended.
 	depositionCount atomic.Uint64
+	// delaysLargeRequests is the result of HasLargeRequests.
+	delaysLargeRequests atomic.Bool
 
 	inboxMutex sync.Mutex
 	inbox      []*Group
@@ -277,6 +279,9 @@ func (e *Executor) CheckProgress() error {
 
 // IsServing reports whether the node is the primary and executes requests.
 func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
+
+// HasLargeRequests reports whether a large request holds keys, or waits for its turn.
+func (e *Executor) HasLargeRequests() bool { return e.delaysLargeRequests.Load() }
 
 // HasServed reports whether IsServing has ever been true.
 func (e *Executor) HasServed() bool { return e.inheritedSequence.Load() != 0 }

@@ -101,6 +101,7 @@ func (p *pipeline) step() (hasMore bool) {
 	if p.progress.NeedsControlFrame && p.proposeControlFrame() {
 		hasMore = true // The flag stays set, without a wake-up, if another frame is needed.
 	}
+	p.delaysLargeRequests.Store(len(p.deferred.groups) > 0 || p.background.isActive())
 	p.monitor.needsApplied.Store(len(p.unresolved) > 0 ||
 		p.epoch != 0 && (p.overlay == nil || len(p.queue) > 0 || len(p.deferred.groups) > 0 || p.background.isActive()))
 	if p.monitor.needsApplied.Load() {

@@ -164,3 +164,24 @@ func TestRequestsWaitForKeyOfLargeWriteWhilePrimaryAnswers(t *testing.T) {
 		})
 	}
 }
+
+// The primary answers all requests at once, except those for the locked key.
+func TestRequestWaitsForKeyOfDirectClientsLargeWrite(t *testing.T) {
+	const lockDuration = 4 * time.Second
+	for hasLargeRequests, expected := range map[bool]string{true: ":0", false: "-UNAVAILABLE"} {
+		synctest.Test(t, func(t *testing.T) {
+			f, unlockedAt := newFixture(t), time.Now().Add(lockDuration)
+			f.wrapHandler(func(address string, command []string, handle routingtest.Handler) string {
+				if slices.Contains(command, "a") {
+					time.Sleep(time.Until(unlockedAt))
+				}
+				return handle(address, command)
+			})
+			f.Update(func(state *routingtest.State) { state.HasLargeRequests = hasLargeRequests })
+			f.startGateway(Options{}, routing.Identity{})
+			f.connect().expectReplies("STRLEN {a}unlocked", ":0")
+			f.connect().expectReplies("STRLEN a", expected)
+			time.Sleep(lockDuration)
+		})
+	}
+}

@@ -172,9 +172,9 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 // confirmBusyShardsLocked tells a primary that delays operations for large writes, or for their keys, from a silent one.
 func (p *pipeline) confirmBusyShardsLocked(now time.Time) {
 	for _, shard := range p.listSilentShardsLocked(now.Add(-p.requestTimeout / 3)) {
-		if oldest := p.operations[0]; p.upstreams.listLargeWriteQueues()[shard].wasActiveSince(oldest.receivedAt, p.shards[shard].largeWriteCount.Load()) {
-			p.upstreams.confirmPrimary(upstreamKey{oldest.identity, shard, classDedicated})
-		}
+		oldest := p.operations[0]
+		hasLargeWrite := p.upstreams.listLargeWriteQueues()[shard].wasActiveSince(oldest.receivedAt, p.shards[shard].largeWriteCount.Load())
+		p.upstreams.confirmPrimary(upstreamKey{oldest.identity, shard, classDedicated}, hasLargeWrite)
 	}
 }
 

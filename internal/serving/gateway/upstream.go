@@ -13,6 +13,9 @@ import (
 // dedicatedStandbyCount bounds, for each shard, the dedicated upstreams that connect to every voter.
 const dedicatedStandbyCount = 16
 
+// minProbeInterval bounds the connections that confirmPrimary opens to a shard without large requests.
+const minProbeInterval = 500 * time.Millisecond
+
 // trafficClass says which upstream an operation may take. A node answers each connection
 // in order, so slow requests are kept apart from payments. Any higher class will also do.
 type trafficClass int
@@ -63,9 +66,10 @@ func (u *upstream) release() {
 type largeWriteQueue struct {
 	unfinishedCount atomic.Int32
 	answeredAt      atomic.Pointer[time.Time]
-	// confirmedAt is when the primary last answered a probe. isProbed is set while one is unanswered.
-	confirmedAt atomic.Pointer[time.Time]
-	isProbed    atomic.Bool
+	// confirmedAt is when the primary last answered a probe beside large requests, and deniedAt without any.
+	confirmedAt, deniedAt atomic.Pointer[time.Time]
+	// isProbed is set while a probe is unanswered.
+	isProbed atomic.Bool
 }
 
 // wasActiveSince reports whether a large write, other than ownCount unfinished ones, has been in the queue after start.
@@ -129,15 +133,21 @@ func (p *upstreamPool) acquireShared(key upstreamKey) *upstream {
 }
 
 // confirmPrimary probes the shard of key on a new connection, where no large write is ahead of the probe.
-func (p *upstreamPool) confirmPrimary(key upstreamKey) {
-	if queue := &p.listLargeWriteQueues()[key.shard]; !queue.isProbed.Swap(true) {
-		probed, _ := p.open(key, false, nil)
-		probed.Probe(func() {
-			probed.release()
-			queue.confirmedAt.Store(new(time.Now()))
-			queue.isProbed.Store(false)
-		})
+// Unless hasLargeWrite, the answer counts only if the primary reports large requests, as of direct clients or other gateways.
+func (p *upstreamPool) confirmPrimary(key upstreamKey, hasLargeWrite bool) {
+	queue := &p.listLargeWriteQueues()[key.shard]
+	if deniedAt := queue.deniedAt.Load(); !hasLargeWrite && deniedAt != nil && time.Since(*deniedAt) < minProbeInterval || queue.isProbed.Swap(true) {
+		return
 	}
+	probed, _ := p.open(key, false, nil)
+	probed.ProbeLargeRequests(func(hasLargeRequests bool) {
+		if probed.release(); hasLargeWrite || hasLargeRequests {
+			queue.confirmedAt.Store(new(time.Now()))
+		} else {
+			queue.deniedAt.Store(new(time.Now()))
+		}
+		queue.isProbed.Store(false)
+	})
 }
 
 // retire makes further requests bypass a shared upstream, which closes once it has answered its own.

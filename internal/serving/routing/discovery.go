@@ -228,12 +228,17 @@ func (d *discovery) reportUnreachable(ctx context.Context, route *route) {
 	if len(others) == 0 {
 		return
 	}
-	identities := []Identity{d.cluster.identity}
-	if writer := d.shard.blockedWriter.Load(); writer != nil && writer.User != d.cluster.identity.User {
-		identities = []Identity{*writer, d.cluster.identity} // A voter drops a report that closely follows another.
+	var identities []Identity
+	for user, writer := range d.shard.blockedWriters.Range {
+		if user != d.cluster.identity.User {
+			identities = append(identities, writer.(Identity))
+		}
 	}
-	for _, identity := range identities {
-		if socket, err := d.cluster.dialer.connect(ctx, others[rand.IntN(len(others))], identity); err == nil {
+	identities = append(identities, d.cluster.identity)
+	// A voter drops a report that closely follows another, so consecutive ones go to different voters.
+	firstIndex := rand.IntN(len(others))
+	for index, identity := range identities {
+		if socket, err := d.cluster.dialer.connect(ctx, others[(firstIndex+index)%len(others)], identity); err == nil {
 			_, _ = exchangeCommands(socket, watchGrace, []string{"CASCADE.UNREACHABLE", fmt.Sprint(uint64(route.epoch))})
 		}
 	}

@@ -52,9 +52,11 @@ func TestUnreachablePrimaryIsReportedForWriterWithoutGap(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		discoveryUser    string
 		blockedAddresses []string
+		writingUsers     []string
 	}{
-		"one reachable voter": {"writer", []string{"voter1:1", "voter2:1", "voter3:1", "voter4:1"}},
-		"read-only discovery": {"reporting", []string{"voter1:1"}},
+		"one reachable voter":                {"writer", []string{"voter1:1", "voter2:1", "voter3:1", "voter4:1"}, []string{"writer"}},
+		"read-only discovery":                {"reporting", []string{"voter1:1"}, []string{"writer"}},
+		"read-only account that writes last": {"reporting", []string{"voter1:1"}, []string{"writer", "auditor"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -67,12 +69,14 @@ func TestUnreachablePrimaryIsReportedForWriterWithoutGap(t *testing.T) {
 					socket, err := nodes.Dial(ctx, address)
 					return &reportCounter{Conn: socket, reportCount: reportCount}, err
 				}}, "voter5:1", testCase.discoveryUser)
-				stream := shard.OpenStream(t.Context(), routing.StreamOptions{Identity: routing.Identity{User: "writer", Password: "secret"}})
-				write := &routing.Request{IsWrite: true, OnComplete: func() {}}
-				write.AppendStrings("INCR", "key")
-				stream.Submit(write)
-				time.Sleep(time.Second)
-				stream.Cancel(write, errorcode.Unavailable, "timeout")
+				for _, user := range testCase.writingUsers {
+					stream := shard.OpenStream(t.Context(), routing.StreamOptions{Identity: routing.Identity{User: user, Password: "secret"}})
+					write := &routing.Request{IsWrite: true, OnComplete: func() {}}
+					write.AppendStrings("INCR", "key")
+					stream.Submit(write)
+					time.Sleep(time.Second)
+					stream.Cancel(write, errorcode.Unavailable, "timeout")
+				}
 				for index := range 20 {
 					if time.Sleep(reportWindow); reportCount.Swap(0) == 0 {
 						t.Fatalf("the interval at index=%d has no report of the writer, expected one every %s", index, reportWindow)

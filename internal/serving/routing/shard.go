@@ -39,8 +39,8 @@ type Shard struct {
 	fence             fence
 	leaseFloor        leaseFloor
 	sessions          sessionPool
-	// blockedWriter is the Identity of the last canceled write, or nil.
-	blockedWriter atomic.Pointer[Identity]
+	// blockedWriters maps each user of a canceled write to its last Identity. Only a node knows which of them may write.
+	blockedWriters sync.Map
 
 	mutex  sync.Mutex
 	voters []string

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,7 @@ func (s *Stream) Submit(requests ...*Request) {
 // Once its end is reported, a write does not execute after a later write of any sender.
 func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason string) bool {
 	if request.IsWrite {
-		s.shard.blockedWriter.Store(new(s.links.options.Identity))
+		s.shard.blockedWriters.Store(s.links.options.Identity.User, s.links.options.Identity)
 	}
 	return s.queue.cancel(request, notExecuted, reason)
 }
@@ -95,6 +96,15 @@ func (s *Stream) Cancel(request *Request, notExecuted errorcode.Code, reason str
 func (s *Stream) Probe(onComplete func()) {
 	probe := &Request{OnComplete: onComplete}
 	probe.AppendStrings("EXISTS", s.shard.FindKey())
+	s.Submit(probe)
+}
+
+// ProbeLargeRequests is Probe that also asks whether the primary has large requests. An earlier release reports none.
+func (s *Stream) ProbeLargeRequests(onComplete func(hasLargeRequests bool)) {
+	probe := new(Request)
+	probe.OnComplete = func() { onComplete(bytes.Contains(probe.Reply, []byte("has_large_requests:1"))) }
+	probe.AppendStrings("EXISTS", s.shard.FindKey())
+	probe.AppendStrings("INFO", "clients")
 	s.Submit(probe)
 }
 

@@ -40,6 +40,8 @@ type State struct {
 	PartitionEnd time.Time
 	// LinkDelay is the time that a command takes to arrive.
 	LinkDelay time.Duration
+	// HasLargeRequests is what INFO reports.
+	HasLargeRequests bool
 	// DialDelay is the time that connecting takes.
 	DialDelay time.Duration
 	// ForeignAddress belongs to another cluster.
@@ -171,13 +173,16 @@ func (c *Cluster) answer(address string, command []string, handle Handler) strin
 	if address == c.state.ForeignAddress {
 		clusterID, epoch, primary = "foreign", 1000, address
 	}
-	members := Members
+	members, hasLargeRequests := Members, c.state.HasLargeRequests
 	if promoted := c.state.PromotedAddress; promoted != "" && !strings.HasPrefix(address, "voter") {
 		epoch, primary, members = 1000, promoted, []routing.Member{{Address: promoted, Role: "voter", Region: "east"}}
 	}
 	c.mutex.Unlock()
 	switch command[0] {
 	case "INFO":
+		if hasLargeRequests && command[len(command)-1] == "clients" {
+			return "+has_large_requests:1\r\n"
+		}
 		return "+cluster_id:" + clusterID + "\r\n"
 	case "HELLO":
 		if len(command) > 4 && command[4] != password {
