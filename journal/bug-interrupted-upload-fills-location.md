@@ -22,3 +22,12 @@ Both fixes were partial. The parts blocked snapshots for a day, and a failed wri
 - **Why the age limit could go:** It protected only the upload of a second process, which the manual forbids. On a full location that upload fails anyway, or the audit after it does, before it prunes anything.
 - **Test:** `TestFullLocationIsPrunedOfInterruptedUpload`, which had asserted the wait, `TestInterruptedUploadDoesNotBlockLog`, `TestUnfinishedFilesOfKilledBackupAreDeleted`, `TestBucketAbortsOnlyEarlierMultipartUploads`.
 - **Cost:** Four more listings for each snapshot.
+
+## On real servers
+
+That cleanup had run only on a fake. A developer (a model) tried MinIO 2025-01-20 and SeaweedFS 4.18, and found a fault on each, and [a worse one](bug-bucket-lists-other-objects.md) beside them.
+
+- **Cause:** MinIO lists the uploads of one exact key or of the whole bucket, but none for a prefix, so nothing was aborted. SeaweedFS reports no start time, so the process's own uploads looked old.
+- **Fix:** If the prefix has no uploads, the whole bucket's are listed and filtered. The store knows the keys that it is writing, and spares them whatever the server's clock says.
+- **Test:** `TestBucketAbortsUploadsThatNoPrefixLists`, `TestBucketAbortsNoUploadInProgress`. After a `SIGKILL` during an upload to MinIO, the next backup left it before the fix, and aborts it after. Amazon S3 was not tried.
+- **Cost:** Up to four more listings for each snapshot.

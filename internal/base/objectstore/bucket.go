@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -45,6 +46,8 @@ type bucketStore struct {
 	bucket   string
 	prefix   string
 	openedAt time.Time
+	// activeKeys holds the key of each Put in progress.
+	activeKeys sync.Map
 }
 
 // openBucket takes credentials from the AWS environment variables or the AWS
@@ -79,10 +82,12 @@ func openBucket(location *url.URL, timeout time.Duration) (*bucketStore, error) 
 	if prefix != "" {
 		prefix += "/"
 	}
-	return &bucketStore{client, location.Host, prefix, time.Now()}, err
+	return &bucketStore{client: client, bucket: location.Host, prefix: prefix, openedAt: time.Now()}, err
 }
 
 func (s *bucketStore) Put(ctx context.Context, name string, size int64, contents io.Reader) error {
+	s.activeKeys.Store(s.prefix+name, nil)
+	defer s.activeKeys.Delete(s.prefix + name)
 	// With an MD5 the library buffers each part, so it can retry one, and the server verifies it.
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, contents, size, options)
@@ -95,12 +100,19 @@ func (s *bucketStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 }
 
 func (s *bucketStore) List(ctx context.Context, directory, startAfter string) (objects []Object, err error) {
-	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/", StartAfter: s.prefix + startAfter, Recursive: true}
+	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/", Recursive: true}
+	// SeaweedFS ignores the prefix if StartAfter is outside it.
+	if startAfter = s.prefix + startAfter; strings.HasPrefix(startAfter, options.Prefix) {
+		options.StartAfter = startAfter
+	}
 	for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, s.annotateError("list", directory, info.Err)
 		}
-		objects = append(objects, Object{strings.TrimPrefix(info.Key, s.prefix), info.Size, info.LastModified})
+		// The caller may delete every listed object that it does not know.
+		if strings.HasPrefix(info.Key, options.Prefix) && info.Key > startAfter {
+			objects = append(objects, Object{strings.TrimPrefix(info.Key, s.prefix), info.Size, info.LastModified})
+		}
 	}
 	return objects, ctx.Err()
 }
@@ -109,13 +121,29 @@ func (s *bucketStore) Delete(ctx context.Context, name string) error {
 	return s.annotateError("delete", name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
 }
 
-func (s *bucketStore) DeleteUnfinished(ctx context.Context, directory string) (err error) {
-	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, s.prefix+directory+"/", true) {
-		if err = errors.Join(err, upload.Err); upload.Err == nil && upload.Initiated.Before(s.openedAt) {
+func (s *bucketStore) DeleteUnfinished(ctx context.Context, directory string) error {
+	prefix := s.prefix + directory + "/"
+	uploads, err := s.listUploads(ctx, prefix)
+	if err == nil && len(uploads) == 0 {
+		// MinIO lists the uploads of one exact key or of the whole bucket, but none for a prefix.
+		uploads, _ = s.listUploads(ctx, "") // Another server may permit only the first request.
+	}
+	for _, upload := range uploads {
+		// Initiated alone does not protect this process's uploads: it is by the server's clock, and SeaweedFS omits it.
+		if _, isActive := s.activeKeys.Load(upload.Key); strings.HasPrefix(upload.Key, prefix) && upload.Initiated.Before(s.openedAt) && !isActive {
 			err = errors.Join(err, minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID))
 		}
 	}
 	return s.annotateError("abort the multipart uploads of", directory, err)
+}
+
+func (s *bucketStore) listUploads(ctx context.Context, prefix string) (uploads []minio.ObjectMultipartInfo, err error) {
+	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, prefix, true) {
+		if err = errors.Join(err, upload.Err); upload.Err == nil {
+			uploads = append(uploads, upload)
+		}
+	}
+	return uploads, err
 }
 
 func (s *bucketStore) annotateError(operation, name string, err error) error {
