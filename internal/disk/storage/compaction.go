@@ -22,7 +22,7 @@ func (e *Engine) runCompactions() error {
 	})
 }
 
-// compaction merges the oldest runs of one node.
+// compaction merges adjacent runs of one node.
 type compaction struct {
 	engine *Engine
 	disk   *diskState
@@ -54,7 +54,7 @@ func (e *Engine) compactNextNode() (hasCompacted bool, err error) {
 	if next == nil {
 		return false, nil
 	}
-	job := compaction{engine: e, disk: disk, node: next, inputs: next.selectInputs(), pacer: e.newCompactionPacer(), garbage: map[*recordFile]*newGarbage{}}
+	job := compaction{engine: e, disk: disk, node: next, inputs: disk.schedule.nextInputs, pacer: e.newCompactionPacer(), garbage: map[*recordFile]*newGarbage{}}
 	if err := job.execute(); err != nil {
 		return false, fmt.Errorf("compact storage node of family=%d at depth=%d first_hash=%016x: %w", next.Family, next.Depth, next.FirstHash, err)
 	}
@@ -94,17 +94,17 @@ func (c *compaction) blockNode() error {
 // planOutputs keeps a small result in the node, and splits a large one.
 // Many deletions move down whatever their size, to meet what they delete.
 func (c *compaction) planOutputs() []runPlan {
-	whole := runPlan{nodeID: c.node.nodeID, sequence: c.inputs[0].Sequence, isOldest: c.node.isLeaf()}
+	whole := runPlan{nodeID: c.node.nodeID, sequence: c.inputs[0].Sequence}
 	for _, input := range c.inputs {
 		whole.keys.add(input.Keys)
 		whole.estimate.add(input.EntryCount, input.SummaryOffset)
 	}
-	depthLimit := maxDepth
-	if c.disk.awaitsOlderRuns(whole.Family) {
-		depthLimit, whole.isOldest = separationDepth, false
+	if c.inputs[len(c.inputs)-1] != c.node.runs[len(c.node.runs)-1] {
+		return []runPlan{whole} // The result must stay above the node's older runs, and keep its deletions for them.
 	}
+	whole.isOldest = c.node.isLeaf() && !c.disk.awaitsOlderRuns(whole.Family)
 	isSplit := whole.estimate.size >= c.engine.options.tuning.splitSize || c.node.hasManyDeletions && !c.node.isLeaf()
-	if !isSplit || whole.Depth == depthLimit {
+	if !isSplit || whole.Depth == c.disk.getMaxDepth(whole.Family) {
 		return []runPlan{whole}
 	}
 	whole.estimate = runEstimate{whole.estimate.entryCount / fanOut, whole.estimate.size / fanOut}

@@ -32,7 +32,7 @@ func (e *Engine) newDiskState(contents diskContents) *diskState {
 	disk := &diskState{diskContents: contents, trees: newTrees(contents.runs), elements: pebbleReader{snapshot}}
 	disk.requiredRunCount = sortRuns(disk.runs, e.options.MemoryBudget/recentSummaryShare)
 	for _, root := range disk.trees {
-		disk.schedule.addNode(root, &contents)
+		disk.schedule.addNode(root, &contents, e.options.tuning.splitSize)
 	}
 	disk.initialize(func() {
 		_ = snapshot.Close() // Never fails.

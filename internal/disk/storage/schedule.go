@@ -29,9 +29,10 @@ const (
 
 // schedule is the compaction work that the trees of one diskState need.
 type schedule struct {
-	// nextNode is nil if no compaction is due.
-	nextNode *node
-	priority int
+	// nextNode is nil if no compaction is due. nextInputs are adjacent runs of it, newest first.
+	nextNode   *node
+	nextInputs []*run
+	priority   int
 	// backlog is the largest number of runs in a node, without spare ones.
 	backlog int
 	// debtSize is the size of the runs that are due for compaction.
@@ -43,10 +44,10 @@ type schedule struct {
 }
 
 // addNode adds the work in current and its descendants, and returns their number of entries.
-func (s *schedule) addNode(current *node, contents *diskContents) (entryCount int) {
+func (s *schedule) addNode(current *node, contents *diskContents, splitSize int64) (entryCount int) {
 	for _, child := range current.children {
 		if child != nil {
-			entryCount += s.addNode(child, contents)
+			entryCount += s.addNode(child, contents, splitSize)
 		}
 	}
 	priority, deletionCount := noPriority, 0
@@ -62,19 +63,24 @@ func (s *schedule) addNode(current *node, contents *diskContents) (entryCount in
 	if current.hasManyDeletions {
 		priority = deletionPriority
 	}
-	inputSize, backlog := current.getInputSize(), current.getBacklog()
+	inputs, backlog := current.selectInputs(), current.getBacklog()
+	inputSize := sumFileSizes(inputs)
 	if backlog >= fanOut || len(current.runs) >= fanOut && !current.isLeaf() {
 		priority, s.debtSize = fullPriority+backlog, s.debtSize+inputSize
 	}
 	s.maxInputSize = max(s.maxInputSize, inputSize)
 	// The runs of a postponed node accumulate, but stop no flush: deletions must reach the disk to free space.
 	if limit := contents.maxCompactionSize; priority > noPriority && limit > 0 && inputSize > limit {
-		s.minPostponedSize = min(cmp.Or(s.minPostponedSize, inputSize), inputSize)
-		return entryCount
+		var requiredSize int64
+		inputs, requiredSize = current.selectPartialInputs(contents, splitSize)
+		if s.minPostponedSize = min(cmp.Or(s.minPostponedSize, requiredSize), requiredSize); inputs == nil {
+			return entryCount
+		}
+		backlog = 0
 	}
 	// Among equals an ancestor comes first, because its runs are on more paths.
 	if priority > s.priority || priority == s.priority && priority > noPriority && current.Depth < s.nextNode.Depth {
-		s.nextNode, s.priority = current, priority
+		s.nextNode, s.nextInputs, s.priority = current, inputs, priority
 	}
 	s.backlog = max(s.backlog, backlog)
 	return entryCount
@@ -87,9 +93,9 @@ func (n *node) getBacklog() int {
 	return len(n.runs)
 }
 
-func (n *node) getInputSize() (size int64) {
-	for _, input := range n.selectInputs() {
-		size += input.getFileSize()
+func sumFileSizes(runs []*run) (size int64) {
+	for _, member := range runs {
+		size += member.getFileSize()
 	}
 	return size
 }
@@ -101,4 +107,40 @@ func (n *node) selectInputs() []*run {
 		return n.runs[max(len(n.runs)-fanOut, 0):]
 	}
 	return n.runs
+}
+
+// selectPartialInputs returns some of the runs of a node whose compaction exceeds contents.maxCompactionSize, or nil.
+// requiredSize is the least limit above that at which the node should be considered again.
+//
+// It prefers the oldest runs, if they are large enough to move to the children. The node thereby
+// drains, and overwrites meet the values that they replace in nodes whose runs are smaller.
+// Otherwise it merges fanOut or more runs in place, which drops what they overwrite in each other.
+func (n *node) selectPartialInputs(contents *diskContents, splitSize int64) (inputs []*run, requiredSize int64) {
+	limit := contents.maxCompactionSize
+	if requiredSize = sumFileSizes(n.selectInputs()); n.Family == timedFamily {
+		return nil, requiredSize // Its keys are written once, and its runs must each cover a short time.
+	}
+	canFit := func(candidates []*run) bool {
+		size := sumFileSizes(candidates)
+		if size > limit {
+			requiredSize = min(requiredSize, size)
+		}
+		return size <= limit
+	}
+	var entriesSize int64
+	for first := len(n.runs) - 1; first >= 0 && n.Depth < contents.getMaxDepth(n.Family); first-- {
+		if entriesSize += n.runs[first].SummaryOffset; entriesSize < splitSize {
+			continue
+		}
+		if canFit(n.runs[first:]) {
+			return n.runs[first:], requiredSize
+		}
+		break
+	}
+	for first := 0; first+fanOut <= len(n.runs); first++ {
+		if canFit(n.runs[first : first+fanOut]) {
+			return n.runs[first : first+fanOut], requiredSize
+		}
+	}
+	return nil, requiredSize
 }

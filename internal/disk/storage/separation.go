@@ -60,6 +60,14 @@ func (d directoryFormat) awaitsOlderRuns(owner family) bool {
 	return owner == valueFamily && !d.areValuesSeparate()
 }
 
+// getMaxDepth returns the depth at which the runs of owner are not split.
+func (d directoryFormat) getMaxDepth(owner family) int {
+	if d.awaitsOlderRuns(owner) {
+		return separationDepth
+	}
+	return maxDepth
+}
+
 // listValueFamilies returns the families to which a flush writes a value.
 func (d directoryFormat) listValueFamilies() []family {
 	switch {

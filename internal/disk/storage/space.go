@@ -19,7 +19,7 @@ func (e *Engine) Supervise(ctx context.Context) error {
 // of the free space. One that ran out would hold the last byte, and keep the log from growing and record files from being packed.
 func (e *Engine) findCompactionLimit(current schedule) (limit int64, isChanged bool) {
 	room := max(e.options.GetAvailableSize()/4*3, 1)
-	if current.nextNode != nil && current.nextNode.getInputSize() > room {
+	if sumFileSizes(current.nextInputs) > room {
 		return room, true
 	}
 	return 0, current.minPostponedSize > 0 && current.minPostponedSize <= room
