@@ -10,7 +10,21 @@ The script of the tester found 14 duplicates in each of 2 of 5 runs before, and 
 
 **Cost.** The synchronous client has the same name, so its plain writes are redirected at once too. It repeats a redirected pipeline one command at a time.
 
-**Open.** The library can still close a connection whose reply it has not read, if it reads the `MOVED` of another first. The new primary then sees what it would see
-for a new, identical write, as [after a crash](bug-direct-library-resend.md). `TestWriteOfAsyncioAppliesOnceAcrossSwitchover` is the expected failure.
+**A second cause.** Tracing each attempt of the real library showed most duplicates on a node that had not changed its role. The library closes its connections to every node.
+In plain text an unread reply then causes a reset, which the replay guard notices. Over TLS it sends `close_notify` and drains the socket, so the node saw a client that had read everything.
+With 48 tasks on two shards, 8 switchovers gave 176 duplicates over TLS, and 30 gave none without it. A timeout of the library on a healthy node had the same gap.
 
-**Test.** `TestPlainWriteOfRedisPyIsNotForwarded`, seen to fail without the fix.
+**Second fix.** A write that is unanswered when redis-py closes is always remembered. So is the last answered one after `close_notify`, if some shard's primary has changed within 70 s.
+The node waits up to 250 ms to learn of that. The synchronous client sends no `close_notify`. The same load then gave no duplicate in 16 switchovers, and 2,037 `UNCERTAIN` in 142,000 writes.
+
+**Wrong guesses.** `READONLY` seemed to identify the asyncio client, but it sends that only to read from replicas; that version changed nothing. Never redirecting it would avoid the closes, but it would
+then move only when the node stops, and the synchronous client repeats a whole pipeline after a close. No reply makes the library reload without closing, except those that it takes for a lost connection.
+
+**Cost of that.** An application that opens an asyncio client over TLS for each request waits 250 ms between identical plain writes, and gets `UNCERTAIN` for all but the first in those 70 s. The synchronous client was measured as unaffected.
+
+**Open.** A re-send can still reach another node than the first attempt, if the library closes before it reads the former primary's reply. The new primary then sees what it would see
+for a new, identical write, as [after a crash](bug-direct-library-resend.md). `TestWriteOfAsyncioAppliesOnceAcrossSwitchover` is the expected failure. With `socket_timeout`, the library can also discard
+a reply that it has taken from a plain-text socket, and nothing tells that from the synchronous client's close. With that setting on two shards, 50 switchovers 0.6 s apart gave 17 duplicates, and 16 that were 3 s apart gave none.
+The library's closes also fail some plain writes on every shard, mostly with `UNCERTAIN`.
+
+**Tests.** `TestPlainWriteOfRedisPyIsNotForwarded` and `asyncclose_test.go` of package `server`, seen to fail without their fixes.

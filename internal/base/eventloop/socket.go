@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -27,6 +28,7 @@ type Socket struct {
 	descriptor Descriptor
 	// isDrained says that the last read emptied the kernel's buffer.
 	isDrained  bool
+	hasReadEOF bool
 	burstCount uint64
 
 	isHungUp, isReset, isReadClosed, isInterrupted atomic.Bool
@@ -114,10 +116,14 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			s.markInputReady()
 		}
 		if !errors.Is(err, syscall.EAGAIN) {
+			s.hasReadEOF = errors.Is(err, io.EOF)
 			return count, err
 		}
 	}
 }
+
+// HasReadEOF tells the task whether Read has returned io.EOF. TLS returns that earlier if the peer sends close_notify.
+func (s *Socket) HasReadEOF() bool { return s.hasReadEOF }
 
 // Interrupt makes the current or next call of Read return os.ErrDeadlineExceeded, which TLS survives.
 func (s *Socket) Interrupt() {

@@ -61,6 +61,8 @@ type connection struct {
 	// history is nil until getHistory.
 	history          atomic.Pointer[replayguard.History]
 	hasRecordedWatch bool
+	// mayDiscardReplies is set with history for redis-py over TLS. Only its asyncio client sends close_notify.
+	mayDiscardReplies atomic.Bool
 
 	session  session
 	router   router
@@ -125,11 +127,17 @@ func (c *connection) run() {
 		c.abort()
 	}
 	c.pipeline.close()
+	// redis-py never half-closes. Over TLS its asyncio client still drains the socket, so no reset shows that.
+	hasStoppedReading := false
+	if c.session.PoolsWatch && errors.Is(err, io.EOF) {
+		hasStoppedReading = c.output.hasPending()
+		c.recordEndOfInput()
+	}
 	c.session.reset()
 	c.releaseInput()
 	c.output.waitUntilIdle()
 	c.pipeline.forwardQueue.closeWatchStream()
-	c.settleHistory()
+	c.settleHistory(hasStoppedReading)
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.discardInput()
 	}

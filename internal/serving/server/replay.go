@@ -32,11 +32,13 @@ type replayTracker struct {
 	// unmarkedEpochs maps a user to the last applied epoch in which storage had no marker of such a WATCH.
 	unmarkedEpochs sync.Map
 	retryPeriod    retryPeriod
+	primaries      primaryTracker
 }
 
 func (t *replayTracker) advanceHistories(ctx context.Context) {
 	for wakeup.Sleep(ctx, historyInterval) {
 		t.guard.AdvanceClock(historyInterval)
+		t.primaries.checkRecentChange()
 		for c := range t.connections.Range {
 			c.(*connection).advanceHistory()
 		}
@@ -55,6 +57,7 @@ func (c *connection) getHistory() *replayguard.History {
 		} else if c.session.PoolsWatch {
 			history.ExpectPooledWatch()
 		}
+		c.mayDiscardReplies.Store(c.session.PoolsWatch && c.server.tlsConfig != nil)
 		history.EndRead(c.lastInput, c.receivedAt)
 		c.history.Store(history)
 		c.server.replays.connections.Store(c, nil)
@@ -130,10 +133,19 @@ func (c *connection) admitCall(call *command.Call) bool {
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.
 func (c *connection) handleHangUp() {
 	c.server.executor.RecordHangUp(&c.pipeline.stream)
-	if c.history.Load() != nil {
-		c.advanceHistory()
-		c.suspendHistory(replayguard.ClassifyHangUp(c.socket))
+	c.recordEndOfInput()
+}
+
+func (c *connection) recordEndOfInput() {
+	if c.history.Load() == nil {
+		return
 	}
+	c.advanceHistory()
+	ending := replayguard.ClassifyHangUp(c.socket)
+	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() {
+		ending = replayguard.EndingReset
+	}
+	c.suspendHistory(ending)
 }
 
 func (c *connection) suspendHistory(ending replayguard.Ending) {
@@ -142,8 +154,8 @@ func (c *connection) suspendHistory(ending replayguard.Ending) {
 	}
 }
 
-// settleHistory follows the last reply. A client that acknowledges it was still reading.
-func (c *connection) settleHistory() {
+// settleHistory follows the last reply. A client that acknowledges it was still reading, unless it hasStoppedReading.
+func (c *connection) settleHistory(hasStoppedReading bool) {
 	history := c.history.Load()
 	if history == nil {
 		return
@@ -155,5 +167,10 @@ func (c *connection) settleHistory() {
 		wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
 	}
 	c.server.replays.connections.Delete(c)
-	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged())
+	hasReadReplies := !hasStoppedReading && c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged()
+	if hasReadReplies && c.mayDiscardReplies.Load() && !c.socket.HasReadEOF() && history.HasRecords() {
+		go c.server.replays.primaries.settleUnlessRedirected(c.server.forwarder.ctx, history)
+	} else {
+		history.Settle(hasReadReplies)
+	}
 }

@@ -127,7 +127,7 @@ func New(options Options) *Server {
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
 	s.forwarder = newForwarder(s)
-	s.replays.guard = replayguard.New()
+	s.replays.guard, s.replays.primaries.topology = replayguard.New(), s.topology
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
 	}

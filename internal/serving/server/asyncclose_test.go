@@ -1,0 +1,65 @@
+package server
+
+import (
+	"crypto/tls"
+	"testing"
+	"time"
+)
+
+func (f *fixture) connectRedisPyWithTLS() *client {
+	return f.connectWithTLS().startReading().nameLibrary("redis-py")
+}
+
+// sendCloseNotify closes as asyncio does, which then drains the socket.
+func (c *client) sendCloseNotify() {
+	if err := c.socket.(*tls.Conn).CloseWrite(); err != nil {
+		c.t.Fatal(err)
+	}
+	time.Sleep(batchTimeout)
+}
+
+func (f *fixture) changeForeignPrimary() {
+	routes := newTestRoutes()
+	routes.Shards[0].SetPrimary(8, "successor")
+	f.routes.Store(routes)
+}
+
+func TestUnansweredWriteIsNotRepeatedAfterCloseNotify(t *testing.T) {
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		resume := f.pauseReplication()
+		f.connectRedisPyWithTLS().send("INCR {a}").sendCloseNotify()
+		resume()
+		time.Sleep(time.Second)
+		f.connectRedisPyWithTLS().send("INCR {a}", "GET {a}").expectReplies("-UNCERTAIN", "1")
+	})
+}
+
+func TestAnsweredWriteIsNotRepeatedIfCloseNotifyMayFollowRedirect(t *testing.T) {
+	closeSocket := func(c *client) { _ = c.socket.(*tls.Conn).NetConn().Close() } // A pipe's Close cannot fail.
+	for name, test := range map[string]struct {
+		end      func(f *fixture, c *client)
+		expected string
+	}{
+		"change of another shard": {func(f *fixture, c *client) { f.changeForeignPrimary(); c.sendCloseNotify() }, "-UNCERTAIN"},
+		"route that arrives late": {func(f *fixture, c *client) { c.sendCloseNotify(); f.changeForeignPrimary() }, "-UNCERTAIN"},
+		"no change":               {func(_ *fixture, c *client) { c.sendCloseNotify() }, "2"},
+		"synchronous client":      {func(f *fixture, c *client) { f.changeForeignPrimary(); closeSocket(c) }, "2"},
+		"old change": {func(f *fixture, c *client) {
+			f.changeForeignPrimary()
+			time.Sleep(redirectPeriod + time.Second)
+			c.sendCloseNotify()
+		}, "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+				time.Sleep(time.Second)
+				c := f.connectRedisPyWithTLS()
+				c.send("INCR {a}").expectReplies("1")
+				test.end(f, c)
+				c = f.connectRedisPyWithTLS().send("INCR {a}")
+				time.Sleep(time.Second)
+				c.expectReplies(test.expected)
+			})
+		})
+	}
+}
