@@ -8,6 +8,12 @@ type Target struct {
 	IsAdditive bool
 }
 
+// MayOverwrite reports whether the call has a target that is not additive.
+func (c *Call) MayOverwrite() (mayOverwrite bool) {
+	c.VisitTargets(func(target Target) { mayOverwrite = mayOverwrite || !target.IsAdditive })
+	return mayOverwrite
+}
+
 // VisitTargets visits what the call may write; for EXEC, what its queued calls may.
 func (c *Call) VisitTargets(visit func(Target)) {
 	isAdditive := c.isCumulative() && c.spec.Flags&flagRemoves == 0

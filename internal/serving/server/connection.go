@@ -104,7 +104,7 @@ func (c *connection) run() {
 		if c.socket.IsReset() {
 			c.abort()
 		} else if c.ctx.Err() == nil {
-			c.pipeline.forwardQueue.abort() // This node cannot know what the client writes on the primary meanwhile.
+			c.pipeline.forwardQueue.endInput()
 		}
 	})()
 	authenticationTimer := time.AfterFunc(authenticationTimeout, c.abort)

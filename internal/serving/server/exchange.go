@@ -22,6 +22,8 @@ type exchange struct {
 	closesOnRedirect bool
 	// forwardsWatch is handshake.Client.NeedsForwardedWatch.
 	forwardsWatch bool
+	// halfCloses is set for ioredis, which reads on after it has closed a connection to a former primary.
+	halfCloses bool
 	// class filled the group, and counts classSize bytes of it as pending.
 	class     *trafficClass
 	classSize int
@@ -49,7 +51,7 @@ func newExchange(p *pipeline) *exchange {
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
 	if p.session.mayForward() {
 		x.forwardQueue, x.identity, x.closesOnRedirect = &p.forwardQueue, p.session.getIdentity(), p.session.PoolsWatch
-		x.forwardsWatch = p.session.NeedsForwardedWatch
+		x.forwardsWatch, x.halfCloses = p.session.NeedsForwardedWatch, p.session.IsMultiplexing
 	}
 	return x
 }

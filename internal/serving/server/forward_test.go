@@ -332,3 +332,28 @@ func TestNothingIsForwardedAfterRefusalOfItsConnection(t *testing.T) {
 		})
 	}
 }
+
+// valkey-go follows MOVED without changing its slot map until it has reloaded the topology.
+func TestStoppingNodeWaitsForClientThatItHasRedirected(t *testing.T) {
+	for _, requests := range [][]string{{"GET {a}"}, {"MULTI", "INCR {a}", "EXEC"}} {
+		runSuccession(t, Options{}, func(s *succession) {
+			c := s.former.connect().nameLibrary("valkey")
+			s.former.Follow(2, "other")
+			time.Sleep(redirectDelay)
+			var hasReturned atomic.Bool
+			go func() {
+				s.former.server.WaitForRedirects(s.former.t.Context())
+				hasReturned.Store(true)
+			}()
+			for range 10 {
+				if replies := c.send(requests...).takeReplies(); !slices.Contains(replies, movedToOther) || hasReturned.Load() {
+					s.former.t.Fatalf("replies=%q with has_returned=%t, expected MOVED from a node that waits", replies, hasReturned.Load())
+				}
+				time.Sleep(forwardingIdleTime / 2)
+			}
+			if time.Sleep(forwardingIdleTime); !hasReturned.Load() {
+				s.former.t.Error("the node still waits after its client has left")
+			}
+		})
+	}
+}

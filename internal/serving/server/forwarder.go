@@ -65,11 +65,14 @@ func newForwarder(server *Server) *forwarder {
 func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.lastRequestAt = time.Now()
-	elapsed := f.lastRequestAt.Sub(deposedAt)
+	now := time.Now()
+	elapsed := now.Sub(deposedAt)
 	return elapsed >= forwardingPeriod || f.lastTimeoutAt.After(deposedAt) ||
-		elapsed >= redirectDelay && f.redirects.AllowN(f.lastRequestAt, 1)
+		elapsed >= redirectDelay && f.redirects.AllowN(now, 1)
 }
+
+// recordRequest takes every request of a stock client that this node cannot execute. A redirected client may not have moved yet.
+func (f *forwarder) recordRequest() { f.addUnanswered(0) }
 
 func (f *forwarder) addUnanswered(count int) {
 	f.mutex.Lock()

@@ -47,6 +47,8 @@ type forwardedRequest struct {
 	stream    *routing.Stream
 	queuedAt  time.Time
 	isPayment bool
+	// outlivesInput is set if the request continues after a half-close.
+	outlivesInput bool
 	// watchCall is nil unless the request is a WATCH.
 	watchCall *command.Call
 	// A request that isAnswered without a Reply is refused by this node.
@@ -62,7 +64,7 @@ func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.needsWatch() {
+	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.needsWatch() {
 		return false
 	}
 	for call := range x.Calls() {
@@ -86,6 +88,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
 		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
+		request.outlivesInput = x.halfCloses && (request.isPayment || !call.MayOverwrite())
 		request.GetDeadline = func() time.Time { return now.Add(forwardTimeout) }
 		for index := len(q.requests) - 1; request.IsWrite && !request.isPayment && index >= q.sentCount && q.requests[index].isUnrecordedPayment(); index-- {
 			q.requests[index].RecordsReply = true
@@ -154,6 +157,16 @@ func (q *forwardQueue) abort() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isAborted = true; len(q.requests) > 0 {
+		q.cancelRequests("the connection was closed")
+	}
+}
+
+// endInput is abort for a client that may still be reading. This node cannot know
+// what else the client writes on the primary meanwhile, so no request may overwrite that.
+func (q *forwardQueue) endInput() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isAborted = true; slices.ContainsFunc(q.requests, func(r *forwardedRequest) bool { return !r.outlivesInput }) {
 		q.cancelRequests("the connection was closed")
 	}
 }

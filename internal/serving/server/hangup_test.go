@@ -1,6 +1,10 @@
 package server
 
 import (
+	"errors"
+	"io"
+	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -46,4 +50,42 @@ func TestWriteOfDepartedClientOverwritesNoLaterOne(t *testing.T) {
 			other.send("GET {a}").expectReplies("OK", "later")
 		})
 	})
+}
+
+// halfClosingPipe reads io.EOF after closeInput, and can still write.
+type halfClosingPipe struct{ net.Conn }
+
+func (p halfClosingPipe) closeInput() { _ = p.SetReadDeadline(time.Now()) } // It fails only on a closed pipe.
+
+func (p halfClosingPipe) Read(buffer []byte) (int, error) {
+	count, err := p.Conn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+// ioredis half-closes its connection to a node that a topology reply omits, and reads on.
+func TestHalfCloseOfIORedisCancelsOnlyForwardedOverwrites(t *testing.T) {
+	for _, test := range []struct{ library, request, expected string }{
+		{"ioredis", "INCR {a}", "2"},
+		{"ioredis", "TRANSFER {a}p {a} {a}to 1", "-NOACCOUNT"},
+		{"ioredis", "SET {a} 5", "-UNCERTAIN"},
+		{"other", "INCR {a}", "-UNCERTAIN"},
+	} {
+		runSuccession(t, Options{}, func(s *succession) {
+			local, remote := net.Pipe()
+			s.former.pipes.sockets <- halfClosingPipe{remote}
+			c := s.former.startClient(local).startReading().nameLibrary(test.library)
+			s.former.Follow(2, "other")
+			c.send("INCR {a}", "TRANSFER {a}first {a} {a}to 1").expectReplies("1", "-NOACCOUNT")
+			resume := s.successor.pauseReplication()
+			c.send(test.request)
+			halfClosingPipe{remote}.closeInput()
+			time.Sleep(batchTimeout)
+			resume()
+			time.Sleep(forwardTimeout)
+			c.expectReplies(test.expected)
+		})
+	}
 }

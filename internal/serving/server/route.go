@@ -118,6 +118,7 @@ func (r *router) redirectQueuedCall() {
 		r.session.Abort()
 		r.pipeline.stream.RefuseBurst()
 		r.server.executor.RecordRefusal(&r.pipeline.stream)
+		r.server.forwarder.recordRequest()
 		r.server.executor.WriteRedirect(r.replies, call.Slot(), address)
 	} else {
 		r.replies.Buffer = append(r.replies.Buffer, queuedReply...)
