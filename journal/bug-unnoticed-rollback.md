@@ -32,6 +32,15 @@ A tester (a model) lost 200 of 200 payments that restarted replicas held. Only a
 - **Failed attempt:** Report the applied GTID of a sealed, unverified log, and ignore it once every member has answered without it. By reading, one errant reader and one dead member would then block restarted voters for good. `TestErrantReplicaBlocksNoElectionOfRestartedVoters` guards against that.
 - **Still open:** Every replica stops within 1 s of the write, and its machine restarts too. Its log may have the write, but so may an errant log. `TestRollbackIsNoticedBesideRebootedReplicas` is an expected failure.
 
+## A voter that has restarted
+
+A tester (a model) lost 200 of 200 payments that two drained voters held, after their processes had restarted.
+
+- **Cause:** Only relays and readers recorded their commit. A voter outside the ack set has no vote that counts, and an election can also win without a member's vote.
+- **Fix:** Every node records it.
+- **Test:** `TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds`, which fails without the fix.
+- **Cost:** One more write to memory on each voter whenever its commit advances. It was not measured.
+
 ## Why the rest has no fix
 
 `TestRollbackIsNoticedWithoutOtherHolders` is an expected failure. If no replica that answers has the write, and V's machine restarts, the memory and the disks of V, Y, Z and the store are bit for bit those of a run in which the

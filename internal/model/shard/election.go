@@ -46,7 +46,7 @@ type ElectionState struct {
 	HasInherited bool `json:"has_inherited,omitempty"`
 	// Marks is what the node has recorded of all voters (E11).
 	Marks Marks `json:"marks,omitempty"`
-	// VerifiedCommit is the last GTID that the node, as a relay or reader with a verified log, knew to be committed (E12).
+	// VerifiedCommit is the last GTID that the node, with a verified log, knew to be committed (E12).
 	VerifiedCommit gtid.GTID `json:"verified_commit,omitzero"`
 }
 

@@ -66,8 +66,9 @@ func (r *Replica) writeHostMark(reached gtid.GTID) {
 }
 
 // recordVerifiedCommit keeps the commit for the next process, which no primary may be left to verify (E12).
+// A voter does so too: it may be outside the ack set, or an election may win without its vote.
 func (r *Replica) recordVerifiedCommit() {
-	if r.isVerified && !r.isVoter() && r.markStore.raiseVerifiedCommit(r.getKnownCommit()) {
+	if r.isVerified && r.markStore.raiseVerifiedCommit(r.getKnownCommit()) {
 		r.writeHostMark(gtid.GTID{Epoch: r.savedState.PromisedEpoch, Sequence: r.log.Synced()})
 	}
 }

@@ -133,3 +133,31 @@ func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restar
 		s.expectRecovery()
 	})
 }
+
+// The holders are voters outside the ack set, whose votes do not count.
+func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		rolledBack, lagging, drained := s.findNode("voter2"), s.findNode("voter3"), s.listVoters()[3:]
+		s.store.updatePlan(func(plan *shard.Plan) {
+			for _, n := range drained {
+				plan.Peers[n.index].Drained = true
+			}
+		})
+		s.waitUntilAckSetHas(3)
+		s.runFor(time.Second)
+		lagging.powerOffIndefinitely()
+		s.captureImage(rolledBack)
+		s.extendLog(s.primary, 1)
+		s.runFor(50 * time.Millisecond)
+		s.primary.powerOffIndefinitely()
+		for _, n := range drained {
+			n.kill()
+			n.start()
+		}
+		s.checker.lostCopy = lostCopy{rolledBack.id, s.checker.getLastCommitted()}
+		rolledBack.replaceDisk(rolledBack.image.root, 0)
+		lagging.restorePower()
+		s.runFor(10 * time.Second)
+		s.expectRecovery()
+	}, useOnlyVoters)
+}
