@@ -13,8 +13,15 @@
 | Removed voters restart, and reach one survivor and one node that has missed the failover. | Survivors refuse a removed node's mark queries, and one contradicted witness fenced nobody. They elected a primary after 5 s. | A starting voter asks all members, and one witness suffices unless a voter has a working primary. A first attempt believed readers too, which go on naming a dead primary. | `TestRemovedVotersThatRestartAreFencedByOneWitness` |
 | The same in one region, beside their old store. | The vote did not wait for that check. A tester saw them elect after 200 ms, and lost up to 36 payments. | A restarted voter counts only after one check. | `TestRemovedVotersElectNobodyBesideTheirOldStore` |
 | They start before their network. | A check that nobody had answered counted, and a silent member delayed the next. A tester lost up to 34 payments. | A restarted voter takes election messages from a voter only after a check that started once it had heard from that voter. | `TestRemovedVotersThatStartBeforeTheirNetworkElectNobody` |
+| Removed voters restart together, and reach one survivor. | For 230 ms after its start a voter reported the primary that its log names as working, which overruled the witness. A tester lost up to 223 payments. | A node reports a working primary only once it has been current with one. No check passes while it has a witness. | `TestRestartedVoterReportsNoPrimaryThatItHasNotHeard` |
+| Running voters of a single region reach one survivor. | One witness sufficed only beside a silent distant member, and there was none. A tester lost up to 3,444 payments. | The rule is inverted: any witness suffices, except a single relay or reader that a distant member contradicts. | `TestOldVotersOfOneRegionAreFencedByOneSurvivor` |
+| Removed voters reach only one that is already fenced. | A fence clears the origin, so its route named no epoch. A tester lost up to 575 payments. | The route reports the latest recovery in the durable state, also while the node opens its data. | `TestFencedVoterKeepsOtherOldVotersFromElecting` |
 
-**Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms, and elects with another voter 2 s after it first hears from it. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while every other distant node is down, and restarted voters while the shard has no primary.
+A fenced voter now fences the others, so its evidence must be real. A restored disk promises a generation that may not exist, and is no witness.
+
+The exception remains, because the voters cannot tell an only survivor from a reader whose key was stolen. A recovery that a controller has signed would tell them apart, and was not built.
+
+**Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms, and elects with another voter 2 s after it first hears from it. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while no other distant node answers, as in a shard of one region, and restarted voters while the shard has no primary.
 
 ## Why the rest has no fix
 

@@ -81,8 +81,11 @@ func (n *node) checkGeneration(ctx context.Context) {
 	// A removed voter gets no answer to its mark queries, so only this check precedes its election (E13).
 	isStarting := i.getProgress().CurrentAt.Before(n.startedAt)
 	if isStarting || n.sampleLaterRecovery(ctx, origin) {
-		if storeID := nodeapi.ChooseFencedStoreID(origin, n.queryRoutes(ctx, n.listOtherMembers()), isStarting); storeID != "" {
+		reports := n.queryRoutes(ctx, n.listOtherMembers())
+		if storeID := nodeapi.ChooseFencedStoreID(origin, reports, isStarting); storeID != "" {
 			i.fenceOrigin(origin, storeID)
+		}
+		if nodeapi.HasWitness(origin, reports) {
 			return
 		}
 	}
@@ -137,7 +140,7 @@ func (n *node) sampleLaterRecovery(ctx context.Context, origin shard.Origin) boo
 	members := n.listOtherMembers()
 	rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	sample := n.queryRoutes(ctx, members[:min(len(members), generationSampleSize)])
-	return slices.ContainsFunc(sample, func(report nodeapi.RouteReport) bool { return report.ReplacesOrigin(origin) })
+	return nodeapi.HasWitness(origin, sample)
 }
 
 func (n *node) queryRoutes(ctx context.Context, members []metadata.NodeSpec) []nodeapi.RouteReport {

@@ -58,18 +58,15 @@ func (n *node) getConnectivity() server.Connectivity {
 	}
 }
 
+// serveRoute also answers while the node opens its data, since old voters must learn of a forced failover then too (S3).
 func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
-	i := n.instance.Load()
-	if i == nil || i.ctx.Err() != nil {
-		return nodeapi.Route{}, errOpening
-	}
-	progress := i.executor.Progress()
-	route := nodeapi.Route{
-		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Epoch: progress.PrimaryEpoch, Primary: progress.Primary,
-		IsCurrent: progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard(),
-	}
-	if election := n.directory.State().Election; election != nil {
-		route.OriginEpoch, route.OriginStoreID = election.Origin.Epoch, election.Origin.StoreID
+	route := nodeapi.DescribeRecoveries(n.directory.State())
+	route.ClusterID, route.Shard = n.Cluster.ID, n.spec.Shard
+	if i := n.instance.Load(); i != nil && i.ctx.Err() == nil {
+		progress := i.executor.Progress()
+		route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary
+		// Until its first timeout, a restarted node does not suspect the primary that its log names.
+		route.IsCurrent = progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard() && progress.CurrentAt.After(n.startedAt)
 	}
 	return route, nil
 }

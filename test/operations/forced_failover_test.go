@@ -265,37 +265,29 @@ func TestRemovedVotersElectNobodyBesideTheirOldStore(t *testing.T) {
 	restoreStore()
 	h.check(h.Pause("s0-reader3")) // A silent member delays the voters' check.
 	h.check(h.StartProcesses(homeVoterIDs...))
-	for _, id := range homeVoterIDs {
-		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {
-			if slices.ContainsFunc(status.Events, func(event shard.Event) bool { return event.Kind == shard.EventFailover }) {
-				t.Fatalf("the removed voter=%s has become a primary", id)
-			}
-			return strings.HasPrefix(status.Detail, "fenced")
-		})
-	}
+	h.expectFencedWithoutElection(homeVoterIDs...)
 }
 
 func TestRemovedVotersThatStartBeforeTheirNetworkElectNobody(t *testing.T) {
 	t.Parallel()
-	h := startTwoRegions(t, false)
-	h.killHome()
-	h.run("force-failover 0 --accept-data-loss")
-	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
-	h.waitForLayout(eastNodeIDs...)
-	h.check(h.Pause("s0-reader3"))    // A silent member delays each check.
-	h.check(h.Kill(controllerIDs...)) // They would race with the check to fence the voters.
-	for _, id := range homeVoterIDs {
-		h.check(h.Partition([]string{id}, nil))
-	}
-	h.check(h.StartProcesses(homeVoterIDs...))
-	time.Sleep(7500 * time.Millisecond) // Exceeds the timeouts of the first check and of the mark query.
-	h.check(h.Heal())
-	for _, id := range homeVoterIDs {
-		h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {
-			if slices.ContainsFunc(status.Events, func(event shard.Event) bool { return event.Kind == shard.EventFailover }) {
-				t.Fatalf("the removed voter=%s has become a primary", id)
+	// Each delay exceeds the timeouts of the first check and of the mark query. They end at different points of the periodic check.
+	for _, delay := range []time.Duration{7500 * time.Millisecond, 8500 * time.Millisecond, 9500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			h := startTwoRegions(t, false)
+			h.killHome()
+			h.run("force-failover 0 --accept-data-loss")
+			h.run("remove-node " + strings.Join(homeVoterIDs, " "))
+			h.waitForLayout(eastNodeIDs...)
+			h.check(h.Pause("s0-reader3"))    // A silent member delays each check.
+			h.check(h.Kill(controllerIDs...)) // They would race with the check to fence the voters.
+			for _, id := range homeVoterIDs {
+				h.check(h.Partition([]string{id}, nil))
 			}
-			return strings.HasPrefix(status.Detail, "fenced")
+			h.check(h.StartProcesses(homeVoterIDs...))
+			time.Sleep(delay)
+			h.check(h.Heal())
+			h.expectFencedWithoutElection(homeVoterIDs...)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package nodeapi
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"example.com/cascade/internal/model/shard"
@@ -20,7 +19,7 @@ func (c *ReadCheck) ObserveRecord(record shard.Record) { c.record.Store(&record)
 
 // ObserveRoutes takes the reports of all other members, which stand in for a store that does not answer.
 func (c *ReadCheck) ObserveRoutes(origin shard.Origin, reports []RouteReport) {
-	if !slices.ContainsFunc(reports, func(report RouteReport) bool { return report.ReplacesOrigin(origin) }) {
+	if !HasWitness(origin, reports) {
 		c.hasPassed.Store(true)
 	}
 }

@@ -22,6 +22,10 @@ type Route struct {
 	// OriginEpoch and OriginStoreID identify the node's shard.Origin, if it has one.
 	OriginEpoch   gtid.Epoch `json:"origin_epoch,omitempty"`
 	OriginStoreID string     `json:"origin_store_id,omitempty"`
+	// RecoveryEpoch is an epoch of the latest forced failover that the node's disk knows of, even if that has fenced it.
+	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
+	// ConflictStoreID is the shard.FormatConflictStoreID with which the node has fenced itself, if it has.
+	ConflictStoreID string `json:"conflict_store_id,omitempty"`
 }
 
 // GetRoute returns the Route of the node at address.

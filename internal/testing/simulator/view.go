@@ -66,7 +66,8 @@ func (p *process) watchGeneration() {
 	for _, peer := range p.savedPlan.Peers {
 		n, report := p.findNode(peer.ID), nodeapi.RouteReport{IsDistant: peer.Region != p.region, IsVoter: peer.Role == shard.RoleVoter}
 		if other := n.getRunningProcess(); other != nil && !other.isPaused() && p.network.isConnected(p.index, n.index) {
-			report.Route = nodeapi.Route{ClusterID: clusterID, Epoch: other.progress.PrimaryEpoch, IsCurrent: !other.progress.PrimaryLost}
+			report.Route = nodeapi.DescribeRecoveries(other.directory.State())
+			report.Epoch, report.IsCurrent = other.progress.PrimaryEpoch, !other.progress.PrimaryLost && !other.progress.CurrentAt.IsZero()
 		}
 		if n != p.node {
 			reports = append(reports, report)
