@@ -224,8 +224,12 @@ func TestOldStoreTakesNoFencedVoterBack(t *testing.T) {
 		isFenced := func() bool {
 			return voter.getRunningProcess() == nil || voter.getStatus().Durable.GetSupersedingEpoch() == later.Epoch && voter.getStatus().State == shard.StateStarting
 		}
-		s.waitUntil("the voter adopts the later store", func() bool { return voter.getRunningProcess() != nil && voter.getStatus().Durable.StoreID == later.StoreID })
-		s.expectThroughout(3*time.Second, "the voter stays fenced", func() bool { return voter.getRunningProcess() == nil || voter.getStatus().Durable.StoreID == later.StoreID })
+		s.waitUntil("the voter adopts the later store", func() bool {
+			return voter.getRunningProcess() != nil && voter.getStatus().Durable.StoreID == later.StoreID
+		})
+		s.expectThroughout(3*time.Second, "the voter stays fenced", func() bool {
+			return voter.getRunningProcess() == nil || voter.getStatus().Durable.StoreID == later.StoreID
+		})
 
 		// A controller of an earlier release does not know the reason.
 		s.controller.requestAdoption(voter, nodeapi.AdoptStoreRequest{StoreID: record.StoreID, Origin: record.Origin})
