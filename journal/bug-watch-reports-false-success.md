@@ -20,6 +20,12 @@ An `EXEC` is forwarded only if every one of its `WATCH` commands was, and aborts
 **A second cause**, found by reading the same loop: a last attempt that finds the node's pool closed also returns nil. The library closes it a minute after a topology reply has omitted the node, and three attempts to dial a dead host take 76 s.
 With a dialer that timed out and a killed primary, 6 of 6 such calls returned nil. `CLUSTER SHARDS` now lists those voters to go-redis, as failed, and the same calls returned the dial error.
 
+**A bug of the fix**, found by a tester (a model). The function of `Watch` keeps its connection after `EXEC`. A further command got `MOVED`, so 78 of 78 calls committed and then returned that error.
+Every request of such a connection is now forwarded (`TestRequestAfterForwardedTransactionIsForwarded`). The node cannot tell those from other callers of the pool, which need a `MOVED` before it stops.
+A stopping node therefore redirects them, and then refuses that connection's next `WATCH`, so this happens at most once for each connection.
+The tester also showed that a pipeline of alternating reads and writes inside the function gets `UNAVAILABLE` after 500 ms (`TestLongPipelineInForwardedWatchSucceeds`, an expected failure).
+Each forwarded write waits for the read before it. Storing the replies of those reads, as the gateway does, was not tried.
+
 **What remains.** With `DisableIdentity`, go-redis is recognized only by the lower-case `auth` of its `HELLO`. Without a password it looks like an ioredis without a name, for which a forwarded `WATCH` would lose more watches.
 Its `CLIENT MAINT_NOTIFICATIONS` was tried as a sign, but is sent only until one connection has refused it. A voter that has been removed, or whose whole shard is omitted, cannot be listed.
 

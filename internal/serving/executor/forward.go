@@ -25,7 +25,11 @@ func (g *Group) canForward() bool {
 // RecordRefusal must precede a reply that makes the client of stream send a request again.
 func (e *Executor) RecordRefusal(stream *Stream) {
 	stream.refusedDeposition.Store(e.depositionCount.Load())
+	stream.refusalCount.Add(1)
 }
+
+// CountRefusals counts the calls of Executor.RecordRefusal.
+func (s *Stream) CountRefusals() uint64 { return s.refusalCount.Load() }
 
 // HasRefused reports whether stream has had a refusal since the node last lost the primary role, or the node never had it.
 // A request that is forwarded after that could overtake the client's retry, whichever burst it arrives in.

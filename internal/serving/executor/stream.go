@@ -31,6 +31,7 @@ type Stream struct {
 	outageCount atomic.Uint64
 	// refusedDeposition is Executor.depositionCount at the last RecordRefusal, or 0.
 	refusedDeposition atomic.Uint64
+	refusalCount      atomic.Uint64
 	// lastProposedIndex is the index of the last write that may have committed although an earlier request is unanswered.
 	lastProposedIndex atomic.Int64
 	// hungUpAt is nil until Executor.RecordHangUp.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -21,6 +22,8 @@ type watchStream struct {
 	cancel   context.CancelFunc
 	timer    *time.Timer
 	usedAt   time.Time
+	// refusalCount is that of the client's connection at its last forwarded WATCH or EXEC.
+	refusalCount uint64
 }
 
 // forwardedWatch describes the WATCH calls that a connection has forwarded for its latest transaction.
@@ -49,7 +52,12 @@ func (w *forwardedWatch) tryAdvance(call *command.Call) bool {
 // prepareWatchesLocked reports whether the calls of x that use a watch can be forwarded, and then opens their stream.
 func (q *forwardQueue) prepareWatchesLocked(x *exchange) bool {
 	watch := q.watch
+	// The caller may have got MOVED after its commit, and be repeating the whole transaction.
+	isLeaving := q.forwarder.isStopping.Load() && q.watchStream != nil && !q.isInCallbackLocked(x.Stream)
 	for call := range x.Calls() {
+		if isLeaving && call.Name() == "watch" {
+			return false
+		}
 		if call.UsesWatch() && (!x.forwardsWatch || !watch.tryAdvance(call) || !q.openWatchStreamLocked(x.identity)) {
 			return false
 		}
@@ -57,9 +65,28 @@ func (q *forwardQueue) prepareWatchesLocked(x *exchange) bool {
 	return true
 }
 
+// isInCallbackLocked reports whether a request of stream may come from the function that has sent a forwarded WATCH. That keeps its
+// connection after EXEC, and follows no MOVED. A refusal since then ends that, because it could overtake its retry.
+func (q *forwardQueue) isInCallbackLocked(stream *executor.Stream) bool {
+	return q.watchStream != nil && q.watchStream.refusalCount == stream.CountRefusals()
+}
+
+// forwardsEverything reports whether no request of stream is redirected.
+func (q *forwardQueue) forwardsEverything(stream *executor.Stream) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.forwardsEverythingLocked(stream)
+}
+
+// A stopping node does redirect a callback, because only MOVED makes the other callers of that connection leave.
+func (q *forwardQueue) forwardsEverythingLocked(stream *executor.Stream) bool {
+	return q.isInCallbackLocked(stream) && !q.forwarder.isStopping.Load()
+}
+
 // attachWatchLocked follows prepareWatchesLocked, and precedes the commands of request.
 func (q *forwardQueue) attachWatchLocked(request *forwardedRequest, call *command.Call) {
 	q.watch.tryAdvance(call)
+	q.watchStream.refusalCount = request.exchange.Stream.CountRefusals()
 	if request.stream = q.watchStream.Stream; call.Name() != "watch" {
 		request.RequiresWatch = q.watch.upstream
 		return

@@ -164,3 +164,37 @@ func TestWatchStreamsCountTowardsConnectionLimit(t *testing.T) {
 		}
 	})
 }
+
+// The function of ClusterClient.Watch keeps its connection after EXEC, and follows no MOVED.
+func TestRequestAfterForwardedTransactionIsForwarded(t *testing.T) {
+	runWatchForwarding(t, func(s *succession, watcher, _ *client) {
+		time.Sleep(forwardingPeriod)
+		watcher.send("GET {a}").send("WATCH {a}").expectReplies(movedToOther, "OK")
+		watcher.expectIncrement("[1]")
+		watcher.send("GET {a}").expectReplies("1")
+		watcher.expectIncrement("[2]")
+
+		resume := s.successor.pauseReplication()
+		watcher.send("GET {a}", "INCR {a}")
+		time.Sleep(maxForwardDelay)
+		resume()
+		watcher.expectReplies("2", movedToOther)
+		watcher.send("INCR {a}").expectReplies(movedToOther) // It must not overtake the retry.
+
+		watcher.send("WATCH {a}", "UNWATCH").send("GET {a}").expectReplies("OK", "OK", "2")
+		time.Sleep(watchStreamIdleTimeout)
+		watcher.send("GET {a}").expectReplies(movedToOther)
+	})
+}
+
+func TestStoppingNodeRedirectsConnectionThatHasWatched(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().nameLibrary("go-redis")
+		time.Sleep(redirectDelay)
+		s.former.server.WaitForRedirects(s.former.t.Context())
+		c.send("WATCH {a}").expectReplies("OK")
+		c.expectIncrement("[1]")
+		c.send("GET {a}").send("WATCH {a}").expectReplies(movedToOther, "-UNAVAILABLE")
+	})
+}

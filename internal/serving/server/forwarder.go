@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,8 @@ type forwarder struct {
 	topology    *topology
 	metrics     *metrics
 	connections *registry
+	// isStopping is set by WaitForRedirects.
+	isStopping atomic.Bool
 
 	mutex     sync.Mutex
 	redirects *rate.Limiter
@@ -154,6 +157,7 @@ func (s *Server) WaitForRedirects(ctx context.Context) {
 	if !s.executor.HasServed() {
 		return
 	}
+	s.forwarder.isStopping.Store(true)
 	if progress := s.executor.Progress(); progress.PrimaryLost {
 		election, cancel := context.WithTimeout(ctx, electionWait)
 		defer cancel()

@@ -64,19 +64,20 @@ func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || x.IsLarge() && !x.needsWatch() {
+	// MOVED would make a library continue on another connection, without its watch, or fail its callback.
+	mustForward := x.needsWatch() || q.forwardsEverythingLocked(x.Stream)
+	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || x.IsLarge() && !mustForward {
 		return false
 	}
 	for call := range x.Calls() {
-		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !x.needsWatch() {
+		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !mustForward {
 			return false
 		}
 	}
 	if !q.prepareWatchesLocked(x) {
 		return false
 	}
-	// MOVED would make a library continue on another connection, without its watch.
-	if !x.needsWatch() && (q.hasUnforwardable.Load() || q.forwarder.options.Executor.HasRefused(x.Stream) || q.forwarder.tryRedirect(deposedAt)) {
+	if !mustForward && (q.hasUnforwardable.Load() || q.forwarder.options.Executor.HasRefused(x.Stream) || q.forwarder.tryRedirect(deposedAt)) {
 		return false
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))

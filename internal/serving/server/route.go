@@ -104,7 +104,7 @@ func (r *router) redirectQueuedCall() {
 		return
 	}
 	isOwnShard := hashslot.FindShard(call.Slot(), len(routes.Shards)) == r.server.options.Shard
-	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.session.isReadOnly && !call.IsWrite()) {
+	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.session.isReadOnly && !call.IsWrite() || r.pipeline.forwardQueue.forwardsEverything(&r.pipeline.stream)) {
 		return
 	}
 	r.replies.Buffer = r.replies.Buffer[:len(r.replies.Buffer)-len(queuedReply)]
