@@ -42,7 +42,11 @@ second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It c
 In the other, the reply is read, the connection returns to the pool, and another worker sends its own `INCR k` on a new connection. The gateways and nodes together receive the same packets at the same times,
 whether the second connection goes to the same gateway or to another, so sharing records between gateways does not tell the two apart. The first needs one execution, and the second two. `UNCERTAIN` for both would
 fail every counter that two pooled connections increment. Shared records would help only where the first gateway sees a reset or dies. Every plain write would then need a digest in the log, and a second write
-to withdraw it, and the re-send could still arrive before the first gateway has noticed anything. That part was not built.
+to withdraw it, and the re-send could still arrive before the first gateway has noticed anything.
+
+**The attempt at shared records.** Two gateways in one process were given the same `Guard`, which is sharing without delay or failure, and so better than any real design. A second `INCR` then still executed after a close that
+followed the reply, and while the first connection stayed open, which are the two expected failures. It got `UNCERTAIN` only if the first connection had closed before its reply. That case alone would cost every plain write two more writes
+to the log, and a new format, so it was not built.
 
 **Cost.** After a kill, about a second's worth of identical plain writes, or a whole long pipeline's, get `UNCERTAIN` although they are new, and the first waits up to 1.75 s.
 A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. That is now limited to connections with the watcher's library name (`TestDroppedWatchFailsNoTransactionOfAnotherLibrary`); nothing else identifies the watcher's next connection. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.

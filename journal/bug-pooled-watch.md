@@ -28,9 +28,13 @@ A bound that is reached counts more keys as lost, never fewer. `command/lostwatc
 - Trusting a repeat only on the same connection. An application that sleeps before its retry would starve.
 - Counting the lost watchers down as they show themselves. One that has exited never does, and a second `WATCH` never shows.
 
+**A regression of the fix.** A tester (a model) saw `transaction()` abort 2,777 times in 45 s, because it drew a new key in each attempt, and beyond a bound every key counts as lost. Leaving such keys out of the comparison would
+miss a new watched key, and one that collides in a full table. Transactions with the same command names now abort at most eight times, except in the retry period of an account that is known to send further `WATCH` calls (`TestTransactionWithNewKeyInEachAttemptCommits`).
+
 **What remains, and why.** The rest of a transaction is byte for byte what a new caller may send, and a caller can pause for any time. A guard that never ends therefore refuses each unwatched transaction once for ever,
-and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or repeats an aborted one, and another thread came first
+and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or resembles aborted ones, and another thread came first
 (`TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch`). A client that cannot reach a former primary which answers the probe can also be that late. A library that hides its name gives no evidence at all.
+Neither does one that moves to another gateway, which has no records of the first (`TestTransactionKeepsWatchAcrossGateways`, found by reading). The primary could keep them, but it sees a gateway's clients on shared connections, without their library or their next request.
 
 **Tests.** `pooledwatch_test.go` and `lostwatch_test.go` of package `server`, `lostwatch_test.go` of `gateway`, and `TestBoundsOfMarkersForgetNoWatchedKey`, seen to fail without the fix. The `OOM` of a full record file has no test.
 `TestThreadsOfRedisPyPassNoWatch` runs 16 threads of the real library through switchovers, kills, hangs of 17 s and restarts of the gateway. With seed 2 and eight faults each, 9 direct transactions passed their watch before the fix, and 6 through the gateway. None did after it.

@@ -29,6 +29,23 @@ func TestTransactionOfUnnamedLibraryKeepsWatch(t *testing.T) {
 	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
 }
 
+// The two connections send what ioredis sends behind a load balancer that ends the first between WATCH and EXEC.
+func TestTransactionKeepsWatchAcrossGateways(t *testing.T) {
+	f := startFixture(t)
+	connectIORedis := func() connection {
+		connected := f.dialAddress(devtest.StartGateway(t, f.ListClientAddresses(), "--state-dir", t.TempDir()))
+		connected.expectReply("OK", "CLIENT SETINFO LIB-NAME ioredis")
+		return connected
+	}
+	watching, other := connectIORedis(), f.dialPrimary()
+	watching.expectReply("OK", "WATCH balance")
+	requireNoError(t, watching.Close())
+	other.expectReply("OK", "SET balance 500")
+	reply := connectIORedis().sendTransaction("SET balance 1")
+	balance := other.sendCommand("GET balance")
+	expectFailure(t, reply == "[OK]" && balance == "1", "EXEC got reply=%s and left balance=%s, expected an abort and 500", reply, balance)
+}
+
 func TestUnrelatedTransactionSucceedsAfterSwitchover(t *testing.T) {
 	f := startFixture(t)
 	watching := f.dialPrimary()

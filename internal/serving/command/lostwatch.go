@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -12,6 +14,10 @@ import (
 
 // PooledRetryDuration exceeds the sum of redis-py's default delays before its retries.
 const PooledRetryDuration = 15 * time.Second
+
+// maxSimilarAbortCount lets a transaction commit that draws a new key in each attempt, and so never repeats itself.
+// It does not apply while the library's retries may be arriving for an account that sends further WATCH calls.
+const maxSimilarAbortCount = 8
 
 // RetryPeriod tells the primary of epoch whether libraries may still be repeating what they had sent to a former one.
 type RetryPeriod interface {
@@ -77,6 +83,23 @@ func (c *Call) MayContinueLostWatch(evidence WatchEvidence) bool {
 	if !namesLostKey && !mayBeIncomplete {
 		return false
 	}
-	return evidence.RecordAbort(signature) ||
-		mayBeIncomplete && isRecent && evidence.HasUsage(describeLaterKey(c.earlierWatches.outcomes.firstKeyHash))
+	isFirst := evidence.RecordAbort(signature)
+	if mayBeIncomplete && isRecent {
+		return isFirst || evidence.HasUsage(describeLaterKey(c.earlierWatches.outcomes.firstKeyHash))
+	}
+	return isFirst && c.tryCountAbort(evidence)
+}
+
+// tryCountAbort reports whether fewer than maxSimilarAbortCount transactions with the same command names have been aborted.
+func (c *Call) tryCountAbort(evidence WatchEvidence) bool {
+	signature := mixHash(uint64(c.earlierWatches.count))
+	for _, call := range c.queued {
+		signature = xxh3.HashStringSeed(call.Name(), signature)
+	}
+	for index := range uint64(maxSimilarAbortCount) {
+		if evidence.RecordAbort(signature + index) {
+			return true
+		}
+	}
+	return false
 }

@@ -133,3 +133,29 @@ func TestTransactionOfAccountThatWatchedElsewhereIsNotForwarded(t *testing.T) {
 		s.former.connectRedisPy().send("MULTI", "TRANSFER {a}p {a} {a}to 1", "EXEC").expectReplies("OK", "QUEUED", movedToOther)
 	})
 }
+
+// Each attempt draws a new key, so none repeats another.
+func TestTransactionWithNewKeyInEachAttemptCommits(t *testing.T) {
+	prepare := func(watching *client) { watching.watchKeys(formatEach(65, "{a}%d")...) }
+	runAfterLostWatch(t, prepare, func(_ *fixture, c *client) {
+		for index, key := range formatEach(9, "{a}entry%d") {
+			expected := "nil"
+			if index == 8 {
+				expected = "[1]"
+			}
+			c.watchKeys("{a}").send("MULTI", "INCR "+key, "EXEC").expectReplies("OK", "QUEUED", expected)
+		}
+	})
+}
+
+func TestSecondWatchOfNewKeyAbortsInEachThread(t *testing.T) {
+	prepare := func(watching *client) {
+		watching.watchKeys("{a}").watchKeys("{a}limit").expectOtherIncrement("[1]")
+		watching.watchKeys("{a}")
+	}
+	runAfterLostWatch(t, prepare, func(_ *fixture, c *client) {
+		for _, key := range formatEach(50, "{a}limit%d") {
+			c.watchKeys(key).expectOtherIncrement("nil")
+		}
+	})
+}
