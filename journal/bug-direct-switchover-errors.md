@@ -23,6 +23,7 @@ The `WATCH` of node-redis is not forwarded: nothing ties the cluster client's tr
 Two more effects were traced in the libraries' sources, and stay. None gives a wrong answer.
 
 - ioredis repeats a pipeline with a transaction only if none of its other writes has succeeded. The role can change between the two. Forwarding the transaction would bypass the [check of its watch](bug-watch-on-another-connection.md).
+  Forwarding it only for accounts without a marker of `WATCH` was rejected too: a former primary learns of a new marker late, and a stale reload can send the transaction back to it. That would trade an error for a lost watch.
 - redis-py repeats each redirected command of a pipeline alone, so each waits for its own commit. Forwarding for longer only postpones that.
 
 **Test.** `TestTransactionOfValkeyGoIsRedirectedWhileQueued`, seen to fail without the fix. The valkey-go case now holds on real processes.

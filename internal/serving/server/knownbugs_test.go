@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -74,4 +75,26 @@ func TestLongPipelineInForwardedWatchSucceeds(t *testing.T) {
 	})
 	last := replies[len(replies)-1]
 	knownissuetest.ExpectFailure(t, replies[0] == "OK" && strings.HasPrefix(last, "-UNAVAILABLE"), "the last reply=%q, expected 500", last)
+}
+
+// A connection keeps its buffers for reuse, outside client_buffer_size.
+func TestIdleConnectionsFitMemoryBudget(t *testing.T) {
+	const connectionCount, heapBudget = 200, 1 << 30
+	measureHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second cycle empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	var connectionSize int
+	runServer(t, Options{}, func(f *fixture) {
+		initialSize := measureHeap()
+		for range connectionCount {
+			f.connect().send("ECHO " + strings.Repeat("x", 50_000)).takeReplies()
+		}
+		connectionSize = (measureHeap() - initialSize) / connectionCount
+	})
+	knownissuetest.ExpectFailure(t, connectionSize*DefaultMaxConnections > heapBudget,
+		"an idle connection holds size=%d, expected at most %d", connectionSize, heapBudget/DefaultMaxConnections)
 }
