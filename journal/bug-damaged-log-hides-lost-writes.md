@@ -8,3 +8,11 @@
 - **Rejected:** Failing for any damage before a recovery. A log that was repaired months earlier would fail every audit.
 - **Cost:** One small file for each damaged start. The audit can fail although other nodes have supplied every write. Without a valid seal the end is unknown, so any later recovery fails it until the file is deleted. Intact frames after the damaged one are still not listed.
 - **Tests:** `TestInspectReportsLostWriteOfDamagedLog`, `TestAuditFailsOnlyIfDamageMayHideLostFrames`, `TestAuditFailsForCorruptDiscardAfterRecovery`.
+
+## A missing log in a copied directory
+
+- **Found by:** another tester (a model). With `log/` deleted from a copy of the directory, whose storage had not been flushed, `inspect --shard` exited with 0 and omitted over 1,000 lost payments.
+- **Cause:** A missing log counted as damage only if the node had an incarnation, which a copy loses first. So the node created a new log, and no gap file.
+- **Fix:** `seals_log` also shows that there was a log. Only the move to quarantine, which keeps that log for the audit, clears it.
+- **Test:** `TestAuditFailsForMissingLogOfNodeWithoutIncarnation`. The tester's script now gets an error that names the gap file.
+- **Cost:** None.

@@ -123,3 +123,30 @@ func TestAuditFailsForCorruptDiscardAfterRecovery(t *testing.T) {
 		}
 	}
 }
+
+// A copy of a directory loses its incarnation before its log is opened.
+func TestAuditFailsForMissingLogOfNodeWithoutIncarnation(t *testing.T) {
+	for _, isQuarantined := range []bool{false, true} {
+		directory, err := datadir.Open(datadir.Options{FS: vfs.NewMem(), Path: "/data"})
+		requireNoError(t, err)
+		log, err := lifecycle.OpenLog(directory, gtid.Checkpoint{}, wal.Options{}, nil)
+		requireNoError(t, err)
+		appendFrames(t, log, 1, 8)
+		requireNoError(t, log.Close())
+		expectedCount := 0
+		if isQuarantined {
+			expectedCount, err = 4, directory.Quarantine("test")
+		} else {
+			err = directory.FS.RemoveAll(directory.LogPath())
+		}
+		requireNoError(t, err)
+		log, err = lifecycle.OpenLog(directory, gtid.Checkpoint{}, wal.Options{}, func() {})
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(log.Close(), directory.Close()))
+		frameCount := 0
+		err = VisitExcluded(directory.Layout, createCurrentLog(t, 4, recoveryEpoch), func(frame.Frame) error { frameCount++; return nil })
+		if frameCount != expectedCount || (err == nil) != isQuarantined {
+			t.Errorf("frame_count=%d and error=%v with is_quarantined=%t, expected %d, and an error only for the deleted log", frameCount, err, isQuarantined, expectedCount)
+		}
+	}
+}

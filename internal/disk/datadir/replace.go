@@ -86,6 +86,7 @@ func (d *Directory) replaceData(intent replacement, kind string) (err error) {
 	}
 	state := d.record.State
 	state.UnsealedFrom = 0
+	state.SealsLog = state.SealsLog && intent.Install // Otherwise the next start must create a log.
 	if !intent.Install || state.Errant || state.SnapshotFrom == 0 && !intent.keepsIncarnation {
 		state.Incarnation, state.Errant = "", false
 	}

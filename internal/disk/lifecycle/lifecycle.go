@@ -20,7 +20,8 @@ import (
 func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
 	options.FS, options.Directory, options.DiscardDirectory = cmp.Or(options.FS, directory.FS), directory.LogPath(), directory.DiscardPath()
 	options.Applied, options.VerifyAfter = applied, applied.History.Last().Sequence
-	options.MustExist = directory.State().Incarnation != ""
+	// A copied directory has lost its incarnation, but an audit must still learn that its log is missing.
+	options.MustExist = directory.State().Incarnation != "" || directory.State().SealsLog
 	options.OnDamage = func() error {
 		reportDamage()
 		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })

@@ -71,7 +71,7 @@ type Options struct {
 	// SectorSize is the size in bytes of the disk's atomic writes.
 	SectorSize int64
 	// MustExist makes a log without any segment damaged instead of new. A node
-	// sets it if it has an incarnation.
+	// sets it if it has had a log.
 	MustExist bool
 	// VerifyAfter lets Open skip the segments that end at or before it, which
 	// cursors verify as they read. A node passes the sequence that its storage

@@ -88,7 +88,7 @@ type DurableState struct {
 	// SnapshotFrom is, until the next start, the first sequence that the log
 	// lacked when the node found that no other node retains it, or 0 (T6).
 	SnapshotFrom gtid.Sequence `json:"snapshot_from,omitempty"`
-	// SealsLog is true while every process of the node has sealed what it synced. An earlier release drops it with its first save.
+	// SealsLog is true while the node has a log, and every process has sealed what it synced. An earlier release drops it with its first save.
 	SealsLog bool `json:"seals_log,omitempty"`
 	// UnsealedFrom, unless 0, starts a suffix of the log that a start found beyond the seal, and that no
 	// parent has confirmed since. The node has neither acknowledged it nor voted with it (D6).
