@@ -31,6 +31,9 @@ A bound that is reached counts more keys as lost, never fewer. `command/lostwatc
 **A regression of the fix.** A tester (a model) saw `transaction()` abort 2,777 times in 45 s, because it drew a new key in each attempt, and beyond a bound every key counts as lost. Leaving such keys out of the comparison would
 miss a new watched key, and one that collides in a full table. Transactions with the same command names now abort at most eight times, except in the retry period of an account that is known to send further `WATCH` calls (`TestTransactionWithNewKeyInEachAttemptCommits`).
 
+**A gap of the fix.** The same tester passed the first `watch()` of an account's only transaction with two, in 3 of 3 restarts of the gateway and 3 of 6 kills: no earlier one had recorded that usage.
+In the retry period, each set of watched keys now aborts once whatever the usage, with and without a read after the `WATCH` (`TestFirstTransactionWithSecondWatchAborts`). Only a rest that equals another thread's whole transaction is left.
+
 **What remains, and why.** The rest of a transaction is byte for byte what a new caller may send, and a caller can pause for any time. A guard that never ends therefore refuses each unwatched transaction once for ever,
 and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or resembles aborted ones, and another thread came first
 (`TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch`). A client that cannot reach a former primary which answers the probe can also be that late. A library that hides its name gives no evidence at all.

@@ -62,7 +62,7 @@ func runWatchingThreads(t *testing.T, cluster *devcluster.Cluster, addresses []s
 	requireNoError(t, err)
 	requireNoError(t, driver.Start())
 	random := rand.New(rand.NewPCG(*firstSeed, 0))
-	for time.Sleep(2 * time.Second); len(faults) < *watchFaultCount; {
+	for time.Sleep(5 * time.Second); len(faults) < *watchFaultCount; {
 		faults = append(faults, faults...)
 	}
 	random.Shuffle(len(faults), func(left, right int) { faults[left], faults[right] = faults[right], faults[left] })

@@ -61,33 +61,35 @@ func (c *Call) MayLackPooledWatch(evidence WatchEvidence) (namesLostKey, isSlotR
 	return isLost && slices.ContainsFunc(c.keys, evidence.IsKeyLost), isLost && isRecent
 }
 
-// MayContinueLostWatch reports whether a transaction with a WATCH must abort, because an earlier WATCH may be lost.
-// It may if the transaction names a lost key without watching it, or if the account has sent more WATCH calls before
-// one transaction. A repeat of an aborted one executes, except during the library's
-// retries if the account has also sent its first WATCH as a later one: nothing then tells it from another caller's second.
+// MayContinueLostWatch reports whether a transaction with a WATCH must abort, because an earlier WATCH may be lost. Any may
+// during the library's retries. Later it may if it names a lost key without watching it, or if the account has sent more WATCH calls
+// before one transaction. A repeat of an aborted one executes, except during those retries if the account has also sent its
+// first WATCH as a later one: nothing then tells it from another caller's second.
 func (c *Call) MayContinueLostWatch(evidence WatchEvidence) bool {
 	isLost, isRecent := evidence.GetSlotState()
 	if !isLost || c.earlierWatches.count == 0 {
 		return false
 	}
-	signature, isCovered, namesLostKey := uint64(c.earlierWatches.count), make(map[uint64]bool, len(c.watches)), false
+	watchSignature, isCovered := uint64(c.earlierWatches.count), make(map[uint64]bool, len(c.watches))
 	for _, watch := range c.watches {
-		signature, isCovered[watch.hash] = signature+watch.hash, true
+		watchSignature, isCovered[watch.hash] = watchSignature+watch.hash, true
 	}
+	if c.earlierWatches.precedesRequest {
+		watchSignature = mixHash(watchSignature)
+	}
+	signature, namesLostKey := watchSignature+1, false
 	for _, key := range c.keys {
 		if hash := hashWatchedKey(key); !isCovered[hash] && evidence.IsKeyLost(key) {
 			signature, isCovered[hash], namesLostKey = signature+mixHash(hash), true, true
 		}
 	}
 	mayBeIncomplete := evidence.HasUsage(describeCallCount(c.earlierWatches.count + 1))
-	if !namesLostKey && !mayBeIncomplete {
-		return false
-	}
-	isFirst := evidence.RecordAbort(signature)
+	mustAbort := (namesLostKey || mayBeIncomplete) && evidence.RecordAbort(signature)
 	if mayBeIncomplete && isRecent {
-		return isFirst || evidence.HasUsage(describeLaterKey(c.earlierWatches.outcomes.firstKeyHash))
+		return mustAbort || evidence.HasUsage(describeLaterKey(c.earlierWatches.outcomes.firstKeyHash))
 	}
-	return isFirst && c.tryCountAbort(evidence)
+	mustAbort = mustAbort && c.tryCountAbort(evidence)
+	return isRecent && evidence.RecordAbort(watchSignature) || mustAbort
 }
 
 // tryCountAbort reports whether fewer than maxSimilarAbortCount transactions with the same command names have been aborted.

@@ -108,6 +108,7 @@ func (s *Session) applyCall(call *Call) (status string, err error) {
 		s.unwatch()
 		return "OK", nil
 	default:
+		s.watchCalls.precedesRequest = s.watchCalls.count > 0
 		s.fence = call.fence // CASCADE.FENCE and CASCADE.DEADLINE change it.
 		return "", nil
 	}

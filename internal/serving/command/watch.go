@@ -31,6 +31,8 @@ type WatchCalls struct {
 	count int64
 	// reportedCount is that of outcomes when the connection's current burst began.
 	reportedCount int64
+	// precedesRequest is set if a read or write has followed the first call.
+	precedesRequest bool
 	// outcomes is nil before the first call.
 	outcomes *watchOutcomes
 }

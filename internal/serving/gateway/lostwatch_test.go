@@ -90,6 +90,7 @@ func TestSecondWatchOfEachThreadAbortsAfterRestart(t *testing.T) {
 		for range 3 {
 			client.expectReplies("WATCH {a}limit;"+increment, "+OK +OK +QUEUED *-1")
 		}
+		client.expectReplies("WATCH a;WATCH {a}limit;"+increment, "+OK +OK +OK +QUEUED *-1")
 		client.expectReplies("WATCH a;WATCH {a}limit;"+increment, "+OK +OK +OK +QUEUED *1 :1")
 	})
 }

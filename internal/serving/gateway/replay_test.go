@@ -248,6 +248,7 @@ func TestRedisPyRestartsNoCommittedTransactionAfterKill(t *testing.T) {
 		restart()
 		client := f.connect()
 		client.expectReplies(watch, "+OK -UNCERTAIN")
+		client.expectReplies("UNWATCH;WATCH a;MULTI;INCR a;EXEC", "+OK +OK +OK +QUEUED *-1")
 		client.expectReplies("UNWATCH;WATCH a;MULTI;INCR a;EXEC", "+OK +OK +OK +QUEUED *1 :6")
 	})
 }

@@ -72,6 +72,7 @@ func (e *orphanEvidence) RecordAbort(signature uint64) (isFirst bool) {
 // MayLackWatch is MayHaveLostWatch for a transaction that has no WATCH. Another caller's use of a pooled connection says
 // nothing about it, so the result is true for the first one after a watch of its slot was abandoned, for all that name an
 // abandoned key, and during the library's retries for all on that slot that no caller without a WATCH is known to have sent.
+// A watch beyond maxWatchedKeyCount extends the last case to its whole lifetime.
 func (h *History) MayLackWatch(digest Digest, exec *command.Call) bool {
 	g := h.guard
 	g.mutex.Lock()
@@ -88,7 +89,7 @@ func (h *History) MayLackWatch(digest Digest, exec *command.Call) bool {
 		return true
 	}
 	namesLostKey, isSlotRecent := exec.MayLackPooledWatch(evidence)
-	return namesLostKey || isSlotRecent && !g.isExemptLocked(h.caller.transaction)
+	return namesLostKey && !evidence.areAllKeysLost || (namesLostKey || isSlotRecent) && !g.isExemptLocked(h.caller.transaction)
 }
 
 // MayContinueLostWatch reports whether a transaction that has a WATCH must abort, because its caller may have lost an earlier one.

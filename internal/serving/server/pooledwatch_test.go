@@ -39,6 +39,7 @@ func TestSecondWatchOfRedisPyKeepsFirstBesideOtherThread(t *testing.T) {
 	runAfterLostWatch(t, func(watching *client) { watching.watchKeys("{a}") }, func(_ *fixture, c *client) {
 		c.watchKeys("{a}other").expectOtherIncrement("nil")
 		c.watchKeys("{a}other").expectIncrement("nil")
+		c.watchKeys("{a}").expectIncrement("nil")
 		c.watchKeys("{a}").expectIncrement("[501]")
 		// No transaction of the account has had two WATCH calls, so this is a repeat.
 		c.watchKeys("{a}other").expectIncrement("[502]")
@@ -54,6 +55,7 @@ func TestSecondWatchOfEachThreadAborts(t *testing.T) {
 		for range 3 {
 			c.watchKeys("{a}limit").expectOtherIncrement("nil")
 		}
+		c.watchKeys("{a}").watchKeys("{a}limit").expectOtherIncrement("nil")
 		c.watchKeys("{a}").watchKeys("{a}limit").expectOtherIncrement("[2]")
 		c.watchKeys("{a}").expectIncrement("nil")
 		c.watchKeys("{a}").expectIncrement("[501]")
@@ -73,6 +75,7 @@ func TestRedisPyKeepsWatchOfManyKeys(t *testing.T) {
 				c.expectIncrement("-UNCERTAIN")
 				time.Sleep(30 * time.Second)
 				c.send("MULTI", "DECR {a}", "EXEC").expectReplies("OK", "QUEUED", "-UNCERTAIN")
+				c.expectOtherIncrement("[1]") // Its caller has shown that it has no watch.
 			})
 		})
 	}
@@ -158,4 +161,19 @@ func TestSecondWatchOfNewKeyAbortsInEachThread(t *testing.T) {
 			c.watchKeys(key).expectOtherIncrement("nil")
 		}
 	})
+}
+
+// No transaction of the account has had two WATCH calls. The last one lacks the read of the ordinary ones, or watches another key.
+func TestFirstTransactionWithSecondWatchAborts(t *testing.T) {
+	for _, key := range []string{"{a}", "{a}other"} {
+		runAfterLostWatch(t, func(watching *client) { watching.watchKeys("{a}") }, func(_ *fixture, c *client) {
+			for _, ordinaryKey := range append(formatEach(20, "{a}%d"), "{a}") {
+				for _, expected := range []string{"nil", "[OK]"} {
+					c.watchKeys(ordinaryKey).send("GET " + ordinaryKey).takeReplies()
+					c.send("MULTI", "SET "+ordinaryKey+" 1", "EXEC").expectReplies("OK", "QUEUED", expected)
+				}
+			}
+			c.watchKeys(key).send("MULTI", "SET "+key+" 99", "EXEC").expectReplies("OK", "QUEUED", "nil")
+		})
+	}
 }
