@@ -16,10 +16,12 @@ type elector struct {
 	highestEpoch gtid.Epoch
 	backoff      election.Backoff
 
-	detector     election.Detector
-	health       election.Health
-	roundTrips   election.RoundTrips
-	ping, report pacer
+	detector   election.Detector
+	health     election.Health
+	roundTrips election.RoundTrips
+	ping       pacer
+	// readerReport and writerReport limit ReportUnreachable.
+	readerReport, writerReport pacer
 
 	preVotes election.PreVotes
 	// hasPreVoted is true if this node's last Suspicion was not a retraction.

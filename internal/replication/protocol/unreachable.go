@@ -15,7 +15,11 @@ const unreachableTimeout = 3 * time.Second
 
 // ReportUnreachable tells the primary of epoch that a client cannot connect to it. isWriter is true if the client's account may write.
 func (r *Replica) ReportUnreachable(epoch gtid.Epoch, isWriter bool) {
-	if r.isActive() && r.leader.id != "" && epoch == r.leader.epoch && r.elector.report.tryAcquire(r.now, resendInterval) {
+	limiter := &r.elector.readerReport
+	if isWriter {
+		limiter = &r.elector.writerReport // Only these move a busy primary, so no other report may displace them.
+	}
+	if r.isActive() && r.leader.id != "" && epoch == r.leader.epoch && limiter.tryAcquire(r.now, resendInterval) {
 		r.send(r.leader.id, Message{Unreachable: &Unreachable{Epoch: epoch, IsWriter: isWriter}})
 	}
 }

@@ -33,3 +33,15 @@ func TestBusyPrimaryHandsOverOnlyForWriterThatStaysCutOff(t *testing.T) {
 		})
 	}
 }
+
+func TestReportsOfReadersHideNoReportOfWriter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reachable := s.others[0]
+		for end := s.now + 10*time.Second; s.now < end; s.runFor(250 * time.Millisecond) {
+			for _, isWriter := range []bool{false, true} {
+				reachable.process.step(func() { reachable.process.replica.ReportUnreachable(s.epoch, isWriter) })
+			}
+		}
+		s.expect(s.getPrimary() == reachable, "the voter that the writer reaches leads")
+	}, useOnlyVoters, useSteadyLoad)
+}
