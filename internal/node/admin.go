@@ -34,6 +34,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	mux := http.NewServeMux()
 	nodeapi.Register(mux, n)
 	mux.Handle("GET "+nodeapi.RoutePath, jsonhttp.Handle(n.serveRoute))
+	mux.Handle("GET "+nodeapi.ViewPath, jsonhttp.Handle(n.serveView))
 	mux.Handle("POST "+nodeapi.ProbePath, jsonhttp.Handle(n.probePrimary))
 	mux.Handle("GET "+nodeapi.ClockPath, jsonhttp.Handle(n.serveClock))
 	mux.HandleFunc("/v1/snapshot/", n.checkReaderFormat(n.serveDonor))

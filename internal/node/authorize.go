@@ -30,6 +30,8 @@ func listPermittedCallers(path string) []callerRole {
 		return []callerRole{callerOther, callerMember}
 	case path == "/v1/status", path == nodeapi.ClockPath:
 		return []callerRole{callerController, callerMember, callerBackup, callerAdmin}
+	case path == nodeapi.ViewPath: // A member may read as much in the store.
+		return []callerRole{callerMember}
 	case path == nodeapi.BackupPath: // A report lets payments expire.
 		return []callerRole{callerBackup, callerAdmin}
 	case path == "/v1/log", strings.HasPrefix(path, "/v1/snapshot/"):

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,6 +24,15 @@ type savedView struct {
 	RecordRevision int64
 	// RestoredStoreID is that of viewFilter.
 	RestoredStoreID string `json:",omitempty"`
+	// PeerView is that of viewFilter. An earlier release ignores it.
+	PeerView *metadata.ShardView `json:",omitempty"`
+}
+
+// getView returns the latest layout, with the record that the node itself has read from the store.
+func (s *savedView) getView() *metadata.ShardView {
+	view := *cmp.Or(s.PeerView, &s.ShardView)
+	view.Record = s.Record
+	return &view
 }
 
 // followStore keeps n.view and n.routes current until ctx ends. Until the store
@@ -34,8 +44,8 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	}
 	if saved := viewFile.load(); saved != nil {
 		saved.Record.Revision = saved.RecordRevision
-		n.view.Store(&saved.ShardView)
-		n.viewFilter.accepted, n.viewFilter.restoredStoreID = &saved.ShardView, saved.RestoredStoreID
+		n.view.Store(saved.getView())
+		n.viewFilter.accepted, n.viewFilter.restoredStoreID, n.viewFilter.peerView = &saved.ShardView, saved.RestoredStoreID, saved.PeerView
 	}
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
@@ -45,8 +55,9 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 			routesFile.save(routes)
 		})
 	})
-	views := make(chan *metadata.ShardView)
-	goroutines.Go(func() { n.filterViews(views, viewFile) })
+	views, peerViews := make(chan *metadata.ShardView), make(chan *metadata.ShardView)
+	goroutines.Go(func() { n.filterViews(views, peerViews, viewFile) })
+	goroutines.Go(func() { n.watchPeerViews(ctx, peerViews) })
 	goroutines.Go(func() {
 		defer close(views)
 		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
@@ -57,19 +68,33 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 }
 
 // filterViews publishes and saves what n.viewFilter accepts, until views is closed.
-func (n *node) filterViews(views <-chan *metadata.ShardView, file *cacheFile[savedView]) {
-	for view := <-views; view != nil; {
-		var retry <-chan time.Time
-		if saved := n.viewFilter.offerView(view, n.directory.State()); saved != nil {
-			n.view.Store(&saved.ShardView)
-			n.notifyViewChange()
-			file.save(saved)
-		} else {
+func (n *node) filterViews(views, peerViews <-chan *metadata.ShardView, file *cacheFile[savedView]) {
+	var view *metadata.ShardView
+	var retry <-chan time.Time
+	offerStoreView := func() *savedView {
+		saved := n.viewFilter.offerView(view, n.directory.State())
+		if retry = nil; saved == nil {
 			retry = time.After(adoptionCheckInterval)
 		}
+		return saved
+	}
+	for {
+		var saved *savedView
 		select {
 		case view = <-views:
+			if view == nil {
+				return
+			}
+			saved = offerStoreView()
 		case <-retry:
+			saved = offerStoreView()
+		case peerView := <-peerViews:
+			saved = n.viewFilter.offerPeerView(peerView)
+		}
+		if saved != nil {
+			n.view.Store(saved.getView())
+			n.notifyViewChange()
+			file.save(saved)
 		}
 	}
 }

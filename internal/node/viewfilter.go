@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ type viewFilter struct {
 	// restoredStoreID names a store that has gone back in time. Its later views are
 	// refused too: their revisions grow again, but they derive from the old copy.
 	restoredStoreID string
+	// peerView, unless nil, is another voter's view with a later layout than accepted. The next view of the store replaces it.
+	peerView *metadata.ShardView
 }
 
 // offerView returns the view that a node with state must use after reading view, or
@@ -42,7 +45,27 @@ func (f *viewFilter) offerView(view *metadata.ShardView, state shard.DurableStat
 	default:
 		return nil
 	}
-	return &savedView{*f.accepted, f.accepted.Record.Revision, f.restoredStoreID}
+	if f.accepted == view {
+		f.peerView = nil
+	}
+	return f.buildSavedView()
+}
+
+// offerPeerView returns the view that the node must use after reading another voter's, or nil if that has no later layout.
+func (f *viewFilter) offerPeerView(view *metadata.ShardView) *savedView {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	// After a restore, the other voter may follow the old copy.
+	if f.accepted == nil || view.Record.StoreID != f.accepted.Record.StoreID || view.Record.StoreID == f.restoredStoreID ||
+		view.Plan.LayoutRevision <= cmp.Or(f.peerView, f.accepted).Plan.LayoutRevision {
+		return nil
+	}
+	f.peerView = view
+	return f.buildSavedView()
+}
+
+func (f *viewFilter) buildSavedView() *savedView {
+	return &savedView{*f.accepted, f.accepted.Record.Revision, f.restoredStoreID, f.peerView}
 }
 
 func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {

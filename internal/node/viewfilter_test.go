@@ -33,3 +33,39 @@ func TestViewsOfRestoredAndForeignStoresAreIgnored(t *testing.T) {
 		}
 	}
 }
+
+func TestViewOfPeerYieldsToTheStore(t *testing.T) {
+	var filter viewFilter
+	var current *metadata.ShardView
+	for _, step := range []struct {
+		name, storeID                    string
+		isPeer                           bool
+		layoutRevision, expectedRevision int64
+	}{
+		{"first view", "a", false, 10, 10},
+		{"earlier layout of a peer", "a", true, 9, 10},
+		{"peer of another store", "b", true, 50, 10},
+		{"later layout of a peer", "a", true, 14, 14},
+		{"layout between the two", "a", true, 12, 14},
+		{"store that trails the peer, which is no restore", "a", false, 12, 12},
+		{"later layout of the store", "a", false, 15, 15},
+		{"old copy", "a", false, 11, 15},
+		{"peer that follows the old copy", "a", true, 20, 15},
+	} {
+		view := &metadata.ShardView{Record: shard.Record{StoreID: step.storeID, Revision: 1}}
+		view.Plan.LayoutRevision = step.layoutRevision
+		var saved *savedView
+		if step.isPeer {
+			view.Record.Revision = 2
+			saved = filter.offerPeerView(view)
+		} else {
+			saved = filter.offerView(view, shard.DurableState{StoreID: "a"})
+		}
+		if saved != nil {
+			current = saved.getView()
+		}
+		if current.Plan.LayoutRevision != step.expectedRevision || current.Record.Revision != 1 {
+			t.Fatalf("%s: the node follows view=%+v; expected layout_revision=%d and the store's record", step.name, current, step.expectedRevision)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// This file lets a voter that has missed a change of members learn it from the other voters, without the store (S2).
+
+const peerViewInterval = time.Second
+
+func (n *node) serveView(*http.Request) (metadata.ShardView, error) {
+	if view := n.view.Load(); view != nil {
+		return *view, nil
+	}
+	return metadata.ShardView{}, errOpening
+}
+
+// watchPeerViews sends the other voters' views to views while this node's may be outdated, until ctx ends.
+// It asks no relay or reader, whose key must not be able to name a member.
+func (n *node) watchPeerViews(ctx context.Context, views chan<- *metadata.ShardView) {
+	for wakeup.Sleep(ctx, peerViewInterval) {
+		if !n.mayLackMembers() {
+			continue
+		}
+		queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) error {
+			view, err := n.newMemberClient().GetView(ctx, voter.AdminAddress)
+			if _, isMember := view.Nodes[n.NodeID]; err == nil && isMember {
+				select {
+				case views <- &view:
+				case <-ctx.Done():
+				}
+			}
+			return err
+		})
+	}
+}
+
+// mayLackMembers reports whether this node is a voter without a primary, or its log names a member that its view does not.
+func (n *node) mayLackMembers() bool {
+	i, members := n.instance.Load(), n.getMembers()
+	if i == nil || members == nil || !i.getProgress().IsVoter {
+		return false
+	}
+	var memberIDs []string
+	i.step(func(replica *protocol.Replica) { memberIDs = replica.ListMemberIDs() })
+	return i.getProgress().PrimaryLost || slices.ContainsFunc(memberIDs, func(id string) bool { return members[id].ID == "" })
+}
