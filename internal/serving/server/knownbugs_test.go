@@ -89,12 +89,17 @@ func TestIdleConnectionsFitMemoryBudget(t *testing.T) {
 	}
 	var connectionSize int
 	runServer(t, Options{}, func(f *fixture) {
-		initialSize := measureHeap()
-		for range connectionCount {
-			f.connect().send("ECHO " + strings.Repeat("x", 50_000)).takeReplies()
+		clients := make([]*client, connectionCount)
+		for index := range clients {
+			clients[index] = f.connect()
+			clients[index].send("PING").expectReplies("PONG")
+		}
+		initialSize := measureHeap() // It includes the buffers of the in-memory sockets.
+		for _, c := range clients {
+			c.send("ECHO " + strings.Repeat("x", 50_000)).takeReplies()
 		}
 		connectionSize = (measureHeap() - initialSize) / connectionCount
 	})
 	knownissuetest.ExpectFailure(t, connectionSize*DefaultMaxConnections > heapBudget,
-		"an idle connection holds size=%d, expected at most %d", connectionSize, heapBudget/DefaultMaxConnections)
+		"an idle connection has grown by size=%d, expected at most %d", connectionSize, heapBudget/DefaultMaxConnections)
 }
