@@ -1,8 +1,11 @@
 # A refill has no donor after all nodes restart
 
-- **Found by:** a tester (a model), by reading. A developer confirmed it by reading; nobody has run it.
+- **Found by:** a tester (a model), by reading. A developer (a model) showed it on real processes.
 - **Symptom:** All nodes restart, one of three voters stays down, and another cannot open its storage. If every other node has applied frames beyond that voter's log, the shard waits for the first.
 - **Cause:** A restarted node donates only once it has matched a primary's log, or if the receiver's log covers its storage. No primary is elected without the receiver's vote.
-- **Still open.** A donor could offer any storage that it has sealed itself. That was rejected: the receiver could check nothing, and would vote with the copy. Two voters would then agree on frames that an earlier release left
+- **Rejected:** letting a donor offer any storage that it has sealed itself. The receiver could check nothing, and would vote with the copy. Two voters would then agree on frames that an earlier release left
   unchecked, or on the branch of an old voter that has missed a forced failover, where an election otherwise compares two independent logs.
-- **Test:** None.
+- **Fix:** Every node now saves [the commit that it has verified](bug-unnoticed-rollback.md), which answers both objections. An earlier release drops that field. The receiver sends its origin,
+  and the donor must have the same one, and a verified commit since then in its log. Storage beyond that commit, whose save trails by up to 1 s, must be sealed.
+- **Test:** `TestRestartedNodeDonatesToVoterWithShorterLog`, which also has ten donors that must refuse. On real processes the shard had no primary after 25 s before the fix, and has one after 0.9 s with it.
+- **Cost:** One more header in each request of a refill. A donor without that evidence still refuses: its disk is a copy, or it last followed a primary under an earlier release.

@@ -6,30 +6,36 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 
 	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
 )
 
 // A node that has lost only its storage may hold the vote without which the shard gets no
 // primary, and without a primary no restarted node knows that it may donate (T4). But the
 // chain hash of the reader's own log proves a snapshot within it, when that log is aligned.
+// For later storage, the donor needs its saved verified commit.
 const (
 	// logRangeHeader holds the base, the last sequence and the last epoch of that log.
 	logRangeHeader = "Cascade-Log-Range"
 	logRangeFormat = "%d-%d/%d"
+	// originHeader holds the epoch of the reader's origin, if it has one.
+	originHeader = "Cascade-Origin-Epoch"
 )
 
 type logRangeTransport struct {
-	logRange string
-	next     http.RoundTripper
+	logRange, origin string
+	next             http.RoundTripper
 }
 
 func (t logRangeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(logRangeHeader, t.logRange)
+	request.Header.Set(originHeader, t.origin)
 	return t.next.RoundTrip(request)
 }
 
@@ -40,7 +46,8 @@ func (n *node) newRefillClient() *http.Client {
 		return client
 	}
 	if log, err := audit.OpenLog(n.directory.Layout, n.directory.LogPath()); err == nil { // The next instance handles a damaged log.
-		client.Transport = logRangeTransport{fmt.Sprintf(logRangeFormat, log.Base(), log.Last().Sequence, log.Last().Epoch), client.Transport}
+		logRange := fmt.Sprintf(logRangeFormat, log.Base(), log.Last().Sequence, log.Last().Epoch)
+		client.Transport = logRangeTransport{logRange, formatOrigin(n.directory.State()), client.Transport}
 		_ = log.Close() // The log is read-only.
 	}
 	return client
@@ -53,9 +60,35 @@ func (i *instance) isWithinReaderLog(request *http.Request) bool {
 	var last gtid.GTID
 	_, err := fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last.Sequence, &last.Epoch)
 	applied, state := i.engine.Applied().Position(), i.directory.State()
-	isSealed := (state.UnsealedFrom == 0 || state.UnsealedFrom > applied.Sequence) && !state.HasUnverifiedBase
-	isCovered := base <= applied.Sequence && applied.Sequence <= last.Sequence && (applied.Epoch <= last.Epoch || isSealed)
+	isCovered := base <= applied.Sequence && applied.Sequence <= last.Sequence && (applied.Epoch <= last.Epoch || isSealedThrough(state, applied.Sequence))
 	return err == nil && i.ctx.Err() == nil && !state.Errant && isCovered
+}
+
+// isSealedThrough reports whether the node with state has written its log up to sequence itself (D6).
+func isSealedThrough(state shard.DurableState, sequence gtid.Sequence) bool {
+	return (state.UnsealedFrom == 0 || state.UnsealedFrom > sequence) && !state.HasUnverifiedBase
+}
+
+// formatOrigin returns the value of originHeader, or "".
+func formatOrigin(state shard.DurableState) string {
+	if state.Election == nil {
+		return ""
+	}
+	return strconv.FormatUint(uint64(state.Election.Origin.Epoch), 10)
+}
+
+// isVerifiedForReader reports whether an earlier process has verified this node's log and storage (E12),
+// since the origin that the sender of request has too. No forced failover that the sender knows of can then have lost it.
+func (i *instance) isVerifiedForReader(request *http.Request) bool {
+	state := i.directory.State()
+	if state.Election == nil || request.Header.Get(originHeader) != formatOrigin(state) || state.Errant || state.Incarnation == "" || i.ctx.Err() != nil {
+		return false
+	}
+	commit, origin := state.Election.VerifiedCommit, state.Election.Origin.Epoch
+	isSinceOrigin := commit.Epoch > origin && commit.Epoch.Generation() == origin.Generation()
+	// The saved commit may trail a flush. A verified process applies only committed frames (C4).
+	applied := i.engine.AppliedSequence()
+	return isSinceOrigin && i.log.History().Contains(commit) && (applied <= commit.Sequence || isSealedThrough(state, applied))
 }
 
 // validateRefillCheckpoint rejects storage that the kept log cannot continue: storage from before the log's

@@ -26,6 +26,9 @@ func (r *Replica) finishLogComparison(c *campaign, owner string, report LogRepor
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
 		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
+		if commit := r.getKnownCommit(); r.log.History().Contains(commit) {
+			query.verifiedSequence = commit.Sequence
+		}
 		query.isChosenByRecovery = r.log.Last().Epoch.Generation() < r.getOrigin().Epoch.Generation()
 		r.effects.CompareLog(candidate, query)
 	}
@@ -49,8 +52,8 @@ func (q LogQuery) Compare(owner string, log Log) LogReport {
 			continue
 		}
 		switch isContained, err := log.Contains(voter.Position); {
-		case err != nil && voter.Position.Sequence < log.Base() && !q.hasUnverifiedBase:
-			// Only frames that have matched a primary's history are purged (T6).
+		case err != nil && voter.Position.Sequence < log.Base() && (!q.hasUnverifiedBase || voter.Position.Sequence <= q.verifiedSequence):
+			// Only frames that have matched a primary's history are purged (T6), except after damage.
 		case err != nil && voter.Position.Epoch < log.Last().Epoch:
 			// The election of the log's last epoch gave it every committed frame of older ones (E7).
 		case err != nil && q.isChosenByRecovery:

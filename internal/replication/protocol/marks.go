@@ -73,6 +73,9 @@ func (r *Replica) recordVerifiedCommit() {
 	}
 }
 
+// GetVerifiedCommit returns the value for ElectionState.VerifiedCommit, which the saved state trails by up to markInterval.
+func (r *Replica) GetVerifiedCommit() gtid.GTID { return r.markStore.verifiedCommit }
+
 // getKnownCommit returns the last GTID that is known to be committed since the origin, or zero.
 func (r *Replica) getKnownCommit() gtid.GTID {
 	commit := r.markStore.verifiedCommit

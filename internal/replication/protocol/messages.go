@@ -132,6 +132,8 @@ type LogQuery struct {
 	Positions []VoterPosition `cbor:"Witnesses"`
 	// hasUnverifiedBase is that of the receiver's state, and is not sent.
 	hasUnverifiedBase bool
+	// verifiedSequence ends the part of the receiver's log that a primary has verified in any process, and is not sent.
+	verifiedSequence gtid.Sequence
 	// isChosenByRecovery is true if the receiver's log precedes its origin's generation, and is not sent.
 	isChosenByRecovery bool
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -75,6 +76,9 @@ func TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames(t *testing.T) {
 		// This is what a start does with such damage.
 		state := source.process.directory.State()
 		state.HasUnverifiedBase = true
+		// With its verified commit, the source would win an ordinary election.
+		state.Election = new(*state.Election)
+		state.Election.VerifiedCommit, source.hostMarks[0].VerifiedCommit = gtid.GTID{}, gtid.GTID{}
 		s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
 		s.expect(source.getStatus().LogBase > lagging.lastBooted.log.Last().Sequence, "the source cannot read the other log's last frame")
 		source.kill()

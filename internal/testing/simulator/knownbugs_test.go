@@ -122,29 +122,6 @@ func TestPrimaryIsStableIfNoVoterIsReachableForAllWriters(t *testing.T) {
 	runFailingScenario(t, "scenario", newScript(2), useOnlyVoters, useSteadyLoad)
 }
 
-// A start that finds damage in applied frames sets HasUnverifiedBase. The two running voters are a majority, and have every frame.
-func TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne(t *testing.T) {
-	newScript := func(isDamaged bool) func(*scenario) {
-		return func(s *scenario) {
-			source, lagging := s.others[0], s.others[1]
-			lagging.powerOffIndefinitely()
-			s.runFor(1500 * time.Millisecond)
-			s.primary.powerOffIndefinitely()
-			s.runFor(2 * maintenanceInterval)
-			state := source.process.directory.State()
-			state.HasUnverifiedBase = isDamaged
-			s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
-			source.kill()
-			source.start()
-			lagging.restorePower()
-			s.expectWriteWithin(resumeTimeout)
-		}
-	}
-	useShortLog := func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 }
-	runScenario(t, newScript(false), useThreeVoters, useOnlyVoters, useShortLog)
-	runFailingScenario(t, "scenario", newScript(true), useThreeVoters, useOnlyVoters, useShortLog)
-}
-
 // TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds is the same case with a later power loss of the relays and readers.
 func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
 	runFailingScenario(t, "E7", func(s *scenario) {

@@ -122,3 +122,26 @@ func TestDamageHidesNoErrantFramesFromElection(t *testing.T) {
 		s.expectRecovery()
 	}, useThreeVoters, useOnlyVoters)
 }
+
+// A start that finds damage in applied frames sets HasUnverifiedBase. The two running voters are a majority, and have every frame.
+func TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne(t *testing.T) {
+	newScript := func(isDamaged bool) func(*scenario) {
+		return func(s *scenario) {
+			source, lagging := s.others[0], s.others[1]
+			lagging.powerOffIndefinitely()
+			s.runFor(1500 * time.Millisecond)
+			s.primary.powerOffIndefinitely()
+			s.runFor(2 * maintenanceInterval)
+			state := source.process.directory.State()
+			state.HasUnverifiedBase = isDamaged
+			s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
+			source.kill()
+			source.start()
+			lagging.restorePower()
+			s.expectWriteWithin(resumeTimeout)
+		}
+	}
+	useShortLog := func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 }
+	runScenario(t, newScript(false), useThreeVoters, useOnlyVoters, useShortLog)
+	runScenario(t, newScript(true), useThreeVoters, useOnlyVoters, useShortLog)
+}
