@@ -32,7 +32,8 @@ A bound that is reached counts more keys as lost, never fewer. `command/lostwatc
 miss a new watched key, and one that collides in a full table. Transactions with the same command names now abort at most eight times, except in the retry period of an account that is known to send further `WATCH` calls (`TestTransactionWithNewKeyInEachAttemptCommits`).
 
 **A gap of the fix.** The same tester passed the first `watch()` of an account's only transaction with two, in 3 of 3 restarts of the gateway and 3 of 6 kills: no earlier one had recorded that usage.
-In the retry period, each set of watched keys now aborts once whatever the usage, with and without a read after the `WATCH` (`TestFirstTransactionWithSecondWatchAborts`). Only a rest that equals another thread's whole transaction is left.
+In the retry period, each set of watched keys now aborts once whatever the usage, with and without a read after the `WATCH` (`TestFirstTransactionWithSecondWatchAborts`). The tester then used that abort up with other writes under the same watched key, so the command names and the positions of the watched keys count too.
+A rest that equals another thread's transaction in all of these is left. Values and other keys cannot count, because they change between the attempts of one transaction.
 
 **What remains, and why.** The rest of a transaction is byte for byte what a new caller may send, and a caller can pause for any time. A guard that never ends therefore refuses each unwatched transaction once for ever,
 and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or resembles aborted ones, and another thread came first

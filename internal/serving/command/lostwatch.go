@@ -77,6 +77,14 @@ func (c *Call) MayContinueLostWatch(evidence WatchEvidence) bool {
 	if c.earlierWatches.precedesRequest {
 		watchSignature = mixHash(watchSignature)
 	}
+	// The names of other keys may be new in each attempt, so only their positions count.
+	for _, key := range c.keys {
+		if hash := hashWatchedKey(key); isCovered[hash] {
+			watchSignature += hash
+		}
+		watchSignature = mixHash(watchSignature)
+	}
+	watchSignature += c.hashCommandNames()
 	signature, namesLostKey := watchSignature+1, false
 	for _, key := range c.keys {
 		if hash := hashWatchedKey(key); !isCovered[hash] && evidence.IsKeyLost(key) {
@@ -92,12 +100,18 @@ func (c *Call) MayContinueLostWatch(evidence WatchEvidence) bool {
 	return isRecent && evidence.RecordAbort(watchSignature) || mustAbort
 }
 
+// hashCommandNames covers the WATCH calls and the queued commands.
+func (c *Call) hashCommandNames() uint64 {
+	hash := mixHash(uint64(c.earlierWatches.count))
+	for _, call := range c.queued {
+		hash = xxh3.HashStringSeed(call.Name(), hash)
+	}
+	return hash
+}
+
 // tryCountAbort reports whether fewer than maxSimilarAbortCount transactions with the same command names have been aborted.
 func (c *Call) tryCountAbort(evidence WatchEvidence) bool {
-	signature := mixHash(uint64(c.earlierWatches.count))
-	for _, call := range c.queued {
-		signature = xxh3.HashStringSeed(call.Name(), signature)
-	}
+	signature := c.hashCommandNames()
 	for index := range uint64(maxSimilarAbortCount) {
 		if evidence.RecordAbort(signature + index) {
 			return true

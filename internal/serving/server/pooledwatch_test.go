@@ -177,3 +177,12 @@ func TestFirstTransactionWithSecondWatchAborts(t *testing.T) {
 		})
 	}
 }
+
+func TestOtherWritesUnderSameWatchUseUpNoAbort(t *testing.T) {
+	runAfterLostWatch(t, func(watching *client) { watching.watchKeys("{a}") }, func(_ *fixture, c *client) {
+		c.watchKeys("{a}").expectOtherIncrement("nil")
+		c.watchKeys("{a}").expectOtherIncrement("[1]")
+		c.watchKeys("{a}").expectIncrement("nil")
+		c.watchKeys("{a}").send("MULTI", "DECR {a}", "EXEC").expectReplies("OK", "QUEUED", "nil")
+	})
+}
