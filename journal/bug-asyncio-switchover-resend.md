@@ -15,7 +15,7 @@ In plain text an unread reply then causes a reset, which the replay guard notice
 With 48 tasks on two shards, 8 switchovers gave 176 duplicates over TLS, and 30 gave none without it. A timeout of the library on a healthy node had the same gap.
 
 **Second fix.** A write that is unanswered when redis-py closes is always remembered. So is the last answered one after `close_notify`, if some shard's primary has changed within 70 s.
-The node waits up to 250 ms to learn of that. The synchronous client sends no `close_notify`. The same load then gave no duplicate in 16 switchovers, and 2,037 `UNCERTAIN` in 142,000 writes.
+The node waits up to 250 ms to learn of that. The synchronous client sends no `close_notify`. The same load then gave no duplicate in 16 switchovers, and 2,037 `UNCERTAIN` in 142,000 writes. Nor did 50 on one shard, or 40 on two with `socket_timeout`.
 
 **Wrong guesses.** `READONLY` seemed to identify the asyncio client, but it sends that only to read from replicas; that version changed nothing. Never redirecting it would avoid the closes, but it would
 then move only when the node stops, and the synchronous client repeats a whole pipeline after a close. No reply makes the library reload without closing, except those that it takes for a lost connection.

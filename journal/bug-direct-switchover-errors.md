@@ -17,7 +17,7 @@ A prototype sent it from a proxy in front of a real former primary. The library 
 In 3 of 3 runs a transaction moved without its `WATCH` and overwrote an acknowledged write; without the message it aborted. A node cannot withhold it from watchers, because their `WATCH` can be in flight. The error is the lesser fault.
 
 The dedicated client of valkey-go, which `WATCH` needs, returns every `MOVED`, and a loop without a pause got hundreds. Its watched transactions are now [forwarded](bug-watch-reports-false-success.md)
-(`TestWatchOfValkeyGoSucceedsAfterSwitchover`). By default only an error makes it reload the topology, so an application that sends nothing else stays on the former primary, and gets errors when that stops.
+(`TestWatchOfValkeyGoSucceedsAfterSwitchover`). By default only an error makes it reload the topology, so an application that sends nothing else stays on the former primary. If that is stopping or drained, it gets `MOVED` after 4 s, since a tester (a model) showed that waiting costs more errors.
 The `WATCH` of node-redis is not forwarded: nothing ties the cluster client's transaction to that connection.
 
 Two more effects were traced in the libraries' sources, and stay. None gives a wrong answer.

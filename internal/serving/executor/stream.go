@@ -75,6 +75,9 @@ func (s *Stream) SetIgnoresLastWatchRedirect(isIgnored bool) {
 	s.ignoresLastWatchRedirect.Store(isIgnored)
 }
 
+// IgnoresLastWatchRedirect returns the argument of SetIgnoresLastWatchRedirect.
+func (s *Stream) IgnoresLastWatchRedirect() bool { return s.ignoresLastWatchRedirect.Load() }
+
 // IsResumable reports whether the client has sent CASCADE.RESUME, and so repeats only the requests that were refused.
 func (s *Stream) IsResumable() bool { return s.isResumable.Load() }
 

@@ -15,6 +15,10 @@ import (
 // watchStreamIdleTimeout closes an unused watchStream, which aborts the transaction that still depends on it.
 const watchStreamIdleTimeout = time.Minute
 
+// A leaving node redirects the WATCH of valkey-go from watchRedirectDelay after it has lost the primary role. That fails the
+// call, but a client whose other commands have not made it reload the topology by then would stay until the node is gone.
+const watchRedirectDelay = 2 * redirectDelay
+
 // watchStream is one client's own connection to the primary, which ties a watch to it.
 type watchStream struct {
 	*routing.Stream
@@ -50,12 +54,10 @@ func (w *forwardedWatch) tryAdvance(call *command.Call) bool {
 }
 
 // prepareWatchesLocked reports whether the calls of x that use a watch can be forwarded, and then opens their stream.
-func (q *forwardQueue) prepareWatchesLocked(x *exchange) bool {
+func (q *forwardQueue) prepareWatchesLocked(x *exchange, deposedAt time.Time) bool {
 	watch := q.watch
-	// The caller may have got MOVED after its commit, and be repeating the whole transaction.
-	isLeaving := q.forwarder.isStopping.Load() && q.watchStream != nil && !q.isInCallbackLocked(x.Stream)
 	for call := range x.Calls() {
-		if isLeaving && call.Name() == "watch" {
+		if call.Name() == "watch" && !call.FollowsWatch() && q.forwarder.isLeaving() && !q.mayStartWatchLocked(x, deposedAt) {
 			return false
 		}
 		if call.UsesWatch() && (!x.forwardsWatch || !watch.tryAdvance(call) || !q.openWatchStreamLocked(x.identity)) {
@@ -63,6 +65,15 @@ func (q *forwardQueue) prepareWatchesLocked(x *exchange) bool {
 		}
 	}
 	return true
+}
+
+// mayStartWatchLocked reports whether a leaving node forwards the first WATCH of a transaction.
+func (q *forwardQueue) mayStartWatchLocked(x *exchange, deposedAt time.Time) bool {
+	if !x.Stream.IgnoresLastWatchRedirect() && time.Since(deposedAt) >= watchRedirectDelay {
+		return false
+	}
+	// After a refusal, the caller may have got MOVED after its commit, and be repeating the whole transaction.
+	return q.watchStream == nil || q.isInCallbackLocked(x.Stream)
 }
 
 // isInCallbackLocked reports whether a request of stream may come from the function that has sent a forwarded WATCH. That keeps its
@@ -78,9 +89,9 @@ func (q *forwardQueue) forwardsEverything(stream *executor.Stream) bool {
 	return q.forwardsEverythingLocked(stream)
 }
 
-// A stopping node does redirect a callback, because only MOVED makes the other callers of that connection leave.
+// A leaving node does redirect a callback, because only MOVED makes the other callers of that connection leave.
 func (q *forwardQueue) forwardsEverythingLocked(stream *executor.Stream) bool {
-	return q.isInCallbackLocked(stream) && !q.forwarder.isStopping.Load()
+	return q.isInCallbackLocked(stream) && !q.forwarder.isLeaving()
 }
 
 // attachWatchLocked follows prepareWatchesLocked, and precedes the commands of request.

@@ -198,3 +198,21 @@ func TestStoppingNodeRedirectsConnectionThatHasWatched(t *testing.T) {
 		c.send("GET {a}").send("WATCH {a}").expectReplies(movedToOther, "-UNAVAILABLE")
 	})
 }
+
+func TestDrainedNodeRedirectsClientsThatWatch(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		routes := newTestRoutes()
+		routes.Shards[1].Nodes[2].Drained = true
+		s.former.routes.Store(routes)
+		s.former.Follow(2, "other")
+		time.Sleep(redirectDelay)
+		pooled, dedicated := s.former.connect().nameLibrary("go-redis"), s.former.connect().nameLibrary("valkey")
+		pooled.send("WATCH {a}", "UNWATCH").send("GET {a}").expectReplies("OK", "OK", movedToOther)
+		dedicated.send("WATCH {a}").expectReplies("OK")
+		time.Sleep(watchRedirectDelay - redirectDelay)
+		dedicated.send("WATCH {a}other").expectReplies("OK")
+		dedicated.expectIncrement("[1]")
+		dedicated.send("WATCH {a}").expectReplies(movedToOther)
+		s.former.connect().nameLibrary("go-redis").send("WATCH {a}").expectReplies("OK")
+	})
+}

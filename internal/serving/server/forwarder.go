@@ -74,6 +74,11 @@ func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
 		elapsed >= redirectDelay && f.redirects.AllowN(now, 1)
 }
 
+// isLeaving reports whether the node is stopping or drained, and so needs its clients to move.
+func (f *forwarder) isLeaving() bool {
+	return f.isStopping.Load() || f.topology.findSelf(f.options.Routes()).Drained
+}
+
 // recordRequest takes every request of a stock client that this node cannot execute. A redirected client may not have moved yet.
 func (f *forwarder) recordRequest() { f.addUnanswered(0) }
 

@@ -74,7 +74,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 			return false
 		}
 	}
-	if !q.prepareWatchesLocked(x) {
+	if !q.prepareWatchesLocked(x, deposedAt) {
 		return false
 	}
 	if !mustForward && (q.hasUnforwardable.Load() || q.forwarder.options.Executor.HasRefused(x.Stream) || q.forwarder.tryRedirect(deposedAt)) {
