@@ -63,3 +63,19 @@ func TestAnsweredWriteIsNotRepeatedIfCloseNotifyMayFollowRedirect(t *testing.T) 
 		})
 	}
 }
+
+func TestCloseNotifyAfterWatchedTransactionLosesNoWatch(t *testing.T) {
+	for hasChanged, expected := range map[bool]string{false: "[2]", true: "-UNCERTAIN"} {
+		runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+			time.Sleep(time.Second)
+			c, other := f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()
+			c.send("WATCH {a}").expectReplies("OK")
+			c.send("MULTI", "SET {a} 1", "EXEC").expectReplies("OK", "QUEUED", "[OK]")
+			if hasChanged {
+				f.changeForeignPrimary()
+			}
+			c.sendCloseNotify()
+			other.expectIncrement(expected)
+		})
+	}
+}

@@ -100,6 +100,7 @@ func (c *connection) admitCall(call *command.Call) bool {
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
 	digest := account.AddCommands(call.VisitCommands)
 	if startsWatch {
+		c.hasWatched.Store(true)
 		if isRecorded := c.recordWatch(account, call); !isRecorded || !c.session.PoolsWatch {
 			return isRecorded
 		}
@@ -142,7 +143,8 @@ func (c *connection) recordEndOfInput() {
 	}
 	c.advanceHistory()
 	ending := replayguard.ClassifyHangUp(c.socket)
-	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() {
+	// Suspended records of a watch would fail other transactions, so those do not wait for a late route.
+	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() && (!c.hasWatched.Load() || c.server.replays.primaries.checkRecentChange()) {
 		ending = replayguard.EndingReset
 	}
 	c.suspendHistory(ending)
