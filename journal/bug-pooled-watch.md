@@ -35,6 +35,9 @@ miss a new watched key, and one that collides in a full table. Transactions with
 In the retry period, each set of watched keys now aborts once whatever the usage, with and without a read after the `WATCH` (`TestFirstTransactionWithSecondWatchAborts`). The tester then used that abort up with other writes under the same watched key, so the command names and the positions of the watched keys count too.
 A rest that equals another thread's transaction in all of these is left. Values and other keys cannot count, because they change between the attempts of one transaction.
 
+**A second regression.** That tester saw 90% of a slot's transactions fail without any fault, beside asyncio clients that closed their TLS connection after each transaction. Such a close stays undecided for 250 ms, and the keys
+of its last watch counted as lost meanwhile. They now count only once they are orphans. The re-send is identical to the undecided write, so it waits for that and is then checked again (`TestCleanCloseAfterWatchedTransactionFailsNoOther`).
+
 **What remains, and why.** The rest of a transaction is byte for byte what a new caller may send, and a caller can pause for any time. A guard that never ends therefore refuses each unwatched transaction once for ever,
 and some watched ones always. So the periods end. After the retry period, a transaction passes if it names no lost key, or resembles aborted ones, and another thread came first
 (`TestLateTransactionOfRedisPyOnOtherKeyKeepsWatch`). A client that cannot reach a former primary which answers the probe can also be that late. A library that hides its name gives no evidence at all.

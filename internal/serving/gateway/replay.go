@@ -38,7 +38,8 @@ func (s *session) admitOperation(added *operation) bool {
 	if added.RequiresWatch != nil {
 		s.checkWatchedTransaction()
 	}
-	hasLostWatch := added == s.transaction && s.watch == nil && s.mayLackWatch()
+	isUnwatched, receivedAt := added == s.transaction && s.watch == nil, s.receivedAt
+	hasLostWatch := isUnwatched && s.mayLackWatch()
 	verdict := replayguard.VerdictNew
 	if !added.IsIdempotent {
 		if s.isInputSuspect {
@@ -53,6 +54,9 @@ func (s *session) admitOperation(added *operation) bool {
 		if number, verdict = s.recordWrite(added); verdict == replayguard.VerdictNew {
 			s.pipeline.history.Withdraw(number)
 		}
+	}
+	if hasWaited := s.receivedAt.After(receivedAt); hasWaited && isUnwatched && !hasLostWatch {
+		hasLostWatch = s.mayLackWatch()
 	}
 	switch {
 	case verdict == replayguard.VerdictReplay:

@@ -73,6 +73,7 @@ func (e *orphanEvidence) RecordAbort(signature uint64) (isFirst bool) {
 // nothing about it, so the result is true for the first one after a watch of its slot was abandoned, for all that name an
 // abandoned key, and during the library's retries for all on that slot that no caller without a WATCH is known to have sent.
 // A watch beyond maxWatchedKeyCount extends the last case to its whole lifetime.
+// The call must be repeated after WaitAndRecordWrite, because the watch of that identical write may have become an orphan.
 func (h *History) MayLackWatch(digest Digest, exec *command.Call) bool {
 	g := h.guard
 	g.mutex.Lock()
@@ -80,7 +81,7 @@ func (h *History) MayLackWatch(digest Digest, exec *command.Call) bool {
 	if !h.poolsWatch {
 		return h.mayHaveLostWatchLocked(digest, exec.Keys())
 	}
-	if len(g.orphans)+len(g.unsettledCounts) == 0 {
+	if len(g.orphans) == 0 {
 		return false
 	}
 	evidence := h.findEvidenceLocked(digest, exec)
@@ -97,5 +98,5 @@ func (h *History) MayContinueLostWatch(digest Digest, exec *command.Call) bool {
 	g := h.guard
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return h.poolsWatch && len(g.orphans)+len(g.unsettledCounts) > 0 && exec.MayContinueLostWatch(h.findEvidenceLocked(digest, exec))
+	return h.poolsWatch && len(g.orphans) > 0 && exec.MayContinueLostWatch(h.findEvidenceLocked(digest, exec))
 }

@@ -135,11 +135,8 @@ func (h *History) digestAllKeys(digest Digest, key []byte) Digest {
 	return h.digestSlot(digest, key).Add([]byte("all keys"))
 }
 
-// getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none. An unsettled record counts as a new orphan.
+// getLastExpiryLocked returns when the newest orphan of digest expires, or 0 if it has none.
 func (g *Guard) getLastExpiryLocked(digest Digest) time.Duration {
-	if g.unsettledCounts[digest] > 0 {
-		return g.clock + orphanLifetime
-	}
 	if orphans := g.orphans[digest]; len(orphans) > 0 {
 		return orphans[len(orphans)-1].expiresAt
 	}
@@ -151,7 +148,7 @@ func (h *History) isSlotAbandonedLocked(digest Digest, keys [][]byte) bool {
 		return false
 	}
 	watched := h.digestSlot(digest, keys[0])
-	return h.guard.getLastExpiryLocked(watched) > 0 || slices.Contains(h.lostSlots, watched)
+	return len(h.guard.orphans[watched]) > 0 || h.detachesWatch && h.guard.unsettledCounts[watched] > 0 || slices.Contains(h.lostSlots, watched)
 }
 
 // ExpectDetachedWatch says that the library has one connection, and sends its transaction on the next however that one ends.

@@ -186,3 +186,32 @@ func TestOtherWritesUnderSameWatchUseUpNoAbort(t *testing.T) {
 		c.watchKeys("{a}").send("MULTI", "DECR {a}", "EXEC").expectReplies("OK", "QUEUED", "nil")
 	})
 }
+
+func TestCleanCloseAfterWatchedTransactionFailsNoOther(t *testing.T) {
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		closing, other := f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()
+		closing.watchKeys("{a}").expectIncrement("[1]")
+		closing.sendCloseNotify()
+		other.expectOtherIncrement("[1]")
+		other.watchKeys("{a}other").expectOtherIncrement("[2]")
+		time.Sleep(time.Second)
+	})
+}
+
+// Both requests wait for the first attempt's outcome, and only one can take its record.
+func TestResentTransactionThatWaitsBesideIdenticalOneKeepsWatch(t *testing.T) {
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		time.Sleep(time.Second)
+		closing, clients := f.connectRedisPyWithTLS(), []*client{f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()}
+		closing.watchKeys("{a}").expectIncrement("[1]")
+		closing.sendCloseNotify()
+		for _, c := range clients {
+			c.send("MULTI", "INCR {a}", "EXEC")
+		}
+		f.changeForeignPrimary()
+		time.Sleep(time.Second)
+		for _, c := range clients {
+			c.expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		}
+	})
+}

@@ -115,6 +115,7 @@ func (c *connection) admitCall(call *command.Call) bool {
 	if verdict == replayguard.VerdictUnsettled {
 		c.pipeline.detach()
 		number, verdict = history.WaitAndRecordWrite(digest, 0, c.receivedAt.Add(minResendDelay))
+		hasLostWatch = hasLostWatch || call.MayHaveDetachedWatch() && c.mayLackWatch(account, digest, call)
 	}
 	switch {
 	case verdict == replayguard.VerdictReplay:
