@@ -9,3 +9,11 @@
   and the donor must have the same one, and a verified commit since then in its log. Storage beyond that commit, whose save trails by up to 1 s, must be sealed.
 - **Test:** `TestRestartedNodeDonatesToVoterWithShorterLog`, which also has ten donors that must refuse. On real processes the shard had no primary after 25 s before the fix, and has one after 0.9 s with it.
 - **Cost:** One more header in each request of a refill. A donor without that evidence still refuses: its disk is a copy, or it last followed a primary under an earlier release.
+
+## Still open: a donor whose last flush precedes the receiver's log
+
+- **Found by:** another tester (a model), on real processes, in 3 of 3 runs.
+- **Symptom:** A voter is rebuilt, so its log starts late. Within the 30 s of a flush all nodes crash, its donor stays down, and it restarts with damaged storage. The shard waits, and loses nothing.
+- **Cause:** A restarted node applies nothing until a primary verifies it, so it exports its last flush. `validateRefillCheckpoint` rejects storage from before the log's base.
+- **Not tried, for lack of time:** The donor could apply its log up to its verified commit, but a forced failover would then find more logs errant. Or it could spool that far, and the receiver could join the two logs,
+  which must keep the seal and the incarnation. Either changes what a voter votes with, and needs a long run of the simulator and a tester.
