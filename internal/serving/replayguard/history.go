@@ -122,6 +122,8 @@ type History struct {
 	poolsWatch  bool
 	caller      pooledCaller
 	watchedKeys []slot
+	// retainedRecords is set by RetainWatchedKeys and RecordWatchCommand.
+	retainedRecords []RecordNumber
 	// hasUnrecordedKeys is set once the watch has exceeded maxWatchedKeyCount.
 	hasUnrecordedKeys bool
 	// openSlots lists this history's entries in Guard.openWatches.

@@ -111,10 +111,22 @@ func (h *History) addWatchedKeysLocked(digests []Digest) (isRecorded bool) {
 func (h *History) RetainWatchedKeys() {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
+	h.retainedRecords = nil
 	for _, key := range h.watchedKeys {
-		h.appendRecordLocked(key)
+		h.retainedRecords = append(h.retainedRecords, h.appendRecordLocked(key))
 	}
 	h.watchedKeys = nil
+}
+
+// WithdrawRetainedWatch undoes the last RetainWatchedKeys and RecordWatchCommand, unless the history is suspended.
+func (h *History) WithdrawRetainedWatch() {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	if !h.isSuspended {
+		for _, number := range h.retainedRecords {
+			h.withdrawLocked(number)
+		}
+	}
 }
 
 // digestKey separates the two kinds of library.
@@ -191,6 +203,6 @@ func (h *History) RecordWatchCommand() {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	if h.watchCommand != 0 {
-		h.appendRecordLocked(h.guard.table.allocateSlot(h.watchCommand))
+		h.retainedRecords = append(h.retainedRecords, h.appendRecordLocked(h.guard.table.allocateSlot(h.watchCommand)))
 	}
 }

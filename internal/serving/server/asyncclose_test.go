@@ -65,7 +65,7 @@ func TestAnsweredWriteIsNotRepeatedIfCloseNotifyMayFollowRedirect(t *testing.T) 
 }
 
 func TestCloseNotifyAfterWatchedTransactionLosesNoWatch(t *testing.T) {
-	for hasChanged, expected := range map[bool]string{false: "[2]", true: "-UNCERTAIN"} {
+	for hasChanged, expected := range map[bool]string{false: "[OK]", true: "-UNCERTAIN"} {
 		runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
 			time.Sleep(time.Second)
 			c, other := f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()
@@ -75,7 +75,11 @@ func TestCloseNotifyAfterWatchedTransactionLosesNoWatch(t *testing.T) {
 				f.changeForeignPrimary()
 			}
 			c.sendCloseNotify()
-			other.expectIncrement(expected)
+			other.expectIncrement("[2]")
+			other.send("WATCH {a}", "UNWATCH").expectReplies("OK", "OK")
+			other.send("MULTI", "SET {a} 1", "EXEC") // The library's retry has no WATCH.
+			time.Sleep(time.Second)
+			other.expectReplies("OK", "QUEUED", expected)
 		})
 	}
 }

@@ -63,8 +63,6 @@ type connection struct {
 	hasRecordedWatch bool
 	// mayDiscardReplies is set with history for redis-py over TLS. Only its asyncio client sends close_notify.
 	mayDiscardReplies atomic.Bool
-	// hasWatched is set once history has recorded a WATCH.
-	hasWatched atomic.Bool
 
 	session  session
 	router   router

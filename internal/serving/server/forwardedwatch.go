@@ -19,6 +19,9 @@ const watchStreamIdleTimeout = time.Minute
 // call, but a client whose other commands have not made it reload the topology by then would stay until the node is gone.
 const watchRedirectDelay = 2 * redirectDelay
 
+// watchRefusalDuration gives the other commands of go-redis time to get MOVED, after one may have reached only a callback.
+const watchRefusalDuration = time.Second
+
 // watchStream is one client's own connection to the primary, which ties a watch to it.
 type watchStream struct {
 	*routing.Stream
@@ -28,6 +31,9 @@ type watchStream struct {
 	usedAt   time.Time
 	// refusalCount is that of the client's connection at its last forwarded WATCH or EXEC.
 	refusalCount uint64
+	// refusedAt is when a leaving node first refused a WATCH. isStaying is set if the client has not moved within watchRefusalDuration.
+	refusedAt time.Time
+	isStaying bool
 }
 
 // forwardedWatch describes the WATCH calls that a connection has forwarded for its latest transaction.
@@ -72,8 +78,15 @@ func (q *forwardQueue) mayStartWatchLocked(x *exchange, deposedAt time.Time) boo
 	if !x.Stream.IgnoresLastWatchRedirect() && time.Since(deposedAt) >= watchRedirectDelay {
 		return false
 	}
-	// After a refusal, the caller may have got MOVED after its commit, and be repeating the whole transaction.
-	return q.watchStream == nil || q.isInCallbackLocked(x.Stream)
+	stream := q.watchStream
+	if stream == nil || q.isInCallbackLocked(x.Stream) {
+		return true
+	}
+	if stream.refusedAt.IsZero() {
+		stream.refusedAt = time.Now()
+	}
+	stream.isStaying = time.Since(stream.refusedAt) >= watchRefusalDuration
+	return stream.isStaying
 }
 
 // isInCallbackLocked reports whether a request of stream may come from the function that has sent a forwarded WATCH. That keeps its
@@ -89,9 +102,9 @@ func (q *forwardQueue) forwardsEverything(stream *executor.Stream) bool {
 	return q.forwardsEverythingLocked(stream)
 }
 
-// A leaving node does redirect a callback, because only MOVED makes the other callers of that connection leave.
+// A leaving node does redirect a callback once, because only MOVED makes the other callers of that connection leave.
 func (q *forwardQueue) forwardsEverythingLocked(stream *executor.Stream) bool {
-	return q.isInCallbackLocked(stream) && !q.forwarder.isLeaving()
+	return q.isInCallbackLocked(stream) && (q.watchStream.isStaying || !q.forwarder.isLeaving())
 }
 
 // attachWatchLocked follows prepareWatchesLocked, and precedes the commands of request.

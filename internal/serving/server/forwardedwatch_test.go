@@ -196,6 +196,12 @@ func TestStoppingNodeRedirectsConnectionThatHasWatched(t *testing.T) {
 		c.send("WATCH {a}").expectReplies("OK")
 		c.expectIncrement("[1]")
 		c.send("GET {a}").send("WATCH {a}").expectReplies(movedToOther, "-UNAVAILABLE")
+
+		// The library has not reloaded, so all its requests come from callbacks.
+		time.Sleep(time.Second)
+		for range 2 {
+			c.send("WATCH {a}", "UNWATCH").send("GET {a}").expectReplies("OK", "OK", "1")
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -199,7 +200,8 @@ func TestCleanCloseAfterWatchedTransactionFailsNoOther(t *testing.T) {
 }
 
 // Both requests wait for the first attempt's outcome, and only one can take its record.
-func TestResentTransactionThatWaitsBesideIdenticalOneKeepsWatch(t *testing.T) {
+// The other executes once, as the caller without a WATCH has asked.
+func TestResentTransactionThatWaitsBesideIdenticalOneAddsNoExecution(t *testing.T) {
 	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
 		time.Sleep(time.Second)
 		closing, clients := f.connectRedisPyWithTLS(), []*client{f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()}
@@ -210,8 +212,9 @@ func TestResentTransactionThatWaitsBesideIdenticalOneKeepsWatch(t *testing.T) {
 		}
 		f.changeForeignPrimary()
 		time.Sleep(time.Second)
-		for _, c := range clients {
-			c.expectReplies("OK", "QUEUED", "-UNCERTAIN")
+		replies := []string{clients[0].takeReplies()[2], clients[1].takeReplies()[2]}
+		if slices.Sort(replies); !strings.HasPrefix(replies[0], "-UNCERTAIN") || replies[1] != "[2]" {
+			f.t.Errorf("replies=%q, expected UNCERTAIN and [2]", replies)
 		}
 	})
 }

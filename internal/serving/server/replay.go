@@ -100,7 +100,6 @@ func (c *connection) admitCall(call *command.Call) bool {
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
 	digest := account.AddCommands(call.VisitCommands)
 	if startsWatch {
-		c.hasWatched.Store(true)
 		if isRecorded := c.recordWatch(account, call); !isRecorded || !c.session.PoolsWatch {
 			return isRecorded
 		}
@@ -144,9 +143,10 @@ func (c *connection) recordEndOfInput() {
 	}
 	c.advanceHistory()
 	ending := replayguard.ClassifyHangUp(c.socket)
-	// Suspended records of a watch would fail other transactions, so those do not wait for a late route.
-	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() && (!c.hasWatched.Load() || c.server.replays.primaries.checkRecentChange()) {
-		ending = replayguard.EndingReset
+	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() {
+		if ending = replayguard.EndingReset; !c.output.hasPending() {
+			c.history.Load().WithdrawRetainedWatch() // The close may be clean, so it must fail only an identical transaction.
+		}
 	}
 	c.suspendHistory(ending)
 }
