@@ -23,7 +23,7 @@ then move only when the node stops, and the synchronous client repeats a whole p
 **Cost of that.** An application that opens an asyncio client over TLS for each request waits 250 ms between identical plain writes, and gets `UNCERTAIN` for all but the first in those 70 s. The synchronous client was measured as unaffected.
 
 At first such a close after an answered, watched transaction also counted as a lost watch. A tester (a model) showed that this failed 90% of a slot's transactions without any fault, and 99% after a switchover.
-Only the transaction itself is now remembered, since the library re-sends it unchanged (`TestCloseNotifyAfterWatchedTransactionLosesNoWatch`). If another caller's identical transaction takes that record, the re-send executes in its place.
+Only the transaction itself is now remembered, since the library re-sends it unchanged (`TestCloseNotifyAfterWatchedTransactionLosesNoWatch`). If another caller's identical transaction takes that record, the re-send executes without its watch (`TestDiscardedAbortOfAsyncioKeepsWatchBesideIdenticalTransaction`, an expected failure).
 
 **Open.** A re-send can still reach another node than the first attempt, if the library closes before it reads the former primary's reply. The new primary then sees what it would see
 for a new, identical write, as [after a crash](bug-direct-library-resend.md). `TestWriteOfAsyncioAppliesOnceAcrossSwitchover` is the expected failure. With `socket_timeout`, the library can also discard

@@ -8,6 +8,11 @@ a queued command of valkey-go and a `TRYAGAIN` during the election had the same 
 
 **Fix.** The code that writes a refusal records it, so no reason can omit that. Nothing more of that connection is forwarded until the node has led again, unless it watches keys.
 
+Another tester (a model) found two more gaps by reading; neither was reproduced on real processes. A stopping node answered `CLUSTERDOWN` to requests that it had not yet forwarded, after which
+redis-py repeats a whole pipeline. They now get `MOVED` (`TestShutdownRedirectsRequestsThatItHasNotSent`, seen to fail without that).
+A read after `READONLY` in the next part is answered locally, and misses the redirected write. Redirecting such reads for 1 s was tried and dropped: they look like any replica read after a `MOVED`,
+which `TestReplicaServesOnlyReadsThatAllowIt` requires to work. Such a read shows a committed prefix, like any other on a replica.
+
 **Test.** `TestNothingIsForwardedAfterRefusalOfItsConnection`, all of whose five cases failed without the fix.
 
 **Cost.** Such connections move to the new primary at once instead of gradually.

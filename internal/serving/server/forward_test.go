@@ -357,3 +357,14 @@ func TestStoppingNodeWaitsForClientThatItHasRedirected(t *testing.T) {
 		})
 	}
 }
+
+// CLUSTERDOWN would make redis-py repeat a whole pipeline.
+func TestShutdownRedirectsRequestsThatItHasNotSent(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.isPartitioned.Store(true)
+		s.former.Follow(2, "other")
+		c := s.former.connect().send("GET {a}", "TRANSFER {a}p {a} {a}to 1")
+		s.former.stop()
+		c.expectReplies(movedToOther, movedToOther)
+	})
+}

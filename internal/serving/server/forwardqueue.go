@@ -139,6 +139,11 @@ func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	request.isAnswered, q.lastReplyAt = true, time.Now()
+	// The stream has ended with this node. Neither this request nor a later one has had an effect.
+	if routing.ParseErrorCode(request.Reply) == errorcode.ClusterDown {
+		request.Reply = nil
+		request.exchange.Stream.RefuseBurst()
+	}
 	q.deliverReplies()
 	q.sendRequests()
 }

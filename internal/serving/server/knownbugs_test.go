@@ -103,3 +103,20 @@ func TestIdleConnectionsFitMemoryBudget(t *testing.T) {
 	knownissuetest.ExpectFailure(t, connectionSize*DefaultMaxConnections > heapBudget,
 		"an idle connection has grown by size=%d, expected at most %d", connectionSize, heapBudget/DefaultMaxConnections)
 }
+
+// The library has discarded the reply to an aborted EXEC, and re-sends the transaction without its WATCH.
+func TestDiscardedAbortOfAsyncioKeepsWatchBesideIdenticalTransaction(t *testing.T) {
+	var replies []string
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		time.Sleep(time.Second)
+		closing, other := f.connectRedisPyWithTLS(), f.connectRedisPyWithTLS()
+		closing.send("WATCH {a}").expectReplies("OK")
+		other.send("SET {a} 500").expectReplies("OK")
+		closing.expectIncrement("nil")
+		f.changeForeignPrimary()
+		closing.sendCloseNotify()
+		other.expectIncrement("-UNCERTAIN")
+		replies = f.connectRedisPyWithTLS().send("MULTI", "INCR {a}", "EXEC").takeReplies()
+	})
+	knownissuetest.ExpectFailure(t, replies[2] == "[501]", "EXEC got replies=%q, expected no execution", replies)
+}
