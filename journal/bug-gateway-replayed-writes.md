@@ -32,8 +32,9 @@ survived packet loss. Such a connection now takes its orphans back with its next
 redis-py's `transaction()` applied twice in 4 of 18 kills: it takes a lost reply for an abort, and its next attempt has other values. Its `WATCH` is now recorded like a write
 (`TestRedisPyRestartsNoCommittedTransactionAfterKill`). The record belongs to the pipeline of `EXEC`; in that of `WATCH`, a reset withdrew it. Another caller's identical `WATCH` can take it.
 
-A developer (a model) noticed that the asyncio client, over TLS, acknowledges and discards the replies that follow its close, which looked like a half-close. No close of redis-py counts as one now
-(`TestWriteOfRedisPyIsNotRepeatedAfterCloseThatDrainsItsReply`; not run on real processes).
+A developer (a model) noticed that the asyncio client, over TLS, acknowledges and discards the replies that follow its close, which looked like a half-close. A close of redis-py before its last reply no longer counts as one
+(`TestWriteOfRedisPyIsNotRepeatedAfterCloseThatDrainsItsReply`; not run on real processes). That first applied to every close, and a tester (a model) got `UNCERTAIN` for up to 97% of the next run of a loader
+whose writes of 5 KB had looked like one late pipeline (`TestCloseOfRedisPyAfterItsLastReplyFailsNoLaterWrite`).
 
 **Limits.** RESP marks neither the end of a pipeline nor the reading of a reply. The guard infers the first from the sizes and times of reads, and assumes the
 second after 1 s unless it [knows better](bug-unread-replies-forgotten.md). It cannot see a request that is re-sent to another gateway, or while the first connection still looks open.

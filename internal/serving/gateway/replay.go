@@ -139,13 +139,14 @@ func (c *connection) verifyHalfClose() {
 	if c.handleHangUp(); !c.pipeline.history.HasRecords() {
 		return
 	}
+	hasStoppedReading := c.session.PoolsWatch && c.pipeline.answeredCount.Load() != c.pipeline.requestCount.Load()
 	c.socket.Detach()
 	c.pipeline.dispatch()
 	wakeup.PollUntil(c.ctx, func() bool { return c.socket.IsReset() || c.advanceHistory(time.Now()) })
 	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
 	defer cancel()
 	wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
-	if c.isHalfClosed = !c.session.PoolsWatch && c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
+	if c.isHalfClosed = !hasStoppedReading && c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
 		c.pipeline.history.Settle(true)
 	} else {
 		c.abortForClient()

@@ -269,3 +269,19 @@ func TestWriteOfRedisPyIsNotRepeatedAfterCloseThatDrainsItsReply(t *testing.T) {
 		f.connect().expectReplies("INCR a", "-UNCERTAIN")
 	})
 }
+
+// Inputs of over 4 KiB count as parts of one pipeline, which here outlasts the library's timeout.
+func TestCloseOfRedisPyAfterItsLastReplyFailsNoLaterWrite(t *testing.T) {
+	write := "SET a " + strings.Repeat("x", 5000)
+	runGateway(t, Options{}, func(f *fixture) {
+		loader := f.connect()
+		loader.expectReplies("CLIENT SETINFO LIB-NAME redis-py;GET a", "+OK $-1")
+		for range 30 {
+			time.Sleep(100 * time.Millisecond)
+			loader.expectReplies(write, "+OK")
+		}
+		loader.socket.Close()
+		time.Sleep(time.Second)
+		f.connect().expectReplies(write, "+OK")
+	})
+}
