@@ -38,6 +38,7 @@ func TestRecoveryFromChangedOldCopyKeepsLaterWrites(t *testing.T) {
 				return true
 			})
 			h.check(h.Kill("home"))
+			h.check(h.Partition([]string{addedID}, laggingIDs)) // They must not copy its log before the recovery.
 			restoreStore()
 			h.check(h.StartProcesses(laggingIDs...))
 			h.waitForLogs(laggingIDs...)
@@ -55,7 +56,9 @@ func TestRecoveryFromChangedOldCopyKeepsLaterWrites(t *testing.T) {
 				h.run("add-node " + addedID + " --no-wait")
 				h.waitForLogs(addedID)
 			}
-			h.run("force-failover 0 --accept-data-loss", "continue from "+addedID)
+			h.run("force-failover 0 --accept-data-loss --no-wait --id forced", "continue from "+addedID)
+			h.check(h.Heal())
+			h.run("operations wait forced")
 			h.waitForNode(laggingIDs[0], "has the later member's log", func(status nodeapi.NodeStatus) bool {
 				return status.History.Contains(added.History.Last())
 			})
