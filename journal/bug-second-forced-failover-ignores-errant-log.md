@@ -22,3 +22,4 @@ Two other seeds of that run failed P3 on commit 0b530db:
 
 Seed 1400001156 was another error of the simulator. Its controller never admitted the certificate of a node that was added again, so a recovery of the store took that node for removed, and lacked a zone.
 In seed 1400010516 its operator started no spare node when a recovery asked for one. The refusal also named only `add-node`, which a restored store refuses, and now names the cluster file too.
+In seed 1400022496 a lossless recovery replaced one that had committed nothing, and the checker went on expecting that one's primary. It now cancels such a branch, as after a rebuild.

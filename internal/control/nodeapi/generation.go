@@ -25,8 +25,8 @@ func DescribeRecoveries(state shard.DurableState) (route Route) {
 	}
 	if election := state.Election; election != nil {
 		route.OriginEpoch, route.OriginStoreID = election.Origin.Epoch, election.Origin.StoreID
-		route.RecoveryEpoch = max(route.RecoveryEpoch, election.Origin.Epoch)
 	}
+	route.RecoveryEpoch = max(route.RecoveryEpoch, state.GetOriginEpoch())
 	if state.GetConflictingOrigin() != nil {
 		route.ConflictStoreID = state.StoreID
 	}

@@ -48,7 +48,7 @@ func (s Shard) findLatestUsedEpoch(marks shard.Marks) (epoch gtid.Epoch) {
 		epoch = max(epoch, mark.Committed.Epoch)
 	}
 	for _, health := range s.Health {
-		if epoch = max(epoch, health.Status.Durable.GetSupersedingEpoch()); health.Status.Durable.IsSuperseded() {
+		if epoch = max(epoch, health.Status.Durable.GetSupersedingEpoch(), health.Status.Durable.GetOriginEpoch()); health.Status.Durable.IsSuperseded() {
 			epoch = max(epoch, health.Status.Durable.PromisedEpoch)
 		}
 	}

@@ -150,3 +150,21 @@ func TestRecoveryTakesErrantLogOnlyIfForcedFailoverAbandonedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryWithoutStoreWarnsOfFailoverThatOnlySourceKnows(t *testing.T) {
+	const errantID = "east-reader0"
+	later := shard.Origin{StoreID: "forced", Epoch: gtid.Epoch(1).NextGeneration()}
+	errant := extendLog(setOrigin(loseStore(setCondition(newShard(0), Down, voterIDs...)), errantID, later), errantID, gtid.GTID{Epoch: 1, Sequence: 120})
+	errant = changeHealth(errant, errantID, func(health *Health) {
+		health.Status.Durable.Errant, health.Status.Durable.ErrantEpoch = true, later.Epoch+1
+	})
+	fenced := changeHealth(errant, errantID, func(health *Health) {
+		health.Status.Durable.RecordSupersession(nil)
+		health.Status.Durable.Election = nil
+	})
+	for name, shardView := range map[string]Shard{"errant": errant, "fenced": fenced} {
+		if plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); err != nil || plan.Report.LostEpoch != later.Epoch {
+			t.Errorf("with a source that is %s, PlanRecovery() = %+v, %v; expected lost_epoch=%d", name, plan.Report, err, later.Epoch)
+		}
+	}
+}

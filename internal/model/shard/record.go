@@ -81,6 +81,9 @@ type DurableState struct {
 	// SupersededBy is the epoch of a forced failover that the node has missed, from its fence until it boots from a store
 	// of that generation or a later one (S3). An earlier release drops it.
 	SupersededBy gtid.Epoch `json:"superseded_by,omitempty"`
+	// FormerOriginEpoch is, while Election is nil, an epoch of the last recovery that the node had joined or
+	// been told of before. An earlier release drops it.
+	FormerOriginEpoch gtid.Epoch `json:"former_origin_epoch,omitempty"`
 	// Errant is set once a primary has declared this node errant (T4).
 	Errant bool `json:"errant"`
 	// ErrantEpoch is the epoch of that primary. It means nothing without Errant, and an earlier release drops it.

@@ -30,12 +30,20 @@ func (s DurableState) GetSupersedingEpoch() gtid.Epoch {
 }
 
 // RecordSupersession must precede a change of StoreID to that of a record with origin, which may be nil.
-// It keeps what the node knows of a forced failover, so that an older store cannot take the node back.
+// It keeps what the node knows of a forced failover, so that the node stays a witness and an older store cannot take it back.
 func (s *DurableState) RecordSupersession(origin *Origin) {
-	s.SupersededBy = s.GetSupersedingEpoch()
+	s.SupersededBy, s.FormerOriginEpoch = s.GetSupersedingEpoch(), s.GetOriginEpoch()
 	if origin != nil && s.PromisedEpoch != 0 && origin.Epoch.Generation() > s.PromisedEpoch.Generation() {
 		s.SupersededBy = max(s.SupersededBy, origin.Epoch)
 	}
+}
+
+// GetOriginEpoch returns the epoch of the node's origin, or after a fence FormerOriginEpoch.
+func (s DurableState) GetOriginEpoch() gtid.Epoch {
+	if s.Election != nil {
+		return s.Election.Origin.Epoch
+	}
+	return s.FormerOriginEpoch
 }
 
 // IsSuperseded reports whether the node has met an epoch of a forced failover, on a stream, but still has

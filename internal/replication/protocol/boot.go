@@ -47,7 +47,7 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 		return
 	}
 	r.state.StoreID, r.state.FormatVersion = view.Record.StoreID, max(r.state.FormatVersion, shard.FormatVersion2)
-	r.state.SupersededBy = 0
+	r.state.SupersededBy, r.state.FormerOriginEpoch = 0, max(r.state.FormerOriginEpoch, r.state.SupersededBy)
 	if source := view.Record.RecoverySource; source != nil && source.ID == r.options.ID {
 		r.state.Errant = false // The recovery has made this log the history (S3).
 	}

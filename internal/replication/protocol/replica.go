@@ -106,6 +106,7 @@ type Replica struct {
 	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
 	isChosen       bool
 	isReadable     bool
+	hasLed         bool // An election has then checked the origin, in place of Options.MayServeReads.
 	readableFrom   gtid.Sequence
 	isRebuilding   bool
 	isComparingLog bool

@@ -8,6 +8,7 @@ import (
 )
 
 func (r *Replica) publish() {
+	r.hasLed = r.hasLed || r.leadership != nil
 	progress := shard.Progress{
 		FormatVersion: r.savedState.FormatVersion,
 		Accepting:     r.isAccepting(),
@@ -38,7 +39,7 @@ func (r *Replica) publish() {
 
 func (r *Replica) servesReads() bool {
 	isPermitted := r.options.MayServeReads == nil || r.options.MayServeReads(r.state.StoreID, r.getOrigin())
-	return r.isReadable && (isPermitted || r.leadership != nil)
+	return r.isReadable && (isPermitted || r.hasLed)
 }
 
 // GetStatus describes the replica to an operator.

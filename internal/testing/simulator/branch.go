@@ -53,6 +53,7 @@ func (c *checker) findBranch(epoch gtid.Epoch) *branch {
 func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position, report adminapi.Recovery, description []string) {
 	if slices.Contains(description, "no acknowledged write is lost") {
 		c.statistics["lossless_recovery"]++
+		c.cancelRecoveriesAfter(epoch)
 		return
 	}
 	if slices.ContainsFunc(description, func(line string) bool { return strings.HasSuffix(line, "the other voters cannot elect another") }) {
@@ -89,12 +90,17 @@ func (c *checker) wasLost(position gtid.Position) bool {
 	})
 }
 
-// recordRebuild takes a rebuild of the store from the primary of epoch. That cancels each later recovery, which must have committed nothing that a disk still shows.
+// recordRebuild takes a rebuild of the store from the primary of epoch.
 func (c *checker) recordRebuild(epoch gtid.Epoch) {
 	c.statistics["store_rebuild"]++
+	c.cancelRecoveriesAfter(epoch)
+}
+
+// cancelRecoveriesAfter continues the branch of epoch. Each later recovery must have committed nothing that a disk still shows.
+func (c *checker) cancelRecoveriesAfter(epoch gtid.Epoch) {
 	for ; c.firstEpoch > epoch; c.branch = c.branches[len(c.branches)-1] {
 		if c.commitEpoch != 0 && !c.findNode(c.configuration.Primary).hasDiskFault {
-			c.failf("S3", "the store is rebuilt from epoch=%d, which epoch=%d has replaced", epoch, c.commitEpoch)
+			c.failf("S3", "the store is recovered with epoch=%d, which epoch=%d has replaced", epoch, c.commitEpoch)
 		}
 		c.branches = c.branches[:len(c.branches)-1]
 	}

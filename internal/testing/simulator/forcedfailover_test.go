@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -138,7 +139,7 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 
 // TestOperationSeeds has found a bug with each of these seeds.
 func TestFixedOperationSeeds(t *testing.T) {
-	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156, 1400010516} {
+	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156, 1400010516, 1400022496, 1400030481} {
 		if _, err := RunOperations(seed, getTrace()); err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
 		}
@@ -239,4 +240,25 @@ func TestOldStoreTakesNoFencedVoterBack(t *testing.T) {
 		s.controller.requestAdoption(voter, nodeapi.AdoptStoreRequest{StoreID: record.StoreID, Origin: record.Origin})
 		s.expectThroughout(3*time.Second, "the voter refuses the old store", isFenced)
 	}, useOnlyVoters)
+}
+
+// A second recovery fences the survivors and never ends. The old voters reach only them.
+func TestSurvivorThatIsFencedAgainStaysWitness(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		replicas, voters := removeNodes(s.nodes, s.listVoters()...), s.listVoters()
+		s.forceFailoverTo(replicas...)
+		for _, n := range replicas {
+			s.controller.requestAdoption(n, nodeapi.AdoptStoreRequest{StoreID: "unfinished"})
+		}
+		s.separateFromStore(replicas...)
+		s.runFor(time.Second)
+		s.network.heal()
+		s.separateFromStore(s.nodes...)
+		s.waitUntil("the old voters fence themselves", func() bool {
+			return !slices.ContainsFunc(voters, func(n *node) bool {
+				return n.getRunningProcess() == nil || n.getStatus().Durable.GetSupersedingEpoch() == 0
+			})
+		})
+	}, useThreeVoters, useDistantZones)
 }
