@@ -19,6 +19,8 @@ Seeds found both, and tests then showed them on real processes.
 **Rejected.** Letting relays and readers fence themselves erases their marks, and stops their streams until a controller returns. Refusing reads changes nothing on disk.
 
 **Wrong turn.** At first only the present primary was exempt from that check, so a deposed one stopped its reads and resumed them later. Seed 1400030481 failed D4 for that.
+The check was also final, even if every survivor was silent. A tester (a model) started the node before its network, and read a lost key 10 s after the survivors had returned.
+The node now goes on asking, and stops its reads at the first witness (`TestWitnessThatAnswersLateStopsReads`).
 
 **Cost.** `add-node` takes up to 2 s longer on a shard that has ever been recovered. Without the store, a restarted replica serves reads after 1 s, or 3 s while a member is silent,
 and not at all while one member claims a later generation.

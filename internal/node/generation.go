@@ -52,11 +52,13 @@ func (n *node) watchGeneration(ctx context.Context) {
 	}
 }
 
-// runReadCheck asks the members for a later recovery, unless the store answers first.
+// runReadCheck asks the members for a later recovery, first all and then samples, until the store answers.
 func (n *node) runReadCheck(ctx context.Context) {
-	for wakeup.Sleep(ctx, generationCheckInterval) && !n.readCheck.HasPassed() {
+	listMembers := n.listOtherMembers
+	for wakeup.Sleep(ctx, generationCheckInterval) && !n.readCheck.HasReadStore() {
 		if election := n.directory.State().Election; election != nil && n.view.Load() != nil {
-			n.readCheck.ObserveRoutes(election.Origin, n.queryRoutes(ctx, n.listOtherMembers()))
+			n.readCheck.ObserveRoutes(election.Origin, n.queryRoutes(ctx, listMembers()))
+			listMembers = n.sampleOtherMembers
 		}
 	}
 }
@@ -137,10 +139,13 @@ func (n *node) requestGenerationCheck() bool {
 
 // sampleLaterRecovery reports whether any of generationSampleSize random members knows a recovery after that of origin.
 func (n *node) sampleLaterRecovery(ctx context.Context, origin shard.Origin) bool {
+	return nodeapi.HasWitness(origin, n.queryRoutes(ctx, n.sampleOtherMembers()))
+}
+
+func (n *node) sampleOtherMembers() []metadata.NodeSpec {
 	members := n.listOtherMembers()
 	rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
-	sample := n.queryRoutes(ctx, members[:min(len(members), generationSampleSize)])
-	return nodeapi.HasWitness(origin, sample)
+	return members[:min(len(members), generationSampleSize)]
 }
 
 func (n *node) queryRoutes(ctx context.Context, members []metadata.NodeSpec) []nodeapi.RouteReport {
