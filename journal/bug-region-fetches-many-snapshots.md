@@ -18,8 +18,9 @@ for each other had long expired. That wait now restarts with each sign of a tran
 Waiting for a successor brought that loop back through a third reader, in 1 of 40,000 new seeds (720004878). The first guess, that a node was taken for its own
 successor, changed nothing. A reader now waits for nobody once a descendant fetches a snapshot: `TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot`.
 
-**Still open.** A later tester killed the relays 1 s into their transfers, and 3 of 10 readers fetched over the long link in each of three runs. The extra ones had probably just adopted
-another reader as their parent, which does not call `awaitNode`. Every run converged within 40 s. No fix was tried, since two earlier changes of this wait caused rare rebuild loops.
+A later tester killed the relays 1 s into their transfers, and 3 of 10 readers fetched over the long link in each of three runs. A reader waited only for the nodes that it had asked after
+it learned that its next frame was purged. It now also waits for those that had stalled before (`TestOnlyFirstReaderFetchesSnapshotAfterRelayFailsEarly`, which fails without that), and 30,000 new seeds showed no rebuild loop.
+That costs such a reader up to 10 s. The fix is not confirmed on real processes: a new script that killed the relays as they began got one distant copy in two runs with it, and in two without.
 
 In 2 of 7 runs a reader also fetched a snapshot that was no newer than its data: the current donor was busy, and the next one was behind. A relay or reader now rejects such a donor
 (`TestReaderFetchesNoSnapshotThatItsLogCovers`). A voter does not, since its only donor may be a candidate whose storage cannot advance without it.

@@ -53,7 +53,9 @@ type parentSearch struct {
 	// tried lists the parents that were asked, and purged those that no
 	// longer had the next frame.
 	tried, purged []string
-	// purgedAt is the time of the first such answer.
+	// stalled lists the parents that answered without delivering, before the first of purged.
+	stalled []string
+	// purgedAt is the time of the first answer in purged.
 	purgedAt time.Duration
 	// awaitedUntil holds, for each node that lacks the next frame too, until when it may still fetch a snapshot.
 	awaitedUntil map[string]time.Duration
@@ -148,6 +150,8 @@ func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking
 	case !isWorking && now-s.openedAt >= progressTimeout && s.heardAt > s.openedAt:
 		if len(u.search.purged) > 0 {
 			u.search.awaitNode(s.parent, max(u.search.purgedAt+regionSnapshotWait, u.search.successorAwaitedUntil))
+		} else if !slices.Contains(u.search.stalled, s.parent) {
+			u.search.stalled = append(u.search.stalled, s.parent)
 		}
 		u.failStream(s, "parent makes no progress")
 		u.retry.dueAt = now + returnInterval
@@ -260,6 +264,9 @@ func (u *upstream) handleRefusal(now time.Duration, s *stream, reason RefusalRea
 	if reason == RefusalPurged && !slices.Contains(u.search.purged, s.parent) {
 		if u.search.purged = append(u.search.purged, s.parent); len(u.search.purged) == 1 {
 			u.search.purgedAt = now
+			for _, id := range u.search.stalled { // This pass does not ask them again.
+				u.search.awaitNode(id, now+regionSnapshotWait)
+			}
 		}
 	} else if reason == RefusalRebuilding {
 		u.search.awaitNode(s.parent, now+regionSnapshotWait)

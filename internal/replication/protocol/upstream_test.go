@@ -316,3 +316,38 @@ func TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot(t *testing.T) {
 		t.Errorf("streams=%v, expected a snapshot", s.parents)
 	}
 }
+
+// The readers ask each other before they learn that their next frame is purged.
+func TestOnlyFirstReaderFetchesSnapshotAfterRelayFailsEarly(t *testing.T) {
+	listFetchingReaders := func(relayFailsAt time.Duration) (ids []string) {
+		readers := []*upstreamScript{newUpstreamScript(t, "reader1", "relay1"), newUpstreamScript(t, "reader2", "relay1"), newUpstreamScript(t, "reader3", "relay1")}
+		for range 3 * time.Minute / reconnectInterval {
+			for _, s := range readers {
+				if s.needsSnapshot {
+					continue
+				}
+				for _, id := range slices.Sorted(maps.Keys(s.parents)) {
+					reason := RefusalBehind
+					switch parent := s.parents[id]; {
+					case parent == "relay1" && s.now < relayFailsAt, slices.Contains(ids, parent):
+						reason = RefusalRebuilding
+					case parent == "relay1":
+						continue
+					case !strings.HasPrefix(parent, "reader"):
+						reason = RefusalPurged
+					}
+					s.upstream.handleRefusal(s.now, s.upstream.findStream(id), reason)
+				}
+				if s.wait(reconnectInterval); s.needsSnapshot {
+					ids = append(ids, s.tree.self.ID)
+				}
+			}
+		}
+		return ids
+	}
+	for _, relayFailsAt := range []time.Duration{time.Minute, time.Second, 0} {
+		if ids := listFetchingReaders(relayFailsAt); len(ids) != 1 {
+			t.Errorf("readers=%v fetch a snapshot from another region after the relay fails at time=%v, expected one", ids, relayFailsAt)
+		}
+	}
+}
