@@ -65,10 +65,15 @@ func (s Shard) ExtendOldCopy(unlisted Shard) Shard {
 
 // isUnrecordedMember reports whether node id has received data under this store, which knows it neither as a
 // member nor as a removed one. Revisions do not show that, since each command on an old copy raises them.
+// A node that is behind a member proves nothing: release 8207e64 recorded no removal.
 func (s Shard) isUnrecordedMember(id string, status nodeapi.NodeStatus) bool {
 	_, isMember := s.Layout.Nodes[id]
 	_, wasRemoved := s.Layout.MinIssueTimes[id]
-	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && status.History.Last().Sequence > 0
+	last := status.History.Last()
+	isBehind := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+		return s.hasUsableLog(node.ID) && s.Health[node.ID].Status.History.Last().Compare(last) > 0
+	})
+	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && last.Sequence > 0 && !isBehind
 }
 
 // checkUnlistedLogs refuses to continue from sourceID while a node outside the layout has a later log. Only the operator

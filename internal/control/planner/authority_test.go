@@ -227,7 +227,12 @@ func TestRecoveryAddsNoRemovedOrEmptyNode(t *testing.T) {
 	removed.Layout.MinIssueTimes[id] = metadata.AllRevoked
 	lacking, unlistedEmpty := unlistNode(changeHealth(newShard(0), id, func(health *Health) { health.Status.History = gtid.Set{} }), id)
 	removed.Layout.Revision, lacking.Layout.Revision = removed.Layout.Revision+1, lacking.Layout.Revision+1
-	for name, shardView := range map[string]Shard{"removed": removed.ExtendOldCopy(unlistedRemoved), "empty": lacking.ExtendOldCopy(unlistedEmpty)} {
+	// Release 8207e64 has left no record of this removal, and the shard has gone on.
+	unrecorded, unlistedBehind := unlistNode(extendLog(newShard(0), "v1", gtid.GTID{Epoch: 1, Sequence: 500}), id)
+	unrecorded.Layout.Revision += 2
+	for name, shardView := range map[string]Shard{
+		"removed": removed.ExtendOldCopy(unlistedRemoved), "empty": lacking.ExtendOldCopy(unlistedEmpty), "lagging": unrecorded.ExtendOldCopy(unlistedBehind),
+	} {
 		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
 		if _, isMember := plan.Layout.Nodes[id]; err != nil || isMember || NeedsRecovery(shardView) {
 			t.Errorf("the %s node has is_member=%t after PlanRecovery() = %v, and NeedsRecovery() = %t", name, isMember, err, NeedsRecovery(shardView))
