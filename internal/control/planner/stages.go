@@ -128,12 +128,13 @@ func buildRebalance() Stage {
 }
 
 func buildRoleChange(isSelected selector, role shard.Role) Stage {
+	isPromotion := role == shard.RoleVoter // Voters that have missed a demotion may have elected that node.
 	return Stage{
 		edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
 			if node.Role == role {
 				return nil
 			}
-			if node.ID == shard.Record.Primary {
+			if node.ID == shard.Record.Primary && !isPromotion {
 				return fmt.Errorf("node=%s became the primary; repeat the command", node.ID)
 			}
 			setRole(shard.Layout, node, role)

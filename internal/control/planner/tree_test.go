@@ -248,3 +248,14 @@ func checkTree(t *rapid.T, shard Shard) {
 		t.Fatalf("a second repair with the same health made changes: %v", changes)
 	}
 }
+
+// Voters that have missed a demotion can elect that node while the store is down.
+func TestElectedReaderCanBecomeVoterAgain(t *testing.T) {
+	elected := newShard(0)
+	id := elected.Record.Primary
+	setRole(elected.Layout, elected.Layout.Nodes[id], shard.RoleReader)
+	changed := mustExecute(t, elected, adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{id}, Role: shard.RoleVoter})
+	if node := changed.Layout.Nodes[id]; node.Role != shard.RoleVoter || !node.Promotable || changed.Record.Primary != id {
+		t.Errorf("node=%+v beside primary=%s; expected a promotable voter that stays the primary", node, changed.Record.Primary)
+	}
+}
