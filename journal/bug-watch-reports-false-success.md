@@ -23,6 +23,8 @@ With a dialer that timed out and a killed primary, 6 of 6 such calls returned ni
 **A bug of the fix**, found by a tester (a model). The function of `Watch` keeps its connection after `EXEC`. A further command got `MOVED`, so 78 of 78 calls committed and then returned that error.
 Every request of such a connection is now forwarded (`TestRequestAfterForwardedTransactionIsForwarded`). The node cannot tell those from other callers of the pool, which need a `MOVED` before it stops.
 A stopping node therefore redirects them, and then refuses that connection's `WATCH` for 1 s. If the client is still there, everything is forwarded again, so this happens once for each connection. Refusing until the reload cost 56 s of errors.
+A client whose plain commands miss that second stays until its reload, so a power-off after the drain stalled one for 55 s; 8207e64 did not (`TestRarePlainCommandMovesGoRedisOffLeavingNode`, an expected failure).
+Repeating the `MOVED` would move it, but each one can turn a committed call into an error that the application retries. That was not built.
 That at first left out drains: after one, switching the node off stalled an application for 55 s. A drained node now acts as a stopping one (`TestDrainedNodeRedirectsClientsThatWatch`).
 The tester also showed that a pipeline of alternating reads and writes inside the function gets `UNAVAILABLE` after 500 ms (`TestLongPipelineInForwardedWatchSucceeds`, an expected failure).
 Each forwarded write waits for the read before it. Storing the replies of those reads, as the gateway does, was not tried.

@@ -120,3 +120,20 @@ func TestDiscardedAbortOfAsyncioKeepsWatchBesideIdenticalTransaction(t *testing.
 	})
 	knownissuetest.ExpectFailure(t, replies[2] == "[501]", "EXEC got replies=%q, expected no execution", replies)
 }
+
+// The first MOVED reaches a callback, which does not make the library reload the topology.
+func TestRarePlainCommandMovesGoRedisOffLeavingNode(t *testing.T) {
+	var replies []string
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect().nameLibrary("go-redis")
+		time.Sleep(redirectDelay)
+		s.former.server.WaitForRedirects(s.former.t.Context())
+		c.send("WATCH {a}", "UNWATCH").send("GET {a}").send("WATCH {a}").expectReplies("OK", "OK", movedToOther, "-UNAVAILABLE")
+		time.Sleep(watchRefusalDuration)
+		c.send("WATCH {a}", "UNWATCH").expectReplies("OK", "OK")
+		time.Sleep(time.Second)
+		replies = c.send("SET {a} 1").takeReplies()
+	})
+	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"OK"}), "SET got replies=%q, expected MOVED", replies)
+}
