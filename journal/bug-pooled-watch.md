@@ -47,5 +47,5 @@ Neither does one that moves to another gateway, which has no records of the firs
 `TestThreadsOfRedisPyPassNoWatch` runs 16 threads of the real library through switchovers, kills, hangs of 17 s and restarts of the gateway. With seed 2 and eight faults each, 9 direct transactions passed their watch before the fix, and 6 through the gateway. None did after it.
 Its first version had no writer besides the threads, which all wait during a hang, and it passed a build without the probe.
 
-**Cost.** In that run a fault came every 20 to 37 s, and unwatched transactions were never retried: 97% of the direct ones failed, against 25% before, and 72% against 56% through the gateway. Accounts that do not mix them with `WATCH` on a slot are unaffected.
+**Cost.** In that run a fault came every 20 to 37 s, and unwatched transactions were never retried: 97% of the direct ones failed, against 25% before, and 72% against 56% through the gateway. With all later repairs and seed 4, none passed its watch, and 97% of the unwatched ones failed on both routes. After one switchover the refusals ended in 15.2 s, and after one kill in 17.5 s. Accounts that do not mix them with `WATCH` on a slot see only aborts.
 A transaction with fewer `WATCH` calls than its account's others can abort for the whole retry period, which a silent voter extends to 20 minutes. An account's markers take at most 3.4 MB. Speed was not measured.
