@@ -32,23 +32,28 @@ func (h *harness) killHome() {
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
 }
 
+// startAfterTwoRecoveries returns a shard with a primary among earlierIDs, which are cut off, and one among laterIDs.
+func startAfterTwoRecoveries(t *testing.T, earlierIDs, laterIDs []string) *harness {
+	h := startTwoRegions(t, false)
+	h.killHome()
+	h.check(h.Stop(laterIDs...))
+	h.run("force-failover 0 --accept-data-loss")
+	h.writeKey("earlier")
+	h.check(h.Partition(earlierIDs, nil))
+	h.destroy(controllerIDs...)
+	h.check(h.StartProcesses(laterIDs...))
+	h.startControllers()
+	h.waitForLogs(laterIDs...)
+	h.run("recover-store --accept-data-loss")
+	return h
+}
+
 func TestForcedFailoversFromTwoStoresLeaveOnePrimary(t *testing.T) {
 	t.Parallel()
 	earlierIDs, laterIDs := []string{"s0-relay1", "s0-reader2"}, []string{"s0-reader1", "s0-reader3"}
 	for keptKey, discardedIDs := range map[string][]string{"earlier": laterIDs, "later": earlierIDs} {
 		t.Run(keptKey, func(t *testing.T) {
-			h := startTwoRegions(t, false)
-			h.killHome()
-			h.check(h.Stop(laterIDs...))
-			h.run("force-failover 0 --accept-data-loss")
-			h.writeKey("earlier")
-			h.check(h.Partition(earlierIDs, nil))
-			h.destroy(controllerIDs...)
-			h.check(h.StartProcesses(laterIDs...))
-			h.startControllers()
-			h.waitForLogs(laterIDs...)
-			h.run("recover-store --accept-data-loss")
-
+			h := startAfterTwoRecoveries(t, earlierIDs, laterIDs)
 			h.check(h.Heal())
 			for _, id := range earlierIDs {
 				h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -99,6 +100,30 @@ func TestVoterWithDamagedSyncPointKeepsItsVote(t *testing.T) {
 	}
 	runScenario(t, newScript(0), useThreeVoters, useOnlyVoters)
 	runFailingScenario(t, "scenario", newScript(1), useThreeVoters, useOnlyVoters)
+}
+
+// TestVoterWithDamagedAppliedFramesIsElectedBesideLaggingOne is the same case with a verified commit, which earlier releases do not save.
+func TestVoterWithDamagedAppliedFramesIsElectedWithoutVerifiedCommit(t *testing.T) {
+	newScript := func(isDamaged bool) func(*scenario) {
+		return func(s *scenario) {
+			source, lagging := s.others[0], s.others[1]
+			lagging.powerOffIndefinitely()
+			s.runFor(1500 * time.Millisecond)
+			s.primary.powerOffIndefinitely()
+			s.runFor(2 * maintenanceInterval)
+			state := source.process.directory.State()
+			state.HasUnverifiedBase, state.Election = isDamaged, new(*state.Election)
+			state.Election.VerifiedCommit, source.hostMarks[0].VerifiedCommit = gtid.GTID{}, gtid.GTID{}
+			s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
+			source.kill()
+			source.start()
+			lagging.restorePower()
+			s.expectWriteWithin(resumeTimeout)
+		}
+	}
+	useShortLog := func(c *config) { c.segmentSize, c.retentionSize = 512, 1024 }
+	runScenario(t, newScript(false), useThreeVoters, useOnlyVoters, useShortLog)
+	runFailingScenario(t, "scenario", newScript(true), useThreeVoters, useOnlyVoters, useShortLog)
 }
 
 // Each writer reaches only one voter, and reports to it while another one leads.

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/base/knownissuetest"
+)
+
+// The tests in this file show the README's known issues, and are expected to fail.
+
+// The first client has read its reply, so the second write is a new one.
+func TestNewWriteSucceedsAfterKillOfGateway(t *testing.T) {
+	var reply string
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies("INCR a", ":1")
+		restart()
+		reply = f.connect().send("INCR a").readReplies(1)
+	})
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNCERTAIN"), "a new INCR got reply=%q, expected 2", reply)
+}
+
+func TestUnrelatedTransactionSucceedsAfterRestartOfGateway(t *testing.T) {
+	var replies string
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies("WATCH a", "+OK")
+		restart()
+		time.Sleep(30 * time.Second)
+		replies = f.connect().send("MULTI;SET d 1;EXEC").readReplies(3)
+	})
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(replies, "+OK +QUEUED -UNAVAILABLE"), "the transaction got replies=%q, expected an execution", replies)
+}
+
+// The gateway cannot inspect a socket of another host, so reading a reply here stands for that host's kernel alone.
+func TestWriteAppliesOnceIfRemoteClientSendsWithoutReading(t *testing.T) {
+	var reply string
+	runWithRestart(t, func(f *fixture, restart func()) {
+		client := f.connect()
+		client.expectReplies("CLIENT SETINFO LIB-NAME ioredis;INCR a", "+OK :1")
+		for range 30 {
+			time.Sleep(100 * time.Millisecond)
+			client.send("INCR b").readReplies(1)
+		}
+		restart()
+		reply = f.connect().send("INCR a").readReplies(1)
+	})
+	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}
