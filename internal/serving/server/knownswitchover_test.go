@@ -107,20 +107,18 @@ func newGoRedisClusterClient(dial func(ctx context.Context, address string) (net
 
 // Watch alone reloads the topology only once a minute.
 func TestGoRedisThatOnlyWatchesLeavesDrainedNode(t *testing.T) {
-	var err error
+	var hasLeft atomic.Bool
 	runSuccession(t, Options{}, func(s *succession) {
 		library := newGoRedisClusterClient(func(ctx context.Context, address string) (net.Conn, error) {
 			if address == "other:6379" {
+				hasLeft.Store(true)
 				return s.successor.pipes.dial(ctx)
 			}
 			return s.former.pipes.dial(ctx)
 		})
 		defer library.Close()
-		watchKey := func() error {
-			return library.Watch(s.former.t.Context(), func(*goredis.Tx) error { return nil }, "{a}")
-		}
 		for second := range 30 {
-			if err := watchKey(); err != nil {
+			if err := library.Watch(s.former.t.Context(), func(*goredis.Tx) error { return nil }, "{a}"); err != nil {
 				s.former.t.Fatalf("Watch returned error=%v at second=%d", err, second)
 			}
 			if second == 0 {
@@ -128,10 +126,8 @@ func TestGoRedisThatOnlyWatchesLeavesDrainedNode(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		s.former.stop()
-		err = watchKey()
 	})
-	knownissuetest.ExpectFailure(t, errors.Is(err, context.DeadlineExceeded), "after the drained node's stop, Watch returned error=%v", err)
+	knownissuetest.ExpectFailure(t, !hasLeft.Load(), "has_left=%t at 30 s after the drain, expected a connection to the new primary", hasLeft.Load())
 }
 
 // The client has read its reply before it closes, so the second write is a new one.
