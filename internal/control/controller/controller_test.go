@@ -3,8 +3,10 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func (s *simulation) setSwitchoverHook(hook func(context.Context) error) {
@@ -74,6 +77,21 @@ func TestSwitchoverNamesPrimaryThatFailoverChose(t *testing.T) {
 	if step.Successor != primary || !slices.Contains(step.Changes, primary+" became the primary instead") {
 		t.Errorf("successor=%s with changes=%q; expected primary=%s", step.Successor, step.Changes, primary)
 	}
+}
+
+func TestDrainOutlastsRefusalsOfDeposedPrimary(t *testing.T) {
+	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	primary, failing := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0].Primary, s.Shards[0]
+	getFirstRefusalTime := sync.OnceValue(time.Now)
+	s.setSwitchoverHook(func(context.Context) error {
+		isPublished := time.Since(getFirstRefusalTime()) > refusalTimeout+time.Second
+		failing.Change(s.ctx, func() { failing.DeposedID, failing.IsDown[primary] = primary, isPublished })
+		if isPublished {
+			failing.Change(s.ctx, func() { failing.DeposedID, failing.IsDown[primary] = "", false })
+		}
+		return fmt.Errorf("%w: the epoch has ended", protocol.ErrSwitchoverRefused)
+	})
+	s.execute(adminapi.Request{Kind: adminapi.KindDrain, Target: primary})
 }
 
 func TestRequestsAreIdempotentAndAudited(t *testing.T) {

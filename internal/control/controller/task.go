@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
@@ -13,6 +14,8 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 const (
@@ -166,6 +169,8 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 		t.setDetail(progress.Pending)
 		result, err := t.switchOver(ctx, shard.Shard, progress.Successor)
 		switch {
+		case t.isRefusalOutdated(ctx, shard.Shard, err):
+			return shard.Record.Primary + " is no longer the primary; waiting for the store to name its successor", nil
 		case jsonhttp.IsRefusal(err):
 			return "", fmt.Errorf("primary=%s refused the switchover: %w", shard.Record.Primary, err)
 		case err != nil:
@@ -175,6 +180,18 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 		t.adoptSuccessor(result.Primary)
 		return progress.Pending, nil
 	})
+}
+
+// isRefusalOutdated reports whether the primary of stored has started no switchover, and no longer leads that epoch.
+// Its refusal then says nothing of the present primary, which a slow store may name only after refusalTimeout.
+func (t *task) isRefusalOutdated(ctx context.Context, stored metadata.Shard, refusal error) bool {
+	if !jsonhttp.IsRefusal(refusal) || !strings.HasPrefix(refusal.Error(), protocol.ErrSwitchoverRefused.Error()) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	status, err := t.nodes.PollStatus(ctx, stored.Layout.Nodes[stored.Record.Primary].AdminAddress, time.Now())
+	return err == nil && (status.Role != shard.RolePrimary || status.PrimaryEpoch != stored.Record.PrimaryEpoch)
 }
 
 // isSuccessorFixed reports whether only the planned successor serves the request's purpose.

@@ -26,6 +26,8 @@ type Shard struct {
 	// divergent ones give another checksum.
 	IsDown, IsSilent, IsDivergent map[string]bool
 	events                        map[string][]shard.Event
+	// DeposedID names a primary that has lost its role, which the store does not know yet.
+	DeposedID string
 	// OnSwitchover, unless nil, runs before each switchover.
 	OnSwitchover func(ctx context.Context) error
 }
@@ -95,6 +97,8 @@ func (n node) GetStatus() nodeapi.NodeStatus {
 	for _, peer := range n.view.Plan.Peers {
 		switch {
 		case peer.ID != n.nodeID:
+		case peer.ID == n.DeposedID:
+			status.Role, status.State = peer.Role, shard.StateConnecting
 		case peer.ID == status.Primary:
 			status.Role, status.State = shard.RolePrimary, shard.StateLeading
 		case peer.Parent == "":
