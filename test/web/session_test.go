@@ -81,3 +81,25 @@ func TestSigningInAndOut(t *testing.T) {
 	page.waitUntil(`window.restoredNodeCount === 0`)
 	page.waitForText("#sign-in-error", "the session has ended")
 }
+
+func TestStatusThatArrivesAfterPageHideIsNotCached(t *testing.T) {
+	page := openPage(t, devtest.Start(t, devcluster.Options{}).Config)
+	page.waitForCount(".node", 8)
+	page.evaluate(`const originalFetch = fetch;
+		window.fetch = async (url, options) => {
+			const response = await originalFetch(url, options);
+			if (!url.pathname.endsWith("/status") || !response.ok) return response;
+			const status = await response.json();
+			[window.fetch, window.isStatusHeld] = [originalFetch, true];
+			await new Promise((resolve) => addEventListener("pagehide", resolve));
+			return { ok: true, json: async () => status };
+		};
+		addEventListener("pageshow", () => { window.restoredNodeCount = document.querySelectorAll(".node").length })`)
+	page.waitUntil(`window.isStatusHeld`)
+	page.evaluate(`location.href = "healthz"`)
+	page.waitUntil(`location.pathname === "/healthz" && document.readyState === "complete"`)
+	page.evaluate(`history.back()`)
+	page.waitUntil(`window.restoredNodeCount !== undefined`)
+	page.expectTrue(`window.restoredNodeCount === 0`)
+	page.waitForCount(".node", 8)
+}

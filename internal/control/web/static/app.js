@@ -26,6 +26,8 @@ const page = findElement("#page", HTMLElement);
  */
 let snapshot;
 let refreshError = "";
+/** Aborted when the page enters the back-forward cache, and replaced when it is restored. */
+let pageVisit = new AbortController();
 /** @type {Operation[]} */
 let operations = [];
 let areOperationsCurrent = false;
@@ -73,8 +75,10 @@ function renderPage() {
 }
 
 async function refreshSnapshot() {
+  const { signal } = pageVisit;
   try {
     const [identity, status] = await Promise.all([snapshot?.identity ?? getIdentity(), getStatus()]);
+    if (signal.aborted) return;
     const operationID = readParameters().get("operation");
     if (!snapshot && operationID) followOperation(operationID);
     snapshot = { identity, status, time: Date.now() };
@@ -151,11 +155,16 @@ page.addEventListener("click", (event) => {
 addEventListener("hashchange", renderPage);
 // The back-forward cache must keep no data, because the session may end or change before the page is restored.
 addEventListener("pagehide", () => {
+  pageVisit.abort();
   [snapshot, refreshError] = [undefined, "the controller has not answered yet"];
   document.querySelector("dialog")?.close();
   renderPage();
 });
-addEventListener("pageshow", ({ persisted }) => persisted && refreshSnapshot().then(renderPage));
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  pageVisit = new AbortController();
+  void refreshSnapshot().then(renderPage);
+});
 document.addEventListener("visibilitychange", renderPage);
 setInterval(() => {
   if (snapshot && Date.now() - snapshot.time >= maxSnapshotAgeMs && !page.classList.contains("stale")) renderPage();
