@@ -10,3 +10,6 @@
 
 **Still open.** No voter that it knows runs. The relays and readers have the view too, but a stolen key of one could then name itself a voter. That needs layouts that a controller has signed.
 `TestReturningVoterFindsAddedVoterWithoutKnownOnes` is an expected failure.
+
+Another tester (a model) found that a voter which has missed a `readdress` does not ask while it follows a primary. When that died, the two running voters of three elected nobody, in 2 of 2 runs.
+Asking whenever the store is silent would close that, and was not tried. `TestVoterWithPrimaryAsksForChangedAddresses` is the expected failure. It checks only whether the voter asks.

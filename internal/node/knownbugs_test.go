@@ -22,3 +22,17 @@ func TestRefillAcceptsDonorWhoseFlushPrecedesItsLog(t *testing.T) {
 	err := receiver.validateRefillCheckpoint(flush)
 	knownissuetest.ExpectFailure(t, strings.Contains(fmt.Sprint(err), "precedes the log"), "the donor's checkpoint got error=%v, expected none", err)
 }
+
+// A voter asks the others for their views only if mayLackMembers. Once its primary is lost, it asks only at the addresses that it has.
+func TestVoterWithPrimaryAsksForChangedAddresses(t *testing.T) {
+	var isAsking bool
+	runShardTest(t, func(s *testShard, primary *testVoter, others []*testVoter) {
+		returning := others[0]
+		s.waitUntilApplied(s.write(1), returning)
+		isAsking = returning.mayLackMembers()
+		requireNoError(t, primary.shutDown())
+		requireNoError(t, others[1].shutDown())
+		s.waitUntil("the voter asks without a primary", returning.mayLackMembers)
+	})
+	knownissuetest.ExpectFailure(t, !isAsking, "a voter with a primary has is_asking=%t, expected true", isAsking)
+}
