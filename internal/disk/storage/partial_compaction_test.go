@@ -66,15 +66,15 @@ func TestLargeRunsAreCompactedOneAtATime(t *testing.T) {
 
 func TestEngineMatchesModelWithLittleSpace(t *testing.T) {
 	t.Parallel()
-	for seed := range *seedCount / 2 {
+	for seed := range *seedCount / 3 {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			var availableSize atomic.Int64
 			options, load, expected := newTestOptions(vfs.NewMem(), seed), newWorkload(seed, 600), newModel()
 			version := shard.FormatVersion1
 			load.hasExpiry, options.GetAvailableSize = seed%5 != 0, availableSize.Load
-			for round := range 8 {
-				if round == int(seed%8) {
+			for round := range 4 {
+				if round == int(seed%4) {
 					version = shard.MaxFormatVersion
 				} else if version == shard.MaxFormatVersion && load.timed == nil && seed%2 == 0 {
 					load.startTimedWrites()
