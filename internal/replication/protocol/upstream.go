@@ -83,6 +83,9 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	if tree.planned != u.planned {
 		u.planned, u.plannedError, u.retry, u.search.isNext = tree.planned, "", pacer{}, false
 		u.closeStreams(u.isCandidateStream)
+		if u.planned.mode == ModeTail {
+			u.search.startedAt = now // A request to a silent node would delay the next one to the new leader.
+		}
 	}
 	isWorking := u.current != nil && !u.current.isSilent(now) && now-u.current.progressAt < stallTimeout
 	if isWorking {

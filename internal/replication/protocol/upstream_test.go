@@ -351,3 +351,23 @@ func TestOnlyFirstReaderFetchesSnapshotAfterRelayFailsEarly(t *testing.T) {
 		}
 	}
 }
+
+// Only a refused connection shows that the new leader has died, so no request to a silent node may delay the next attempt.
+func TestVoterThatOutwaitedItsLeaderRetriesTheNextOne(t *testing.T) {
+	s := newUpstreamScript(t, "voter2", "")
+	s.tree.peers = append(s.tree.peers, shard.Peer{ID: "voter3", Role: shard.RoleVoter, Region: "home"})
+	s.tree.planned = source{parent: "voter1", mode: ModeTail, epoch: 1}
+	s.wait(0)
+	s.deliver("voter1", true)
+	for s.now < 2*parentTimeout {
+		s.wait(reconnectInterval)
+	}
+	s.upstream.closeAllStreams()
+	s.tree.primary, s.tree.planned = "voter3", source{parent: "voter3", mode: ModeTail, epoch: 2}
+	s.wait(0)
+	for range 3 {
+		s.refuse(RefusalUnavailable, "voter3")
+		s.wait(reconnectInterval)
+		s.expectStreams("voter3")
+	}
+}
