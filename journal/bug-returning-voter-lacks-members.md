@@ -13,3 +13,8 @@
 
 Another tester (a model) found that a voter which has missed a `readdress` does not ask while it follows a primary. When that died, the two running voters of three elected nobody, in 2 of 2 runs.
 Asking whenever the store is silent would close that, and was not tried. `TestVoterWithPrimaryAsksForChangedAddresses` is the expected failure. It checks only whether the voter asks.
+
+That tester showed two more outages on real processes, each in 2 of 2 runs. No fix was tried, and their expected failures check only the cause.
+
+- A primary never asks. One that had missed `set-role` removed the promoted voter from the ack set, and one failure then stopped three voters (`TestPrimaryAsksForChangedRoles`).
+- Any view of the store replaces that of a peer. After a restore of an earlier copy the primary forgot an added voter and was blocked, and `recover-store` needed `--accept-data-loss` (`TestRestoredStoreReplacesNoLaterViewOfPeer`).
