@@ -31,3 +31,6 @@ a reply that it has taken from a plain-text socket, and nothing tells that from 
 The library's closes also fail some plain writes on every shard, mostly with `UNCERTAIN`.
 
 **Tests.** `TestPlainWriteOfRedisPyIsNotForwarded` and `asyncclose_test.go` of package `server`, seen to fail without their fixes.
+
+**Also open: a stall.** A tester (a model) paused a TLS gateway, and then a whole cluster, for 3 s beside this library with `socket_timeout=2`. Up to 47 and 25 increments applied twice; 8207e64 gave 80 and 64.
+The resumed process writes its reply before it reads `close_notify`, and so takes the reply for read. No fix was tried. `TestWriteOfAsyncioAppliesOnceAfterStall` is the expected failure for a node; the gateway has none.
