@@ -5,7 +5,7 @@ Developers, which are models, saw each of these fail outside CI. They were then 
 | test | cause | result |
 |---|---|---|
 | `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | It kills the new primary then. With a forced handover, the old test timed out in 2 of 2 steps, and the new one passed both. |
-| `TestFullTopology` | A false alarm replaced the primary during the switchover, so the page never showed a switchover. | Failover is paused from before the switchover until after the power loss. |
+| `TestFullTopology` | A false alarm replaced the primary during the switchover, so the page never showed a switchover. | CI runs the browser tests alone, because the unit and race stages stall every fsync. Pausing failover in the test was undone: a reviewer (a model) found that weaker. On a starved host the test can still fail. |
 | The same | The primary rightly refuses a switchover while every voter lags by over 250 ms. Single fsyncs took up to 356 ms. | Not changed. It needs a disk that others leave alone. |
 | `TestIncident14...` | Write gaps of over 100 ms, with and without a re-parent. | Not changed; see below. |
 | `TestOutageEndsPromptly`, `TestFailoverNeedsNoStore` | Not reproduced in two runs. Their longest gaps were 3.0 of 4 s, 1.5 of 2 s, and 97 of 150 ms. | Not changed. Of the 3.0 s, 2 s are by design a restarted voter's wait for a silent member. |

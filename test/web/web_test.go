@@ -95,19 +95,12 @@ func TestFullTopology(t *testing.T) {
 	requireNoError(t, err)
 	defer run.Stop()
 	for shard := range shardCount {
-		execute := func(request adminapi.Request) {
-			request.Shard = &shard
-			_, err := cluster.Admin.Execute(t.Context(), request, nil)
-			requireNoError(t, err)
-		}
-		// A stall of the host could otherwise start a failover in place of the switchover, or move the primary before its power loss.
-		execute(adminapi.Request{Kind: adminapi.KindPause})
-		execute(adminapi.Request{Kind: adminapi.KindSwitchover, Reason: "kernel upgrade"})
+		_, err := cluster.Admin.Execute(t.Context(), adminapi.Request{Kind: adminapi.KindSwitchover, Shard: &shard, Reason: "kernel upgrade"}, nil)
+		requireNoError(t, err)
 		page.waitUntil(fmt.Sprintf(`document.querySelector('#timeline a.switchover[href="#shard=%d"]')`, shard))
 		primary, err := cluster.WaitForPrimary(t.Context(), shard)
 		requireNoError(t, err)
 		requireNoError(t, cluster.PowerLoss(primary.ID))
-		execute(adminapi.Request{Kind: adminapi.KindResume})
 		page.waitUntil(fmt.Sprintf(`document.querySelector('#timeline a.failover[href="#shard=%d"]')`, shard))
 		requireNoError(t, cluster.StartProcesses(primary.ID))
 	}
