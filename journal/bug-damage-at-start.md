@@ -12,7 +12,7 @@
 - **Test:** `TestVotersWithDamagedManifestsKeepTheirVotes`, `TestOnlyDamageAfterTheAppliedFramesCounts`, `TestUnreadableAppliedFrameIsPurgedAtOpen`, `TestDamagedAppliedFrameHidesNoLaterDamage`.
 - **Failed attempt:** The first version blocked a forced failover, on real processes. The only donor was ahead of the damaged voter's log, and a node that waits for storage cannot be fenced.
   A fence now makes it quarantine its log and start empty (`TestFenceEndsARefillWithoutDonor`).
-- **Cost:** None on the commit path. If the kept log ends in frames that a later epoch has replaced, the node still quarantines it, and fetches a second snapshot.
+- **Cost:** None on the commit path. A log that ends in replaced frames needed a second snapshot until [a later fix](bug-refill-fetches-twice.md).
 
 ## Still open
 

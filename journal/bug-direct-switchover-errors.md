@@ -27,3 +27,5 @@ Two more effects were traced in the libraries' sources, and stay. None gives a w
 - redis-py repeats each redirected command of a pipeline alone, so each waits for its own commit. Forwarding for longer only postpones that.
 
 **Test.** `TestTransactionOfValkeyGoIsRedirectedWhileQueued`, seen to fail without the fix. The valkey-go case now holds on real processes.
+
+**Cost.** Not measured. [Forwarded watches](bug-watch-reports-false-success.md) take an extra hop.

@@ -9,3 +9,5 @@
 
 A reviewer (a model) then suspected that a read-only account can mask the report. It could: the gateway reported only for the account of the last canceled write, which may lack the permission to write. It now reports for each such account, to different voters.
 The same test has that case, seen to fail without the fix. It was not run on real processes.
+
+**Cost:** One report for each such account in place of one. It was not measured.

@@ -1,7 +1,7 @@
 # A refill kept no record of writes that were replaced long ago
 
 - **Found by:** a tester (a model), on real processes.
-- **Symptom:** A primary crashed with an uncommitted write, missed more than 32 epochs, and restarted with damaged storage. `inspect` did not list the write as discarded (C6).
+- **Symptom:** A primary crashed with an uncommitted write, missed more than 32 epochs, and restarted with damaged storage. `inspect` did not list the write as discarded.
 - **Cause:** The snapshot's GTID set had summarized the epochs around the fork. `MayContain` is true inside a summary, so `prepareInstallation` took the log for a prefix and deleted it.
   If the summary hid only the start of the suffix, the discard was too short.
 - **Fix:** Where the two GTID sets leave the fork open, the node bisects its log by hash against the donors' logs, as a rejoin does against the leader's (F6), and saves the suffix as a final discard.

@@ -16,6 +16,7 @@
 - **Why no write is lost:** The staged end is committed, and a history's epochs never decrease. So every committed frame of an earlier epoch precedes that end, and is in the snapshot.
   A donor that has not matched a primary's log offers storage of a later epoch only if it has sealed all of it (D6), which is the evidence on which it would vote with it.
 - **Rejected:** truncating the kept log first. After a crash the shorter log would contradict the node's marks. A provisional discard changes nothing, and the installation is atomic.
+- **Cost:** None on the commit path, which a refill does not touch.
 - **Test:** `TestRefillDiscardsReplacedSuffixAndKeepsIncarnation`, `TestRefillKeepsLogOfLostBranchForAudit`, `TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames`. The tester's script now needs one snapshot and 16 s.
 
 A suffix that forked over 32 epochs ago [needs the donors' logs](bug-refill-drops-old-fork.md).

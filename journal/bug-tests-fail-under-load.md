@@ -1,10 +1,10 @@
 # Tests that failed on a loaded machine
 
-Developers, which are models, saw each of these fail outside CI. They were then run on four cores, beside builds and other clusters on the same disk. No limit was changed.
+Developers, which are models, saw each of these fail outside CI. They were then run on four cores, beside builds and other clusters on the same disk. No limit was changed. The only cost is that CI no longer overlaps the browser tests with other stages.
 
 | test | cause | result |
 |---|---|---|
-| `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | It kills the new primary then. With a forced handover, the old test timed out in 2 of 2 steps, and the new one passed both. |
+| `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | Not changed; a forced handover times it out in 2 of 2 steps. Killing the new primary then passed both, but was undone: a reviewer (a model) found that it excuses any handover. |
 | `TestFullTopology` | A false alarm replaced the primary during the switchover, so the page never showed a switchover. | CI runs the browser tests alone, because the unit and race stages stall every fsync. Pausing failover in the test was undone: a reviewer (a model) found that weaker. On a starved host the test can still fail. |
 | The same | The primary rightly refuses a switchover while every voter lags by over 250 ms. Single fsyncs took up to 356 ms. | Not changed. It needs a disk that others leave alone. |
 | `TestIncident14...` | Write gaps of over 100 ms, with and without a re-parent. | Not changed; see below. |

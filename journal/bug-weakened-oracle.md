@@ -14,3 +14,6 @@ Three in ten forgeries also left the node's seal alone, which is the easy case. 
 One finding was no weakening. The checker tells equal zone names of two regions apart, and so has the product since before 8207e64.
 
 The stricter checker found no new bug in 7,500 seeds of `TestSeeds` and 6,500 of `TestOperationSeeds`.
+
+A later review undid two more exemptions. A recovery that reports no loss may cancel no branch with commits, even after a disk fault. The operator starts spare nodes only if the refusal asks for one.
+None of this costs the product anything. No mutant shows that the stricter checks catch more.

@@ -61,3 +61,10 @@ func TestRestoredStoreReplacesNoLaterViewOfPeer(t *testing.T) {
 	revision := filter.offerView(newView(earlierRevision), state).getView().Plan.LayoutRevision
 	knownissuetest.ExpectFailure(t, revision == earlierRevision, "the node follows layout_revision=%d, expected %d", revision, laterRevision)
 }
+
+func TestRefillKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
+	f := newOldFork(t, 5, 2*gtid.RecentEpochCount)
+	refuseLogBefore(f.donor, f.donor.Log.Last().Sequence)
+	excludedCount := len(f.listExcluded(t))
+	knownissuetest.ExpectFailure(t, excludedCount == 0, "excluded_frame_count=%d, expected the %d replaced ones", excludedCount, len(f.replaced))
+}

@@ -52,21 +52,25 @@ func (f *oldFork) addDonor(id string, donor *snapshottest.Replica) {
 	f.view.Load().Nodes[id] = metadata.NodeSpec{ID: id, AdminAddress: strings.TrimPrefix(donor.URL, "http://")}
 }
 
-// requireExcluded refills the node, and checks what it would send to inspect.
-func (f *oldFork) requireExcluded(t *testing.T, expected []frame.Frame) {
+// listExcluded refills the node, and returns what it would send to inspect.
+func (f *oldFork) listExcluded(t *testing.T) (actual []frame.Frame) {
 	t.Helper()
 	log := refillAndOpen(t, f.node).log
 	log.SetVerified(true)
-	var actual []frame.Frame
 	requireNoError(t, errors.Join(log.FinalizeDiscards(log.Last().Sequence), audit.VisitExcluded(f.directory.Layout, log, func(next frame.Frame) error {
 		actual = append(actual, next)
 		return nil
 	})))
-	if !slices.EqualFunc(actual, expected, slices.Equal) {
-		t.Errorf("excluded_frame_count=%d, expected exactly the %d replaced ones", len(actual), len(expected))
-	}
 	if incarnation := f.directory.State().Incarnation; log.Last() != f.donor.Log.Last() || incarnation == "" {
 		t.Errorf("last=%s incarnation=%q, expected last=%s and the original incarnation", log.Last(), incarnation, f.donor.Log.Last())
+	}
+	return actual
+}
+
+func (f *oldFork) requireExcluded(t *testing.T, expected []frame.Frame) {
+	t.Helper()
+	if actual := f.listExcluded(t); !slices.EqualFunc(actual, expected, slices.Equal) {
+		t.Errorf("excluded_frame_count=%d, expected exactly the %d replaced ones", len(actual), len(expected))
 	}
 }
 

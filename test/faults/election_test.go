@@ -144,40 +144,24 @@ func TestIncident15LaggingVoterBlocksNoFailover(t *testing.T) {
 	r.Finish()
 }
 
-const (
-	// electionLinkDelay leaves time to inject a fault between two steps of an election.
-	electionLinkDelay = 40 * time.Millisecond
-	maxHandoverCount  = 3
-)
+// electionLinkDelay leaves time to inject a fault between two steps of an election.
+const electionLinkDelay = 40 * time.Millisecond
 
 // runElectionUntil slows the voters' links, kills the primary, and returns the first candidate that reports step.
 func runElectionUntil(r *faulttest.Run, step shard.EventKind) (candidate faulttest.Primary) {
 	for _, id := range listVoters(r) {
 		r.ImpairLink(id, nil, devcluster.Link{Delay: electionLinkDelay})
 	}
-	// The new delay can make the primary hand over its role just before the kill, which then starts no failover.
-	for range maxHandoverCount {
-		primary := r.WaitForPrimary()
-		r.Require(r.Kill(primary.ID))
-		event := shard.Event{}
-		r.WaitUntil("a voter reports "+string(step), func() bool {
-			return slices.ContainsFunc(primary.Followers, func(id string) bool {
-				return slices.ContainsFunc(r.GetStatus(id).Events, func(reported shard.Event) bool {
-					event, candidate = reported, faulttest.Primary{ID: id, Epoch: reported.Epoch}
-					if event.Epoch > primary.Epoch {
-						return event.Kind == step || event.Kind == shard.EventSwitchover
-					}
-					return event.Kind == step && event.Epoch == primary.Epoch && step == shard.EventPrimaryLost
-				})
+	primary := r.WaitForPrimary()
+	r.Require(r.Kill(primary.ID))
+	r.WaitUntil("a voter reports "+string(step), func() bool {
+		return slices.ContainsFunc(primary.Followers, func(id string) bool {
+			return slices.ContainsFunc(r.GetStatus(id).Events, func(event shard.Event) bool {
+				candidate = faulttest.Primary{ID: id, Epoch: event.Epoch}
+				return event.Kind == step && (event.Epoch > primary.Epoch || event.Epoch == primary.Epoch && step == shard.EventPrimaryLost)
 			})
 		})
-		if event.Kind == step {
-			return candidate
-		}
-		r.Require(r.StartProcesses(primary.ID))
-		r.Require(r.WaitUntilHealthy(r.NewContext(faulttest.RecoveryTimeout)))
-	}
-	r.Require(fmt.Errorf("each of kill_count=%d kills followed a handover", maxHandoverCount))
+	})
 	return candidate
 }
 

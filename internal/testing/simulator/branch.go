@@ -53,7 +53,7 @@ func (c *checker) findBranch(epoch gtid.Epoch) *branch {
 func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position, report adminapi.Recovery, description []string) {
 	if slices.Contains(description, "no acknowledged write is lost") {
 		c.statistics["lossless_recovery"]++
-		c.cancelRecoveriesAfter(epoch)
+		c.cancelRecoveriesAfter(epoch, false)
 		return
 	}
 	if slices.ContainsFunc(description, func(line string) bool { return strings.HasSuffix(line, "the other voters cannot elect another") }) {
@@ -93,13 +93,14 @@ func (c *checker) wasLost(position gtid.Position) bool {
 // recordRebuild takes a rebuild of the store from the primary of epoch.
 func (c *checker) recordRebuild(epoch gtid.Epoch) {
 	c.statistics["store_rebuild"]++
-	c.cancelRecoveriesAfter(epoch)
+	c.cancelRecoveriesAfter(epoch, true)
 }
 
-// cancelRecoveriesAfter continues the branch of epoch. Each later recovery must have committed nothing that a disk still shows.
-func (c *checker) cancelRecoveriesAfter(epoch gtid.Epoch) {
+// cancelRecoveriesAfter continues the branch of epoch. Each later recovery must have committed nothing,
+// or with allowsDiskFault nothing that a disk still shows.
+func (c *checker) cancelRecoveriesAfter(epoch gtid.Epoch, allowsDiskFault bool) {
 	for ; c.firstEpoch > epoch; c.branch = c.branches[len(c.branches)-1] {
-		if c.commitEpoch != 0 && !c.findNode(c.configuration.Primary).hasDiskFault {
+		if c.commitEpoch != 0 && (!allowsDiskFault || !c.findNode(c.configuration.Primary).hasDiskFault) {
 			c.failf("S3", "the store is recovered with epoch=%d, which epoch=%d has replaced", epoch, c.commitEpoch)
 		}
 		c.branches = c.branches[:len(c.branches)-1]

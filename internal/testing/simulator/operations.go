@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
@@ -127,9 +128,13 @@ func (c *controller) checkRecovery() {
 		if c.store.isRestored {
 			c.generation = 0 // Every node answers, so a generation that none of them knows is unused.
 			c.listAllNodesInClusterFile()
-			c.submitRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true})
-			if !c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
-				c.startAllNodes() // A refused recovery may ask for an empty node in another zone.
+			request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}
+			c.submitRecovery(request)
+			if c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
+				continue
+			}
+			if _, err := c.planRecovery(request, c.observeShard()); err != nil && strings.Contains(err.Error(), "start an empty node in another zone") {
+				c.startAllNodes()
 			}
 		}
 	}
