@@ -32,5 +32,13 @@ The library's closes also fail some plain writes on every shard, mostly with `UN
 
 **Tests.** `TestPlainWriteOfRedisPyIsNotForwarded` and `asyncclose_test.go` of package `server`, seen to fail without their fixes.
 
-**Also open: a stall.** A tester (a model) paused a TLS gateway, and then a whole cluster, for 3 s beside this library with `socket_timeout=2`. Up to 47 and 25 increments applied twice; 8207e64 gave 80 and 64.
-The resumed process writes its reply before it reads `close_notify`, and so takes the reply for read. No fix was tried. `TestWriteOfAsyncioAppliesOnceAfterStall` is the expected failure for a node; the gateway has none.
+**A stall.** A tester (a model) paused a TLS gateway, and then a whole cluster, for 3 s beside this library with `socket_timeout=2`. Up to 47 and 25 increments applied twice; 8207e64 gave 80 and 64.
+The resumed process writes its reply before it reads `close_notify`, and so takes the reply for read.
+
+**Its fix.** The replay guard notes whether the reply to a connection's last input was late: it took 1.75 s, or the input was read just after a pause of the process that long. A node now detects such a pause as the gateway does.
+After a late reply, `close_notify` of redis-py leaves the connection's writes remembered. The lateness of the whole pipeline would not do, because a long run of promptly answered large writes looks like one late pipeline.
+The cost: if the client did read that late reply and then closes, the next identical writes get `UNCERTAIN`. A stall that neither process sees, such as one of the network, is not detected.
+The tests are `TestWriteOfAsyncioAppliesOnceAfterStall`, `TestWriteOfAsyncioAppliesOnceIfItIsReadAfterPause` and the gateway's `TestWriteOfAsyncioIsRememberedOnlyIfCloseNotifyFollowsLateReply`, seen to fail without the fix.
+
+On real processes, five pauses gave 50 duplicates through the gateway and 18 direct before the fix, and none in two runs of each after it. `UNCERTAIN` rose from 59 to 4,342 and 4,832 through the gateway, and from 108 to 109 and 3,068 direct,
+beside 23,000 to 38,000 successes. That load repeats identical increments. The probable cause, by reading: the late reply is still unacknowledged at the close, so all of the connection's writes of the last second are remembered.

@@ -108,7 +108,7 @@ func (c *connection) run() {
 	}
 	c.quota.releaseInput()
 	if errors.Is(err, io.EOF) {
-		c.verifyHalfClose()
+		c.verifyHalfClose(c.gateway.TLS != nil && !c.socket.HasReadEOF())
 	}
 	c.socket.Detach()
 	c.pipeline.close(c.ctx)
@@ -186,7 +186,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	if c.hasClosedInput() {
 		if c.pipeline.expireForClosedInput(time.Now()); !c.isHalfClosed {
-			c.verifyHalfClose()
+			c.verifyHalfClose(false)
 		}
 	}
 	if !c.tryReserveInput() || !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() {

@@ -135,7 +135,8 @@ func (c *connection) handleHangUp() {
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it
 // is still reading. Otherwise it aborts the connection, because the client may re-send the unread input.
 // redis-py never half-closes. With asyncio and TLS it acknowledges and discards the replies that follow its close.
-func (c *connection) verifyHalfClose() {
+// If it hasSentCloseNotify, that close can also precede a late reply, although the gateway reads it afterwards.
+func (c *connection) verifyHalfClose(hasSentCloseNotify bool) {
 	if c.handleHangUp(); !c.pipeline.history.HasRecords() {
 		return
 	}
@@ -146,6 +147,7 @@ func (c *connection) verifyHalfClose() {
 	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
 	defer cancel()
 	wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
+	hasStoppedReading = hasStoppedReading || c.session.PoolsWatch && hasSentCloseNotify && c.pipeline.history.IsLastReplyLate()
 	if c.isHalfClosed = !hasStoppedReading && c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
 		c.pipeline.history.Settle(true)
 	} else {

@@ -139,6 +139,8 @@ type History struct {
 	// burstSize counts the bytes since the socket was last empty between two requests.
 	burstSize int
 	inputAt   time.Time
+	// isLastReplyLate is like batch.isLate, but only for the input that was read at inputAt.
+	isLastReplyLate bool
 	// isWaiting is set while all input is parsed, and isBetweenRequests if that ended with a whole request.
 	isWaiting, isBetweenRequests bool
 	// isMultiplexed is set once a batch has begun before the previous one was answered.
@@ -179,6 +181,7 @@ func (h *History) EndRead(input Input, now time.Time) (startsBatch bool) {
 	}
 	h.current.isAnswered, h.current.isLate = false, h.current.isLate || input.FollowsPause
 	h.burstSize, h.inputAt, h.isWaiting = h.burstSize+input.Size, now, false
+	h.isLastReplyLate = input.FollowsPause
 	return startsBatch
 }
 
@@ -206,6 +209,9 @@ func (h *History) Advance(answeredCount uint64, now time.Time) {
 	defer h.guard.mutex.Unlock()
 	for h.answeredCount < len(h.ended) && h.tryMarkAnsweredLocked(&h.ended[h.answeredCount], answeredCount, now) {
 		h.answeredCount++
+	}
+	if !h.current.isAnswered && !h.current.startedAt.IsZero() && now.Sub(h.inputAt) >= h.libraryTimeout {
+		h.isLastReplyLate = true
 	}
 	if h.isWaiting && h.tryMarkAnsweredLocked(&h.current, answeredCount, now) && h.isBetweenRequests && now.Sub(h.current.startedAt) >= h.libraryTimeout {
 		h.endBatchLocked()
@@ -345,6 +351,14 @@ func (h *History) MayHaveUnreadReplies() bool {
 		last = &h.ended[len(h.ended)-1]
 	}
 	return len(h.records) > 0 && (!last.isAnswered || h.guard.clock-last.answeredAt < readDelay)
+}
+
+// IsLastReplyLate reports whether the library may have timed out before the reply to its last input.
+// A close_notify then does not show that it has read the reply, because redis.asyncio drains the socket.
+func (h *History) IsLastReplyLate() bool {
+	h.guard.mutex.Lock()
+	defer h.guard.mutex.Unlock()
+	return h.isLastReplyLate
 }
 
 // ExpectReset says that the client's library resets every connection that it closes.

@@ -83,3 +83,32 @@ func TestCloseNotifyAfterWatchedTransactionLosesNoWatch(t *testing.T) {
 		})
 	}
 }
+
+// The library has timed out during a stall, and discards the reply that the node writes before it reads close_notify.
+func TestWriteOfAsyncioAppliesOnceAfterStall(t *testing.T) {
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		resume := f.pauseReplication()
+		closed := f.connectRedisPyWithTLS().send("INCR {a}")
+		time.Sleep(2100 * time.Millisecond)
+		resume()
+		closed.expectReplies("1")
+		closed.sendCloseNotify()
+		c := f.connectRedisPyWithTLS().send("INCR {a}", "GET {a}")
+		time.Sleep(time.Second)
+		c.expectReplies("-UNCERTAIN", "1")
+	})
+}
+
+// The request has waited in the socket during a pause of the process, so the node measures no delay of its reply.
+func TestWriteOfAsyncioAppliesOnceIfItIsReadAfterPause(t *testing.T) {
+	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+		closed := f.connectRedisPyWithTLS()
+		time.Sleep(historyInterval / 2)
+		f.server.replays.previousTickAt.Store(new(time.Now().Add(-3 * time.Second)))
+		closed.send("INCR {a}").expectReplies("1")
+		closed.sendCloseNotify()
+		c := f.connectRedisPyWithTLS().send("INCR {a}", "GET {a}")
+		time.Sleep(time.Second)
+		c.expectReplies("-UNCERTAIN", "1")
+	})
+}

@@ -186,20 +186,3 @@ func TestWatchOfGoRedisReportsNoFalseSuccessAfterRemovalOfPrimary(t *testing.T) 
 	hasRun, err := watchOnDeadPrimary(func(routes *metadata.Routes) { routes.Shards[1].Nodes = slices.Delete(routes.Shards[1].Nodes, 1, 2) })
 	knownissuetest.ExpectFailure(t, !hasRun && err == nil, "Watch returned error=%v with has_run=%t", err, hasRun)
 }
-
-// The library has timed out during a stall, and discards the reply that the node writes before it reads close_notify.
-func TestWriteOfAsyncioAppliesOnceAfterStall(t *testing.T) {
-	var reply string
-	runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
-		resume := f.pauseReplication()
-		closed := f.connectRedisPyWithTLS().send("INCR {a}")
-		time.Sleep(2100 * time.Millisecond)
-		resume()
-		closed.expectReplies("1")
-		closed.sendCloseNotify()
-		c := f.connectRedisPyWithTLS().send("INCR {a}")
-		time.Sleep(time.Second)
-		reply = strings.Join(c.takeReplies(), ";")
-	})
-	knownissuetest.ExpectFailure(t, reply == "2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
-}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -33,10 +34,20 @@ type replayTracker struct {
 	unmarkedEpochs sync.Map
 	retryPeriod    retryPeriod
 	primaries      primaryTracker
+	// previousTickAt lags advanceHistories by one tick, so that it shows a pause for historyInterval after its end.
+	previousTickAt atomic.Pointer[time.Time]
+}
+
+// isCatchingUp reports whether input that is read at now may have waited through a pause of this process.
+func (t *replayTracker) isCatchingUp(now time.Time) bool {
+	tickAt := t.previousTickAt.Load()
+	return tickAt != nil && now.Sub(*tickAt) >= minResendDelay
 }
 
 func (t *replayTracker) advanceHistories(ctx context.Context) {
-	for wakeup.Sleep(ctx, historyInterval) {
+	for tickAt := new(time.Now()); wakeup.Sleep(ctx, historyInterval); {
+		t.previousTickAt.Store(tickAt)
+		tickAt = new(time.Now())
 		t.guard.AdvanceClock(historyInterval)
 		t.primaries.checkRecentChange()
 		for c := range t.connections.Range {
@@ -76,6 +87,7 @@ func (c *connection) beginHistoryRead() {
 }
 
 func (c *connection) endHistoryRead(input replayguard.Input) {
+	input.FollowsPause = c.session.PoolsWatch && c.server.tlsConfig != nil && c.server.replays.isCatchingUp(c.receivedAt)
 	if c.lastInput = input; input.Size > 0 && c.history.Load() != nil {
 		c.advanceHistory()
 		c.history.Load().EndRead(input, c.receivedAt)
@@ -171,9 +183,12 @@ func (c *connection) settleHistory(hasStoppedReading bool) {
 	}
 	c.server.replays.connections.Delete(c)
 	hasReadReplies := !hasStoppedReading && c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged()
-	if hasReadReplies && c.mayDiscardReplies.Load() && !c.socket.HasReadEOF() && history.HasRecords() {
-		go c.server.replays.primaries.settleUnlessRedirected(c.server.forwarder.ctx, history)
-	} else {
+	switch {
+	case !hasReadReplies || !c.mayDiscardReplies.Load() || c.socket.HasReadEOF() || !history.HasRecords():
 		history.Settle(hasReadReplies)
+	case history.IsLastReplyLate():
+		history.Settle(false)
+	default:
+		go c.server.replays.primaries.settleUnlessRedirected(c.server.forwarder.ctx, history)
 	}
 }
