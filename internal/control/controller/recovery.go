@@ -202,6 +202,7 @@ func (t *task) checkNotRepeated(shard planner.Shard, storeID string) error {
 // what it waits for, while the result would keep less than the step has promised.
 func (t *task) reviseRecovery(ctx context.Context, shard planner.Shard) (plan planner.RecoveryPlan, pending string, err error) {
 	revised := t.step
+	shard.AcceptedRecovery = *t.step.Recovery
 	if plan, err = t.buildRecovery(ctx, t.request, &revised, shard); errors.Is(err, planner.ErrLogUnknown) {
 		return plan, err.Error(), nil
 	} else if err != nil {

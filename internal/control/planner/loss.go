@@ -17,6 +17,9 @@ func (s Shard) assessLoss(sourceID string, marks shard.Marks) adminapi.Recovery 
 	source := s.Health[sourceID].Status
 	report := adminapi.Recovery{Source: sourceID, History: source.History, CurrentAt: source.CurrentAt}
 	var committed gtid.Sequence
+	if last := s.AcceptedRecovery.History.Last(); s.AcceptedRecovery.KnownLostCount > 0 && last.Epoch.Generation() == source.History.Last().Epoch.Generation() {
+		committed = last.Sequence + gtid.Sequence(s.AcceptedRecovery.KnownLostCount)
+	}
 	for _, health := range s.Health {
 		if !health.Status.Durable.Errant {
 			committed = max(committed, health.Status.Commit)
@@ -41,8 +44,9 @@ func (s Shard) assessLoss(sourceID string, marks shard.Marks) adminapi.Recovery 
 
 // findLatestUsedEpoch returns the latest epoch in whose generation the shard may have acknowledged a write.
 func (s Shard) findLatestUsedEpoch(marks shard.Marks) (epoch gtid.Epoch) {
+	epoch = s.AcceptedRecovery.LostEpoch
 	if s.Record.Origin != nil {
-		epoch = s.Record.Origin.Epoch
+		epoch = max(epoch, s.Record.Origin.Epoch)
 	}
 	for _, mark := range marks {
 		epoch = max(epoch, mark.Committed.Epoch)
@@ -81,8 +85,9 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 // listPossibleVoters returns the nodes that may have acknowledged a write. The
 // layout may come from a cluster file that is out of date, so they include the nodes
 // that others name as their primary, and the nodes outside the layout that a primary feeds.
+// An unproven voter of AcceptedRecovery stays one, so that only its own answer removes its risk.
 func (s Shard) listPossibleVoters() []string {
-	var ids []string
+	ids := slices.Concat(s.AcceptedRecovery.MissingVoters, s.AcceptedRecovery.RestartedVoters)
 	for id, node := range s.Layout.Nodes {
 		health := s.Health[id]
 		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter {

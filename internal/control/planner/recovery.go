@@ -100,6 +100,7 @@ func (s Shard) hasEarlierOrigin(id string) bool {
 func KeepEvidence(fenced, before shard.Status) shard.Status {
 	fenced.CurrentAt, fenced.ReplicaStartedAt, fenced.Commit = before.CurrentAt, before.ReplicaStartedAt, max(fenced.Commit, before.Commit)
 	fenced.Membership, fenced.Durable.Election = before.Membership, before.Durable.Election
+	fenced.Role, fenced.Primary, fenced.Children = before.Role, before.Primary, before.Children
 	fenced.Inherited = append(slices.Clip(before.Inherited), before.Durable.Incarnation)
 	return fenced
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
@@ -22,6 +23,8 @@ type Shard struct {
 	Health map[string]Health
 	// Unlisted has, for a recovery, an entry for each node of the cluster file that Layout lacks, or has at another address.
 	Unlisted map[string]Health
+	// AcceptedRecovery is the latest report of the recovery in progress, if any. It holds evidence that a restart or a fence erases from Health.
+	AcceptedRecovery adminapi.Recovery
 	// MinAckSetSize is the size below which a primary keeps its ack set (A1).
 	MinAckSetSize int
 }

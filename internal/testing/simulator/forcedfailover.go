@@ -66,6 +66,9 @@ func (c *controller) recoverShard(o *operation) {
 		if polled = view; strings.HasPrefix(view.Record.StoreID, o.storeID) {
 			return true, nil
 		}
+		if o.step.Recovery != nil {
+			view.AcceptedRecovery = *o.step.Recovery
+		}
 		plan, err := c.planRecovery(o.request, view)
 		if err == nil && plan.IsRebuild {
 			plan.Record.StoreID = view.NumberRebuild(o.storeID, startTime.Add(c.now))
@@ -117,6 +120,7 @@ func (c *controller) fenceSurvivors(o *operation, view planner.Shard) {
 }
 
 func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorEnds []gtid.Position) {
+	fenced.AcceptedRecovery = *o.step.Recovery
 	plan, err := planner.PlanRecovery(o.request, fenced, c.store.marks.Marks)
 	if cmp.Or(err, c.checkGeneration(o.request, plan)) != nil || planner.DescribeShortfall(*o.step.Recovery, plan.Report) != "" {
 		return

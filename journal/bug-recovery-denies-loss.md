@@ -1,0 +1,18 @@
+# `recover-store --accept-data-loss` lost payments and reported that none was lost
+
+**Found** by a tester, which is a model. After a forced failover the cluster file kept its old roles. The new voters acknowledged 200 payments and died,
+and the store was lost. The dry run named the risk, but the command ended with `no acknowledged write is lost`, and without the warning to keep clients away.
+
+**Cause.** Only the survivors' `Status.Primary` named a real voter. The fence erases it, `KeepEvidence` did not restore it, and the plan made after the fence
+replaced the accepted one. A second attempt of the same operation, which polls nodes that are already fenced, lacked all of that evidence.
+
+**Fix.** `KeepEvidence` also keeps `Role`, `Primary` and `Children`. Each revision starts from the operation's last report (`Shard.AcceptedRecovery`):
+its unproven voters remain possible voters until they answer, and its lost commits and lost generation remain evidence.
+
+**Test.** `TestFenceKeepsEvidenceOfVotersOutsideClusterFile` and `TestRevisedRecoveryKeepsAcceptedRisk` fail without the fix.
+On real processes the tester's case now ends with both warnings.
+
+**Cost.** None measured.
+
+**Limit.** With outdated roles in the cluster file, the report names only the voters that a survivor knows of, here the last primary.
+A new command does not inherit the report of one that was cancelled after its fence.
