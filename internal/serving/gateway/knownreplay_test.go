@@ -47,3 +47,21 @@ func TestWriteAppliesOnceIfRemoteClientSendsWithoutReading(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
 }
+
+// After its event loop was blocked, redis.asyncio reads the reply, discards it for the expired timeout, and closes without a reset.
+func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
+	var reply string
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+		client.send("INCR a")
+		time.Sleep(2500 * time.Millisecond)
+		client.readReplies(1)
+		if err := client.socket.Close(); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second)
+		reply = f.connect().send("INCR a").readReplies(1)
+	})
+	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}
