@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"strings"
 	"testing"
 	"time"
@@ -64,4 +65,27 @@ func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
 		reply = f.connect().send("INCR a").readReplies(1)
 	})
 	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}
+
+// The client reads without a pause of 1 s, so its library has not timed out, and the second write is a new one.
+func TestNewWriteOfAsyncioSucceedsAfterSlowlyReadPipeline(t *testing.T) {
+	const readCount = 25
+	var reply string
+	runGateway(t, Options{TLS: newServerTLS(t)}, func(f *fixture) {
+		f.connectRedisPyWithTLS().expectReplies("SET large "+strings.Repeat("x", 200<<10), "+OK")
+		client := f.connectRedisPyWithTLS()
+		client.send("SET a 1;" + repeatRequest("GET large", readCount))
+		for range readCount + 1 {
+			time.Sleep(100 * time.Millisecond)
+			client.readReplies(1)
+		}
+		time.Sleep(time.Millisecond)
+		if err := client.socket.(*tls.Conn).CloseWrite(); err != nil {
+			t.Error(err)
+		}
+		client.readReplies(1) // This drains the socket.
+		time.Sleep(time.Second)
+		reply = f.connectRedisPyWithTLS().send("SET a 1").readReplies(1)
+	})
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNCERTAIN"), "a new SET got reply=%q, expected OK", reply)
 }
