@@ -18,6 +18,7 @@ func TestNodesRejoinAndTokensWorkAfterManyEpochs(t *testing.T) {
 	token := gtid.Token{GTID: r.WaitForOutcome(faulttest.Reader, checker.KindTokenRead, checker.OutcomeOK).GTID}
 	write := r.WriteUnreplicatedTail()
 	primary := write.Primary
+	r.WaitForTailOnDisk(write)
 	r.Require(r.Kill(primary.ID, faulttest.Reader))
 	r.WaitForSuccessor(primary)
 	r.Require(r.Heal())

@@ -6,13 +6,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/tools/inspect"
 )
 
 // relayLag is well above the round trip to the relay, and below the lag at which the planner avoids it.
@@ -22,6 +25,8 @@ const relayLag = 800 * time.Millisecond
 type TailWrite struct {
 	Primary Primary
 	Key     string
+	// Last is the end of the primary's log, which may still be only in its memory.
+	Last gtid.GTID
 	// Connection has the write's reply pending.
 	Connection redis.Conn
 }
@@ -38,6 +43,7 @@ func (r *Run) WriteUnreplicatedTail() (write TailWrite) {
 		r.Require(errors.Join(write.Connection.Send("SET", write.Key, "unacknowledged"), write.Connection.Flush()))
 		for ctx := r.NewContext(time.Second); wakeup.Sleep(ctx, time.Millisecond); {
 			if status := r.GetStatus(primary.ID); status.Role == shard.RolePrimary && status.History.Last() != before {
+				write.Last = status.History.Last()
 				return true
 			}
 		}
@@ -45,6 +51,16 @@ func (r *Run) WriteUnreplicatedTail() (write TailWrite) {
 		return false
 	})
 	return write
+}
+
+// WaitForTailOnDisk waits until the primary's log files have write.Last, so that a kill leaves a tail.
+func (r *Run) WaitForTailOnDisk(write TailWrite) {
+	r.t.Helper()
+	r.WaitUntil("the log files of "+write.Primary.ID+" have gtid="+write.Last.String(), func() bool {
+		directory, err := inspect.Open(datadir.Layout{FS: vfs.Default, Path: r.GetNode(write.Primary.ID).DataDirectory})
+		r.Require(err)
+		return directory.Summary.History.Contains(write.Last)
+	})
 }
 
 // PausePrimary pauses a primary with an unreplicated tail for duration. It expects
