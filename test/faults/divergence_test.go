@@ -91,7 +91,7 @@ func TestErrantTransactionIsAuditedAndRepaired(t *testing.T) {
 
 // Vitess issue 16724: a comparison of GTID sets declared the wrong replica errant.
 func TestIncident11ErrantTransactionOnBestCandidate(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{IsSerial: true})
 	primary := r.WaitForPrimary()
 	errant, others := primary.Followers[0], primary.Followers[1:]
 	r.Require(r.Reparent(faulttest.Reader, faulttest.Relay))
@@ -164,7 +164,7 @@ func TestVoterWithOldDiskCountsForNothing(t *testing.T) {
 
 // Vitess issue 20676: a backup held a write that a failover then dropped.
 func TestIncident12BackupHoldsNoDiscardedWrite(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{CoreCount: 8})
+	r := faulttest.Start(t, faulttest.Options{CoreCount: 8, IsSerial: true})
 	location, restoredDirectory := t.TempDir(), t.TempDir()
 	waitUntilArchived := func() {
 		commit := r.GetStatus(r.WaitForPrimary().ID).Commit

@@ -46,7 +46,7 @@ func TestIncident03CandidateFetchesLongestLog(t *testing.T) {
 
 // Vitess issue 14738: a switchover promoted a replica that had not caught up.
 func TestIncident04SwitchoverToLaggingVoterFails(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{IsSerial: true})
 	r.RunInOneEpoch(func(primary faulttest.Primary) (err error) {
 		target := primary.Followers[0]
 		r.Require(r.SetDisk(target, devcluster.Disk{IsFrozen: true}))

@@ -52,7 +52,7 @@ func TestReparentsCompleteDuringFailover(t *testing.T) {
 }
 
 func TestConcurrentVoterMovesKeepTheAckSet(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{IsSerial: true})
 	r.RunInOneEpoch(func(primary faulttest.Primary) error {
 		followers := primary.Followers
 		if err := r.Reparent(faulttest.Relay, followers[0]); err != nil {

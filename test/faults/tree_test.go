@@ -24,7 +24,6 @@ import (
 
 // MongoDB SERVER-27403: a replica rolled back toward a parent on an older branch.
 func TestIncident10StaleParentCausesNoRewind(t *testing.T) {
-	t.Parallel()
 	t.Run("lagging relay", func(t *testing.T) {
 		r := faulttest.Start(t, faulttest.Options{})
 		r.MoveReaderUnderLaggingRelay()
@@ -64,7 +63,6 @@ func restartWithRetention(r *faulttest.Run, id, retention string) {
 
 // orchestrator issue 643: a moved replica lost log that its new parent could not supply.
 func TestIncident14NewParentHasPurgedLog(t *testing.T) {
-	t.Parallel()
 	for name, isPurgedFirst := range map[string]bool{"before the request": true, "after the request": false} {
 		t.Run(name, func(t *testing.T) {
 			options := configureCluster(func(cluster *config.Cluster) { cluster.Settings.MemoryBudget = 16 * config.MiB })

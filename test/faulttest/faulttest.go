@@ -40,7 +40,8 @@ type Options struct {
 	Seed           uint64
 	// CoreCount is the number of cores that the cluster has to itself.
 	CoreCount int
-	// IsSerial runs the test alone, before the parallel ones.
+	// IsSerial runs the test alone, before the parallel ones. A test that checks P5 needs
+	// that: all clusters share one disk, so the writes of another can stall every voter's fsync.
 	IsSerial bool
 }
 
