@@ -10,10 +10,19 @@
 - **Test:** `TestRestartedNodeDonatesToVoterWithShorterLog`, which also has ten donors that must refuse. On real processes the shard had no primary after 25 s before the fix, and has one after 0.9 s with it.
 - **Cost:** One more header in each request of a refill. A donor without that evidence still refuses: its disk is a copy, or it last followed a primary under an earlier release.
 
-## Still open: a donor whose last flush precedes the receiver's log
+## A donor whose last flush precedes the receiver's log
 
 - **Found by:** another tester (a model), on real processes, in 3 of 3 runs.
 - **Symptom:** A voter is rebuilt, so its log starts late. Within the 30 s of a flush all nodes crash, its donor stays down, and it restarts with damaged storage. The shard waits, and loses nothing.
 - **Cause:** A restarted node applies nothing until a primary verifies it, so it exports its last flush. `validateRefillCheckpoint` rejects storage from before the log's base.
-- **Not tried, for lack of time:** The donor could apply its log up to its verified commit, but a forced failover would then find more logs errant. Or it could spool that far, and the receiver could join the two logs,
-  which must keep the seal and the incarnation. Either changes what a voter votes with, and needs a long run of the simulator and a tester.
+- **Rejected, by reading:** The donor could apply its log up to its verified commit, but a forced failover would then find more logs errant. Or the receiver could join the spooled log and its own,
+  which must keep the seal and the incarnation. Either changes what a voter votes with. Taking the receiver's base for committed, without the donor's verified commit, fails if damage has removed the first segments.
+- **Fix:** The donor serves its log up to the receiver's base, if its saved verified commit covers that. The receiver first asks whether the donor has that position, with its hash. After the transfer it applies
+  the spooled frames to the staged storage up to exactly that position, and installs the storage as before. Neither node's log changes, and the receiver's own chain hash proves the frames.
+- **Tests:** `TestRefillAcceptsDonorWhoseFlushPrecedesItsLog`, and the others of `unflusheddonor_test.go`. On real processes, the tester's script had no write for 45 s before the fix, and has one after about 1.5 s with it.
+- **Cost:** Only in this case, one more request, and applying up to two memtables of log before the installation.
+
+## Still open: a donor without a saved commit in the receiver's log
+
+A donor whose storage is outside the receiver's log refuses if it has no verified commit, or if that precedes the log. The latter takes a crash within the second by which the save trails.
+Nothing then shows that the frames are committed, so the shard waits for a further voter. `TestRefillAcceptsDonorWhoseSavedCommitPrecedesItsLog` is expected to fail.

@@ -65,7 +65,7 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 // serveDonor refuses while the node's own data may be errant (T4), unless the reader can check it or an earlier process has.
 func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
 	i := n.instance.Load()
-	if i == nil || !i.getProgress().CanDonate && !i.isWithinReaderLog(request) && !i.isVerifiedForReader(request) {
+	if i == nil || !i.getProgress().CanDonate && !i.isWithinReaderLog(request) && !i.isVerifiedForReader(n.directory.State(), request) {
 		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
 		return
 	}

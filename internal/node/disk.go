@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
@@ -53,12 +55,9 @@ func (n *node) openDisk() (disk, error) {
 	}
 	budget := n.getMemoryBudget(readMemoryLimits())
 	var log *wal.Log // The engine flushes nothing before a frame of the log is applied.
-	engine, err := storage.Open(storage.Options{
-		FS: n.FS, Directory: n.directory.StoragePath(), MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
-		DiskSize: int64(usage.UsedBytes + usage.AvailBytes), GetAvailableSize: n.measureAvailableSize,
-		GetFormatVersion: n.FormatVersion,
-		SyncLog:          func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) },
-	})
+	storageOptions := n.newStorageOptions(n.directory.StoragePath(), usage, budget)
+	storageOptions.SyncLog = func(sequence gtid.Sequence) error { return log.SyncThrough(sequence) }
+	engine, err := storage.Open(storageOptions)
 	if err != nil {
 		return disk{}, err
 	}
@@ -71,6 +70,15 @@ func (n *node) openDisk() (disk, error) {
 		return disk{}, errors.Join(err, engine.Close())
 	}
 	return disk{engine, log, use}, nil
+}
+
+// newStorageOptions returns the options of an engine in directory, on a disk with usage, for the node's memory budget.
+func (n *node) newStorageOptions(directory string, usage vfs.DiskUsage, budget int64) storage.Options {
+	return storage.Options{
+		FS: n.FS, Directory: directory, MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
+		DiskSize: int64(usage.UsedBytes + usage.AvailBytes), GetAvailableSize: n.measureAvailableSize,
+		GetFormatVersion: n.FormatVersion,
+	}
 }
 
 // getLogRetention returns how many bytes of log to keep on a file system of these sizes.

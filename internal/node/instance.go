@@ -170,7 +170,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
 	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
-		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit,
+		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit, GetSavedCommit: i.getCommitForReader,
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Limiter: n.limiter, Logger: n.Logger,
 	})
 	return i

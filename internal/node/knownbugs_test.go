@@ -1,28 +1,21 @@
 package node
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/snapshot"
-	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
 // The tests in this file show the README's known issues, and are expected to fail.
 
-// A restarted donor exports its last flush, although its log has every later frame. The receiver's log starts after that flush.
-func TestRefillAcceptsDonorWhoseFlushPrecedesItsLog(t *testing.T) {
-	source := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	flushed, logged := source.Commit(1, 10), source.Commit(1, 10)
-	receiver, flush := newRefillingNode(t, source, flushed, logged), flushed.Extend(gtid.Checkpoint{})
-	requireNoError(t, receiver.validateRefillCheckpoint(logged.Extend(flush)))
-	err := receiver.validateRefillCheckpoint(flush)
-	knownissuetest.ExpectFailure(t, strings.Contains(fmt.Sprint(err), "precedes the log"), "the donor's checkpoint got error=%v, expected none", err)
+// The donor's log has every frame, but the commit that it had saved before its restart precedes the receiver's log.
+func TestRefillAcceptsDonorWhoseSavedCommitPrecedesItsLog(t *testing.T) {
+	r := newUnflushedRefill(t, 1)
+	hasTransfer := r.runFirstSession(t)
+	knownissuetest.ExpectFailure(t, !hasTransfer && r.receiver.directory.IsStorageRemoved(), "has_transfer=%t, expected a refill from the only donor", hasTransfer)
 }
 
 // A voter asks the others for their views only if mayLackMembers. Once its primary is lost, it asks only at the addresses that it has.

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/snapshot"
 )
 
 // A node that has lost only its storage may hold the vote without which the shard gets no
@@ -53,12 +54,16 @@ func (n *node) newRefillClient() *http.Client {
 	return client
 }
 
+// parseLogRange returns the contents of logRangeHeader.
+func parseLogRange(request *http.Request) (base gtid.Sequence, last gtid.GTID, err error) {
+	_, err = fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last.Sequence, &last.Epoch)
+	return base, last, err
+}
+
 // isWithinReaderLog reports whether the sender of request keeps a log that covers this node's storage.
 // That log cannot prove storage of a later epoch, which would replace it, so this node must have written all of that itself (D6).
 func (i *instance) isWithinReaderLog(request *http.Request) bool {
-	var base gtid.Sequence
-	var last gtid.GTID
-	_, err := fmt.Sscanf(request.Header.Get(logRangeHeader), logRangeFormat, &base, &last.Sequence, &last.Epoch)
+	base, last, err := parseLogRange(request)
 	applied, state := i.engine.Applied().Position(), i.directory.State()
 	isCovered := base <= applied.Sequence && applied.Sequence <= last.Sequence && (applied.Epoch <= last.Epoch || isSealedThrough(state, applied.Sequence))
 	return err == nil && i.ctx.Err() == nil && !state.Errant && isCovered
@@ -79,8 +84,7 @@ func formatOrigin(state shard.DurableState) string {
 
 // isVerifiedForReader reports whether an earlier process has verified this node's log and storage (E12),
 // since the origin that the sender of request has too. No forced failover that the sender knows of can then have lost it.
-func (i *instance) isVerifiedForReader(request *http.Request) bool {
-	state := i.directory.State()
+func (i *instance) isVerifiedForReader(state shard.DurableState, request *http.Request) bool {
 	if state.Election == nil || request.Header.Get(originHeader) != formatOrigin(state) || state.Errant || state.Incarnation == "" || i.ctx.Err() != nil {
 		return false
 	}
@@ -91,8 +95,18 @@ func (i *instance) isVerifiedForReader(request *http.Request) bool {
 	return isSinceOrigin && i.log.History().Contains(commit) && (applied <= commit.Sequence || isSealedThrough(state, applied))
 }
 
-// validateRefillCheckpoint rejects storage that the kept log cannot continue: storage from before the log's
-// base, or from a branch that a later epoch of the log has replaced. Installing it would cost the node its log.
+// getCommitForReader returns the base of the log that the sender of request keeps, if the saved verified commit
+// covers it, or else 0. A restarted node applies nothing until a primary has verified it, so its storage may precede that base.
+func (i *instance) getCommitForReader(request *http.Request) gtid.Sequence {
+	base, _, err := parseLogRange(request)
+	if state := i.directory.State(); err != nil || !i.isVerifiedForReader(state, request) || state.Election.VerifiedCommit.Sequence < base {
+		return 0
+	}
+	return base
+}
+
+// validateRefillCheckpoint rejects storage that the kept log cannot continue: storage from before the log's base, unless
+// Fetch can advance it, or from a branch that a later epoch of the log has replaced. Installing it would cost the node its log.
 func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
 	if n.mustReplaceLog() {
 		return nil
@@ -104,7 +118,11 @@ func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
 	defer func() { _ = log.Close() }() // The log is read-only.
 	position, last := checkpoint.Position(), log.Last()
 	if position.Sequence < log.Base() {
-		return fmt.Errorf("position=%s precedes the log with base_sequence=%d", position, log.Base())
+		base, err := log.FindPosition(log.Base())
+		if err != nil {
+			return fmt.Errorf("position=%s precedes the log with base_sequence=%d: %w", position, log.Base(), err)
+		}
+		return &snapshot.BehindError{Position: position, LogBase: base}
 	}
 	if isContained, err := log.Contains(position); err == nil && !isContained && position.Compare(last.GTID) <= 0 {
 		return fmt.Errorf("position=%s is on another branch than the log with last=%s", position, last)

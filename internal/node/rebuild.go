@@ -62,6 +62,9 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 		err = snapshot.Fetch(ctx, snapshot.FetchOptions{
 			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs, IsDistant: isDistant,
 			ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Logger: n.Logger, ValidateCheckpoint: validateCheckpoint,
+			OpenStorage: func(directory string) (*storage.Engine, error) {
+				return storage.Open(n.newStorageOptions(directory, usage, n.getMemoryBudget(readMemoryLimits())))
+			},
 			ReserveSize: int64(getReserveSize(usage.UsedBytes + usage.AvailBytes)),
 			MakeRoom:    func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})

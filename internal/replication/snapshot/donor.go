@@ -47,9 +47,11 @@ type DonorOptions struct {
 	Engine    Exporter
 	Log       *wal.Log
 	// Commit returns the last sequence that is known to be committed.
-	Commit    func() gtid.Sequence
-	ClusterID string
-	Shard     int
+	Commit func() gtid.Sequence
+	// GetSavedCommit, unless nil, returns a committed sequence up to which request may read the log even beyond Commit.
+	GetSavedCommit func(request *http.Request) gtid.Sequence
+	ClusterID      string
+	Shard          int
 	// Limiter, unless nil, is the budget in bytes that the node shares with catch-up (T5).
 	Limiter *rate.Limiter
 	// MaxTransfers bounds the concurrent sessions, and defaults to 2.

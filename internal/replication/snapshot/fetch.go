@@ -84,7 +84,9 @@ type FetchOptions struct {
 	ReserveSize int64
 	// ValidateCheckpoint, unless nil, is called before each transfer. After an error, Fetch tries the next donor.
 	ValidateCheckpoint func(gtid.Checkpoint) error
-	Logger             *slog.Logger
+	// OpenStorage opens the staged storage. It is required if ValidateCheckpoint can return a *BehindError.
+	OpenStorage func(directory string) (*storage.Engine, error)
+	Logger      *slog.Logger
 }
 
 // Fetch fills options.Directory with a verified, durable copy of a donor's storage, and a
@@ -166,14 +168,19 @@ func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTime
 	for sessionCount := 0; ; {
 		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize}
 		err := client.runSession(r.traceTransport(ctx), max(exportTimeout, getRemainingWait()), func(ctx context.Context, session *Session) error {
-			if o.ValidateCheckpoint != nil {
-				if err := o.ValidateCheckpoint(session.Checkpoint); err != nil {
-					return fmt.Errorf("%w: %w", errRejected, err)
-				}
+			target, err := o.validateSession(ctx, session)
+			if err != nil {
+				return fmt.Errorf("%w: %w", errRejected, err)
 			}
 			o.Logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
 			r.session = session
-			return r.receive(ctx)
+			if err := r.receive(ctx); err != nil || target.Sequence == 0 {
+				return err
+			}
+			if err := r.advanceStorage(ctx, target, o.OpenStorage); err != nil {
+				return fmt.Errorf("%w: advance its storage to position=%s: %w", errRejected, target, err)
+			}
+			return nil
 		})
 		if err == nil {
 			o.Logger.Info("snapshot received", "donor", url, "duration", time.Since(startedAt))

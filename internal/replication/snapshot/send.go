@@ -142,7 +142,11 @@ func (d *Donor) sendLog(response *stream, request *http.Request) error {
 		// A spool is a live stream: a budget could keep it behind for ever.
 		bandwidth = nil
 	}
-	commit := min(max(d.options.Engine.AppliedSequence(), d.options.Commit()), d.options.Log.Last().Sequence)
+	commit := max(d.options.Engine.AppliedSequence(), d.options.Commit())
+	if d.options.GetSavedCommit != nil {
+		commit = max(commit, d.options.GetSavedCommit(request))
+	}
+	commit = min(commit, d.options.Log.Last().Sequence)
 	cursor, err := d.openCursor(gtid.Position{GTID: id, Hash: hash}, commit)
 	if err != nil {
 		return err
