@@ -21,6 +21,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/testing/skiptest"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -75,7 +76,7 @@ func closeClientPort(t *testing.T, r *faulttest.Run, id string) {
 	for _, descriptor := range descriptors {
 		socket, err := unix.PidfdGetfd(handle, int(descriptor), 0)
 		if errors.Is(err, unix.EPERM) {
-			t.Skipf("pidfd_getfd is not permitted: %v", err)
+			skiptest.SkipUnsupported(t, "pidfd_getfd is not permitted: %v", err)
 		}
 		address, _ := unix.Getsockname(socket)
 		if local, ok := address.(*unix.SockaddrInet4); ok && strings.HasSuffix(r.GetNode(id).Client.Address, fmt.Sprint(":", local.Port)) {

@@ -19,6 +19,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/internal/testing/emulation/packetlink"
+	"example.com/cascade/internal/testing/skiptest"
 )
 
 // The tests in this file send real packets over a lossy link, between hosts that allow only CUBIC.
@@ -37,7 +38,7 @@ func startDistantDeployment(t *testing.T, conditions packetlink.Conditions) *dis
 	t.Parallel()
 	link, err := packetlink.Open(conditions)
 	if err != nil {
-		t.Skipf("this test needs root and the ip command: %v", err)
+		skiptest.SkipUnsupported(t, "this test needs root and the ip command: %v", err)
 	}
 	t.Cleanup(link.Close)
 	d := &distantDeployment{t: t, link: link, binary: devtest.BuildBinary(t), directory: t.TempDir()}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/datagram"
 	"example.com/cascade/internal/testing/emulation/packetlink"
+	"example.com/cascade/internal/testing/skiptest"
 )
 
 // With asymmetric routes, a reply must leave on another interface than its request arrived on.
@@ -19,7 +20,7 @@ func TestDatagramRepliesFollowRoutingTable(t *testing.T) {
 	t.Parallel()
 	link, err := packetlink.Open(packetlink.Conditions{})
 	if err != nil {
-		t.Skipf("this test needs root and the ip command: %v", err)
+		skiptest.SkipUnsupported(t, "this test needs root and the ip command: %v", err)
 	}
 	defer link.Close()
 	var listener *datagram.Listener

@@ -25,6 +25,7 @@ import (
 	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/testing/skiptest"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -54,7 +55,7 @@ func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string) smallDisk {
 		_, err = output.Read(make([]byte, 1))
 	}
 	if err != nil {
-		t.Skipf("this machine cannot mount a tmpfs in a user namespace: %v", err)
+		skiptest.SkipUnsupported(t, "this machine cannot mount a tmpfs in a user namespace: %v", err)
 	}
 	disk := fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, mountPoint)
 	r.DestroyDisk(id)

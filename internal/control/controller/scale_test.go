@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/nodeapi/nodetest"
+	"example.com/cascade/internal/testing/skiptest"
 )
 
 const maxShardsPerCore = 32
@@ -26,7 +27,7 @@ func TestFleet(t *testing.T) {
 
 func operateFleet(t *testing.T, shardCount int) {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount*maxShardsPerCore < shardCount {
-		t.Skipf("core_count=%d cannot run three controllers and the nodes of shard_count=%d", coreCount, shardCount)
+		skiptest.SkipUnsupported(t, "core_count=%d cannot run three controllers and the nodes of shard_count=%d", coreCount, shardCount)
 	}
 	cluster := storetest.NewCluster(t, 3)
 	cluster.ShardCount = shardCount
