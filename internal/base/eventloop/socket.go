@@ -142,6 +142,9 @@ func (s *Socket) IsOutputAcknowledged() bool { return s.descriptor.IsOutputAckno
 // HasUnreadOutput reports whether the peer is on this host, and has not read all that has reached it. Any goroutine may call it.
 func (s *Socket) HasUnreadOutput() bool { return hasUnreadInput(s.RemoteAddr(), s.LocalAddr()) }
 
+// GetReadProgress may be called on any goroutine. The answer is arbitrary once the task has ended.
+func (s *Socket) GetReadProgress() ReadProgress { return s.descriptor.GetReadProgress() }
+
 // IsRetransmitting reports whether the network has lost output, and has not recovered. The answer is arbitrary once the task has ended.
 func (s *Socket) IsRetransmitting() bool { return s.descriptor.IsRetransmitting() }
 

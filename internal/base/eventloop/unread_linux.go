@@ -32,10 +32,15 @@ type (
 
 // hasUnreadInput reports whether this network namespace has a TCP socket with these addresses, whose receive queue holds data.
 func hasUnreadInput(localAddress, remoteAddress net.Addr) bool {
+	return getUnreadSize(localAddress, remoteAddress) > 0
+}
+
+// getUnreadSize returns the size of that data, or 0.
+func getUnreadSize(localAddress, remoteAddress net.Addr) int64 {
 	local, isLocalTCP := localAddress.(*net.TCPAddr)
 	remote, isRemoteTCP := remoteAddress.(*net.TCPAddr)
 	if !isLocalTCP || !isRemoteTCP {
-		return false
+		return 0
 	}
 	request := diagnosticRequest{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, States: math.MaxUint32, ID: diagnosticSocketID{Cookie: math.MaxUint64}}
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
@@ -48,7 +53,10 @@ func hasUnreadInput(localAddress, remoteAddress net.Addr) bool {
 	copy(request.ID.RemoteAddress[:], remote.AddrPort().Addr().Unmap().AsSlice())
 	reply, err := querySocket(request)
 	const finSize = 1 // A received FIN counts as one byte.
-	return err == nil && reply.Header.Type == unix.SOCK_DIAG_BY_FAMILY && reply.State != unix.BPF_TCP_LISTEN && reply.ReceiveQueueSize > finSize
+	if err != nil || reply.Header.Type != unix.SOCK_DIAG_BY_FAMILY || reply.State == unix.BPF_TCP_LISTEN || reply.ReceiveQueueSize <= finSize {
+		return 0
+	}
+	return int64(reply.ReceiveQueueSize)
 }
 
 // querySocket never blocks: the kernel replies before the request's system call returns.

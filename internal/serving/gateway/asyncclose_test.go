@@ -72,3 +72,84 @@ func TestWriteOfAsyncioIsRememberedOnlyIfCloseNotifyFollowsLateReply(t *testing.
 		})
 	}
 }
+
+// After its event loop was blocked, redis.asyncio reads the reply, discards it for the expired timeout, and closes without a reset.
+func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
+	var reply string
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+		client.send("INCR a")
+		time.Sleep(2500 * time.Millisecond)
+		client.readReplies(1)
+		if err := client.socket.Close(); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second)
+		reply = f.connect().send("INCR a").readReplies(1)
+	})
+	if !strings.HasPrefix(reply, "-UNCERTAIN") {
+		t.Errorf("the re-sent INCR got reply=%q, expected UNCERTAIN", reply)
+	}
+}
+
+// The client reads without a pause of 1 s, so its library has not timed out, and the second write is a new one.
+func TestNewWriteOfAsyncioSucceedsAfterSlowlyReadPipeline(t *testing.T) {
+	const readCount = 25
+	var reply string
+	runGateway(t, Options{TLS: newServerTLS(t)}, func(f *fixture) {
+		f.connectRedisPyWithTLS().expectReplies("SET large "+strings.Repeat("x", 200<<10), "+OK")
+		client := f.connectRedisPyWithTLS()
+		client.send("SET a 1;" + repeatRequest("GET large", readCount))
+		for range readCount + 1 {
+			time.Sleep(100 * time.Millisecond)
+			client.readReplies(1)
+		}
+		time.Sleep(time.Millisecond)
+		if err := client.socket.(*tls.Conn).CloseWrite(); err != nil {
+			t.Error(err)
+		}
+		client.readReplies(1) // This drains the socket.
+		time.Sleep(time.Second)
+		reply = f.connectRedisPyWithTLS().send("SET a 1").readReplies(1)
+	})
+	if reply != "+OK" {
+		t.Errorf("a new SET got reply=%q, expected OK", reply)
+	}
+}
+
+func TestOnlyCloseThatMayFollowTimeoutOfAsyncioLeavesWrite(t *testing.T) {
+	const stallDuration = 2100 * time.Millisecond
+	for name, test := range map[string]struct {
+		library               string
+		readDelay, closeDelay time.Duration
+		nextRequest, expected string
+	}{
+		"stall":                 {"redis-py", stallDuration, time.Millisecond, "", "-UNCERTAIN"},
+		"stall of minutes":      {"redis-py", 5 * time.Minute, time.Second, "", "-UNCERTAIN"},
+		"three stalls in a row": {"redis-py", stallDuration, 2 * stallDuration, "", "-UNCERTAIN"},
+		"short stall":           {"redis-py", 1700 * time.Millisecond, time.Millisecond, "", ":2"},
+		"idle connection":       {"redis-py", 0, stallDuration, "", ":2"},
+		"close long afterwards": {"redis-py", stallDuration, 4 * stallDuration, "", ":2"},
+		"further request":       {"redis-py", stallDuration, time.Millisecond, "PING", ":2"},
+		"another library":       {"ioredis", stallDuration, time.Millisecond, "", ":2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGateway(t, Options{}, func(f *fixture) {
+				c := f.connect()
+				c.expectReplies("CLIENT SETINFO LIB-NAME "+test.library, "+OK")
+				c.send("INCR a")
+				time.Sleep(test.readDelay)
+				if c.readReplies(1); test.nextRequest != "" {
+					c.send(test.nextRequest).readReplies(1)
+				}
+				time.Sleep(test.closeDelay)
+				if err := c.socket.Close(); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Second)
+				f.connect().expectReplies("INCR a", test.expected)
+			})
+		})
+	}
+}

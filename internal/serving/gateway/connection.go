@@ -274,7 +274,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 	if c.advanceHistory(now); c.shutdownAt.Load() != nil {
 		c.socket.Interrupt()
 	}
-	if c.hasClosedInput() {
+	if c.pipeline.history.CheckReadProgress(now, c.socket.GetReadProgress); c.hasClosedInput() {
 		c.pipeline.expireForClosedInput(now)
 	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {
 		c.logWarning("a request timed out", "reply", string(bytes.TrimSpace(reply)))

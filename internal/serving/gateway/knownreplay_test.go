@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"strings"
 	"testing"
 	"time"
@@ -49,15 +48,15 @@ func TestWriteAppliesOnceIfRemoteClientSendsWithoutReading(t *testing.T) {
 	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
 }
 
-// After its event loop was blocked, redis.asyncio reads the reply, discards it for the expired timeout, and closes without a reset.
-func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
+// The gateway cannot inspect a socket of another host, so reading the reply here stands for that host's kernel alone.
+// After its event loop was blocked, redis.asyncio discards the reply for the expired timeout, and closes without a reset.
+func TestWriteOfRemoteAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
 	var reply string
 	runGateway(t, Options{}, func(f *fixture) {
 		client := f.connect()
 		client.expectReplies("CLIENT SETINFO LIB-NAME redis-py", "+OK")
-		client.send("INCR a")
+		client.expectReplies("INCR a", ":1")
 		time.Sleep(2500 * time.Millisecond)
-		client.readReplies(1)
 		if err := client.socket.Close(); err != nil {
 			t.Error(err)
 		}
@@ -67,25 +66,21 @@ func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
 	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
 }
 
-// The client reads without a pause of 1 s, so its library has not timed out, and the second write is a new one.
-func TestNewWriteOfAsyncioSucceedsAfterSlowlyReadPipeline(t *testing.T) {
-	const readCount = 25
+// The library has no timeout, and has returned the first reply, so the second write is a new one.
+func TestNewWriteOfAsyncioSucceedsAfterStallAndClose(t *testing.T) {
 	var reply string
-	runGateway(t, Options{TLS: newServerTLS(t)}, func(f *fixture) {
-		f.connectRedisPyWithTLS().expectReplies("SET large "+strings.Repeat("x", 200<<10), "+OK")
-		client := f.connectRedisPyWithTLS()
-		client.send("SET a 1;" + repeatRequest("GET large", readCount))
-		for range readCount + 1 {
-			time.Sleep(100 * time.Millisecond)
-			client.readReplies(1)
-		}
-		time.Sleep(time.Millisecond)
-		if err := client.socket.(*tls.Conn).CloseWrite(); err != nil {
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+		client.send("INCR a")
+		time.Sleep(2500 * time.Millisecond)
+		client.readReplies(1)
+		time.Sleep(time.Second)
+		if err := client.socket.Close(); err != nil {
 			t.Error(err)
 		}
-		client.readReplies(1) // This drains the socket.
 		time.Sleep(time.Second)
-		reply = f.connectRedisPyWithTLS().send("SET a 1").readReplies(1)
+		reply = f.connect().send("INCR a").readReplies(1)
 	})
-	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNCERTAIN"), "a new SET got reply=%q, expected OK", reply)
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNCERTAIN"), "a new INCR got reply=%q, expected 2", reply)
 }

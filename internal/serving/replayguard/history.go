@@ -139,8 +139,8 @@ type History struct {
 	// burstSize counts the bytes since the socket was last empty between two requests.
 	burstSize int
 	inputAt   time.Time
-	// isLastReplyLate is like batch.isLate, but only for the input that was read at inputAt.
-	isLastReplyLate bool
+	// timer is for the input that was read at inputAt.
+	timer replyTimer
 	// isWaiting is set while all input is parsed, and isBetweenRequests if that ended with a whole request.
 	isWaiting, isBetweenRequests bool
 	// isMultiplexed is set once a batch has begun before the previous one was answered.
@@ -181,7 +181,7 @@ func (h *History) EndRead(input Input, now time.Time) (startsBatch bool) {
 	}
 	h.current.isAnswered, h.current.isLate = false, h.current.isLate || input.FollowsPause
 	h.burstSize, h.inputAt, h.isWaiting = h.burstSize+input.Size, now, false
-	h.isLastReplyLate = input.FollowsPause
+	h.timer = replyTimer{progressAt: now, probedAt: now, isLate: input.FollowsPause}
 	return startsBatch
 }
 
@@ -210,9 +210,7 @@ func (h *History) Advance(answeredCount uint64, now time.Time) {
 	for h.answeredCount < len(h.ended) && h.tryMarkAnsweredLocked(&h.ended[h.answeredCount], answeredCount, now) {
 		h.answeredCount++
 	}
-	if !h.current.isAnswered && !h.current.startedAt.IsZero() && now.Sub(h.inputAt) >= h.libraryTimeout {
-		h.isLastReplyLate = true
-	}
+	h.checkLatenessLocked(now)
 	if h.isWaiting && h.tryMarkAnsweredLocked(&h.current, answeredCount, now) && h.isBetweenRequests && now.Sub(h.current.startedAt) >= h.libraryTimeout {
 		h.endBatchLocked()
 	}
@@ -353,14 +351,6 @@ func (h *History) MayHaveUnreadReplies() bool {
 	return len(h.records) > 0 && (!last.isAnswered || h.guard.clock-last.answeredAt < readDelay)
 }
 
-// IsLastReplyLate reports whether the library may have timed out before the reply to its last input.
-// A close_notify then does not show that it has read the reply, because redis.asyncio drains the socket.
-func (h *History) IsLastReplyLate() bool {
-	h.guard.mutex.Lock()
-	defer h.guard.mutex.Unlock()
-	return h.isLastReplyLate
-}
-
 // ExpectReset says that the client's library resets every connection that it closes.
 func (h *History) ExpectReset() {
 	h.guard.mutex.Lock()
@@ -378,7 +368,8 @@ func (h *History) ExpectMultiplexing() {
 // mayResend reports whether a library may re-send sent after the connection's ending.
 func (h *History) mayResend(sent batch, ending Ending) bool {
 	return !sent.isDormant && (ending == EndingAbort || !sent.isAnswered || sent.isLate) ||
-		ending == EndingReset && !h.closesByReset && (h.isMultiplexed || !sent.isFollowed)
+		ending == EndingReset && !h.closesByReset && (h.isMultiplexed || !sent.isFollowed) ||
+		h.timer.hasStalled() && !sent.isFollowed
 }
 
 // Suspend makes identical writes of other connections wait for Settle. Only the first call before Settle counts.
@@ -393,6 +384,7 @@ func (h *History) Suspend(ending Ending) {
 	if h.isSuspended {
 		return
 	}
+	h.timer.hasClosedEarly = ending == EndingAbort || !h.isLastInputAnsweredLocked()
 	number := h.forgottenCount + 1
 	h.unsettledCounts = map[Digest]int{}
 	for _, earlier := range append(h.ended[:len(h.ended):len(h.ended)], h.current) {

@@ -1,9 +1,14 @@
 package server
 
 import (
+	"bufio"
 	"crypto/tls"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/serving/executor/executortest"
 )
 
 func (f *fixture) connectRedisPyWithTLS() *client {
@@ -111,4 +116,62 @@ func TestWriteOfAsyncioAppliesOnceIfItIsReadAfterPause(t *testing.T) {
 		time.Sleep(time.Second)
 		c.expectReplies("-UNCERTAIN", "1")
 	})
+}
+
+// readSlowly names redis-py and sends requests. It waits for readDelay before it reads each of their replies.
+func (c *client) readSlowly(readDelay time.Duration, requests ...string) {
+	c.t.Helper()
+	input := bufio.NewReader(c.socket)
+	readReply := func() {
+		if reply, err := executortest.ReadReply(input); err != nil || strings.HasPrefix(reply, "-") {
+			c.t.Fatalf("reply=%.80q error=%v, expected a success", reply, err)
+		}
+	}
+	c.send("CLIENT SETINFO LIB-NAME redis-py")
+	readReply()
+	c.send(requests...)
+	for range requests {
+		time.Sleep(readDelay)
+		readReply()
+	}
+	time.Sleep(time.Millisecond)
+}
+
+// After its event loop was blocked, redis.asyncio reads the reply, discards it for the expired timeout, and closes without a reset.
+func TestWriteOfAsyncioAppliesOnceAfterStallOfApplication(t *testing.T) {
+	for readDelay, expected := range map[time.Duration]string{2100 * time.Millisecond: "-UNCERTAIN", 1700 * time.Millisecond: "2"} {
+		runServer(t, Options{}, func(f *fixture) {
+			closed := f.connectWithoutReading()
+			closed.readSlowly(readDelay, "INCR {a}")
+			closed.closeSocket()
+			time.Sleep(time.Second)
+			f.connect().nameLibrary("redis-py").send("INCR {a}").expectReplies(expected)
+		})
+	}
+}
+
+func TestOnlyStallMakesSlowReaderOverTLSLeaveWrite(t *testing.T) {
+	closeNotify := func(c *client) { c.startReading().sendCloseNotify() }
+	closeSocket := func(c *client) { _ = c.socket.(*tls.Conn).NetConn().Close() } // A pipe's Close cannot fail.
+	for name, test := range map[string]struct {
+		readCount int
+		readDelay time.Duration
+		end       func(c *client)
+		expected  string
+	}{
+		"slowly read pipeline": {25, 100 * time.Millisecond, closeNotify, "2"},
+		"stall":                {0, 2100 * time.Millisecond, closeNotify, "-UNCERTAIN"},
+		"synchronous client":   {0, 2100 * time.Millisecond, closeSocket, "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{GetTLSConfig: newServerTLS(t)}, func(f *fixture) {
+				f.connectRedisPyWithTLS().send("SET {a}large " + strings.Repeat("x", 200<<10)).expectReplies("OK")
+				closed := f.connectWithTLS()
+				closed.readSlowly(test.readDelay, append([]string{"INCR {a}"}, slices.Repeat([]string{"GET {a}large"}, test.readCount)...)...)
+				test.end(closed)
+				time.Sleep(time.Second)
+				f.connectRedisPyWithTLS().send("INCR {a}").expectReplies(test.expected)
+			})
+		})
+	}
 }

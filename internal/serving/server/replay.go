@@ -50,8 +50,10 @@ func (t *replayTracker) advanceHistories(ctx context.Context) {
 		tickAt = new(time.Now())
 		t.guard.AdvanceClock(historyInterval)
 		t.primaries.checkRecentChange()
-		for c := range t.connections.Range {
-			c.(*connection).advanceHistory()
+		for key := range t.connections.Range {
+			c := key.(*connection)
+			c.advanceHistory()
+			c.history.Load().CheckReadProgress(time.Now(), c.socket.GetReadProgress)
 		}
 	}
 }
@@ -156,7 +158,7 @@ func (c *connection) recordEndOfInput() {
 	c.advanceHistory()
 	ending := replayguard.ClassifyHangUp(c.socket)
 	if ending == replayguard.EndingClose && c.mayDiscardReplies.Load() {
-		if ending = replayguard.EndingReset; !c.output.hasPending() {
+		if ending = replayguard.EndingReset; !c.output.hasPending() && !c.history.Load().HasClientStalled() {
 			c.history.Load().WithdrawRetainedWatch() // The close may be clean, so it must fail only an identical transaction.
 		}
 	}
@@ -183,8 +185,11 @@ func (c *connection) settleHistory(hasStoppedReading bool) {
 	}
 	c.server.replays.connections.Delete(c)
 	hasReadReplies := !hasStoppedReading && c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged()
+	hasSentCloseNotify := c.mayDiscardReplies.Load() && !c.socket.HasReadEOF()
 	switch {
-	case !hasReadReplies || !c.mayDiscardReplies.Load() || c.socket.HasReadEOF() || !history.HasRecords():
+	case history.HasClientStalled() && (hasSentCloseNotify || c.server.tlsConfig == nil):
+		history.Settle(false) // Without TLS, nothing tells a stalled asyncio client from the synchronous one.
+	case !hasReadReplies || !hasSentCloseNotify || !history.HasRecords():
 		history.Settle(hasReadReplies)
 	case history.IsLastReplyLate():
 		history.Settle(false)

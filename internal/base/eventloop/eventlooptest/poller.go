@@ -66,6 +66,7 @@ type descriptor struct {
 	received, unsent chan []byte
 	unread           []byte
 	receivedAt       atomic.Int64
+	sentSize         atomic.Int64
 	isSending        atomic.Bool
 	hasFailed        atomic.Bool
 	isWriteClosed    atomic.Bool
@@ -93,7 +94,8 @@ func (d *descriptor) receive() {
 func (d *descriptor) send() {
 	defer d.connection.Close()
 	for data := range d.unsent {
-		_, err := d.connection.Write(data)
+		count, err := d.connection.Write(data)
+		d.sentSize.Add(int64(count))
 		d.hasFailed.Store(err != nil)
 		d.isSending.Store(false)
 		d.poller.report(eventloop.Event{Socket: d.socket, IsWritable: true})
@@ -147,6 +149,11 @@ func (d *descriptor) IsOutputAcknowledged() bool { return !d.isSending.Load() &&
 func (d *descriptor) IsRetransmitting() bool {
 	lossy, ok := d.connection.(interface{ IsRetransmitting() bool })
 	return ok && lossy.IsRetransmitting()
+}
+
+// GetReadProgress takes the peer for one on this host, because a write ends only once the peer has read it.
+func (d *descriptor) GetReadProgress() eventloop.ReadProgress {
+	return eventloop.ReadProgress{Size: d.sentSize.Load(), HasUnreadOutput: d.isSending.Load()}
 }
 
 // CloseWrite closes both directions, once the peer has read the output.
