@@ -60,7 +60,7 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 		deadline = callerDeadline
 	}
 	getDeadline := func() time.Time { return deadline }
-	streams, lastRequests := map[*shard]*routing.Stream{}, map[*shard]*routing.Request{}
+	streams, batches := map[*shard]*routing.Stream{}, map[*shard]*routing.Batch{}
 	for index := range requests {
 		request := &requests[index]
 		if !isOpen || request.shard == nil || request.sizeErr != nil || ctx.Err() != nil {
@@ -70,10 +70,11 @@ func (c *Client) execute(ctx context.Context, requests []request) {
 		if streams[request.shard] == nil {
 			stream, release := request.shard.acquireStream()
 			defer release()
-			streams[request.shard] = stream
+			streams[request.shard], batches[request.shard] = stream, new(routing.Batch)
 		}
 		request.stream, request.OnComplete, request.GetDeadline = streams[request.shard], countFinished, getDeadline
-		request.IsAwaited, request.Predecessor, lastRequests[request.shard] = true, lastRequests[request.shard], &request.Request
+		request.IsAwaited = true
+		batches[request.shard].Add(&request.Request)
 		request.stream.Submit(&request.Request)
 	}
 	countFinished()

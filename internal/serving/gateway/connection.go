@@ -60,6 +60,8 @@ type connection struct {
 	// isHalfClosed is set once a client that has hung up has shown that it still reads.
 	isHalfClosed bool
 	delivery     deliveryCheck
+	// backlogReadAt is zero, or the time of the last read since back-pressure. Such a backlog arrives in parts, so only a pause ends its burst.
+	backlogReadAt time.Time
 	// shutdownAt is nil until the gateway shuts down.
 	shutdownAt atomic.Pointer[time.Time]
 }
@@ -193,6 +195,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		if err := c.waitForCapacity(); err != nil {
 			return 0, err
 		}
+		c.backlogReadAt = time.Now()
 	}
 	count, err := c.readInput(buffer)
 	if !c.isDiscarding {
@@ -225,6 +228,11 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 	s.receivedAt = time.Now()
 	c.pipeline.history.ReclaimUndelivered(c.socket)
 	input := replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != burstCount, FollowsPause: c.gateway.isCatchingUp(s.receivedAt)}
+	if input.StartsBurst && c.isBetweenRequests && s.receivedAt.Sub(c.backlogReadAt) >= burstDuration {
+		s.burstIndex, c.backlogReadAt = s.burstIndex+1, time.Time{}
+	} else if !c.backlogReadAt.IsZero() {
+		c.backlogReadAt = s.receivedAt
+	}
 	isIdle := !input.FollowsPause && c.advanceHistory(s.receivedAt)
 	startsPipeline := c.pipeline.history.EndRead(input, s.receivedAt)
 	if startsPipeline && isIdle {

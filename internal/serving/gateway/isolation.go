@@ -41,6 +41,7 @@ type shardState struct {
 	// Requests that are read before backlogRefusedUntil fail at once.
 	backlogRefusedUntil time.Time
 	isProbed            bool
+	batch               batchState
 }
 
 func (p *pipeline) trySubmitLocked(next *operation) bool {

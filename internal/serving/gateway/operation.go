@@ -21,6 +21,7 @@ type operation struct {
 	isDataRead, isRecordable bool
 
 	receivedAt time.Time
+	burstIndex uint64
 	// isPayment marks a TRANSFER outside a transaction.
 	isPayment bool
 	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.

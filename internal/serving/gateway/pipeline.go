@@ -101,7 +101,12 @@ func (p *pipeline) add(added *operation) {
 	p.queueLocked(added)
 	p.chargeLocked(added, operationOverhead+added.Size())
 	p.countLocked(added, 1)
-	if added.receivedAt.Before(p.shards[added.shard].backlogRefusedUntil) {
+	state := &p.shards[added.shard]
+	if !added.isKeyless {
+		state.batch.add(added)
+	}
+	if added.receivedAt.Before(state.backlogRefusedUntil) || added.IsSkipped() {
+		state.batch.skipRest()
 		p.cancelLocked(added, "an earlier request of the pipeline has timed out")
 		p.advanceLocked()
 	}
@@ -330,6 +335,7 @@ func (p *pipeline) expireForClosedInput(now time.Time) {
 // again. They are as old as those that have timed out, so the library would time out if they waited too.
 func (p *pipeline) refuseBacklogLocked(shard int, now time.Time) {
 	p.shards[shard].backlogRefusedUntil = now.Add(backlogRefusalDuration)
+	p.shards[shard].batch.skipRest()
 	if state := &p.shards[shard]; !state.isProbed {
 		state.isProbed = true
 		probed := p.upstreams.acquireShared(upstreamKey{p.operations[0].identity, shard, classSharedWrite})

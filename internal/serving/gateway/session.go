@@ -30,6 +30,8 @@ type session struct {
 	// call is the request being handled, which arrived at receivedAt.
 	call       *command.Call
 	receivedAt time.Time
+	// burstIndex changes whenever the client may have finished writing a pipeline.
+	burstIndex uint64
 	// isInputSuspect is set if the client may have left and re-sent call.
 	isInputSuspect bool
 	// isShuttingDown makes every operation fail.
@@ -225,7 +227,7 @@ func (s *session) addOperation(added *operation) {
 			s.pipeline.history.Withdraw(added.record)
 		}
 	default:
-		added.identity, added.receivedAt = s.identity, s.receivedAt
+		added.identity, added.receivedAt, added.burstIndex = s.identity, s.receivedAt, s.burstIndex
 		s.pipeline.add(added)
 		return
 	}

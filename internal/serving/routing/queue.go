@@ -271,7 +271,9 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	var aborted []*Request
 	defer func() { completeRequests(aborted...) }()
 	abandonRequest := func(request *Request, reason string) {
-		request.isSkipped = true
+		if request.batch != nil {
+			request.batch.skipFrom(request.batchIndex)
+		}
 		if request.Abandon(errorcode.Unavailable, reason); !request.deferCompletionLocked() {
 			aborted = append(aborted, request)
 		}
@@ -287,7 +289,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
 		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
 		case request.isFinished:
-		case request.Predecessor != nil && request.Predecessor.isSkipped:
+		case request.IsSkipped():
 			abandonRequest(request, "an earlier request of its batch was not sent")
 		case !leaseEnd.IsZero() && (!now.Before(leaseEnd) || request.lacksTime(now)):
 			abandonRequest(request, "its timeout expired before a primary could take it")

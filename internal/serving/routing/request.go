@@ -28,8 +28,6 @@ type Request struct {
 	GetDeadline func() time.Time
 	// IsAwaited promises that the caller sends no later write before the end of this one is reported, even after Cancel.
 	IsAwaited bool
-	// Predecessor, unless nil, is an earlier request of the stream. If that is not sent for lack of time, this one is not either.
-	Predecessor *Request
 	// OnComplete is called when the stream has set Reply, unless Stream.Cancel returned true. It must not block.
 	OnComplete func()
 
@@ -56,8 +54,9 @@ type Request struct {
 	// completion is set if OnComplete waits for the end of a lease.
 	completion              *time.Timer
 	isAbandoned, readsClock bool
-	// isSkipped is set if the stream has not sent the request for lack of time.
-	isSkipped bool
+	// batch is nil unless Batch.Add has set it.
+	batch      *Batch
+	batchIndex int
 	// isInternal marks the stream's own requests, which are never retried.
 	isInternal, isFinished bool
 }

@@ -31,6 +31,8 @@ type forwardQueue struct {
 	// The first sentCount requests have been submitted to their stream.
 	requests  []*forwardedRequest
 	sentCount int
+	// batch has all of requests.
+	batch *routing.Batch
 	// lastReplyAt is when the new primary last answered a request.
 	lastReplyAt time.Time
 	isAborted   bool
@@ -84,7 +86,9 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	x.Replies.Buffer = x.Replies.Buffer[:0] // It may have been executed in a frame that was discarded.
 	stream := q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: x.HasPayment(), isLarge: x.IsLarge()})
 	now, firstIndex := time.Now(), len(q.requests)
-	q.forwarder.addUnanswered(1)
+	if q.forwarder.addUnanswered(1); firstIndex == 0 {
+		q.batch = new(routing.Batch)
+	}
 	for call := range x.Calls() {
 		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
@@ -99,6 +103,7 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 			q.attachWatchLocked(request, call)
 		}
 		call.VisitCommands(request.AppendCommand)
+		q.batch.Add(&request.Request)
 		q.requests = append(q.requests, request)
 	}
 	last := q.requests[len(q.requests)-1]
@@ -139,9 +144,12 @@ func (q *forwardQueue) handleReply(request *forwardedRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	request.isAnswered, q.lastReplyAt = true, time.Now()
-	// The stream has ended with this node. Neither this request nor a later one has had an effect.
-	if routing.ParseErrorCode(request.Reply) == errorcode.ClusterDown {
+	// The stream has ended with this node, or has skipped the request. Neither it nor a later one has had an effect.
+	code := routing.ParseErrorCode(request.Reply)
+	if code == errorcode.ClusterDown || code == errorcode.Unavailable && request.IsSkipped() && !request.MayHaveExecuted {
 		request.Reply = nil
+	}
+	if request.Reply == nil || request.IsSkipped() {
 		request.exchange.Stream.RefuseBurst()
 	}
 	q.deliverReplies()

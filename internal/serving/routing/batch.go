@@ -1,0 +1,56 @@
+package routing
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Batch orders the requests that one caller sends to a shard together, on any of its streams. Once
+// one is not sent for lack of time, no later one is, because it would overtake the caller's retry.
+// The zero value is ready to use. Calls of Add and SkipRest must not be concurrent with each other.
+type Batch struct {
+	requestCount int
+	firstSkipped atomic.Pointer[skippedRequest]
+}
+
+type skippedRequest struct {
+	index int
+	// skippedAt is the time of the batch's first skip.
+	skippedAt time.Time
+}
+
+// Add makes request the last of the batch. Call it before Stream.Submit.
+func (b *Batch) Add(request *Request) {
+	request.batch, request.batchIndex = b, b.requestCount
+	b.requestCount++
+}
+
+// SkipRest keeps the requests that are added from now on from being sent.
+func (b *Batch) SkipRest() { b.skipFrom(b.requestCount) }
+
+// GetSkipTime returns when a request was first skipped, or zero if none was.
+func (b *Batch) GetSkipTime() time.Time {
+	if skipped := b.firstSkipped.Load(); skipped != nil {
+		return skipped.skippedAt
+	}
+	return time.Time{}
+}
+
+func (b *Batch) skipFrom(index int) {
+	for current := b.firstSkipped.Load(); current == nil || index < current.index; current = b.firstSkipped.Load() {
+		replacement := &skippedRequest{index, time.Now()}
+		if current != nil {
+			replacement.skippedAt = current.skippedAt
+		}
+		b.firstSkipped.CompareAndSwap(current, replacement)
+	}
+}
+
+// IsSkipped reports whether the request, or an earlier one of its Batch, was not sent for lack of time. Any goroutine may call it.
+func (r *Request) IsSkipped() bool {
+	if r.batch == nil {
+		return false
+	}
+	skipped := r.batch.firstSkipped.Load()
+	return skipped != nil && skipped.index <= r.batchIndex
+}
