@@ -118,6 +118,9 @@ func (r *Replica) chooseLog() (election.Ballot, bool) {
 
 func (r *Replica) abandonCandidacy(reason string) {
 	r.report(shard.EventAbandoned, r.state.PromisedEpoch, "%s", reason)
+	if c := r.elector.campaign; c != nil {
+		r.elector.abandonedTakeOver = c.takeOver
+	}
 	r.elector.campaign, r.copy = nil, nil
 	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
 	r.penalize(election.PenaltyFailed, penaltyDuration)

@@ -32,6 +32,8 @@ type elector struct {
 
 	vote     vote
 	campaign *campaign // non-nil while this node is a candidate
+	// abandonedTakeOver is the request behind this node's campaign in the promised epoch, once that has failed.
+	abandonedTakeOver *TakeOver
 }
 
 // startElector starts afresh from the origin in the node's state.
@@ -126,7 +128,7 @@ func (r *Replica) isCrediblePromise(from string, epoch gtid.Epoch) bool {
 
 func (r *Replica) observePromise() {
 	r.elector.campaign, r.elector.vote, r.primary = nil, vote{}, primaryState{}
-	r.elector.preVotes = election.PreVotes{}
+	r.elector.preVotes, r.elector.abandonedTakeOver = election.PreVotes{}, nil
 	r.elector.backoff++
 	r.elector.detector.Expire()
 	r.observeCandidate()

@@ -67,7 +67,7 @@ func (r *Replica) advancePreVote() {
 func (r *Replica) considerCampaign() {
 	e, now := &r.elector, r.getExactTime()
 	best, winnableAt, isWon := e.preVotes.FindWinningLog(now)
-	if !isWon || r.isFailoverPaused() || r.hasUnsealedStorage() {
+	if !isWon || r.isFailoverPaused() && r.getUnfinishedTakeOver() == nil || r.hasUnsealedStorage() {
 		return
 	}
 	ballots := e.preVotes.ListBallots()
@@ -83,7 +83,7 @@ func (r *Replica) considerCampaign() {
 		if r.leader.id != "" {
 			r.report(shard.EventPrimaryLost, r.leader.epoch, "primary=%s suspected_by=%v", r.leader.id, durability.ListIDs(ballots.ListMembers()))
 		}
-		r.startCampaign(rank, nil)
+		r.startCampaign(rank, r.getUnfinishedTakeOver())
 	}
 }
 
@@ -125,6 +125,15 @@ func (r *Replica) isBestSurvivor() bool {
 
 func (r *Replica) isFailoverPaused() bool {
 	return r.plan.FailoverPaused && r.membership.Current.Primary != ""
+}
+
+// getUnfinishedTakeOver returns the request of a switchover to this node that may have deposed the primary
+// without establishing another. While failover is paused, no other voter would run.
+func (r *Replica) getUnfinishedTakeOver() *TakeOver {
+	if !r.isFailoverPaused() || r.leader.epoch >= r.state.PromisedEpoch {
+		return nil
+	}
+	return r.elector.abandonedTakeOver
 }
 
 func (r *Replica) describeFailover() string {

@@ -1,0 +1,11 @@
+# A slow switchover left no primary while failover was paused
+
+`TestReturningVoterFollowsAddedVoterWithoutStore` failed once on a busy disk, and a developer, which is a model, traced it.
+
+- **How it showed:** After `cascade pause 0`, a `switchover` deposed the working primary and then failed. The shard refused writes until `resume`. An added fsync delay of 200 ms repeats it on real processes.
+- **Cause:** The target gives up a campaign after 150 ms without progress, when its request has already deposed the primary. A failover normally finishes the work, and `pause` forbade that.
+- **Fix:** A target whose campaign failed runs again, until it or another node raises the promised epoch. Other voters still do not run, so a dead primary or target stays unreplaced, as `pause` says.
+- **Elsewhere:** A drain and a stopping primary use the same request. A slow primary does not step down during a pause.
+- **Rejected:** Letting any voter run whose promise is above its primary's epoch. A restarted voter takes its promise from the store, and could then replace a dead primary during a pause.
+- **Test:** `TestStalledSwitchoverCompletesWhileFailoverIsPaused`, which fails without the fix. With it, the same switchover on real processes took 12 s, on a disk that was saturated besides.
+- **Cost:** None on the commit path.
