@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -35,8 +36,11 @@ func (s Shard) assessLoss(sourceID string, marks shard.Marks) adminapi.Recovery 
 	}
 	report.KnownLostCount = uint64(committed - min(committed, source.History.Last().Sequence))
 	report.MissingVoters, report.RestartedVoters = s.listUnprovenVoters()
-	// The times and sequences of different generations are unrelated.
-	if epoch := s.findLatestUsedEpoch(marks); epoch.Generation() > source.History.Last().Epoch.Generation() && describeRisk(report) != "" {
+	// The layout's voters can prove that a later generation has committed nothing only if they are that generation's voters.
+	epoch := s.findLatestUsedEpoch(marks)
+	isUnused := s.IsStoreCurrent() && s.isRecoveryUnfinished() && epoch.Generation() == s.Record.Epoch.Generation() && describeRisk(report) == ""
+	if epoch.Generation() > source.History.Last().Epoch.Generation() && !isUnused {
+		// The times and sequences of different generations are unrelated.
 		report.LostEpoch, report.CurrentAt, report.KnownLostCount = epoch, time.Time{}, 0
 	}
 	return report
@@ -51,19 +55,34 @@ func (s Shard) findLatestUsedEpoch(marks shard.Marks) (epoch gtid.Epoch) {
 	for _, mark := range marks {
 		epoch = max(epoch, mark.Committed.Epoch)
 	}
-	for _, health := range s.Health {
-		if epoch = max(epoch, health.Status.Durable.GetSupersedingEpoch(), health.Status.Durable.GetOriginEpoch()); health.Status.Durable.IsSuperseded() {
-			epoch = max(epoch, health.Status.Durable.PromisedEpoch)
+	for _, health := range slices.AppendSeq(slices.Collect(maps.Values(s.Health)), maps.Values(s.Unlisted)) {
+		seen := health.Status.Durable
+		epoch = max(epoch, seen.GetSupersedingEpoch(), seen.GetOriginEpoch())
+		// A node that has booted from a recovery's record has only a promise of it, until it learns the origin.
+		// The promise of a restored disk is the first epoch of a generation that no recovery may ever have started.
+		isUnrecorded := !s.IsStoreCurrent() || seen.PromisedEpoch.Generation() > s.Record.Epoch.Generation()
+		if seen.IsSuperseded() || isUnrecorded && (seen.PromisedEpoch-1).NextGeneration() != seen.PromisedEpoch {
+			epoch = max(epoch, seen.PromisedEpoch)
 		}
 	}
 	return epoch
+}
+
+// findLatestLogGeneration returns the latest generation of a log that a recovery can continue from.
+func (s Shard) findLatestLogGeneration() (generation uint64) {
+	for id, health := range s.Health {
+		if s.hasSourceLog(id) {
+			generation = max(generation, health.Status.History.Last().Epoch.Generation())
+		}
+	}
+	return generation
 }
 
 // listUnprovenVoters returns the voters that may have acknowledged a write that no other one holds.
 func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 	// A voter that has caught up since it started holds all that it has ever
 	// acknowledged. Any other may have started from an old copy of its disk.
-	restartedZones, hasVerifiedVoter := make(map[[2]string]bool), false
+	restartedZones, hasVerifiedVoter, generation := make(map[[2]string]bool), false, s.findLatestLogGeneration()
 	for _, id := range s.listPossibleVoters() {
 		switch node, status := s.Layout.Nodes[id], s.Health[id].Status; {
 		case !s.hasUsableLog(id) || status.State == shard.StateRebuilding || status.History.Last().Sequence == 0,
@@ -72,6 +91,8 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 		case !status.HasCaughtUp():
 			restarted = append(restarted, id)
 			restartedZones[[2]string{node.Region, node.Zone}] = true
+		case status.History.Last().Epoch.Generation() < generation: // It has caught up with a primary that a forced failover has replaced.
+			missing = append(missing, id)
 		default:
 			hasVerifiedVoter = true
 		}
@@ -121,7 +142,7 @@ func (s Shard) findNewestMembership() durability.Membership {
 
 // describeRevocation says whether the voters that cannot be fenced are still
 // able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
-func (s Shard) describeRevocation() string {
+func (s Shard) describeRevocation(report adminapi.Recovery) string {
 	isFenced := func(member durability.Member) bool {
 		status := s.Health[member.ID].Status
 		return s.hasUsableLog(member.ID) && (member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
@@ -130,7 +151,8 @@ func (s Shard) describeRevocation() string {
 	membership := s.findNewestMembership()
 	current := membership.Current
 	switch primary, found := current.FindMember(current.Primary); {
-	case !found || !isFenced(primary) && !current.IsRevoked(isFenced):
+	case report.LostEpoch != 0, // The membership says nothing of another generation's voters.
+		!found || !isFenced(primary) && !current.IsRevoked(isFenced):
 		return "warning: the survivors do not revoke the old primary, so the other voters can go on" + consequence
 	case !membership.IsWonBy(isFenced):
 		return fmt.Sprintf("warning: the survivors revoke the old primary %s, but the other voters are enough to elect another", current.Primary) + consequence

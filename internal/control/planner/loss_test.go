@@ -1,10 +1,14 @@
 package planner
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -59,5 +63,89 @@ func TestRevisedRecoveryKeepsAcceptedRisk(t *testing.T) {
 		if !slices.Equal(report.MissingVoters, expected.MissingVoters) || report.KnownLostCount != expected.KnownLostCount || report.LostEpoch != expected.LostEpoch {
 			t.Errorf("%s: report=%+v; expected the risk of %+v", testCase.name, report, expected)
 		}
+	}
+}
+
+// expectConsentAndWarning fails the test unless a recovery of shardView needs consent, and warns to keep clients away from other voters.
+func expectConsentAndWarning(t *testing.T, shardView Shard) adminapi.Recovery {
+	t.Helper()
+	if _, err := PlanRecovery(adminapi.Request{}, shardView, nil); !errors.Is(err, ErrConsentRequired) {
+		t.Errorf("PlanRecovery() = %v; expected ErrConsentRequired", err)
+	}
+	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if text := strings.Join(DescribeRecovery(shardView, plan), "\n"); err != nil || !strings.Contains(text, "keep clients away") || !strings.Contains(text, "may be lost") {
+		t.Errorf("the recovery has error=%v and description=%q; expected both warnings", err, text)
+	}
+	return plan.Report
+}
+
+// newShardWithOldStore returns a shard whose voters have all caught up and report their membership, with a restored store.
+func newShardWithOldStore() Shard {
+	shardView := newShard(0)
+	shardView.Restored = true
+	for _, id := range voterIDs {
+		shardView = changeHealth(shardView, id, func(health *Health) {
+			health.Status.Membership = durability.Membership{Current: shardView.Record.Configuration}
+		})
+	}
+	return shardView
+}
+
+func TestRecoveryOfOldStoreReportsLossOfLaterGeneration(t *testing.T) {
+	const witnessID = "east-reader0"
+	epoch := gtid.Epoch(1).NextGeneration() + 7
+	oldStore := newShardWithOldStore()
+	if report := planWithConsent(t, oldStore); describeRisk(report) != "" {
+		t.Fatalf("report=%+v without a witness; expected no risk", report)
+	}
+	withPromise := changeHealth(oldStore, witnessID, func(health *Health) { health.Status.Durable.PromisedEpoch = epoch })
+	withOrigin := setOrigin(oldStore, witnessID, shard.Origin{StoreID: "forced", Epoch: epoch})
+	unlisted := oldStore
+	unlisted.Restored, unlisted.Unlisted = false, map[string]Health{"added": withOrigin.Health[witnessID]}
+	for name, shardView := range map[string]Shard{"promise": withPromise, "origin": withOrigin, "lost store": loseStore(withOrigin), "unlisted witness": unlisted} {
+		t.Run(name, func(t *testing.T) {
+			if report := expectConsentAndWarning(t, shardView); report.LostEpoch != epoch {
+				t.Errorf("report=%+v; expected lost_epoch=%d", report, epoch)
+			}
+		})
+	}
+}
+
+func TestRecoveryOfOldStoreContinuesFromRestartedNodeOfLaterGeneration(t *testing.T) {
+	epoch := gtid.Epoch(1).NextGeneration() + 7
+	for _, id := range []string{"v5", "east-reader0"} {
+		shardView := extendLog(setOrigin(newShardWithOldStore(), id, shard.Origin{StoreID: "forced", Epoch: epoch}), id, gtid.GTID{Epoch: epoch + 1, Sequence: 101})
+		shardView = changeHealth(shardView, id, func(health *Health) { health.Status.ReplicaStartedAt = health.Status.CurrentAt.Add(time.Second) })
+		if report := expectConsentAndWarning(t, shardView); report.Source != id {
+			t.Errorf("report=%+v; expected source=%s", report, id)
+		}
+	}
+}
+
+// startRecovery returns shardView with the record and the layout of a recovery that has no primary yet. The reachable nodes have booted from it.
+func startRecovery(t *testing.T, shardView Shard) Shard {
+	t.Helper()
+	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	origin := shard.Origin{StoreID: "recovered", Epoch: plan.Record.Epoch + 7}
+	shardView.Record, shardView.Layout, shardView.Restored = plan.Record, plan.Layout, false
+	shardView.Record.Revision, shardView.Record.StoreID, shardView.Record.Origin = 2, origin.StoreID, &origin
+	for id, health := range shardView.Health {
+		if health.Reachable {
+			shardView = changeHealth(setOrigin(shardView, id, origin), id, func(health *Health) {
+				health.Status.Role, health.Status.Primary, health.Status.Membership = plan.Layout.Nodes[id].Role, "", durability.Membership{}
+			})
+		}
+	}
+	return shardView
+}
+
+func TestRepeatedLosslessRecoveryNeedsNoConsent(t *testing.T) {
+	shardView := newShardWithOldStore()
+	shardView.Layout.FormatVersion = shard.MaxFormatVersion
+	if plan, err := PlanRecovery(adminapi.Request{}, startRecovery(t, shardView), nil); err != nil {
+		t.Errorf("PlanRecovery() = %+v, %v; expected no risk", plan.Report, err)
 	}
 }

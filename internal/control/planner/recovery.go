@@ -41,10 +41,12 @@ type RecoveryPlan struct {
 // NeedsRecovery reports whether the shard has no usable record, a voter has seen
 // a later one, or the last recovery has not produced a primary.
 func NeedsRecovery(shard Shard) bool {
-	isUnfinished := shard.Record.PrimaryEpoch > 0 && shard.Record.Primary == ""
-	return shard.CheckRecord() != nil || isUnfinished || shard.IsLayoutOutdated() ||
+	return shard.CheckRecord() != nil || shard.isRecoveryUnfinished() || shard.IsLayoutOutdated() ||
 		slices.ContainsFunc(shard.Layout.ListNodes(), shard.contradictsRecord) || slices.ContainsFunc(shard.Layout.ListNodes(), shard.hasUnrecordedHistory)
 }
+
+// isRecoveryUnfinished reports whether the record is that of a recovery that has not published a primary.
+func (s Shard) isRecoveryUnfinished() bool { return s.Record.PrimaryEpoch > 0 && s.Record.Primary == "" }
 
 // contradictsRecord reports whether node is a voter that knows another store,
 // or a later state of this one. The record may also have changed since it was read.

@@ -69,7 +69,7 @@ func checkCopies(before, after Shard) error {
 	if before.IsWritable() {
 		return nil
 	}
-	isRecovering := before.Record.PrimaryEpoch > 0 && before.Record.Primary == ""
+	isRecovering := before.isRecoveryUnfinished()
 	sourceIDs := durability.ListIDs(before.Record.GetMembership().ListMembers())
 	for _, node := range before.Layout.ListNodes() {
 		changed, last := after.Layout.Nodes[node.ID], before.Health[node.ID].Status.History.Last()
