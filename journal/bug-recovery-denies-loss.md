@@ -14,5 +14,16 @@ On real processes the tester's case now ends with both warnings.
 
 **Cost.** None measured.
 
-**Limit.** With outdated roles in the cluster file, the report names only the voters that a survivor knows of, here the last primary.
-A new command does not inherit the report of one that was cancelled after its fence.
+## A repeated command omitted the warning
+
+**Found** as a lead of a tester (a model), and then shown on real processes. A command that replaced an unfinished one did not warn to keep clients away from the old voters.
+
+**Cause.** A new command has no accepted report. The first one's layout had made the old voters readers, or its fence had erased the name of their primary.
+
+**Fix.** While a recovery is unfinished, the voters that it replaced remain possible voters. If the store is not current and no node that answers names a primary or a membership, so does each unreachable node.
+
+**Test.** `TestRepeatedRecoveryWarnsOfOldVoters` on real processes, `TestRepeatedRecoveryWarnsOfVotersThatFirstOneReplaced` and `TestRepeatedRecoveryWarnsOfUnreachableNodesWithUnknownRoles` fail without the fix.
+
+**Cost.** Such a repeat needs `--accept-data-loss` while a reader is down, or while a voter of an earlier forced failover is unfenced.
+
+**Limit.** With outdated roles in the cluster file, the report otherwise names only the voters that a survivor knows of, such as the last primary.

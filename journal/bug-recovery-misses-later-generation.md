@@ -3,6 +3,7 @@
 - **Found by:** a developer (a model), in seed 2200009291 of `TestOperationSeeds`.
 - **Symptom:** A forced failover continues on voter3 and the added voter7, while the old voters stay unfenced. The store is then restored from before both changes, and voter3 loses its disk
   and catches up with the old voters. `recover-store` continued from those, and reported that no acknowledged write is lost. That dropped the writes of the forced failover's generation.
+  On real processes the command warned of the loss, but dropped that generation although the node that held it answered.
 - **Cause:** The proof that nothing is lost asks the voters of the layout, and ignored which generation they had caught up with. It had three effects:
   - A reader knew of the forced failover, but `assessLoss` reported a missed generation only beside another risk.
   - A node of the later generation that had just restarted was no candidate for the source, because the old voters seemed to hold every write. So it was dropped even when it answered.

@@ -48,3 +48,29 @@ func TestRecoveryOfOldStoreKeepsLaterGenerationOfAddedVoter(t *testing.T) {
 	h.run("operations wait recovery")
 	h.expectKey("later")
 }
+
+// The first command stores its record, in which the old voters are readers. Its new voters cannot reach each other.
+func TestRepeatedRecoveryWarnsOfOldVoters(t *testing.T) {
+	t.Parallel()
+	const warning = "keep clients away"
+	h := startTwoRegions(t, false)
+	h.killHome()
+	h.destroy(controllerIDs...)
+	h.startControllers()
+	for index := 1; index < len(eastNodeIDs); index++ {
+		h.check(h.Partition(eastNodeIDs[:index], eastNodeIDs[index:]))
+	}
+	h.waitForLogs(eastNodeIDs...)
+	h.run("recover-store --accept-data-loss --no-wait --id first", warning)
+	for _, id := range eastNodeIDs {
+		h.waitForNode(id, "has booted from the record", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 0 })
+	}
+	h.run("operations cancel first")
+	h.expectRefusal("recover-store", "--accept-data-loss")
+	h.run("recover-store --accept-data-loss --no-wait --id second", warning)
+	for _, id := range eastNodeIDs {
+		h.waitForNode(id, "has booted from the second record", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 1 })
+	}
+	h.check(h.Heal())
+	h.run("operations wait second", warning)
+}

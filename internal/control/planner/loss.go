@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -108,10 +109,10 @@ func (s Shard) listUnprovenVoters() (missing, restarted []string) {
 // that others name as their primary, and the nodes outside the layout that a primary feeds.
 // An unproven voter of AcceptedRecovery stays one, so that only its own answer removes its risk.
 func (s Shard) listPossibleVoters() []string {
-	ids := slices.Concat(s.AcceptedRecovery.MissingVoters, s.AcceptedRecovery.RestartedVoters)
+	ids, areRolesUnknown := slices.Concat(s.AcceptedRecovery.MissingVoters, s.AcceptedRecovery.RestartedVoters, s.listReplacedVoters()), s.areRolesUnknown()
 	for id, node := range s.Layout.Nodes {
 		health := s.Health[id]
-		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter {
+		if node.Role == shard.RoleVoter || s.isInAckSet(id) || health.Reachable && health.Status.Role == shard.RoleVoter || !health.Reachable && areRolesUnknown {
 			ids = append(ids, id)
 		}
 		ids = append(ids, durability.ListIDs(health.Status.Membership.ListMembers())...)
@@ -127,6 +128,25 @@ func (s Shard) listPossibleVoters() []string {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// listReplacedVoters returns the unfenced voters that an unfinished recovery has made readers. The recovery that replaces it has the same risk.
+func (s Shard) listReplacedVoters() (ids []string) {
+	for id, node := range s.Layout.Unfenced {
+		if node.Role == shard.RoleVoter && s.isRecoveryUnfinished() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. A restart or
+// the fence of an earlier command erases what a node knows of them. A restored backup has had none in this cluster.
+func (s Shard) areRolesUnknown() bool {
+	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+		status := s.Health[node.ID].Status
+		return s.Health[node.ID].Reachable && (status.Primary != "" || len(status.Membership.Current.AckSet) > 0 || status.Durable.IsUnusedRestore())
+	})
 }
 
 // findNewestMembership returns the membership of the most advanced usable log that has one.
@@ -151,7 +171,7 @@ func (s Shard) describeRevocation(report adminapi.Recovery) string {
 	membership := s.findNewestMembership()
 	current := membership.Current
 	switch primary, found := current.FindMember(current.Primary); {
-	case report.LostEpoch != 0, // The membership says nothing of another generation's voters.
+	case report.LostEpoch != 0 || len(s.listReplacedVoters()) > 0, // The membership says nothing of another generation's voters.
 		!found || !isFenced(primary) && !current.IsRevoked(isFenced):
 		return "warning: the survivors do not revoke the old primary, so the other voters can go on" + consequence
 	case !membership.IsWonBy(isFenced):

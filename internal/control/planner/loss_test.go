@@ -149,3 +149,26 @@ func TestRepeatedLosslessRecoveryNeedsNoConsent(t *testing.T) {
 		t.Errorf("PlanRecovery() = %+v, %v; expected no risk", plan.Report, err)
 	}
 }
+
+func TestRepeatedRecoveryWarnsOfVotersThatFirstOneReplaced(t *testing.T) {
+	shardView := startRecovery(t, loseStore(setCondition(newShard(0), Down, voterIDs...)))
+	if report := expectConsentAndWarning(t, shardView); !slices.Equal(report.MissingVoters, voterIDs) {
+		t.Errorf("MissingVoters=%v; expected %v", report.MissingVoters, voterIDs)
+	}
+}
+
+// The cluster file has outdated roles, and the fence of a canceled command has erased the name of the primary.
+func TestRepeatedRecoveryWarnsOfUnreachableNodesWithUnknownRoles(t *testing.T) {
+	unreachableIDs := []string{"east-reader0", "east-relay1"}
+	shardView := loseStore(setCondition(newShard(0), Down, unreachableIDs...))
+	for id := range shardView.Health {
+		shardView = changeHealth(shardView, id, func(health *Health) { health.Status.Role, health.Status.Primary = shard.RoleReader, "" })
+	}
+	if report := expectConsentAndWarning(t, shardView); !slices.Equal(report.MissingVoters, unreachableIDs) {
+		t.Errorf("MissingVoters=%v; expected %v", report.MissingVoters, unreachableIDs)
+	}
+	// The command that has fenced them knew the roles.
+	if shardView.AcceptedRecovery.Source = "v1"; describeRisk(planWithConsent(t, shardView)) != "" {
+		t.Error("the fence has added a risk to its own recovery")
+	}
+}
