@@ -12,7 +12,10 @@
 - **Tests:** `TestSecondForcedFailoverContinuesFromErrantLog` on real processes, `TestSecondForcedFailoverKeepsPrefixOfErrantLog` and `TestFixedOperationSeeds` in the simulator,
   and `TestRecoveryTakesErrantLogOnlyIfForcedFailoverAbandonedIt`.
 - **Wrong turns, in the test:** A killed old voter had not flushed the abandoned write to storage, so it discarded it and was never errant. A slow link that stayed on then looked like a stuck election.
-- **Cost:** The writes that the first failover discarded return, as the warning says. The state file has one more field. A node that an earlier release declared errant lacks it, and is still ignored, as is one with foreign frames.
+- **Cost:** The writes that the first failover discarded return, as the warning says. The state file has one more field. A node with foreign frames is still ignored.
+- **Logs that 8207e64 declared errant** lack that field, and were still ignored. Nothing on such a disk tells an abandoned log from one with foreign frames whose promise rose later, so either automatic choice can be wrong.
+  If it is the latest log and its promise is of a later generation, the recovery is now refused. The operator takes it with `--to`, after an upgrade of that node, or stops the node. `remove-node` and `drain` count it as data.
+  `TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease` on real processes and `TestRecoveryTakesLogThatEarlierReleaseDeclaredErrant` fail without that. It costs one more command.
 
 Two other seeds of that run failed P3 on commit 0b530db:
 

@@ -4,19 +4,23 @@ package operations
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
-	t.Parallel()
+// startWithOnlyErrantLog returns a shard in which only an errant old voter has the key "early", after the loss of the new voters' disks.
+func startWithOnlyErrantLog(t *testing.T) (h *harness, errantID string) {
 	const valueSize, valueCount = 64 << 10, 128
-	h := startTwoRegions(t, false)
+	h = startTwoRegions(t, false)
 	h.writeKey("early")
 	connected, value := h.connect(), make([]byte, valueSize)
 	for index := range valueCount { // The snapshot of these outlasts the test on the slow link.
@@ -27,7 +31,7 @@ func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
 	h.run("verify")
 	h.check(h.Partition(homeVoterIDs, eastNodeIDs))
 	h.writeKey("abandoned")
-	errantID := h.getShard(0).Primary
+	errantID = h.getShard(0).Primary
 	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers}))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
 	h.run("force-failover 0 --accept-data-loss")
@@ -41,7 +45,37 @@ func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
 	h.check(h.SetLink(eastNodeIDs, homeVoterIDs, devcluster.Link{}))
 	h.check(h.StartProcesses(eastNodeIDs...))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss", "continue from "+errantID, "writes that it discarded may return")
+	return h, errantID
+}
+
+func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
+	t.Parallel()
+	h, errantID := startWithOnlyErrantLog(t)
+	h.expectRecoveryFromErrantLog("force-failover 0 --accept-data-loss", errantID)
+}
+
+func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	h, errantID := startWithOnlyErrantLog(t)
+	h.check(h.Stop(errantID))
+	node, err := h.Config.FindNode(errantID)
+	h.check(err)
+	directory, err := datadir.Open(datadir.Options{FS: vfs.Default, Path: node.DataDirectory, ClusterID: h.Config.ID, NodeID: errantID})
+	h.check(err)
+	state := directory.State()
+	state.ErrantEpoch = 0 // Release 8207e64 saves none.
+	h.check(errors.Join(directory.SaveState(state), directory.Close()))
+	h.check(h.StartProcesses(errantID))
+	h.waitForNode(errantID, "is errant", func(status nodeapi.NodeStatus) bool { return status.State == shard.StateErrant })
+
+	commandLine := "force-failover 0 --accept-data-loss --to " + errantID
+	h.expectRefusal("force-failover 0 --accept-data-loss", commandLine)
+	h.expectRecoveryFromErrantLog(commandLine, errantID)
+}
+
+func (h *harness) expectRecoveryFromErrantLog(commandLine, errantID string) {
+	h.Helper()
+	h.run(commandLine, "continue from "+errantID, "writes that it discarded may return")
 	h.expectKey("early")
 	h.check(h.StartProcesses(homeVoterIDs...))
 	h.check(h.WaitUntilHealthy(h.ctx))

@@ -243,6 +243,7 @@ func (t *task) adoptOnAllNodes(ctx context.Context, shard planner.Shard, request
 			status, err := t.adoptStore(ctx, shard.Layout.Nodes[id], request)
 			if health.Reachable = err == nil; health.Reachable {
 				status.Status = planner.KeepEvidence(status.Status, health.Status.Status)
+				status.Build = health.Status.Build // Only the reply to a poll has it.
 				health.Status = status
 			}
 			mutex.Lock()

@@ -46,7 +46,9 @@ func NeedsRecovery(shard Shard) bool {
 }
 
 // isRecoveryUnfinished reports whether the record is that of a recovery that has not published a primary.
-func (s Shard) isRecoveryUnfinished() bool { return s.Record.PrimaryEpoch > 0 && s.Record.Primary == "" }
+func (s Shard) isRecoveryUnfinished() bool {
+	return s.Record.PrimaryEpoch > 0 && s.Record.Primary == ""
+}
 
 // contradictsRecord reports whether node is a voter that knows another store,
 // or a later state of this one. The record may also have changed since it was read.
@@ -112,15 +114,13 @@ func KeepEvidence(fenced, before shard.Status) shard.Status {
 // the replies of nodes that have adopted the new store identity; from ordinary
 // reports it is a preview. marks, which may be nil, are those in the store.
 func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) (RecoveryPlan, error) {
-	if err := shardView.checkRestoreTargets(); err != nil {
-		return RecoveryPlan{}, err
-	}
-	if err := cmp.Or(shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
+	shardView, err := shardView.acceptErrantLog(request.To)
+	if err := cmp.Or(err, shardView.checkRestoreTargets(), shardView.checkLogsKnown(), shardView.checkSingleHistory()); err != nil {
 		return RecoveryPlan{}, err
 	}
 	shardView.Layout = shardView.cloneCurrentLayout()
 	source, found := shardView.findMostAdvanced()
-	if err := shardView.checkUnlistedLogs(source.ID); err != nil {
+	if err := cmp.Or(shardView.checkUnlistedLogs(source.ID), shardView.checkErrantLogs(source.ID)); err != nil {
 		return RecoveryPlan{}, err
 	}
 	if !found {

@@ -47,5 +47,5 @@ func (s Shard) checkEmptySource() error {
 }
 
 func (s Shard) hasUsableData(node metadata.NodeSpec) bool {
-	return s.hasSourceLog(node.ID) && s.Health[node.ID].Status.History.Last().Sequence > 0
+	return (s.hasSourceLog(node.ID) || s.mayHaveAbandonedLog(node.ID)) && s.Health[node.ID].Status.History.Last().Sequence > 0
 }

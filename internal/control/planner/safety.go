@@ -73,7 +73,7 @@ func checkCopies(before, after Shard) error {
 	sourceIDs := durability.ListIDs(before.Record.GetMembership().ListMembers())
 	for _, node := range before.Layout.ListNodes() {
 		changed, last := after.Layout.Nodes[node.ID], before.Health[node.ID].Status.History.Last()
-		hasData := before.hasSourceLog(node.ID) && last.Sequence > 0
+		hasData := before.hasUsableData(node)
 		if isRecovering && belongsInAckSet(node) && !belongsInAckSet(changed) && (hasData || slices.Contains(sourceIDs, node.ID)) {
 			return fmt.Errorf("voter=%s holds the data of a recovery that has no primary yet; let that recovery finish", node.ID)
 		}
