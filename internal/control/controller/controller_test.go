@@ -94,6 +94,41 @@ func TestDrainOutlastsRefusalsOfDeposedPrimary(t *testing.T) {
 	s.execute(adminapi.Request{Kind: adminapi.KindDrain, Target: primary})
 }
 
+func TestDrainOutlastsRefusalsOfWorkingPrimary(t *testing.T) {
+	s := startSimulation(t, newSmallCluster(t, 1), nil)
+	primary := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0].Primary
+	getFirstRefusalTime := sync.OnceValue(time.Now)
+	s.setSwitchoverHook(func(context.Context) error {
+		if time.Since(getFirstRefusalTime()) > refusalTimeout+time.Second {
+			return nil
+		}
+		return fmt.Errorf("%w: every voter lags", protocol.ErrSwitchoverRefused)
+	})
+	s.execute(adminapi.Request{Kind: adminapi.KindDrain, Target: primary})
+}
+
+func TestStepFailsAfterRefusalOfNamedTargetOrFailedSwitchover(t *testing.T) {
+	for name, request := range map[string]adminapi.Request{
+		"named target":      {Kind: adminapi.KindSwitchover, Shard: new(0), To: "s0-v3"},
+		"failed switchover": {Kind: adminapi.KindSwitchover, Shard: new(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSimulation(t, newSmallCluster(t, 1), nil)
+			s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable })
+			var callCount atomic.Int32
+			s.setSwitchoverHook(func(context.Context) error {
+				if request.To == "" && callCount.Add(1)%2 == 1 {
+					return errors.New("the switchover did not start a new epoch")
+				}
+				return fmt.Errorf("%w: the target lags", protocol.ErrSwitchoverRefused)
+			})
+			if operation, err := s.client.Execute(s.ctx, request, nil); operation.State != adminapi.StateFailed || !strings.Contains(err.Error(), "refused the switchover") {
+				t.Errorf("the operation has state=%s and error=%v; expected the primary's refusal before the timeout", operation.State, err)
+			}
+		})
+	}
+}
+
 func TestRequestsAreIdempotentAndAudited(t *testing.T) {
 	s := startSimulation(t, newSmallCluster(t, 1), nil)
 	before := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards

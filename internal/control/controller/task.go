@@ -37,6 +37,8 @@ type task struct {
 	// step is the task's own copy, which publish shares.
 	step  adminapi.Step
 	phase phase
+	// hasFailedSwitchover is true once a switchover has started and failed. Each one holds requests, so the step repeats it only for refusalTimeout.
+	hasFailedSwitchover bool
 }
 
 func (t *task) run(ctx context.Context) error {
@@ -171,6 +173,9 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 		switch {
 		case t.isRefusalOutdated(ctx, shard.Shard, err):
 			return shard.Record.Primary + " is no longer the primary; waiting for the store to name its successor", nil
+		case isSwitchoverUnstarted(err) && !t.isSuccessorFixed() && !t.hasFailedSwitchover:
+			// The primary has held no request, and accepts once a voter has caught up.
+			return fmt.Sprintf("waiting for primary=%s: %v", shard.Record.Primary, err), nil
 		case jsonhttp.IsRefusal(err):
 			return "", fmt.Errorf("primary=%s refused the switchover: %w", shard.Record.Primary, err)
 		case err != nil:
@@ -182,10 +187,14 @@ func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
 	})
 }
 
+func isSwitchoverUnstarted(err error) bool {
+	return jsonhttp.IsRefusal(err) && strings.HasPrefix(err.Error(), protocol.ErrSwitchoverRefused.Error())
+}
+
 // isRefusalOutdated reports whether the primary of stored has started no switchover, and no longer leads that epoch.
 // Its refusal then says nothing of the present primary, which a slow store may name only after refusalTimeout.
 func (t *task) isRefusalOutdated(ctx context.Context, stored metadata.Shard, refusal error) bool {
-	if !jsonhttp.IsRefusal(refusal) || !strings.HasPrefix(refusal.Error(), protocol.ErrSwitchoverRefused.Error()) {
+	if !isSwitchoverUnstarted(refusal) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -205,11 +214,14 @@ func (t *task) switchOver(ctx context.Context, shard metadata.Shard, successor s
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
 	address := shard.Layout.Nodes[shard.Record.Primary].AdminAddress
-	request := nodeapi.SwitchoverRequest{Target: successor, Epoch: shard.Record.PrimaryEpoch}
-	result, err := t.nodes.Switchover(ctx, address, request)
+	requestSwitchover := func(target string) (nodeapi.SwitchoverResult, error) {
+		result, err := t.nodes.Switchover(ctx, address, nodeapi.SwitchoverRequest{Target: target, Epoch: shard.Record.PrimaryEpoch})
+		t.hasFailedSwitchover = t.hasFailedSwitchover || jsonhttp.IsRefusal(err) && !isSwitchoverUnstarted(err)
+		return result, err
+	}
+	result, err := requestSwitchover(successor)
 	if jsonhttp.IsRefusal(err) && !t.isSuccessorFixed() {
-		request.Target = ""
-		return t.nodes.Switchover(ctx, address, request)
+		return requestSwitchover("")
 	}
 	return result, err
 }
