@@ -20,7 +20,7 @@ On real processes the tester's case now ends with both warnings.
 
 **Cause.** A new command has no accepted report. The first one's layout had made the old voters readers, or its fence had erased the name of their primary.
 
-**Fix.** While a recovery is unfinished, the voters that it replaced remain possible voters. If the store is not current and no node that answers names a primary or a membership, so does each unreachable node.
+**Fix.** While a recovery is unfinished, the voters that it replaced remain possible voters. If the store is not current and no node that has caught up names a primary or a membership, so does each unreachable node.
 
 **Test.** `TestRepeatedRecoveryWarnsOfOldVoters` on real processes, `TestRepeatedRecoveryWarnsOfVotersThatFirstOneReplaced` and `TestRepeatedRecoveryWarnsOfUnreachableNodesWithUnknownRoles` fail without the fix.
 

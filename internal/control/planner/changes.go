@@ -69,7 +69,8 @@ func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
 // listUnconfirmedMembers returns the nodes of the layout that neither replicate nor
 // belong to a reported ack set. A cluster file or a restored store may list removed nodes.
 func (s Shard) listUnconfirmedMembers() []string {
-	ackSet := durability.ListIDs(s.findNewestMembership().Current.AckSet)
+	membership, _ := s.findNewestMembership()
+	ackSet := durability.ListIDs(membership.Current.AckSet)
 	return listIDs(s.selectNodes(func(node metadata.NodeSpec) bool {
 		health := s.Health[node.ID]
 		hasStream := health.Reachable && (health.Status.State == shard.StateStreaming || health.Status.State == shard.StateCatchingUp)

@@ -140,35 +140,38 @@ func (s Shard) listReplacedVoters() (ids []string) {
 	return ids
 }
 
-// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. A restart or
-// the fence of an earlier command erases what a node knows of them. A restored backup has had none in this cluster.
+// areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. The fence of an earlier
+// command erases what a node knows of them, and one that has not caught up may know earlier ones. A restored backup has had none in this cluster.
 func (s Shard) areRolesUnknown() bool {
 	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
 		status := s.Health[node.ID].Status
-		return s.Health[node.ID].Reachable && (status.Primary != "" || len(status.Membership.Current.AckSet) > 0 || status.Durable.IsUnusedRestore())
+		namesVoter := status.Primary != "" || len(status.Membership.Current.AckSet) > 0
+		return s.Health[node.ID].Reachable && (status.HasCaughtUp() && namesVoter || status.Durable.IsUnusedRestore())
 	})
 }
 
-// findNewestMembership returns the membership of the most advanced usable log that has one.
-func (s Shard) findNewestMembership() durability.Membership {
+// findNewestMembership returns the membership and the end of the most advanced usable log whose node reports one. Only a voter does.
+func (s Shard) findNewestMembership() (durability.Membership, gtid.GTID) {
 	var newest shard.Status
 	for id, health := range s.Health {
 		if status := health.Status; s.hasUsableLog(id) && len(status.Membership.Current.AckSet) > 0 && status.History.Last().Compare(newest.History.Last()) > 0 {
 			newest = status.Status
 		}
 	}
-	return newest.Membership
+	return newest.Membership, newest.History.Last()
 }
 
 // describeRevocation says whether the voters that cannot be fenced are still
 // able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
 func (s Shard) describeRevocation(report adminapi.Recovery) string {
+	membership, last := s.findNewestMembership()
+	// A member with a later log is no voter any more, and may have acknowledged a change of that membership.
 	isFenced := func(member durability.Member) bool {
 		status := s.Health[member.ID].Status
-		return s.hasUsableLog(member.ID) && (member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
+		return s.hasUsableLog(member.ID) && status.History.Last().Compare(last) <= 0 &&
+			(member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
 	}
 	const consequence = "; if they are running, keep clients away from them, because what they acknowledge is lost"
-	membership := s.findNewestMembership()
 	current := membership.Current
 	switch primary, found := current.FindMember(current.Primary); {
 	case report.LostEpoch != 0 || len(s.listReplacedVoters()) > 0, // The membership says nothing of another generation's voters.

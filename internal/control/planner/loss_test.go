@@ -172,3 +172,26 @@ func TestRepeatedRecoveryWarnsOfUnreachableNodesWithUnknownRoles(t *testing.T) {
 		t.Error("the fence has added a risk to its own recovery")
 	}
 }
+
+// The voters have moved to east, which is lost. Only v5, which has missed that, reports a membership.
+func TestObsoleteMembershipProvesNoRevocation(t *testing.T) {
+	const claim = "the other voters cannot elect another"
+	shardView := newShardWithOldStore()
+	shardView.Restored = false
+	for _, member := range shardView.Record.AckSet {
+		shardView = changeHealth(shardView, member.ID, func(health *Health) { health.Status.Inherited = []string{member.Incarnation} })
+	}
+	withoutPrimary := setCondition(shardView, Down, "v1")
+	// A reader's later log cannot hold a change of the membership that no surviving voter has.
+	withoutPrimary = extendLog(withoutPrimary, "east-reader0", gtid.GTID{Epoch: 1, Sequence: 120})
+	if text := withoutPrimary.describeRevocation(planWithConsent(t, withoutPrimary)); !strings.Contains(text, claim) {
+		t.Errorf("with the present membership, the description is %q; expected %q", text, claim)
+	}
+
+	for _, id := range voterIDs[:4] {
+		shardView = changeHealth(extendLog(shardView, id, gtid.GTID{Epoch: 2, Sequence: 500}), id, func(health *Health) {
+			health.Status.Role, health.Status.Primary, health.Status.Membership = shard.RoleReader, "east-relay1", durability.Membership{}
+		})
+	}
+	expectConsentAndWarning(t, setCondition(shardView, Down, "east-relay1", "east-relay2"))
+}
