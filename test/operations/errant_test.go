@@ -44,6 +44,9 @@ func startWithOnlyErrantLog(t *testing.T) (h *harness, errantID string) {
 	h.destroy(eastNodeIDs...)
 	h.check(h.SetLink(eastNodeIDs, homeVoterIDs, devcluster.Link{}))
 	h.check(h.StartProcesses(eastNodeIDs...))
+	for _, id := range eastNodeIDs { // A recovery is refused while a log is unknown.
+		h.waitForNode(id, "has opened its log", func(status nodeapi.NodeStatus) bool { return status.Detail != nodeapi.OpeningDetail })
+	}
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
 	return h, errantID
 }
