@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/base/knownissuetest"
+	"example.com/cascade/internal/model/gtid"
 )
 
 // The tests in this file show the README's known issues, and are expected to fail.
@@ -24,4 +25,12 @@ func TestMarkOfUndoneStartDisprovesNoLaterOne(t *testing.T) {
 	}
 	isDisproved := isDisprovedAfter(10)
 	knownissuetest.ExpectFailure(t, isDisproved, "is_disproved=%t after undone_count=10, expected false", isDisproved)
+}
+
+// The voter has missed a forced failover, has discarded its lost frames for the new primary, and has restarted before that primary's first frame.
+func TestMarkOfLostFramesDisprovesNoLaterDisk(t *testing.T) {
+	lost := gtid.GTID{Epoch: 143, Sequence: 124}
+	predecessor := Predecessor{PromisedEpoch: lost.Epoch.NextGeneration() + 1, Last: gtid.GTID{Epoch: 111, Sequence: 86}}
+	isCovered := predecessor.Covers(Mark{Reached: lost, Committed: lost})
+	knownissuetest.ExpectFailure(t, !isCovered, "predecessor=%+v has is_covered=%t for the mark of gtid=%s, expected true", predecessor, isCovered, lost)
 }
