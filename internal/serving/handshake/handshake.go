@@ -59,6 +59,8 @@ type Client struct {
 	IgnoresLastWatchRedirect bool
 	// NeedsForwardedWatch is set for go-redis, and for valkey-go, whose dedicated client follows no MOVED.
 	NeedsForwardedWatch bool
+	// MixesReplicaReads is set for go-redis, which can send READONLY to a primary too, and repeats only the redirected commands of a pipeline.
+	MixesReplicaReads bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -75,7 +77,7 @@ func (c *Client) setLibrary(name []byte) {
 	c.IsMultiplexing = c.DetachesWatch
 	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
 	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
-	c.IgnoresLastWatchRedirect = c.KeepsWatch
+	c.IgnoresLastWatchRedirect, c.MixesReplicaReads = c.KeepsWatch, c.KeepsWatch
 	c.NeedsForwardedWatch = c.IgnoresLastWatchRedirect || c.NeedsQueuedRedirect
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
@@ -85,7 +87,7 @@ func (c *Client) setLibrary(name []byte) {
 func (c *Client) DetectLibrary(arguments [][]byte) bool {
 	// With DisableIdentity, go-redis sends no name. It differs from ioredis in the case of this option.
 	if c.LibraryName == "" && len(arguments) > 2 && string(arguments[0]) == "hello" && string(arguments[2]) == "auth" {
-		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
+		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch, c.MixesReplicaReads = true, true, true
 	}
 	if c.isPastHandshake || slices.Contains([]string{"auth", "client", "hello", "readonly", "select"}, string(arguments[0])) {
 		return false

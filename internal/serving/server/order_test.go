@@ -146,6 +146,19 @@ func TestReplicaReadDoesNotPassRefusedWrite(t *testing.T) {
 	})
 }
 
+// go-redis repeats only the redirected commands of a pipeline, which it writes in parts.
+func TestReadOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst(t *testing.T) {
+	runReplica(t, func(f *fixture) {
+		c := f.connect().nameLibrary("go-redis(,go1.26)")
+		c.send("READONLY", "GET {a}").send("SET {a} 2").send("GET {a}").expectReplies("OK", "1", movedToOther, movedToOther)
+		time.Sleep(maxPipelineDuration - time.Millisecond)
+		c.send("MULTI", "GET {a}", "EXEC").expectReplies("OK", "QUEUED", movedToOther)
+		time.Sleep(time.Millisecond)
+		f.Update(func(progress *shard.Progress) { progress.CurrentAt = time.Now() })
+		c.send("GET {a}").expectReplies("1")
+	})
+}
+
 func TestResumableStreamReadsOnlyOnPrimary(t *testing.T) {
 	runServer(t, Options{}, func(f *fixture) {
 		f.Follow(2, "other")

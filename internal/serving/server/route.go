@@ -15,8 +15,12 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
-// tokenTimeout is how long READAFTER waits for its token.
-const tokenTimeout = time.Second
+const (
+	// tokenTimeout is how long READAFTER waits for its token.
+	tokenTimeout = time.Second
+	// maxPipelineDuration is the default timeout of go-redis for writing a whole pipeline.
+	maxPipelineDuration = 5 * time.Second
+)
 
 // router decides where a connection's calls run: on another shard, on this
 // replica's committed state, or through the executor.
@@ -27,6 +31,8 @@ type router struct {
 	pipeline *pipeline
 	replies  *resp.Writer
 	view     nodeView
+	// lastWriteAt is when the connection's last write arrived.
+	lastWriteAt time.Time
 }
 
 // nodeView is the node's state as the requests between two flushes see it. Each
@@ -72,6 +78,9 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
+	if call.IsWrite() {
+		r.lastWriteAt = receivedAt
+	}
 	token, hasToken := call.ReadAfter()
 	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(token, receivedAt) {
 		call.RecordRefusal()
@@ -84,7 +93,7 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		r.pipeline.stream.SetIgnoresLastWatchRedirect(r.session.IgnoresLastWatchRedirect)
 	}
 	var err error
-	if !r.shouldReadOnReplica(call, hasToken) {
+	if !r.shouldReadOnReplica(call, hasToken, receivedAt) {
 		err = r.pipeline.submit()
 	} else if r.checkReadable(receivedAt) {
 		err = r.pipeline.readCommitted()
@@ -218,7 +227,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 // shouldReadOnReplica reports whether this node is a replica that may answer the call. Otherwise
 // the executor forwards or redirects it: on a drained replica, for a client that asks only
 // primaries, and wherever a local read would not follow the connection's earlier requests.
-func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
+func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool, receivedAt time.Time) bool {
 	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
 	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
 		return false
@@ -229,8 +238,14 @@ func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
 	// The node may be promoted, and execute the connection's held writes, meanwhile.
 	r.pipeline.drain()
 	progress := r.getProgress()
-	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained) &&
+	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained && !r.mayFollowRefusedWrite(receivedAt)) &&
 		!stream.IsRefusing() && !progress.CurrentAt.Before(r.pipeline.forwardQueue.getLastReplyTime())
+}
+
+// mayFollowRefusedWrite reports whether a read that arrived at receivedAt may be a later part of a pipeline
+// whose write the library will repeat on the primary. It would then return this node's reply as the result after that write.
+func (r *router) mayFollowRefusedWrite(receivedAt time.Time) bool {
+	return r.session.MixesReplicaReads && receivedAt.Sub(r.lastWriteAt) < maxPipelineDuration && r.server.executor.HasRefused(&r.pipeline.stream)
 }
 
 // checkReadable reports whether this replica's committed prefix is recent enough
