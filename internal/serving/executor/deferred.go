@@ -98,6 +98,12 @@ func (p *pipeline) shouldDefer(group *Group) bool {
 		!p.hasValidCommittedRead(group) && (group.isExpensive() || p.background.conflictsWith(group))
 }
 
+// waitsForLargeRequests reports whether group, which is about to be deferred, may wait for large requests or their pacing.
+func (p *pipeline) waitsForLargeRequests(group *Group) bool {
+	return p.background.isActive() || group.needsPacing() && p.now.Before(p.deferred.nextLargeAt) ||
+		slices.ContainsFunc(p.deferred.groups, (*Group).IsLargeWrite)
+}
+
 func (p *pipeline) isDeferredReady(group *Group) bool {
 	switch {
 	case p.background.group == group:

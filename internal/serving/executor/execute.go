@@ -37,6 +37,9 @@ func (p *pipeline) executeQueued() bool {
 		case group.Stream.IsForwarding(), group.followsRefusal():
 			p.forwardOrRefuse(group, refusalOrder)
 		case p.shouldDefer(group):
+			if group.OnDelay != nil && p.waitsForLargeRequests(group) {
+				group.OnDelay()
+			}
 			p.deferred.insert(len(p.deferred.groups), group)
 		default:
 			if group.hasPayment {

@@ -24,9 +24,9 @@ type exchange struct {
 	forwardsWatch bool
 	// halfCloses is set for ioredis, which reads on after it has closed a connection to a former primary.
 	halfCloses bool
-	// class filled the group, and counts classSize bytes of it as pending.
-	class     *trafficClass
-	classSize int
+	// class filled the group, and counts classSize bytes of it as pending and delayedSize as delayed.
+	class                  *trafficClass
+	classSize, delayedSize int
 	// submittedSize and usesOverlay describe the group when it was submitted.
 	submittedSize int
 	usesOverlay   bool
@@ -43,7 +43,7 @@ func newExchange(p *pipeline) *exchange {
 	x, ok := exchangePool.Get().(*exchange)
 	if !ok {
 		x = new(exchange)
-		x.OnComplete = x.complete
+		x.OnComplete, x.OnDelay = x.complete, x.markDelayed
 		x.Forward = func(deposedAt time.Time) bool {
 			return x.forwardQueue != nil && x.forwardQueue.tryForward(x, deposedAt)
 		}
@@ -81,8 +81,20 @@ func (x *exchange) needsWatch() bool {
 	return false
 }
 
+// markDelayed keeps a group that waits for large requests from pausing the requests of its class that need not wait.
+func (x *exchange) markDelayed() {
+	if x.classSize > 0 && x.class.delayedSize.Load() < maxDelayedSize {
+		x.classSize, x.delayedSize = 0, x.classSize
+		x.class.delayedSize.Add(int64(x.delayedSize))
+		x.class.addPending(-x.delayedSize)
+	}
+}
+
 func (x *exchange) complete() {
-	x.class.addPending(-x.classSize)
+	if x.class.addPending(-x.classSize); x.delayedSize > 0 {
+		x.class.delayedSize.Add(int64(-x.delayedSize))
+		x.delayedSize = 0
+	}
 	output := x.output // Once it is complete, x can be recycled at any time.
 	x.isComplete.Store(true)
 	output.schedule()

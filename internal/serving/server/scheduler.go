@@ -15,6 +15,8 @@ const (
 	// payment can find in front of it.
 	maxPendingDataSize    = 4 << 20
 	maxPendingPaymentSize = 16 << 20
+	// Until a class has maxDelayedSize bytes that wait for large requests, those do not count as pending. Payments pass them.
+	maxDelayedSize = 32 << 20
 	// paymentCredit is the number of requests after a payment that count as payments
 	// too. Its connection's next payment would otherwise wait behind them.
 	paymentCredit = 16
@@ -33,6 +35,7 @@ type trafficClass struct {
 	// The class pauses while the executor holds maxPendingSize bytes of its requests, unless that is 0.
 	maxPendingSize int64
 	pendingSize    atomic.Int64
+	delayedSize    atomic.Int64
 }
 
 func (c *trafficClass) startPool(minCount, maxCount int) *trafficClass {

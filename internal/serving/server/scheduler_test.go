@@ -47,6 +47,48 @@ func TestReadsPassPacedWrite(t *testing.T) {
 	})
 }
 
+// startPacedReads starts a large write that is paced for a payment, and then readCount reads of valueSize bytes that wait for it.
+func (f *fixture) startPacedReads(valueSize, readCount int) (waitForReads func()) {
+	value := strings.Repeat("x", valueSize)
+	f.connect().send("SET {a}document " + value).expectReplies("OK")
+	f.connect().send("TRANSFER {a}p {a}from {a}to 1").expectReplies("-NOACCOUNT")
+	f.connect().send("SET {a}value " + strings.Repeat("x", maxPendingDataSize)).expectNoReply()
+	readers := make([]*client, readCount)
+	for index := range readers {
+		readers[index] = f.connect().send("GET {a}document")
+	}
+	return func() {
+		time.Sleep(5 * time.Second)
+		for _, reader := range readers {
+			reader.expectReplies(value)
+		}
+		if size := f.server.scheduler.data.delayedSize.Load(); size != 0 {
+			f.t.Errorf("delayed_size=%d after the last reply, expected 0", size)
+		}
+	}
+}
+
+func TestReadsPassReadsThatWaitForLargeWrite(t *testing.T) {
+	for valueSize, readCount := range map[int]int{3 << 20: 1, 1 << 20: 8} {
+		runServer(t, Options{}, func(f *fixture) {
+			waitForReads := f.startPacedReads(valueSize, readCount)
+			f.connect().send("GET {a}absent").expectReplies("nil")
+			waitForReads()
+		})
+	}
+}
+
+func TestReadsThatWaitForLargeWriteHoldBoundedMemory(t *testing.T) {
+	runServer(t, Options{}, func(f *fixture) {
+		const valueSize = 1 << 20
+		waitForReads := f.startPacedReads(valueSize, 2*maxDelayedSize/valueSize)
+		if used := f.server.memory.Used(); used > 2*maxDelayedSize {
+			f.t.Errorf("buffer_bytes=%d, expected at most %d", used, 2*maxDelayedSize)
+		}
+		waitForReads()
+	})
+}
+
 func TestRequestsAfterPaymentShareItsClass(t *testing.T) {
 	classes := newScheduler()
 	permit := permit{scheduler: classes}
