@@ -11,7 +11,7 @@ a queued command of valkey-go and a `TRYAGAIN` during the election had the same 
 Another tester (a model) found two more gaps by reading; neither was reproduced on real processes. A stopping node answered `CLUSTERDOWN` to requests that it had not yet forwarded, after which
 redis-py repeats a whole pipeline. They now get `MOVED` (`TestShutdownRedirectsRequestsThatItHasNotSent`, seen to fail without that).
 A read after `READONLY` in the next part is answered locally, and misses the redirected write. Redirecting such reads for 1 s was tried and dropped: they look like any replica read after a `MOVED`,
-which `TestReplicaServesOnlyReadsThatAllowIt` requires to work. Such a read shows a committed prefix, like any other on a replica.
+which `TestReplicaServesOnlyReadsThatAllowIt` requires to work. They are now [redirected only for go-redis](bug-pipeline-tail-reads-replica.md).
 
 **Test.** `TestNothingIsForwardedAfterRefusalOfItsConnection`, all of whose five cases failed without the fix.
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
 func newServerTLS(t *testing.T) *tls.Config {
@@ -150,6 +151,27 @@ func TestOnlyCloseThatMayFollowTimeoutOfAsyncioLeavesWrite(t *testing.T) {
 				time.Sleep(time.Second)
 				f.connect().expectReplies("INCR a", test.expected)
 			})
+		})
+	}
+}
+
+// The library has timed out, and the reply arrives before its close. Neither client of redis-py then resets the connection first.
+func TestWriteOfRedisPyIsRememberedIfCloseFollowsLateReply(t *testing.T) {
+	write := "SET a " + strings.Repeat("x", 40<<10) // The gateway waits longer for a large write.
+	for closeDelay, expected := range map[time.Duration]string{250 * time.Millisecond: "-UNCERTAIN", 1200 * time.Millisecond: "+OK"} {
+		runGateway(t, Options{}, func(f *fixture) {
+			c := f.connect()
+			c.expectReplies("CLIENT SETINFO LIB-NAME redis-py;"+write, "+OK +OK")
+			time.Sleep(time.Second)
+			f.Update(func(state *routingtest.State) { state.LinkDelay = 2 * time.Second })
+			c.send(write).readReplies(1)
+			f.Update(func(state *routingtest.State) { state.LinkDelay = 0 })
+			time.Sleep(closeDelay)
+			if err := c.socket.Close(); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(5 * time.Second)
+			f.connect().expectReplies(write, expected)
 		})
 	}
 }

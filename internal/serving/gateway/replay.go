@@ -135,8 +135,7 @@ func (c *connection) handleHangUp() {
 // verifyHalfClose waits until a client that has hung up acknowledges its replies, which shows that it
 // is still reading. Otherwise it aborts the connection, because the client may re-send the unread input.
 // redis-py never half-closes. With asyncio and TLS it acknowledges and discards the replies that follow its close.
-// If it hasSentCloseNotify, that close can also precede a late reply, although the gateway reads it afterwards.
-// Without TLS, nothing tells a stalled asyncio client from the synchronous one.
+// Its timeout can also precede a reply that is sent before the gateway sees the close.
 func (c *connection) verifyHalfClose(hasSentCloseNotify bool) {
 	if c.handleHangUp(); !c.pipeline.history.HasRecords() {
 		return
@@ -148,8 +147,7 @@ func (c *connection) verifyHalfClose(hasSentCloseNotify bool) {
 	ctx, cancel := context.WithTimeout(c.ctx, stallTimeout)
 	defer cancel()
 	wakeup.PollUntil(ctx, func() bool { return c.socket.IsReset() || c.socket.IsOutputAcknowledged() })
-	hasStoppedReading = hasStoppedReading || c.session.PoolsWatch && hasSentCloseNotify && c.pipeline.history.IsLastReplyLate() ||
-		(hasSentCloseNotify || c.gateway.TLS == nil) && c.pipeline.history.HasClientStalled()
+	hasStoppedReading = hasStoppedReading || c.pipeline.history.MayHaveDiscardedReply(c.gateway.TLS != nil, hasSentCloseNotify)
 	if c.isHalfClosed = !hasStoppedReading && c.ctx.Err() == nil && c.socket.IsOutputAcknowledged(); c.isHalfClosed {
 		c.pipeline.history.Settle(true)
 	} else {

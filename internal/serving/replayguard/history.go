@@ -181,7 +181,7 @@ func (h *History) EndRead(input Input, now time.Time) (startsBatch bool) {
 	}
 	h.current.isAnswered, h.current.isLate = false, h.current.isLate || input.FollowsPause
 	h.burstSize, h.inputAt, h.isWaiting = h.burstSize+input.Size, now, false
-	h.timer = replyTimer{progressAt: now, probedAt: now, isLate: input.FollowsPause}
+	h.timer = replyTimer{progressAt: now, probedAt: now, isLate: input.FollowsPause, isServerLate: input.FollowsPause}
 	return startsBatch
 }
 
@@ -384,7 +384,7 @@ func (h *History) Suspend(ending Ending) {
 	if h.isSuspended {
 		return
 	}
-	h.timer.hasClosedEarly = ending == EndingAbort || !h.isLastInputAnsweredLocked()
+	h.recordCloseLocked(ending)
 	number := h.forgottenCount + 1
 	h.unsettledCounts = map[Digest]int{}
 	for _, earlier := range append(h.ended[:len(h.ended):len(h.ended)], h.current) {

@@ -25,8 +25,12 @@ type replyTimer struct {
 	isRead bool
 	// isLate is set if some reply was unsent after libraryTimeout without progress, and isSlow if after that time in all.
 	isLate, isSlow bool
-	// hasClosedEarly is set if the client has closed before all replies reached it.
-	hasClosedEarly bool
+	// isServerLate is like isLate, but is not set while isClientBehind says that the last probe has found output to read.
+	isServerLate, isClientBehind bool
+	// unansweredAt is the last time, on the Guard's clock, at which some reply was unsent.
+	unansweredAt time.Duration
+	// hasClosedEarly is set if the client has closed before all replies reached it, and hasClosedPromptly if at most readDelay after they were sent.
+	hasClosedEarly, hasClosedPromptly bool
 	// stalledUntil is not zero if the client has left a reply unread for libraryTimeout. Only a close before that time can be the library's.
 	stalledUntil time.Time
 }
@@ -37,7 +41,9 @@ func (h *History) isLastInputAnsweredLocked() bool {
 
 func (h *History) checkLatenessLocked(now time.Time) {
 	if t := &h.timer; !h.isLastInputAnsweredLocked() {
-		t.isLate = t.isLate || now.Sub(t.progressAt) >= h.libraryTimeout
+		if t.unansweredAt = h.guard.clock; now.Sub(t.progressAt) >= h.libraryTimeout {
+			t.isLate, t.isServerLate = true, t.isServerLate || !t.isClientBehind
+		}
 		t.isSlow = t.isSlow || now.Sub(h.inputAt) >= h.libraryTimeout
 	}
 }
@@ -67,19 +73,35 @@ func (h *History) recordProgressLocked(progress eventloop.ReadProgress, now time
 		t.progressAt = t.probedAt
 	}
 	t.readSize, t.probedAt, t.isProbed = max(t.readSize, progress.Size), now, true
-	t.isRead = h.isLastInputAnsweredLocked() && !progress.HasUnreadOutput && !progress.IsWindowClosed
+	t.isClientBehind = progress.HasUnreadOutput || progress.IsWindowClosed
+	t.isRead = h.isLastInputAnsweredLocked() && !t.isClientBehind
 	if stallDuration := now.Sub(t.progressAt); progress.HasUnreadOutput && stallDuration >= h.libraryTimeout {
 		// The close follows the read by two iterations of the event loop, each of which may block again.
 		t.stalledUntil = now.Add(readDelay + 2*(stallDuration+progressInterval))
 	}
 }
 
-// IsLastReplyLate reports whether the library may have timed out before a reply to its last input.
-// A close_notify then does not show that it has read the reply, because redis.asyncio drains the socket.
-func (h *History) IsLastReplyLate() bool {
+func (h *History) recordCloseLocked(ending Ending) {
+	t, isAnswered := &h.timer, h.isLastInputAnsweredLocked()
+	t.hasClosedEarly = ending == EndingAbort || !isAnswered
+	t.hasClosedPromptly = !isAnswered || h.guard.clock-t.unansweredAt < readDelay
+}
+
+// MayHaveDiscardedReply reports whether the close of a suspended history may follow a timeout of redis-py,
+// although the client has acknowledged all replies. Only its asyncio client sends close_notify.
+func (h *History) MayHaveDiscardedReply(usesTLS, hasSentCloseNotify bool) bool {
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
-	return h.timer.isLate || h.timer.isSlow && h.timer.hasClosedEarly
+	switch t := &h.timer; {
+	case !h.poolsWatch:
+		return false
+	case t.isServerLate && t.hasClosedPromptly: // The reply may have arrived between the timeout and the close.
+		return true
+	case hasSentCloseNotify:
+		return t.hasStalled() || t.isLate || t.isSlow && t.hasClosedEarly
+	default:
+		return t.hasStalled() && !usesTLS
+	}
 }
 
 // HasClientStalled reports whether the client has recently left a reply to its last input unread for so long

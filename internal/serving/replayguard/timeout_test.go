@@ -36,8 +36,9 @@ func TestReplyIsLateOnlyIfLibraryMayHaveTimedOut(t *testing.T) {
 			client.CheckReadProgress(client.now, func() eventloop.ReadProgress { return test.getProgress(tick) })
 		}
 		client.Advance(1, client.now)
-		if client.Suspend(test.ending); client.IsLastReplyLate() != test.expected || client.HasClientStalled() {
-			t.Errorf("%s: is_late=%v has_stalled=%v, expected %v and false", name, client.IsLastReplyLate(), client.HasClientStalled(), test.expected)
+		client.Suspend(test.ending)
+		if isLate := client.MayHaveDiscardedReply(true, true); isLate != test.expected || client.HasClientStalled() {
+			t.Errorf("%s: is_late=%v has_stalled=%v, expected %v and false", name, isLate, client.HasClientStalled(), test.expected)
 		}
 	}
 }

@@ -175,3 +175,36 @@ func TestOnlyStallMakesSlowReaderOverTLSLeaveWrite(t *testing.T) {
 		})
 	}
 }
+
+// The library has timed out, and the reply arrives before its close. Neither client of redis-py then resets the connection first.
+func TestWriteOfRedisPyAppliesOnceIfCloseFollowsLateReply(t *testing.T) {
+	for name, test := range map[string]struct {
+		library                string
+		replyDelay, closeDelay time.Duration
+		followsPause           bool
+		expected               string
+	}{
+		"late reply":        {"redis-py", 2 * time.Second, 250 * time.Millisecond, false, "-UNCERTAIN"},
+		"pause of the node": {"redis-py", 0, 250 * time.Millisecond, true, "-UNCERTAIN"},
+		"reply in time":     {"redis-py", 1700 * time.Millisecond, 0, false, "2"},
+		"later close":       {"redis-py", 2 * time.Second, 1200 * time.Millisecond, false, "2"},
+		"another library":   {"ioredis", 2 * time.Second, 0, false, "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{}, func(f *fixture) {
+				closed, resume := f.connect().nameLibrary(test.library), f.pauseReplication()
+				if time.Sleep(historyInterval / 2); test.followsPause {
+					f.server.replays.previousTickAt.Store(new(time.Now().Add(-2 * time.Second)))
+				}
+				closed.send("INCR {a}")
+				time.Sleep(test.replyDelay)
+				resume()
+				closed.expectReplies("1")
+				time.Sleep(test.closeDelay)
+				closed.closeSocket()
+				time.Sleep(time.Second)
+				f.connect().nameLibrary(test.library).send("INCR {a}").expectReplies(test.expected)
+			})
+		})
+	}
+}

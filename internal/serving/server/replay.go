@@ -89,7 +89,7 @@ func (c *connection) beginHistoryRead() {
 }
 
 func (c *connection) endHistoryRead(input replayguard.Input) {
-	input.FollowsPause = c.session.PoolsWatch && c.server.tlsConfig != nil && c.server.replays.isCatchingUp(c.receivedAt)
+	input.FollowsPause = c.session.PoolsWatch && c.server.replays.isCatchingUp(c.receivedAt)
 	if c.lastInput = input; input.Size > 0 && c.history.Load() != nil {
 		c.advanceHistory()
 		c.history.Load().EndRead(input, c.receivedAt)
@@ -187,12 +187,10 @@ func (c *connection) settleHistory(hasStoppedReading bool) {
 	hasReadReplies := !hasStoppedReading && c.ctx.Err() == nil && !c.socket.IsReset() && c.socket.IsOutputAcknowledged()
 	hasSentCloseNotify := c.mayDiscardReplies.Load() && !c.socket.HasReadEOF()
 	switch {
-	case history.HasClientStalled() && (hasSentCloseNotify || c.server.tlsConfig == nil):
-		history.Settle(false) // Without TLS, nothing tells a stalled asyncio client from the synchronous one.
+	case history.MayHaveDiscardedReply(c.server.tlsConfig != nil, hasSentCloseNotify):
+		history.Settle(false)
 	case !hasReadReplies || !hasSentCloseNotify || !history.HasRecords():
 		history.Settle(hasReadReplies)
-	case history.IsLastReplyLate():
-		history.Settle(false)
 	default:
 		go c.server.replays.primaries.settleUnlessRedirected(c.server.forwarder.ctx, history)
 	}
