@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	replicaScale = 10
 	// bufferSizePerCall sizes a connection's read and write buffers.
 	bufferSizePerCall = 16
+	// maxReplyDuration is the library's timeout for a PING, which waits behind replies of any size.
+	maxReplyDuration = 24 * time.Hour
 )
 
 var errSilent = errors.New("the node has sent nothing")
@@ -51,10 +54,35 @@ func (s timedSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// openConnection starts connecting to address and returns without waiting. A negative pingInterval disables
-// the library's PING, which closes the connection if it waits behind a reply for ResponseTimeout.
+// silenceLimitedSocket closes itself once no input has arrived for maxSilence.
+type silenceLimitedSocket struct {
+	net.Conn
+	maxSilence time.Duration
+	timer      *time.Timer
+}
+
+func limitSilence(socket net.Conn, maxSilence time.Duration) net.Conn {
+	return silenceLimitedSocket{socket, maxSilence, time.AfterFunc(maxSilence, func() { _ = socket.Close() })}
+}
+
+func (s silenceLimitedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if count > 0 {
+		s.timer.Reset(s.maxSilence)
+	} else if err != nil && !s.timer.Stop() {
+		err = fmt.Errorf("%w for timeout=%s: %w", errSilent, s.maxSilence, os.ErrDeadlineExceeded)
+	}
+	return count, err
+}
+
+// openConnection starts connecting to address and returns without waiting. A negative pingInterval disables the library's
+// PING. Otherwise the connection is replaced after a silence, in which an idle one has sent a PING within two intervals.
 func (c *Client) openConnection(address string, scale int, pingInterval time.Duration) *connection {
 	lifetime, cancel := context.WithCancel(c.lifetime)
+	pingTimeout := c.options.ResponseTimeout
+	if pingInterval > 0 {
+		pingTimeout = maxReplyDuration
+	}
 	n := &connection{address: address, close: cancel, opened: make(chan struct{}), lifetime: lifetime}
 	go func() {
 		// With ForceSingleClient the only error is that of the first dial, and
@@ -65,7 +93,7 @@ func (c *Client) openConnection(address string, scale int, pingInterval time.Dur
 			Password:            c.options.Password,
 			ClientSetInfo:       valkey.DisableClientSetInfo,
 			Dialer:              net.Dialer{Timeout: routing.DialTimeout, KeepAlive: pingInterval},
-			ConnWriteTimeout:    c.options.ResponseTimeout,
+			ConnWriteTimeout:    pingTimeout,
 			RingScaleEachConn:   scale,
 			ReadBufferEachConn:  bufferSizePerCall << scale,
 			WriteBufferEachConn: bufferSizePerCall << scale,
@@ -79,6 +107,9 @@ func (c *Client) openConnection(address string, scale int, pingInterval time.Dur
 				socket, err := c.dialer.OpenVerifiedSocket(lifetime, address, c.identity)
 				if err != nil {
 					return nil, err
+				}
+				if pingInterval > 0 {
+					return limitSilence(socket, c.options.ResponseTimeout+2*pingInterval), nil
 				}
 				return timedSocket{socket, &n.inputAt}, nil
 			},
