@@ -24,6 +24,7 @@ then move only when the node stops, and the synchronous client repeats a whole p
 
 At first such a close after an answered, watched transaction also counted as a lost watch. A tester (a model) showed that this failed 90% of a slot's transactions without any fault, and 99% after a switchover.
 Only the transaction itself is now remembered, since the library re-sends it unchanged (`TestCloseNotifyAfterWatchedTransactionLosesNoWatch`). If another caller's identical transaction takes that record, the re-send executes without its watch (`TestDiscardedAbortOfAsyncioKeepsWatchBesideIdenticalTransaction`, an expected failure).
+Keeping the record would refuse that other caller's retries too, which are the same bytes as the re-send, after any clean close in those 70 s.
 
 **Open.** A re-send can still reach another node than the first attempt, if the library closes before it reads the former primary's reply. The new primary then sees what it would see
 for a new, identical write, as [after a crash](bug-direct-library-resend.md). `TestWriteOfAsyncioAppliesOnceAcrossSwitchover` is the expected failure. With `socket_timeout`, the library can also discard

@@ -18,6 +18,7 @@ Probing for any slow request was tried for a lone large write, and failed `TestO
 
 The missing evidence is on the node, which now reports `has_large_requests` in `INFO clients`. The gateway probes for any request that has waited a third of its timeout, and restarts the timeouts only if the primary reports one.
 That covers the large writes of direct clients and other gateways (`TestRequestWaitsForKeyOfDirectClientsLargeWrite`, formerly an expected failure). A slow shard costs each gateway two more connections a second. While large requests keep arriving, the error for a connection that loses its replies comes later.
+The gateway cannot shorten that: the two cases look the same to it until the key is released, and an earlier error brings back the failures on a healthy shard. The node would have to report which connections it is holding, which was not built.
 
 **Not explained.** A tester's recorded check still showed 57 gateway errors without a write gap in one of six runs after that fix, with 20 nodes on four cores. Each group of errors came beside large writes, so either no probe was answered
 within 1.2 s or its answer did not count. The last three runs logged the probes, and had no such error.

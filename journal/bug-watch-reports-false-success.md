@@ -26,11 +26,12 @@ A stopping node therefore redirects them, and then refuses that connection's `WA
 A client whose plain commands miss that second stays until its reload, so a power-off after the drain stalled one for 55 s; 8207e64 did not (`TestRarePlainCommandMovesGoRedisOffLeavingNode`, an expected failure).
 Repeating the `MOVED` would move it, but each one can turn a committed call into an error that the application retries. That was not built.
 That at first left out drains: after one, switching the node off stalled an application for 55 s. A drained node now acts as a stopping one (`TestDrainedNodeRedirectsClientsThatWatch`).
-The tester also showed that a pipeline of alternating reads and writes inside the function gets `UNAVAILABLE` after 500 ms (`TestLongPipelineInForwardedWatchSucceeds`, an expected failure).
-Each forwarded write waits for the read before it. Storing the replies of those reads, as the gateway does, was not tried.
+The tester also showed that a pipeline of alternating reads and writes inside the function got `UNAVAILABLE` after 500 ms.
+[A later entry](bug-go-redis-stays-on-drained-node.md) fixes most of that, and makes a drain wait for the reload.
 
-**What remains.** With `DisableIdentity`, go-redis is recognized only by the lower-case `auth` of its `HELLO`. Without a password it looks like an ioredis without a name, for which a forwarded `WATCH` would lose more watches.
-Its `CLIENT MAINT_NOTIFICATIONS` was tried as a sign, but is sent only until one connection has refused it. A voter that has been removed, or whose whole shard is omitted, cannot be listed.
+**What remains.** With `DisableIdentity`, go-redis is recognized only by the lower-case `auth` of its `HELLO`, or by its lower-case `CLIENT MAINT_NOTIFICATIONS`. Without either it looks like an ioredis without a name, for which a forwarded `WATCH` would lose more watches.
+That command was first rejected as a sign, because it is sent only until one connection has refused it. Nodes now accept it.
+A voter that has been removed, or whose whole shard is omitted, cannot be listed. The library then returns nil without having sent any request, so no reply can prevent it. Listing every removed node for ever would make each client dial dead addresses.
 
 **Cost.** Until the library reloads, a watched transaction takes one more hop and one more connection, and a drain waits for it. A client whose topology lacks a shard gets `UNAVAILABLE` for its `WATCH` there until then.
 With 24 callers of go-redis and valkey-go, 24 switchovers gave no error and no lost update in 14,030 transactions. With eight of them replaced by kills, none of 17,354 was lost.

@@ -107,8 +107,8 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
 		status.Disk.IsWarming = !i.engine.IsWarm()
-		if ledAt := n.ledAt.Load(); ledAt != nil && time.Since(*ledAt) < redirectTimeout {
-			status.IsRedirecting = i.server.IsRedirecting()
+		if ledAt := n.ledAt.Load(); ledAt != nil {
+			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && i.server.IsRedirecting() || i.server.AwaitsReload(*ledAt)
 		}
 		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {

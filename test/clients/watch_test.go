@@ -63,11 +63,14 @@ func (c watchDroppingConnection) Write(data []byte) (int, error) {
 
 func TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts(t *testing.T) {
 	ctx, cluster := t.Context(), startManualCluster(t)
-	for _, timeoutCount := range []int32{2, 3} {
+	for _, testCase := range []struct {
+		timeoutCount int32
+		isUnnamed    bool
+	}{{2, false}, {3, false}, {3, true}} {
 		var remainingCount atomic.Int32
-		remainingCount.Store(timeoutCount)
+		remainingCount.Store(testCase.timeoutCount)
 		library := redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{cluster.getPrimaryAddress()},
+			Addrs: []string{cluster.getPrimaryAddress()}, DisableIdentity: testCase.isUnnamed,
 			Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
 				dialed, err := new(net.Dialer).DialContext(ctx, network, address)
 				return watchDroppingConnection{dialed, &remainingCount}, err
@@ -83,7 +86,7 @@ func TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts(t *testing.T) {
 			return err
 		}, "key")
 		if value := library.Get(ctx, "key").Val(); !hasRun || err != nil || value != "2" {
-			t.Errorf("after timeout_count=%d, Watch returned error=%v with has_run=%t and value=%q, expected 2", timeoutCount, err, hasRun, value)
+			t.Errorf("%+v: Watch returned error=%v with has_run=%t and value=%q, expected 2", testCase, err, hasRun, value)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func TestWatchOfUnnamedGoRedisReportsNoFalseSuccess(t *testing.T) {
 	var remainingCount atomic.Int32
 	remainingCount.Store(3)
 	library := goredis.NewClusterClient(&goredis.ClusterOptions{
-		Addrs: []string{f.getPrimary().Client.Address}, DisableIdentity: true,
+		Addrs: []string{f.getPrimary().Client.Address}, DisableIdentity: true, Protocol: 2,
 		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
 			dialed, err := new(net.Dialer).DialContext(ctx, network, address)
 			return watchDroppingConnection{dialed, &remainingCount}, err

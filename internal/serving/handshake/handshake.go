@@ -43,6 +43,8 @@ type Client struct {
 	LibraryName string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
+	// AllowsNotifications accepts the maintenance notifications of go-redis, which identifies it. None is ever sent.
+	AllowsNotifications bool
 	// NeedsQueuedRedirect is set for valkey-go, which follows a MOVED of EXEC without the rest of the transaction.
 	NeedsQueuedRedirect bool
 	// ClosesByReset is set for Jedis, whose sockets have an SO_LINGER of 0.
@@ -241,6 +243,10 @@ func (c *Client) RunClient(operands [][]byte) {
 	case isKeyword(subcommand, "capa") && len(operands) > 0:
 		// As in Valkey, unknown capabilities are ignored.
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
+		c.writeOK()
+	// Only go-redis writes this in lower case, also with DisableIdentity. After a refusal, its later connections would omit it.
+	case c.AllowsNotifications && c.Replies.Version == resp.Version3 && string(subcommand) == "maint_notifications" && len(operands) == 3 && string(operands[0]) == "on":
+		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
 		c.writeOK()
 	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
 		c.setLibrary(operands[1])

@@ -63,6 +63,9 @@ func (w *forwardedWatch) tryAdvance(call *command.Call) bool {
 func (q *forwardQueue) prepareWatchesLocked(x *exchange, deposedAt time.Time) bool {
 	watch := q.watch
 	for call := range x.Calls() {
+		if call.Name() == "watch" && x.Stream.IgnoresLastWatchRedirect() {
+			q.forwarder.lastWatchAt.Store(new(time.Now()))
+		}
 		if call.Name() == "watch" && !call.FollowsWatch() && q.forwarder.isLeaving() && !q.mayStartWatchLocked(x, deposedAt) {
 			return false
 		}

@@ -38,6 +38,8 @@ type forwarder struct {
 	connections *registry
 	// isStopping is set by WaitForRedirects.
 	isStopping atomic.Bool
+	// lastWatchAt is when go-redis last sent a WATCH that this node could not execute, or nil.
+	lastWatchAt atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	redirects *rate.Limiter

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -49,6 +50,8 @@ type forwardedRequest struct {
 	stream    *routing.Stream
 	queuedAt  time.Time
 	isPayment bool
+	// isRecordable is set on a read whose reply the primary may store, so that a later write need not wait for it.
+	isRecordable bool
 	// outlivesInput is set if the request continues after a half-close.
 	outlivesInput bool
 	// watchCall is nil unless the request is a WATCH.
@@ -61,6 +64,9 @@ type forwardedRequest struct {
 
 // isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
 func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r.RecordsReply }
+
+// hasFixedPosition reports whether a retry gets the result of the first execution.
+func (r *forwardedRequest) hasFixedPosition() bool { return r.IsWrite || r.RecordsReply }
 
 // tryForward implements executor.Group.Forward.
 func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
@@ -95,8 +101,8 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 		request.outlivesInput = x.halfCloses && (request.isPayment || !call.MayOverwrite())
 		request.GetDeadline = func() time.Time { return now.Add(forwardTimeout) }
-		for index := len(q.requests) - 1; request.IsWrite && !request.isPayment && index >= q.sentCount && q.requests[index].isUnrecordedPayment(); index-- {
-			q.requests[index].RecordsReply = true
+		if request.isRecordable = q.isRecordable(call); request.IsWrite {
+			q.recordUnsentRepliesLocked(request)
 		}
 		request.OnComplete = func() { q.handleReply(request) }
 		if call.UsesWatch() {
@@ -112,8 +118,27 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	return true
 }
 
+// isRecordable reports whether call is a cheap read after a WATCH. Its pipeline cannot be redirected if it takes too long.
+func (q *forwardQueue) isRecordable(call *command.Call) bool {
+	_, hasToken := call.ReadAfter()
+	return call.FollowsWatch() && !call.IsWrite() && !call.UsesWatch() && !hasToken && call.Slot() != command.NoSlot &&
+		(!call.MayBeLarge() || call.Name() == "hgetall") && q.forwarder.options.Executor.Progress().FormatVersion >= shard.FormatVersion3
+}
+
+// recordUnsentRepliesLocked makes the primary store the replies that write would otherwise wait for.
+func (q *forwardQueue) recordUnsentRepliesLocked(write *forwardedRequest) {
+	for _, earlier := range slices.Backward(q.requests[q.sentCount:]) {
+		switch {
+		case earlier.isRecordable, earlier.isUnrecordedPayment() && !write.isPayment:
+			earlier.RecordsReply = true
+		default:
+			return
+		}
+	}
+}
+
 // sendRequests keeps the connection's order. A request waits for earlier ones on another
-// stream, and a write for earlier reads and unrecorded payments, which would see it if they were sent again.
+// stream, and a write for earlier unrecorded reads and payments, which would see it if they were sent again.
 func (q *forwardQueue) sendRequests() {
 	for ; q.sentCount < len(q.requests); q.sentCount++ {
 		next := q.requests[q.sentCount]
@@ -123,7 +148,8 @@ func (q *forwardQueue) sendRequests() {
 		}
 		if q.sentCount > 0 {
 			previous := q.requests[q.sentCount-1]
-			if next.stream != previous.stream || next.IsWrite && (!previous.IsWrite || !next.isPayment && q.hasUnrecordedPaymentInFlight()) {
+			if next.stream != previous.stream || next.hasFixedPosition() && !previous.hasFixedPosition() ||
+				next.IsWrite && !next.isPayment && q.hasUnrecordedPaymentInFlight() {
 				return
 			}
 		}
@@ -133,7 +159,7 @@ func (q *forwardQueue) sendRequests() {
 
 func (q *forwardQueue) hasUnrecordedPaymentInFlight() bool {
 	for _, sent := range slices.Backward(q.requests[:q.sentCount]) {
-		if sent.isUnrecordedPayment() || !sent.isPayment {
+		if sent.isUnrecordedPayment() || sent.IsWrite && !sent.isPayment {
 			return sent.isPayment // Any other write has waited for the earlier payments.
 		}
 	}

@@ -56,20 +56,15 @@ func TestWatchOfNodeRedisSucceedsAfterSwitchover(t *testing.T) {
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{movedToOther}), "WATCH got replies=%q, expected OK", replies)
 }
 
-// Each forwarded write waits for the read before it, and a watching connection cannot be redirected.
-func TestLongPipelineInForwardedWatchSucceeds(t *testing.T) {
+// Each forwarded write waits for a range read before it, and a watching connection cannot be redirected.
+func TestLongPipelineOfRangeReadsInForwardedWatchSucceeds(t *testing.T) {
 	var replies []string
 	runSuccession(t, Options{}, func(s *succession) {
-		s.editReplies = func(replies string) string {
-			if replies != "" {
-				time.Sleep(time.Millisecond)
-			}
-			return replies
-		}
+		s.delayReplies(time.Millisecond)
 		s.former.Follow(2, "other")
 		c := s.former.connect().nameLibrary("go-redis").send("WATCH {a}")
 		time.Sleep(maxForwardDelay)
-		c.send(slices.Repeat([]string{"EXISTS {a}count", "INCR {a}count"}, 500)...)
+		c.send(slices.Repeat([]string{"ZRANGE {a}set 0 -1", "INCR {a}count"}, 500)...)
 		time.Sleep(forwardTimeout)
 		replies = c.takeReplies()
 	})

@@ -84,3 +84,39 @@ func TestGoRedisIsToldOfFailedVoters(t *testing.T) {
 		}
 	})
 }
+
+// After a refusal, the library would not repeat the request on its later connections.
+func TestUnnamedGoRedisIsRecognizedByItsNotifications(t *testing.T) {
+	const request = "client maint_notifications on moving-endpoint-type none"
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		c := s.former.connect()
+		c.send(request).expectReplies("-ERR")
+		c.send("hello 3").takeReplies()
+		c.send(strings.ToUpper(request), "WATCH {a}", "UNWATCH").expectReplies("-ERR", movedToOther, "OK")
+		c.send(request).send("WATCH {b}").send("WATCH {a}").expectReplies("OK", "-UNAVAILABLE", "OK")
+	})
+}
+
+func TestFormerPrimaryAwaitsReloadOfGoRedis(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.drainFormer()
+		ledAt := time.Now()
+		expectWait := func(expected bool) {
+			if actual := s.former.server.AwaitsReload(ledAt); actual != expected {
+				t.Errorf("awaits_reload=%t at elapsed=%v, expected %t", actual, time.Since(ledAt), expected)
+			}
+		}
+		s.former.connect().nameLibrary("valkey").watchKeys("{a}")
+		expectWait(false)
+		c := s.former.connect().nameLibrary("go-redis")
+		c.send("WATCH {a}", "UNWATCH").expectReplies("OK", "OK")
+		time.Sleep(watchIdleTime)
+		expectWait(false)
+		for time.Since(ledAt) < reloadTimeout+watchIdleTime {
+			c.send("WATCH {a}", "UNWATCH").expectReplies("OK", "OK")
+			time.Sleep(watchIdleTime / 2)
+			expectWait(time.Since(ledAt) < reloadTimeout)
+		}
+	})
+}
