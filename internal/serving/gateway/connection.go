@@ -241,7 +241,7 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 	if startsPipeline || input.StartsBurst && !input.FollowsPause {
 		s.isInputSuspect = false
 	}
-	s.isInputSuspect = s.isInputSuspect || input.FollowsPause && count > maxTrustedInputSize
+	s.isInputSuspect = s.isInputSuspect || input.MayDelayHangUp()
 	switch shutdownAt := c.shutdownAt.Load(); {
 	case shutdownAt == nil:
 	case startsPipeline:

@@ -13,10 +13,6 @@ import (
 
 // This file keeps a library's own retries from repeating a write or omitting a WATCH. Package replayguard has the rules.
 
-// maxTrustedInputSize is the most input after a pause that cannot have filled the socket's buffer, and
-// so delayed the client's hang-up. It is below the size of a first TLS record.
-const maxTrustedInputSize = 1 << 10
-
 // digestAccount separates the requests of different accounts and clusters.
 func (s *session) digestAccount() replayguard.Digest {
 	return replayguard.Digest(0).Add([]byte(s.gateway.Cluster.GetID())).Add([]byte(s.identity.Value().User))

@@ -15,6 +15,8 @@ const (
 	// A library writes a long pipeline in parts of at least minPartSize, which can follow a shorter one within maxPartDelay.
 	minPartSize  = 4 << 10
 	maxPartDelay = 250 * time.Millisecond
+	// maxTrustedInputSize is the most input that cannot have filled a socket's buffer. It is below the size of a first TLS record.
+	maxTrustedInputSize = 1 << 10
 	// A history forgets its oldest record at maxRecordCount, or from guaranteedRecordCount on while half of the table is used.
 	maxRecordCount        = 1 << 20
 	guaranteedRecordCount = 128
@@ -97,6 +99,10 @@ type Input struct {
 	// FollowsPause is set if the input may have waited for longer than a library's timeout.
 	FollowsPause bool
 }
+
+// MayDelayHangUp reports whether the input may have filled the socket's buffer during a pause. The
+// client's hang-up then waits behind it, so the request that it has re-sent can be read first.
+func (i Input) MayDelayHangUp() bool { return i.FollowsPause && i.Size > maxTrustedInputSize }
 
 // History holds the writes that the client of one connection could still re-send.
 type History struct {

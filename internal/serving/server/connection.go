@@ -46,6 +46,8 @@ type connection struct {
 	lastInput  replayguard.Input
 	// isBetweenRequests is set while no byte of the next request has been read.
 	isBetweenRequests bool
+	// isInputSuspect is set from an input that MayDelayHangUp until a request starts a later burst.
+	isInputSuspect bool
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	// isDiscarding is set while the rest of an oversized request is read.
@@ -240,6 +242,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	c.beginHistoryRead()
+	startsRequest := c.isBetweenRequests
 	c.isBetweenRequests = false
 	c.quota.startInputWait()
 	c.pipeline.stream.SetAwaitingInput(true)
@@ -247,7 +250,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.pipeline.stream.SetAwaitingInput(false)
 	c.quota.stopInputWait()
 	c.receivedAt = time.Now()
-	c.endHistoryRead(replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != c.burstCount})
+	c.endHistoryRead(replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != c.burstCount}, startsRequest)
 	if burstCount := c.socket.CountBursts(); burstCount != c.burstCount {
 		c.burstCount = burstCount
 		if c.pipeline.stream.BeginBurst(); !c.pipeline.stream.IsResumable() {

@@ -88,8 +88,11 @@ func (c *connection) beginHistoryRead() {
 	}
 }
 
-func (c *connection) endHistoryRead(input replayguard.Input) {
-	input.FollowsPause = c.session.PoolsWatch && c.server.replays.isCatchingUp(c.receivedAt)
+func (c *connection) endHistoryRead(input replayguard.Input, startsRequest bool) {
+	input.FollowsPause = c.server.replays.isCatchingUp(c.receivedAt)
+	isNewInput := startsRequest && input.StartsBurst && !input.FollowsPause
+	c.isInputSuspect = c.isInputSuspect && !isNewInput || input.MayDelayHangUp()
+	input.FollowsPause = input.FollowsPause && c.session.PoolsWatch // No other library discards a reply without a reset.
 	if c.lastInput = input; input.Size > 0 && c.history.Load() != nil {
 		c.advanceHistory()
 		c.history.Load().EndRead(input, c.receivedAt)
@@ -134,6 +137,10 @@ func (c *connection) admitCall(call *command.Call) bool {
 	case verdict == replayguard.VerdictReplay:
 		call.RecordRefusal()
 		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical request ended before it had read the reply; its write may have been committed")
+		return false
+	case c.isInputSuspect && !call.IsIdempotent():
+		call.RecordRefusal()
+		c.router.refuse("uncertain", errorcode.Uncertain, "The node was paused for so long that the client may have sent the request twice; its write may have been committed")
 		return false
 	case hasLostWatch:
 		history.Withdraw(number)

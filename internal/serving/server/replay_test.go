@@ -3,6 +3,7 @@ package server
 import (
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,4 +84,27 @@ func TestRedisPyRestartsNoCommittedTransactionAfterReset(t *testing.T) {
 		c.send("WATCH {a}").expectReplies("-UNCERTAIN")
 		c.send("WATCH {a}").expectReplies("OK")
 	})
+}
+
+// The first attempt has filled the socket's buffer during a pause of the node, so its hang-up has yet to arrive.
+func TestLargePlainWriteIsRefusedAfterPause(t *testing.T) {
+	value := strings.Repeat("x", 100_000)
+	for name, test := range map[string]struct{ library, request, expected string }{
+		"large write":                      {"go-redis(,go1.26)", "SET {a} " + value, "-UNCERTAIN"},
+		"small write":                      {"go-redis(,go1.26)", "SET {a} 1", "OK"},
+		"large read":                       {"go-redis(,go1.26)", "HGET {a} " + value[:2000], "nil"},
+		"library that sends nothing again": {"valkey", "SET {a} " + value, "OK"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{}, func(f *fixture) {
+				c, request := f.connect().nameLibrary(test.library), encodeRequests(test.request)
+				time.Sleep(historyInterval / 2)
+				f.server.replays.previousTickAt.Store(new(time.Now().Add(-3 * time.Second)))
+				c.sendBytes(request[:len(request)-3])
+				time.Sleep(time.Second)
+				c.sendBytes(request[len(request)-3:]).expectReplies(test.expected)
+				c.send("SET {a} " + value).expectReplies("OK")
+			})
+		})
+	}
 }
