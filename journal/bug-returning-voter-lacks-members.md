@@ -11,10 +11,18 @@
 **Still open.** No voter that it knows runs. The relays and readers have the view too, but a stolen key of one could then name itself a voter. That needs layouts that a controller has signed.
 `TestReturningVoterFindsAddedVoterWithoutKnownOnes` is an expected failure.
 
-Another tester (a model) found that a voter which has missed a `readdress` does not ask while it follows a primary. When that died, the two running voters of three elected nobody, in 2 of 2 runs.
-Asking whenever the store is silent would close that, and was not tried. `TestVoterWithPrimaryAsksForChangedAddresses` is the expected failure. It checks only whether the voter asks.
+## Changes that the log does not show
 
-That tester showed two more outages on real processes, each in 2 of 2 runs. No fix was tried, and their expected failures check only the cause.
+Another tester (a model) showed three more outages on real processes, each in 2 of 2 runs.
 
-- A primary never asks. One that had missed `set-role` removed the promoted voter from the ack set, and one failure then stopped three voters (`TestPrimaryAsksForChangedRoles`).
-- Any view of the store replaces that of a peer. After a restore of an earlier copy the primary forgot an added voter and was blocked, and `recover-store` needed `--accept-data-loss` (`TestRestoredStoreReplacesNoLaterViewOfPeer`).
+| symptom | cause | fix | test, which fails without it |
+|---|---|---|---|
+| A voter had missed a `readdress`. When the primary died, two running voters of three elected nobody. | It asked only once it had no primary, and then at the old address. | A voter also asks until it has read its store, and whenever its watch cannot resume. | `TestVoterWithPrimaryAsksForChangedAddresses` |
+| A primary had missed `set-role`, and removed the promoted voter from the ack set. One failure then stopped three voters. | A primary never asked. | The same. | `TestPrimaryAsksForChangedRoles`, `TestPrimaryAdmitsVoterThatWasPromotedWithoutIt` |
+| After a restore of an earlier copy of the store, the primary forgot an added voter and was blocked. `recover-store` needed `--accept-data-loss`. | Any view of the store replaced that of a peer. Status omitted the peer's, so the controller also rewrote the copy's layout, which raised its revision. | The peer's view stays until the store has reached its revision, or is replaced. Status reports it. | `TestRestoredStoreReplacesNoLaterViewOfPeer` |
+
+In the tester's scripts the outages fell from over 35 s to at most 0.4 s. The simulator has no views of peers, so its seeds say nothing about this fix.
+
+A store that trails the peer's view is not marked as restored, because its watch may only be late. Operations then wait and name `recover-store`, but `status` has no warning of its own.
+
+**Cost.** While the store is down, each voter fetches every other voter's view once a second.

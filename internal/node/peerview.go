@@ -42,11 +42,15 @@ func (n *node) watchPeerViews(ctx context.Context, views chan<- *metadata.ShardV
 	}
 }
 
-// mayLackMembers reports whether this node is a voter without a primary, or its log names a member that its view does not.
+// mayLackMembers reports whether this node is a voter that does not follow the store, that has no primary, or
+// whose log names a member that its view does not. The log shows no change of an address or a role.
 func (n *node) mayLackMembers() bool {
 	i, members := n.instance.Load(), n.getMembers()
 	if i == nil || members == nil || !i.getProgress().IsVoter {
 		return false
+	}
+	if !n.readCheck.HasReadStore() || n.store.GetWatchError() != nil {
+		return true
 	}
 	var memberIDs []string
 	i.step(func(replica *protocol.Replica) { memberIDs = replica.ListMemberIDs() })

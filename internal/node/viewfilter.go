@@ -21,7 +21,8 @@ type viewFilter struct {
 	// restoredStoreID names a store that has gone back in time. Its later views are
 	// refused too: their revisions grow again, but they derive from the old copy.
 	restoredStoreID string
-	// peerView, unless nil, is another voter's view with a later layout than accepted. The next view of the store replaces it.
+	// peerView, unless nil, is another voter's view with a later layout than accepted. It stays until the store
+	// has reached that layout or is replaced, since a store that trails it may be an old copy.
 	peerView *metadata.ShardView
 }
 
@@ -45,7 +46,7 @@ func (f *viewFilter) offerView(view *metadata.ShardView, state shard.DurableStat
 	default:
 		return nil
 	}
-	if f.accepted == view {
+	if f.peerView != nil && !hasLaterLayout(f.peerView, f.accepted) {
 		f.peerView = nil
 	}
 	return f.buildSavedView()
@@ -56,23 +57,28 @@ func (f *viewFilter) offerPeerView(view *metadata.ShardView) *savedView {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// After a restore, the other voter may follow the old copy.
-	if f.accepted == nil || view.Record.StoreID != f.accepted.Record.StoreID || view.Record.StoreID == f.restoredStoreID ||
-		view.Plan.LayoutRevision <= cmp.Or(f.peerView, f.accepted).Plan.LayoutRevision {
+	if f.accepted == nil || view.Record.StoreID == f.restoredStoreID || !hasLaterLayout(view, cmp.Or(f.peerView, f.accepted)) {
 		return nil
 	}
 	f.peerView = view
 	return f.buildSavedView()
 }
 
+// hasLaterLayout reports whether view has the store of other, and a later layout.
+func hasLaterLayout(view, other *metadata.ShardView) bool {
+	return view.Record.StoreID == other.Record.StoreID && view.Plan.LayoutRevision > other.Plan.LayoutRevision
+}
+
 func (f *viewFilter) buildSavedView() *savedView {
 	return &savedView{*f.accepted, f.accepted.Record.Revision, f.restoredStoreID, f.peerView}
 }
 
+// describeViews reports the layout that the node follows, so that the controllers build on no earlier one.
 func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.accepted != nil {
-		status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = f.accepted.Record.StoreID, f.accepted.Plan.LayoutRevision, f.restoredStoreID
-		status.Unfenced, status.MinIssueTimes = f.accepted.Unfenced, f.accepted.MinIssueTimes
+	if view := cmp.Or(f.peerView, f.accepted); view != nil {
+		status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = view.Record.StoreID, view.Plan.LayoutRevision, f.restoredStoreID
+		status.Unfenced, status.MinIssueTimes = view.Unfenced, view.MinIssueTimes
 	}
 }

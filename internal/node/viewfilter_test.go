@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -47,7 +48,7 @@ func TestViewOfPeerYieldsToTheStore(t *testing.T) {
 		{"peer of another store", "b", true, 50, 10},
 		{"later layout of a peer", "a", true, 14, 14},
 		{"layout between the two", "a", true, 12, 14},
-		{"store that trails the peer, which is no restore", "a", false, 12, 12},
+		{"store that trails the peer, which is no restore", "a", false, 12, 14},
 		{"later layout of the store", "a", false, 15, 15},
 		{"old copy", "a", false, 11, 15},
 		{"peer that follows the old copy", "a", true, 20, 15},
@@ -68,4 +69,32 @@ func TestViewOfPeerYieldsToTheStore(t *testing.T) {
 			t.Fatalf("%s: the node follows view=%+v; expected layout_revision=%d and the store's record", step.name, current, step.expectedRevision)
 		}
 	}
+}
+
+// The node has read the earlier layout from the store, to which the store is then restored.
+func TestRestoredStoreReplacesNoLaterViewOfPeer(t *testing.T) {
+	const earlierRevision, laterRevision, rebuiltRevision = 10, 14, 2
+	newView := func(storeID string, layoutRevision int64) *metadata.ShardView {
+		return &metadata.ShardView{
+			Record: shard.Record{StoreID: storeID, Revision: 1}, Plan: shard.Plan{LayoutRevision: layoutRevision},
+			MinIssueTimes: map[string]int64{"removed": layoutRevision},
+		}
+	}
+	var filter viewFilter
+	expectLayout := func(saved *savedView, storeID string, revision int64) {
+		t.Helper()
+		var status nodeapi.NodeStatus
+		filter.describeViews(&status)
+		if saved == nil || saved.getView().Plan.LayoutRevision != revision {
+			t.Fatalf("the node follows view=%+v; expected layout_revision=%d", saved, revision)
+		}
+		if status.LayoutStoreID != storeID || status.LayoutRevision != revision || status.MinIssueTimes["removed"] != revision {
+			t.Fatalf("status=%+v; expected layout_store_id=%s and the layout of revision=%d", status, storeID, revision)
+		}
+	}
+	state := shard.DurableState{StoreID: "a"}
+	expectLayout(filter.offerView(newView("a", earlierRevision), state), "a", earlierRevision)
+	expectLayout(filter.offerPeerView(newView("a", laterRevision)), "a", laterRevision)
+	expectLayout(filter.offerView(newView("a", earlierRevision), state), "a", laterRevision)
+	expectLayout(filter.offerView(newView("b", rebuiltRevision), shard.DurableState{StoreID: "b"}), "b", rebuiltRevision)
 }

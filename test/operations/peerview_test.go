@@ -12,9 +12,8 @@ import (
 	"example.com/cascade/internal/testing/devcluster"
 )
 
-// startAfterMissedAddition returns a shard without controllers, whose primary addedID has joined while returningID was down.
-func startAfterMissedAddition(t *testing.T, addedID, returningID string) *harness {
-	h := startHarness(t, devcluster.Options{
+func startOneRegion(t *testing.T) *harness {
+	return startHarness(t, devcluster.Options{
 		Topology: filepath.Join("testdata", "two_regions.yaml"), HasNoDelay: true, IsSecure: true,
 		Configure: func(cluster *config.Cluster) {
 			for index := range cluster.Nodes {
@@ -22,6 +21,11 @@ func startAfterMissedAddition(t *testing.T, addedID, returningID string) *harnes
 			}
 		},
 	})
+}
+
+// startAfterMissedAddition returns a shard without controllers, whose primary addedID has joined while returningID was down.
+func startAfterMissedAddition(t *testing.T, addedID, returningID string) *harness {
+	h := startOneRegion(t)
 	h.run("remove-node " + addedID)
 	h.waitForLayout(returningID)
 	h.check(h.Stop(returningID))
@@ -42,5 +46,21 @@ func TestReturningVoterFollowsAddedVoterWithoutStore(t *testing.T) {
 	h.waitForNode(returningID, "streams from the added voter", func(status nodeapi.NodeStatus) bool {
 		member, _ := status.Membership.Current.FindMember(returningID)
 		return status.State == shard.StateStreaming && status.Parent == addedID && member.Incarnation == status.Durable.Incarnation
+	})
+}
+
+// The primary has read the store since its start, and knows every ID.
+func TestPrimaryAdmitsVoterThatWasPromotedWithoutIt(t *testing.T) {
+	t.Parallel()
+	const promotedID, primaryID = "s0-reader3", "s0-voter3"
+	h := startOneRegion(t)
+	h.pauseFailover("0")
+	h.run("switchover 0 --to " + primaryID)
+	h.waitForLayout(homeVoterIDs...)
+	h.check(h.Partition([]string{primaryID}, controllerIDs))
+	h.run("set-role " + promotedID + " voter --no-wait")
+	h.waitForNode(primaryID, "has the promoted voter in its ack set", func(status nodeapi.NodeStatus) bool {
+		_, isMember := status.Membership.Current.FindMember(promotedID)
+		return isMember
 	})
 }

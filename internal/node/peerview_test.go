@@ -1,0 +1,38 @@
+package node
+
+import (
+	"testing"
+
+	"example.com/cascade/internal/control/metadata"
+)
+
+// Once its primary is lost, a voter can ask only at the addresses that it has.
+func TestVoterWithPrimaryAsksForChangedAddresses(t *testing.T) {
+	runShardTest(t, func(s *testShard, primary *testVoter, others []*testVoter) {
+		returning := others[0]
+		s.waitUntilApplied(s.write(1), returning)
+		expectRequestsUntilStoreIsRead(t, returning)
+		requireNoError(t, primary.shutDown())
+		requireNoError(t, others[1].shutDown())
+		s.waitUntil("the voter asks without a primary", returning.mayLackMembers)
+	})
+}
+
+// A primary whose plan still has a promoted voter as a reader removes it from the ack set.
+func TestPrimaryAsksForChangedRoles(t *testing.T) {
+	runShardTest(t, func(_ *testShard, primary *testVoter, _ []*testVoter) { expectRequestsUntilStoreIsRead(t, primary) })
+}
+
+func expectRequestsUntilStoreIsRead(t *testing.T, v *testVoter) {
+	t.Helper()
+	v.store = new(metadata.Store)
+	if !v.mayLackMembers() {
+		t.Errorf("node=%s has is_asking=false before it has read the store, expected true", v.NodeID)
+	}
+	record := v.view.Load().Record
+	v.readCheck.ObserveRecord(record)
+	v.readCheck.PermitsReads(record.StoreID, record.Origin)
+	if v.mayLackMembers() {
+		t.Errorf("node=%s has is_asking=true while it follows the store, expected false", v.NodeID)
+	}
+}
