@@ -51,6 +51,9 @@ func (c *Campaign) MeasureStall(now time.Duration, copiedCount int) time.Duratio
 	return now - c.progressAt
 }
 
+// ResetStall keeps a deliberate wait until now from counting in MeasureStall.
+func (c *Campaign) ResetStall(now time.Duration) { c.progressAt = now }
+
 // ChooseLog returns the log to lead with. isViable says whether the voters could satisfy
 // the rule, and isComplete whether every member has voted.
 func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isViable, isComplete bool) (Ballot, Verdict) {
@@ -65,7 +68,7 @@ func (c *Campaign) ChooseLog(now time.Duration, candidate durability.Member, isV
 		return verified, VerdictWon
 	}
 	if !isComplete && now < c.lackedVotesAt+unverifiedVoteWait {
-		c.progressAt = now
+		c.ResetStall(now)
 		return Ballot{}, VerdictAwaitsVerified
 	}
 	if !c.Comparison.IsAccepted(best) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 )
 
@@ -18,7 +19,7 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	best := c.Votes.FindMostAdvanced()
 	ready := able.Filter(func(vote election.Ballot) bool {
 		return vote.Member.ID == r.options.ID || slices.ContainsFunc(current.AckSet, vote.AnswersFor) ||
-			r.belongsInAckSet(vote.Member.ID) && vote.IsCloseTo(best)
+			r.belongsInAckSet(vote.Member.ID) && !r.isFarBehind(vote, best)
 	})
 	var next durability.Configuration
 	for _, voters := range slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able, c.Votes}) {
@@ -43,6 +44,35 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 		return next
 	}
 	return reduced
+}
+
+// isFarBehind reports whether a voter needs more than a brief copy to reach best. One whose
+// next frame this node has purged may not know yet that it needs a snapshot.
+func (r *Replica) isFarBehind(vote, best election.Ballot) bool {
+	return vote.Penalty == election.PenaltyRebuilding || !vote.IsCloseTo(best) || vote.Log.Position().Sequence < r.log.Base()
+}
+
+// awaitsCurrentVoters reports whether a winner with the log of best should wait for more votes (E8). The present ones
+// would make it add a voter that is far behind, without which no later epoch could commit either (E2, E3).
+// The wait is limited for each lost leader, so that competing campaigns cannot prolong it.
+func (r *Replica) awaitsCurrentVoters(best election.Ballot) bool {
+	e, current := &r.elector, best.Membership.Current
+	votes, next := e.campaign.Votes, r.chooseConfiguration(current)
+	addsLaggingVoter := slices.ContainsFunc(votes, func(vote election.Ballot) bool {
+		isAdded := slices.Contains(next.AckSet, vote.Member) && !slices.ContainsFunc(current.AckSet, vote.AnswersFor)
+		return isAdded && vote.Member.ID != r.options.ID && r.isFarBehind(vote, best)
+	})
+	lacksVote := slices.ContainsFunc(r.plan.Peers, func(peer shard.Peer) bool {
+		_, hasVoted := votes.Find(peer.ID)
+		return !hasVoted && r.belongsInAckSet(peer.ID) && peer.ID != r.leader.id
+	})
+	if !addsLaggingVoter || !lacksVote {
+		return false
+	}
+	if e.voteWaitUntil == 0 || e.voteWaitEpoch != r.leader.epoch {
+		e.voteWaitUntil, e.voteWaitEpoch = r.now+currentVoterWait, r.leader.epoch
+	}
+	return r.now < e.voteWaitUntil
 }
 
 // listSubstitutions returns able without the drained voters that are not ready, and then with each one of them (A1).

@@ -49,6 +49,8 @@ const (
 	campaignTimeout = 150 * time.Millisecond
 	// firstElectionWait lets every voter of a new shard join its first ack set.
 	firstElectionWait = 2 * time.Second
+	// currentVoterWait is how long a winner waits for other votes before it adds a voter that is far behind.
+	currentVoterWait = 2 * time.Second
 	// penaltyDuration is how long a failed candidate or a slow primary keeps its penalty.
 	penaltyDuration = 10 * time.Second
 	// drainTimeout bounds how long a switchover holds requests before the election.

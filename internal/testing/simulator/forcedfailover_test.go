@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
 )
 
 func useDistantZones(c *config) { c.hasDistantZones = true }
@@ -261,4 +262,43 @@ func TestSurvivorThatIsFencedAgainStaysWitness(t *testing.T) {
 			})
 		})
 	}, useThreeVoters, useDistantZones)
+}
+
+// stallSnapshot leaves n fetching a snapshot until isSnapshotStalled is cleared. It needs useShortRetention.
+func (s *scenario) stallSnapshot(n *node) {
+	n.powerOffIndefinitely()
+	s.runFor(5 * time.Second)
+	n.isSnapshotStalled = true
+	n.restorePower()
+	s.waitUntilBooted(n)
+	s.waitUntil("node="+n.id+" fetches a snapshot", func() bool { return n.getRunningProcess() != nil && n.getStatus().State == shard.StateRebuilding })
+}
+
+func useShortRetention(c *config) { c.retentionSize = c.segmentSize }
+
+// The source and the first other voter would form the first ack set, of which every later epoch needs a quorum.
+func TestForcedFailoverAwaitsNoSnapshotBesideCurrentSurvivors(t *testing.T) {
+	const voteDelay = time.Second
+	runScenario(t, func(s *scenario) {
+		s.startController()
+		survivors, lagging := removeNodes(s.nodes, s.listVoters()...), s.findNode("reader1")
+		s.stallSnapshot(lagging)
+		var firstVoteAt time.Duration
+		s.schedule(time.Second, func() {
+			s.network.interceptMessage = func(from, _ *node, message protocol.Message) bool {
+				if message.Vote == nil || !slices.Contains(survivors, from) {
+					return false
+				}
+				if from == lagging && firstVoteAt == 0 {
+					firstVoteAt = s.now
+				}
+				return from != lagging && (firstVoteAt == 0 || s.now < firstVoteAt+voteDelay)
+			}
+		})
+		s.forceFailoverTo(survivors...)
+		s.expect(firstVoteAt > 0 && lagging.getStatus().History.Last().Epoch == s.epoch, "the lagging survivor has voted first, and is still behind")
+		lagging.isSnapshotStalled = false
+		s.network.heal()
+		s.controller.checkRecovery()
+	}, useDistantZones, useShortRetention)
 }

@@ -34,6 +34,8 @@ type node struct {
 	clockOffset               time.Duration
 	service                   election.Service
 
+	// isSnapshotStalled keeps the transfer of a snapshot to this node from ending.
+	isSnapshotStalled bool
 	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).
 	savedPlan   shard.Plan
 	savedRecord shard.Record

@@ -75,7 +75,7 @@ func (p *process) Rebuild(donors []string) {
 	p.schedule(p.drawDuration(0, maxSnapshotDuration), func() {
 		for _, id := range donors {
 			donor := p.findNode(id).getRunningProcess()
-			if donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
+			if !p.isSnapshotStalled && donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
 				p.stageSnapshot(donor, lifecycle.RestartWithSnapshot(p.log.Last().GTID))
 				return
 			}

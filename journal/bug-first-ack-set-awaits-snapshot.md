@@ -1,0 +1,13 @@
+# After a forced failover, writes waited for a lagging survivor's snapshot
+
+- **Found by:** a tester (a model), on real processes.
+- **Symptom:** Three current survivors in two zones ran, and a fourth was fetching a snapshot. `force-failover` exited 0, and nothing committed for 108 s, until that snapshot ended.
+- **Cause:** The source alone wins the first election, and needs one more vote only to meet the rule. It took the first, which was the lagging node's.
+  That ack set then stayed a previous set of electors, so no later epoch could commit without the lagging node either.
+- **Fix:** A winner that would add a voter that is far behind first waits up to 2 s for the other planned voters. That applies to every election.
+- **Test:** `TestForcedFailoverAwaitsNoSnapshotBesideCurrentSurvivors`, which fails without the fix. The tester's script holds, also with an empty disk.
+- **Failed attempt:** The first version trusted the vote's penalty and its distance of 1,000 transactions. A fenced node has forgotten that it needs a snapshot, so the winner now also compares the vote with the base of its own log.
+- **Rejected:** Never adding such a voter. It may be the only one that can meet the rule, and may need a leader to learn that it must fetch a snapshot.
+- **Cost:** If a lagging voter is needed, and another planned voter besides the lost primary is silent, the election takes 2 s longer.
+
+A current voter that answers later than that still leaves the shard waiting for the snapshot.
