@@ -21,11 +21,26 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 		return vote.Member.ID == r.options.ID || slices.ContainsFunc(current.AckSet, vote.AnswersFor) ||
 			r.belongsInAckSet(vote.Member.ID) && !r.isFarBehind(vote, best)
 	})
-	var next durability.Configuration
-	for _, voters := range slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able, c.Votes}) {
+	extend := func(voters election.Tally) durability.Configuration {
 		// newConfiguration keeps the first incarnation given for each ID.
-		next = r.newConfiguration(r.options.ID, append(voters.ListMembers(), current.AckSet...))
-		if r.isViable(r.newConfiguration(r.options.ID, voters.ListMembers())) {
+		return r.newConfiguration(r.options.ID, append(voters.ListMembers(), current.AckSet...))
+	}
+	// Every later epoch needs a quorum of these electors, until one commits (E2, E3).
+	lagging := c.Votes.Filter(func(vote election.Ballot) bool {
+		return vote.Penalty == election.PenaltyRebuilding || !ready.Includes(vote.Member) && r.isFarBehind(vote, best)
+	})
+	needsLagging := func(configuration durability.Configuration) bool {
+		return !configuration.ListElectors().HasQuorum(func(member durability.Member) bool { return !lagging.Includes(member) })
+	}
+	choices := slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able})
+	for _, vote := range c.Votes {
+		if voters := append(slices.Clip(able), vote); !able.Includes(vote.Member) && !needsLagging(extend(voters)) {
+			choices = append(choices, voters)
+		}
+	}
+	var next durability.Configuration
+	for _, voters := range append(choices, c.Votes) {
+		if next = extend(voters); r.isViable(r.newConfiguration(r.options.ID, voters.ListMembers())) {
 			break
 		}
 	}
@@ -40,7 +55,9 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	// Drained voters may be switched off at any time, so the lost primary stays if they would otherwise decide elections.
 	isPlanned := func(member durability.Member) bool { return r.belongsInAckSet(member.ID) }
 	outvotesDrained := next.ListElectors().HasQuorum(isPlanned) && !reduced.ListElectors().HasQuorum(isPlanned) && next.IsSatisfied(able.Includes)
-	if isKept || outvotesDrained || !r.isViable(reduced) {
+	// It may also return long before a lagging voter has its snapshot.
+	outvotesLagging := needsLagging(reduced) && !needsLagging(next)
+	if isKept || outvotesDrained || outvotesLagging || !r.isViable(reduced) {
 		return next
 	}
 	return reduced

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -157,4 +158,29 @@ func TestErrantLogIsNotChosenAfterShardRestart(t *testing.T) {
 		s.primary.losePowerEverywhere(0)
 		s.expectRecovery()
 	})
+}
+
+// The winner meets the rule only with a voter that is fetching a snapshot, until the lost primary returns.
+func TestReturnedPrimaryAwaitsNoSnapshot(t *testing.T) {
+	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
+		for voterCount := 3; voterCount <= 5; voterCount++ {
+			t.Run(fmt.Sprintf("rule=%s,voter_count=%d", rule, voterCount), func(t *testing.T) {
+				t.Parallel()
+				runScenario(t, func(s *scenario) {
+					rebuilding := removeNodes(s.others, s.findVoterInOtherZone(s.primary))
+					for _, n := range rebuilding {
+						s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[n.index].Drained = true })
+						s.stallSnapshot(n)
+					}
+					s.waitUntilAckSetHas(2)
+					s.interruptAtEvent(shard.EventEstablished, s.primary.powerOffIndefinitely, func(*node) { s.primary.restorePower() })
+					s.waitUntil("a later epoch commits", func() bool { return s.checker.commitEpoch > s.epoch })
+					for _, n := range rebuilding {
+						n.isSnapshotStalled = false
+					}
+					s.expectRecovery()
+				}, useOnlyVoters, useShortRetention, func(c *config) { c.rule, c.voterCount = rule, voterCount })
+			})
+		}
+	}
 }
