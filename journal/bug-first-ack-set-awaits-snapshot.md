@@ -11,3 +11,12 @@
 - **Cost:** If a lagging voter is needed, and another planned voter besides the lost primary is silent, the election takes 2 s longer.
 
 A current voter that answers later than that still leaves the shard waiting for the snapshot.
+
+## The same in an ordinary failover
+
+- **Found by:** the same tester, also on 8207e64.
+- **Symptom:** Under `cross_zone`, two voters committed while a drained third fetched a snapshot. After a pause of the primary for 2 s, nothing committed until that snapshot ended.
+- **Cause:** The winner added the third voter, as it must in case the primary never returns, and also removed the primary. The added voter was then the only elector.
+- **Fix:** The lost primary stays if the electors would otherwise have no quorum without a lagging voter. Of several that fetch a snapshot, the winner adds one, if that leaves such a quorum.
+- **Test:** `TestReturnedPrimaryAwaitsNoSnapshot`, which fails without either part. In the tester's script writes resume 0.1 to 0.3 s after the primary's return.
+- **Cost:** Under `all`, a lost primary that never returns must then be removed before the first commit, once the snapshot has ended.

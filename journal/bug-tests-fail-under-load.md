@@ -4,13 +4,26 @@ Developers, which are models, saw each of these fail outside CI. They were then 
 
 | test | cause | result |
 |---|---|---|
-| `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | Not changed; a forced handover times it out in 2 of 2 steps. Killing the new primary then passed both, but was undone: a reviewer (a model) found that it excuses any handover. |
+| `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | The test was wrong; see below. |
 | `TestFullTopology` | A false alarm replaced the primary during the switchover, so the page never showed a switchover. | CI runs the browser tests alone, because the unit and race stages stall every fsync. Pausing failover in the test was undone: a reviewer (a model) found that weaker. On a starved host the test can still fail. |
 | The same | The primary rightly refuses a switchover while every voter lags by over 250 ms. Single fsyncs took up to 356 ms. | Not changed. It needs a disk that others leave alone. |
 | `TestIncident14...` | Write gaps of over 100 ms, with and without a re-parent. | It runs before the parallel tests; see below. |
 | `TestOutageEndsPromptly`, `TestFailoverNeedsNoStore` | Not reproduced in two runs. Their longest gaps were 3.0 of 4 s, 1.5 of 2 s, and 97 of 150 ms. | Not changed. Of the 3.0 s, 2 s are by design a restarted voter's wait for a silent member. |
 | `TestRecoveryFromOldCopyFindsMemberAtReusedAddress` | Not reproduced in 21 runs. | Not changed. |
 | `TestRemovedVotersThatStartBeforeTheirNetworkElectNobody` | Not reproduced in 21 runs. It caught the old code only if the network returned at the right point of a periodic check. | It runs with three delays. Without the fix, 5 of 6 of them failed. |
+
+## The handover of TestIncident17
+
+It timed out in 3 of 78 runs of a step on a busy disk, and in none of 49 on tmpfs. Each failure had a `primary_slow` event 90 ms after the delay began, with a `target_latency` of 7 to 15 ms.
+The test slows the primary first, and then each other voter. If commits already took 10 ms, the voters were measuring their links, and their reports from before the delay were still on the way.
+The primary acted on those, and the kill 50 ms later found a switchover under way.
+
+The test now kills the primary of the third write that is acknowledged after the last delay, not of the first. It requires the same events, and passed 120 of 120 runs on that disk.
+
+| rejected | why |
+|---|---|
+| Killing the new primary after a handover | A reviewer (a model) found that it excuses any handover. |
+| Letting the voters' measurements expire sooner | No measurement foresees a delay that starts later. Pings over a lossy link arrive in bursts, so that primary might never hand over. This was reasoned, not tried. |
 
 ## The gaps of TestIncident14
 

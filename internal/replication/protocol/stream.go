@@ -109,7 +109,10 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		r.advanceCommit(min(shipment.Commit, s.received.Sequence))
 		r.markVerified()
 		r.hasFollowedPrimary = r.hasFollowedPrimary || s.mode == ModeTail
-		r.observeHistoryEnd(shipment)
+		// The frames that another stream has delivered meanwhile may be those of another branch (T7).
+		if s.received.Sequence >= min(shipment.Commit, r.commit) {
+			r.observeHistoryEnd(shipment)
+		}
 		if s.isBehind = s.received.Sequence < shipment.Commit; !s.isBehind && !precedesOrigin {
 			r.markCurrent(shipment.Stamp)
 		}

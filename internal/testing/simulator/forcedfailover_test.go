@@ -140,7 +140,7 @@ func TestDemotedVoterWithOldForkRejoinsWithoutStore(t *testing.T) {
 
 // TestOperationSeeds has found a bug with each of these seeds.
 func TestFixedOperationSeeds(t *testing.T) {
-	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156, 1400010516, 1400022496, 1400030481, 1400041425, 2200009291} {
+	for _, seed := range []uint64{780001176, 780001870, 780005568, 1400001156, 1400010516, 1400022496, 1400030481, 1400041425, 2200009291, 2330014557} {
 		if _, err := RunOperations(seed, getTrace()); err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
 		}
