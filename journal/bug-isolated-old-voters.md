@@ -20,6 +20,8 @@
 A fenced voter now fences the others, so its evidence must be real. A restored disk promises a generation that may not exist, and is no witness.
 
 The exception remains, because the voters cannot tell an only survivor from a reader whose key was stolen. A recovery that a controller has signed would tell them apart, and was not built.
+Two cheaper rules would each reopen a loss. If every other member contradicts the witness, it can still be the only survivor, beside an empty node that was added for the recovery.
+If the voter's store shows no recovery, that may be the old store.
 
 **Cost.** While a member is silent, a restarted voter counts after 2 s, not 200 ms, and elects with another voter 2 s after it first hears from it. A forced failover starts no sooner than 2 s after the voters' loss. A reader's key, used at its address, can fence the voters while no other distant node answers, as in a shard of one region, and restarted voters while the shard has no primary.
 

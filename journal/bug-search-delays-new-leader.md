@@ -7,3 +7,6 @@
 - **Fix:** A voter's wait before a search starts again with each new leader.
 - **Test:** `TestVoterThatOutwaitedItsLeaderRetriesTheNextOne`, which fails without the fix. The failure on real processes was not reproduced.
 - **Cost:** A voter that cannot reach a new leader looks for another parent up to 1 s later, unless the leader has redirected it or a node has purged its next frame.
+
+A tester (a model) later saw a voter still `connecting` 2.5 s after 12 of 19 failovers, and suspected this fix. Its script cuts that voter off from two of the three possible successors.
+A rerun showed the state in 11 of 13 failovers before the fix and 7 of 13 after it, each time exactly when the voter was cut off from the new primary.
