@@ -17,6 +17,7 @@ A current voter that answers later than that still leaves the shard waiting for 
 - **Found by:** the same tester, also on 8207e64.
 - **Symptom:** Under `cross_zone`, two voters committed while a drained third fetched a snapshot. After a pause of the primary for 2 s, nothing committed until that snapshot ended.
 - **Cause:** The winner added the third voter, as it must in case the primary never returns, and also removed the primary. The added voter was then the only elector.
-- **Fix:** The lost primary stays if the electors would otherwise have no quorum without a lagging voter. Of several that fetch a snapshot, the winner adds one, if that leaves such a quorum.
-- **Test:** `TestReturnedPrimaryAwaitsNoSnapshot`, which fails without either part. In the tester's script writes resume 0.1 to 0.3 s after the primary's return.
+- **Fix:** The lost primary stays if the electors would otherwise have no quorum without a lagging voter. The winner adds no voter that is fetching a snapshot if the members
+  that have voted can add it later, and otherwise only one if that leaves such a quorum. The first version always added one, which failed beside a member that was fetching a snapshot too.
+- **Test:** `TestReturnedPrimaryAwaitsNoSnapshot`, which fails without each part. In the tester's script writes resume 0.1 to 0.3 s after the primary's return.
 - **Cost:** Under `all`, a lost primary that never returns must then be removed before the first commit, once the snapshot has ended.

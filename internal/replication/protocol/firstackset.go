@@ -32,18 +32,27 @@ func (r *Replica) chooseConfiguration(current durability.Configuration) durabili
 	needsLagging := func(configuration durability.Configuration) bool {
 		return !configuration.ListElectors().HasQuorum(func(member durability.Member) bool { return !lagging.Includes(member) })
 	}
-	choices := slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able})
-	for _, vote := range c.Votes {
-		if voters := append(slices.Clip(able), vote); !able.Includes(vote.Member) && !needsLagging(extend(voters)) {
-			choices = append(choices, voters)
-		}
+	isViable := func(voters election.Tally) bool {
+		return r.isViable(r.newConfiguration(r.options.ID, voters.ListMembers()))
 	}
-	var next durability.Configuration
-	for _, voters := range append(choices, c.Votes) {
-		if next = extend(voters); r.isViable(r.newConfiguration(r.options.ID, voters.ListMembers())) {
-			break
+	chooseVoters := func() election.Tally {
+		for _, voters := range slices.Concat([]election.Tally{ready}, r.listSubstitutions(able, ready), []election.Tally{able}) {
+			if isViable(voters) {
+				return voters
+			}
 		}
+		// A voter that is fetching a snapshot joins now only if A1 would need a silent member to add it later.
+		if kept := extend(able); !needsLagging(kept) && r.isViable(kept) && kept.ListElectors().HasQuorum(c.Votes.Includes) {
+			return able
+		}
+		for _, vote := range c.Votes {
+			if voters := append(slices.Clip(able), vote); isViable(voters) && !needsLagging(extend(voters)) {
+				return voters
+			}
+		}
+		return c.Votes
 	}
+	next := extend(chooseVoters())
 	reduced := r.newConfiguration(r.options.ID, slices.DeleteFunc(slices.Clone(next.AckSet), func(member durability.Member) bool {
 		return member.ID == current.Primary && c.takeOver == nil && !c.Votes.Includes(member)
 	}))

@@ -161,26 +161,46 @@ func TestErrantLogIsNotChosenAfterShardRestart(t *testing.T) {
 }
 
 // The winner meets the rule only with a voter that is fetching a snapshot, until the lost primary returns.
+// One that is not drained stays a member, as the tie-breaker.
 func TestReturnedPrimaryAwaitsNoSnapshot(t *testing.T) {
 	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone, durability.All} {
-		for voterCount := 3; voterCount <= 5; voterCount++ {
-			t.Run(fmt.Sprintf("rule=%s,voter_count=%d", rule, voterCount), func(t *testing.T) {
-				t.Parallel()
-				runScenario(t, func(s *scenario) {
-					rebuilding := removeNodes(s.others, s.findVoterInOtherZone(s.primary))
-					for _, n := range rebuilding {
-						s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[n.index].Drained = true })
-						s.stallSnapshot(n)
-					}
-					s.waitUntilAckSetHas(2)
-					s.interruptAtEvent(shard.EventEstablished, s.primary.powerOffIndefinitely, func(*node) { s.primary.restorePower() })
-					s.waitUntil("a later epoch commits", func() bool { return s.checker.commitEpoch > s.epoch })
-					for _, n := range rebuilding {
-						n.isSnapshotStalled = false
-					}
-					s.expectRecovery()
-				}, useOnlyVoters, useShortRetention, func(c *config) { c.rule, c.voterCount = rule, voterCount })
-			})
+		for _, voterCount := range []int{3, 5} {
+			for _, isDrained := range []bool{true, false} {
+				for _, returns := range []bool{true, false} {
+					t.Run(fmt.Sprintf("rule=%s,voter_count=%d,is_drained=%t,returns=%t", rule, voterCount, isDrained, returns), func(t *testing.T) {
+						t.Parallel()
+						runScenario(t, func(s *scenario) { s.losePrimaryBesideSnapshots(isDrained, returns) },
+							useOnlyVoters, useShortRetention, func(c *config) { c.rule, c.voterCount = rule, voterCount })
+					})
+				}
+			}
 		}
 	}
+}
+
+// losePrimaryBesideSnapshots stops the primary while only one other voter is current. It expects
+// a commit once the primary is back if returns is true, and otherwise once the snapshots have ended.
+func (s *scenario) losePrimaryBesideSnapshots(isDrained, returns bool) {
+	rebuilding := removeNodes(s.others, s.findVoterInOtherZone(s.primary))
+	for _, n := range rebuilding {
+		s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[n.index].Drained = isDrained })
+		s.stallSnapshot(n)
+	}
+	finishSnapshots := func() {
+		for _, n := range rebuilding {
+			n.isSnapshotStalled = false
+		}
+	}
+	s.expectWrites()
+	epoch, primary := s.checker.commitEpoch, s.getPrimary()
+	s.interruptAtEvent(shard.EventEstablished, primary.powerOffIndefinitely, func(*node) {
+		if returns {
+			primary.restorePower()
+		} else {
+			s.schedule(time.Second, finishSnapshots)
+		}
+	})
+	s.waitUntil("a later epoch commits", func() bool { return s.checker.commitEpoch > epoch })
+	finishSnapshots()
+	s.expectRecovery()
 }
