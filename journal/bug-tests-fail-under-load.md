@@ -39,3 +39,14 @@ those that limit a failover's gap. Their limits, workloads and cores are unchang
 
 With the cluster on tmpfs, the longest gap of six runs was 29 ms. Two clusters and a compiler on the same four cores had gaps of up to 136 ms even there.
 A first guess, that the test's memory budget of 16 MiB causes collections, was wrong: nothing limits the heap.
+
+## The gaps of TestOutageEndsPromptly
+
+It was run 52 times on four cores at a load of 200 to 400, 20 of them on tmpfs, and failed once. Its first case ran 16 more times with kept logs, and exceeded 4 s once, in the same seconds.
+
+| Case and limit | Usual gap | Longer gaps |
+|---|---|---|
+| Two zones return, 4 s | 2.3 to 2.6 s, of which 2 s are the check for a forced failover that waits for silent members | Up to 3.4 s, also on tmpfs. By the logs and the code, a voter's first read of the store finds two members still starting, and waits 2 s for the silent third. The next read follows within 0.5 s, and can spend 0.35 s on that member again. 5.2 s once, when opening the voters' data took 2.5 s. |
+| A voter needs a snapshot, 2 s | 1.1 to 1.6 s, of which 1 s is the search for a parent | 2.0006 s once: the start took 0.22 s, the snapshot 0.5 s, and its installation 0.15 s. The longest on tmpfs was 1.5 s. |
+
+Both excesses came while other clusters saturated the disk. Nothing was changed.
