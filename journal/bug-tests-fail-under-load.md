@@ -6,9 +6,12 @@ Developers, which are models, saw each of these fail outside CI. They were then 
 |---|---|---|
 | `TestIncident17...` | The added link delay makes the primary hand over its role. A kill right after that starts no failover, and the test waited for one. | The test was wrong; see below. |
 | `TestFullTopology` | A false alarm replaced the primary during the switchover, so the page never showed a switchover. | CI runs the browser tests alone, because the unit and race stages stall every fsync. Pausing failover in the test was undone: a reviewer (a model) found that weaker. On a starved host the test can still fail. |
-| The same | The primary rightly refuses a switchover while every voter lags by over 250 ms. Single fsyncs took up to 356 ms. | Not changed. It needs a disk that others leave alone. |
+| The same | The primary rightly refuses a switchover while every voter lags by over 250 ms. Single fsyncs took up to 356 ms. | A switchover without a named target now [waits](bug-drain-fails-on-deposed-primary.md#a-working-primary-that-refuses). |
+| The same | The old primary has promised the successor's epoch, and sends no more heartbeats. If the other promises are slow, the voters suspect it and elect another. The operation succeeds, but as a failover. | Not changed; it is a [stall that deposes a primary](bug-scheduling-stall-deposes-primary.md). With 120 processes on four cores, 5 of 7 runs failed on a saturated disk, and 0 of 3 on tmpfs. |
 | `TestIncident14...` | Write gaps of over 100 ms, with and without a re-parent. | It runs before the parallel tests; see below. |
 | `TestOutageEndsPromptly`, `TestFailoverNeedsNoStore` | Not reproduced in two runs. Their longest gaps were 3.0 of 4 s, 1.5 of 2 s, and 97 of 150 ms. | Not changed. Of the 3.0 s, 2 s are by design a restarted voter's wait for a silent member. |
+| `TestFailoverNeedsNoStore` | Beside simulators and a cluster under the race detector on its cores, 4 of 5 runs had gaps of 213 to 406 ms. Gaps of over 200 ms also occurred without a failover. | Not changed. With those cores to itself it passed 12 runs, whose longest gap was 92 ms. |
+| `TestSecondForcedFailoverContinuesFromErrantLog` | It forced a failover while a node was opening its log, which is rightly refused. | It waits for those nodes to start. |
 | `TestRecoveryFromOldCopyFindsMemberAtReusedAddress` | Not reproduced in 21 runs. | Not changed. |
 | `TestRemovedVotersThatStartBeforeTheirNetworkElectNobody` | Not reproduced in 21 runs. It caught the old code only if the network returned at the right point of a periodic check. | It runs with three delays. Without the fix, 5 of 6 of them failed. |
 
