@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ import (
 
 // auditIntervalCount is the number of archive intervals between two audits of Follow.
 const auditIntervalCount = 120
+
+// maxDonorListAge exceeds the duration of a listing, so that donors which fail at once do not each cost one.
+const maxDonorListAge = 2 * nodeTimeout
 
 // Source is the running shard that an Archiver backs up. Nodes implements it.
 type Source interface {
@@ -221,22 +225,33 @@ func (a *Archiver) addSnapshot(ctx context.Context) error {
 	return a.options.Repository.prune(ctx, catalog, a.options.Retention-time.Since(a.exportedAt), a.options.SnapshotInterval)
 }
 
-// tryDonors calls attempt with each donor until it succeeds, or the location fails.
+// tryDonors calls attempt once with each donor until it succeeds, or the location fails. After a slow failure it lists
+// the donors again, since others may have gone silent too. Those come last, because they may still hold log that no other has.
 func (a *Archiver) tryDonors(ctx context.Context, attempt func(Donor) error) error {
 	donors, err := a.options.Source.ListDonors(ctx)
 	if err != nil {
 		return err
 	}
 	var failures []error
-	for _, donor := range donors {
+	listedAt, isTried := time.Now(), map[string]bool{}
+	for ; len(donors) > 0; donors = donors[1:] {
+		donor := donors[0]
+		if isTried[donor.URL] {
+			continue
+		}
+		isTried[donor.URL] = true
 		err := attempt(donor)
 		if err == nil || ctx.Err() != nil || isLocationError(err) {
 			return err
 		}
 		a.options.Logger.Warn("donor failed; trying the next one", "donor", donor.URL, "error", err)
 		failures = append(failures, err)
+		if time.Since(listedAt) > maxDonorListAge {
+			current, _ := a.options.Source.ListDonors(ctx) // After an error the earlier order stays.
+			donors, listedAt = slices.Concat(donors[:1], current, donors[1:]), time.Now()
+		}
 	}
-	return fmt.Errorf("all of donor_count=%d failed, the first with: %w", len(donors), failures[0])
+	return fmt.Errorf("all of donor_count=%d failed, the first with: %w", len(failures), failures[0])
 }
 
 func (a *Archiver) newClient(donor Donor) snapshot.Client {
