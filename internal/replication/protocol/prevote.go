@@ -67,7 +67,7 @@ func (r *Replica) advancePreVote() {
 func (r *Replica) considerCampaign() {
 	e, now := &r.elector, r.getExactTime()
 	best, winnableAt, isWon := e.preVotes.FindWinningLog(now)
-	if !isWon || r.isFailoverPaused() && r.getUnfinishedTakeOver() == nil || r.hasUnsealedStorage() {
+	if !isWon || r.isFailoverPaused() && !r.mayRunDuringPause(best, now-winnableAt) || r.hasUnsealedStorage() {
 		return
 	}
 	ballots := e.preVotes.ListBallots()
@@ -127,8 +127,15 @@ func (r *Replica) isFailoverPaused() bool {
 	return r.plan.FailoverPaused && r.membership.Current.Primary != ""
 }
 
+// mayRunDuringPause reports whether this voter must end a switchover that has left no primary. The target
+// runs again. The primary that it deposed runs once no campaign has started for blockedTimeout.
+func (r *Replica) mayRunDuringPause(best election.Ballot, idleDuration time.Duration) bool {
+	isDeposed := r.leader.id == r.options.ID && r.leader.epoch < r.state.PromisedEpoch && best.Log.History.Last().Epoch == r.leader.epoch
+	return r.getUnfinishedTakeOver() != nil || isDeposed && idleDuration >= blockedTimeout
+}
+
 // getUnfinishedTakeOver returns the request of a switchover to this node that may have deposed the primary
-// without establishing another. While failover is paused, no other voter would run.
+// without establishing another, if failover is paused.
 func (r *Replica) getUnfinishedTakeOver() *TakeOver {
 	if !r.isFailoverPaused() || r.leader.epoch >= r.state.PromisedEpoch {
 		return nil
