@@ -25,13 +25,13 @@ import (
 // MongoDB SERVER-27403: a replica rolled back toward a parent on an older branch.
 func TestIncident10StaleParentCausesNoRewind(t *testing.T) {
 	t.Run("lagging relay", func(t *testing.T) {
-		r := faulttest.Start(t, faulttest.Options{})
+		r := faulttest.Start(t, faulttest.Options{IsSerial: true})
 		r.MoveReaderUnderLaggingRelay()
 		r.Finish()
 		r.ExpectSnapshots()
 	})
 	t.Run("deposed primary", func(t *testing.T) {
-		r := faulttest.Start(t, faulttest.Options{})
+		r := faulttest.Start(t, faulttest.Options{IsSerial: true})
 		primary := r.WaitForPrimary()
 		r.Require(r.Reparent(faulttest.Reader, primary.ID))
 		// The reader can reach the old primary, which never learns that it is deposed.
@@ -66,7 +66,7 @@ func TestIncident14NewParentHasPurgedLog(t *testing.T) {
 	for name, isPurgedFirst := range map[string]bool{"before the request": true, "after the request": false} {
 		t.Run(name, func(t *testing.T) {
 			options := configureCluster(func(cluster *config.Cluster) { cluster.Settings.MemoryBudget = 16 * config.MiB })
-			options.MemoSize = 4096
+			options.MemoSize, options.IsSerial = 4096, true
 			r := faulttest.Start(t, options)
 			restartWithRetention(r, faulttest.Relay, "4MiB")
 			r.Require(r.Reparent(faulttest.Reader, r.WaitForPrimary().Followers[0]))
