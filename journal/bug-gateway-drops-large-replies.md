@@ -1,15 +1,14 @@
-# The gateway dropped the large replies of a pipeline
+# The gateway drops the large replies of a pipeline
 
 **Found by** a tester (a model), without any fault. Of 30 pipelined `GETDEL`s of 4 MiB that were read 2 s later, 13 deleted their keys and got `EXECUTED`. So did 7 of 93 large reads before a write. Release 8207e64 has the bug too.
 
-**Cause.** A shared connection cannot wait until one client has read. At the client's limit of 64 MiB, the gateway repeats a plain read on a dedicated connection. It dropped the reply of a request that cannot be repeated.
+**Cause.** A shared connection cannot wait until one client has read. At the client's limit of 64 MiB, the gateway repeats a plain read on a dedicated connection. It drops the reply of a request that cannot be repeated.
 
-**Fix.** Such a reply is kept beyond the client's limit. To bound that, the request takes a shared connection only while the client has at most four that return values.
+**A fix that was undone.** Such a reply was kept beyond the client's limit. To bound that, a client with more than four such requests took a dedicated connection. The tester's script then held.
+But the gateway cannot know a reply's size in advance, so a pipeline of five `EXISTS` and one `INCR` took one too. Another tester (a model) ran that on 3,000 pooled connections over TLS.
+All had to connect to the new primary at once, and one planned switchover failed 1,196 pipelines, against none before. That is worse than the bug.
 
-**Rejected.** A dedicated connection for every such request would cost one for each pooled connection that pipelines a read before a write. Keeping all 32 replies would let one client fill the gateway's budget.
+**Not built.** Sending four such requests at a time on the shared connection would be complete, but makes an ordinary pipeline of 32 reads and a write take eight commits, and there was no time to test that under load.
+Keeping all 32 replies would let one client fill the gateway's budget, and fail the replies of others.
 
-**What remains.** While the budget of all clients is exhausted, the reply is still dropped, because nothing else bounds the memory.
-
-**Test.** `TestSlowReaderGetsEveryUnrepeatableReply`, seen to fail without the fix. The tester's script now holds with both kinds of request.
-
-**Cost.** More pipelines take a dedicated connection, and a client can hold four replies beyond its limit. Speed was not measured.
+**Tests.** `TestSlowReaderGetsEveryUnrepeatableReply` is the expected failure. `TestSmallPipelinesShareTheirConnections` fails with the undone fix.

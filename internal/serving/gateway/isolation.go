@@ -16,9 +16,6 @@ const (
 	// Beyond either count a client would delay the others, and takes a dedicated upstream.
 	maxSharedCount     = 1024
 	maxSharedReadCount = 32
-	// maxUnrepeatableCount replaces maxSharedReadCount for a request that cannot be repeated if its reply finds no
-	// memory. It bounds the replies that a client holds beyond its limit.
-	maxUnrepeatableCount = 4
 	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
 	maxSharedReplySize = 256 << 10
 )
@@ -80,7 +77,6 @@ func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
 	switch dedicated := p.shards[next.shard].dedicated; {
 	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
-		readCount > maxUnrepeatableCount && next.class == classSharedRead && next.hasFixedPosition(),
 		readCount > 0 && p.hasSlowReads, dedicated != nil && dedicated.hasStandby:
 		key.class = classDedicated
 	case readCount > 0:
@@ -114,8 +110,7 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	isOutdated := state.isRepeatingReads && answered.mayExecuteAgain()
 	switch {
 	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.canHold(len(answered.Reply))):
-	case answered.hasFixedPosition() && !p.quota.budget.IsExhausted():
-	case answered.hasFixedPosition():
+	case answered.IsWrite || answered.RecordsReply:
 		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
 			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
 	default:

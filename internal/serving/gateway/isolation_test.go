@@ -185,3 +185,18 @@ func TestRequestWaitsForKeyOfDirectClientsLargeWrite(t *testing.T) {
 		})
 	}
 }
+
+// A connection for each client would need a handshake for each at a failover.
+func TestSmallPipelinesShareTheirConnections(t *testing.T) {
+	runGateway(t, Options{}, func(f *fixture) {
+		var dialCounts [2]int
+		for index := range dialCounts {
+			f.connect().expectReplies(repeatRequest("STRLEN a", maxSharedReadCount)+";INCR a", ":")
+			time.Sleep(time.Second)
+			f.Update(func(state *routingtest.State) { dialCounts[index] = state.DialCount })
+		}
+		if dialCounts[1] != dialCounts[0] {
+			t.Errorf("dial_counts=%v, expected none for the second client", dialCounts)
+		}
+	})
+}

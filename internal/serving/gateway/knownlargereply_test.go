@@ -5,7 +5,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/base/knownissuetest"
 )
+
+// The test in this file shows a known issue of the README, and is expected to fail.
 
 // The replies exceed the client's share of the budget, and their requests cannot be repeated.
 func TestSlowReaderGetsEveryUnrepeatableReply(t *testing.T) {
@@ -20,6 +24,7 @@ func TestSlowReaderGetsEveryUnrepeatableReply(t *testing.T) {
 		"writes of large values": {"MULTI;MGET" + strings.Repeat(" {a}%[1]d", 4) + ";DEL {a}%[1]d;EXEC", 4},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var replies string
 			runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
 				var requests string
 				writer := f.connect()
@@ -29,11 +34,10 @@ func TestSlowReaderGetsEveryUnrepeatableReply(t *testing.T) {
 				}
 				slow := f.connect().send(requests + "SET a last")
 				time.Sleep(stallTimeout / 2)
-				replies := slow.readReplies(strings.Count(requests, ";") + 1)
-				if errorCount := strings.Count(replies, "-"); errorCount > 0 || !strings.HasSuffix(replies, "+OK") {
-					f.t.Errorf("error_count=%d, expected 0; the replies end with %q", errorCount, replies[len(replies)-100:])
-				}
+				replies = slow.readReplies(strings.Count(requests, ";") + 1)
 			})
+			droppedCount := strings.Count(replies, "-EXECUTED")
+			knownissuetest.ExpectFailure(t, droppedCount > 0 && strings.HasSuffix(replies, "+OK"), "dropped_count=%d, expected 0", droppedCount)
 		})
 	}
 }
