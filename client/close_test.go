@@ -48,3 +48,19 @@ func TestCloseOutlastsLeaseOfUnansweredWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaReadAfterCloseReturnsErrClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := connectToFake(t, Options{}, func(string, []string) string { return "+OK\r\n" })
+		if err := client.ReadAfter(t.Context(), Token{}, "GET", "key").Error(); err != nil {
+			t.Fatal(err)
+		}
+		client.Close()
+		synctest.Wait()
+		for _, reply := range []Reply{client.ReadAfter(t.Context(), Token{}, "GET", "key"), client.ReadAfterOn(t.Context(), "voter1:1", Token{}, "GET", "key")} {
+			if !errors.Is(reply.Error(), ErrClosed) {
+				t.Errorf("a read got error=%v, expected ErrClosed", reply.Error())
+			}
+		}
+	})
+}

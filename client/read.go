@@ -94,6 +94,10 @@ func (c *Client) readOnNode(ctx context.Context, address string, token Token, co
 	}
 	replies = c.getReplicaConnection(address).send(ctx, pipeline...)[1:]
 	for index, reply := range replies {
+		if reply.NonValkeyError() != nil && c.lifetime.Err() != nil {
+			replies[index] = valkey.NewErrorResult(ErrClosed)
+			continue
+		}
 		shouldRetry = shouldRetry || isReplicaFailure(reply)
 		replies[index] = wrapError(reply)
 	}
