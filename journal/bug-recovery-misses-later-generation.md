@@ -13,5 +13,6 @@
 - **Wrong guess:** That the store had to learn of voter7. The evidence was already in the reports, and the new epoch was even chosen above it.
 - **Tests:** `TestRecoveryOfOldStoreKeepsLaterGenerationOfAddedVoter` on real processes, the seed in `TestFixedOperationSeeds`, and in package `planner`
   `TestRecoveryOfOldStoreReportsLossOfLaterGeneration` and `TestRecoveryOfOldStoreContinuesFromRestartedNodeOfLaterGeneration`. All fail without the fix.
+- **New seeds:** Of the 30,000 from 2330000000, two fail, and both also without the fix: 2330012450 and 2330014557.
 - **Cost:** If the store is lost again before a recovery has a primary, the next one needs `--accept-data-loss`.
 - **Limit:** If neither the store nor any node that answers knows of the forced failover, nothing can reveal it. That is the case of [isolated old voters](bug-isolated-old-voters.md).
