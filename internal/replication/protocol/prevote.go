@@ -128,9 +128,10 @@ func (r *Replica) isFailoverPaused() bool {
 }
 
 // mayRunDuringPause reports whether this voter must end a switchover that has left no primary. The target
-// runs again. The primary that it deposed runs once no campaign has started for blockedTimeout.
+// runs again. Any voter runs if the deposed primary is still there, and no campaign has started for blockedTimeout.
 func (r *Replica) mayRunDuringPause(best election.Ballot, idleDuration time.Duration) bool {
-	isDeposed := r.leader.id == r.options.ID && r.leader.epoch < r.state.PromisedEpoch && best.Log.History.Last().Epoch == r.leader.epoch
+	primary, isPresent := r.elector.preVotes.ListBallots().Find(r.leader.id)
+	isDeposed := isPresent && primary.Epoch > r.leader.epoch && best.Log.History.Last().Epoch == r.leader.epoch
 	return r.getUnfinishedTakeOver() != nil || isDeposed && idleDuration >= blockedTimeout
 }
 

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,25 +42,31 @@ func TestStalledSwitchoverCompletesWhileFailoverIsPaused(t *testing.T) {
 	}
 }
 
-func TestPrimaryReturnsAfterFailedSwitchoverWhileFailoverIsPaused(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.store.updatePlan(func(plan *shard.Plan) { plan.FailoverPaused = true })
-		s.runFor(time.Second)
-		target, isDeposed := s.others[0], false
-		s.network.interceptMessage = func(from, to *node, message protocol.Message) bool {
-			if message.Vote == nil || to != target {
-				return false
-			}
-			isDeposed = isDeposed || from == s.primary
-			return true
-		}
-		s.requestSwitchover(target.id)
-		s.waitUntil("the primary votes for the target", func() bool { return isDeposed })
-		target.powerOffIndefinitely()
-		s.expectWriteWithin(8 * time.Second)
-		s.expect(s.getPrimary() == s.primary, "the former primary leads")
+func TestFailedSwitchoverEndsWithPrimaryWhileFailoverIsPaused(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		t.Run(fmt.Sprint("drained=", isDrained), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.store.updatePlan(func(plan *shard.Plan) {
+					plan.FailoverPaused, plan.Peers = true, slices.Clone(plan.Peers)
+					plan.Peers[s.primary.index].Drained = isDrained
+				})
+				s.runFor(time.Second)
+				target, isDeposed := s.others[0], false
+				s.network.interceptMessage = func(from, to *node, message protocol.Message) bool {
+					if message.Vote == nil || to != target {
+						return false
+					}
+					isDeposed = isDeposed || from == s.primary
+					return true
+				}
+				s.requestSwitchover(target.id)
+				s.waitUntil("the primary votes for the target", func() bool { return isDeposed })
+				target.powerOffIndefinitely()
+				s.expectWriteWithin(8 * time.Second)
 
-		s.primary.kill()
-		s.expectNoEvent(shard.EventRevoked, func() { s.runFor(15 * time.Second) })
-	})
+				s.getPrimary().kill()
+				s.expectNoEvent(shard.EventRevoked, func() { s.runFor(15 * time.Second) })
+			})
+		})
+	}
 }
