@@ -12,7 +12,12 @@
 - **Cost:** A client without a timeout that stalls, reads its reply and closes at once sends the same bytes at the same times as one that has timed out. The next identical write within a minute therefore gets `UNCERTAIN`
   (`TestNewWriteOfAsyncioSucceedsAfterStallAndClose`, an expected failure). If the request was a watched transaction, the close counts as a lost watch. No such error followed a stall of 1.4 s, or a close 8 s after one of 2.5 s.
   Each check takes five system calls: one check for a connection that is idle after a write, and four a second while a reply is outstanding. Speed was not measured.
+- **A pause of the machine:** A tester (a model) stopped the application and its gateway together. The client then read its reply before the guard could look, and up to 15 writes applied twice.
+  A reply that no check has seen read within 2 s now counts as a stall (`TestCloseAfterPauseOfMachineLeavesWriteThatWasNotSeenRead`, seen to fail without that). The tester's script gave 18 duplicates in one of two cases before, and none in four after.
+  The cost: if only the server pauses within 250 ms of a write, and the client closes without another request, the next identical write gets `UNCERTAIN`.
+  Stalls of 1 s gave 16 `UNCERTAIN` in one run on overloaded processors, whose cause was not recorded, and none in 105,000 writes without that overload.
 - **Rejected:** Telling the two clients apart by their process needs access to the application's entry in `/proc`. Further bytes behind the reply would make only the client that has timed out reset, but RESP2 has none that a client ignores.
 - **Open:** Nothing shows a server when an application on another host reads. Its close after a timeout looks like that of any idle connection (`TestWriteOfRemoteAsyncioAppliesOnceAfterStallOfApplication`, an expected failure).
-  Shorter stalls between the parts of one large reply are not added up.
+  Shorter stalls between the parts of one large reply are not added up; a tester had one duplicate in three runs. A stall of 2.1 s and then one of 8 s gave 16 (`TestWriteOfAsyncioAppliesOnceAfterLongerSecondStall`, an expected failure).
+  A longer allowance would fail more writes of clients that have no timeout.
 - **Tests:** `TestWriteOfAsyncioAppliesOnceAfterStallOfApplication` of the gateway and the server, and `TestOnlyCloseThatMayFollowTimeoutOfAsyncioLeavesWrite`, seen to fail without the fix.

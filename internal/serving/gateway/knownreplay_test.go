@@ -84,3 +84,22 @@ func TestNewWriteOfAsyncioSucceedsAfterStallAndClose(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNCERTAIN"), "a new INCR got reply=%q, expected 2", reply)
 }
+
+// The event loop blocks again, and for much longer, between the library's timeout and its close.
+func TestWriteOfAsyncioAppliesOnceAfterLongerSecondStall(t *testing.T) {
+	var reply string
+	runGateway(t, Options{}, func(f *fixture) {
+		client := f.connect()
+		client.expectReplies("CLIENT SETINFO LIB-NAME redis-py", "+OK")
+		client.send("INCR a")
+		time.Sleep(2100 * time.Millisecond)
+		client.readReplies(1)
+		time.Sleep(8 * time.Second)
+		if err := client.socket.Close(); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Second)
+		reply = f.connect().send("INCR a").readReplies(1)
+	})
+	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
+}

@@ -31,7 +31,7 @@ type replyTimer struct {
 	unansweredAt time.Duration
 	// hasClosedEarly is set if the client has closed before all replies reached it, and hasClosedPromptly if at most readDelay after they were sent.
 	hasClosedEarly, hasClosedPromptly bool
-	// stalledUntil is not zero if the client has left a reply unread for libraryTimeout. Only a close before that time can be the library's.
+	// stalledUntil is not zero if the client may have left a reply unread for libraryTimeout. Only a close before that time can be the library's.
 	stalledUntil time.Time
 }
 
@@ -45,7 +45,16 @@ func (h *History) checkLatenessLocked(now time.Time) {
 			t.isLate, t.isServerLate = true, t.isServerLate || !t.isClientBehind
 		}
 		t.isSlow = t.isSlow || now.Sub(h.inputAt) >= h.libraryTimeout
+	} else if h.isProbingLocked() && !t.isRead && !t.isServerLate && now.Sub(t.progressAt) >= h.libraryTimeout+progressInterval {
+		t.recordStall(now) // No probe has seen the reply read in time, as after a pause of the whole machine.
 	}
+}
+
+func (h *History) isProbingLocked() bool { return h.poolsWatch && !h.isSuspended && len(h.records) > 0 }
+
+// recordStall allows for two more iterations of the event loop between the read and the close, each of which may block again.
+func (t *replyTimer) recordStall(now time.Time) {
+	t.stalledUntil = now.Add(readDelay + 2*(now.Sub(t.progressAt)+progressInterval))
 }
 
 // CheckReadProgress must be called periodically, also while the kernel has yet to take some reply.
@@ -53,7 +62,7 @@ func (h *History) CheckReadProgress(now time.Time, getReadProgress func() eventl
 	h.guard.mutex.Lock()
 	defer h.guard.mutex.Unlock()
 	t := &h.timer
-	if !h.poolsWatch || h.isSuspended || len(h.records) == 0 {
+	if !h.isProbingLocked() {
 		return
 	}
 	h.checkLatenessLocked(now) // Progress after a pause of this process may be the library's draining.
@@ -75,9 +84,8 @@ func (h *History) recordProgressLocked(progress eventloop.ReadProgress, now time
 	t.readSize, t.probedAt, t.isProbed = max(t.readSize, progress.Size), now, true
 	t.isClientBehind = progress.HasUnreadOutput || progress.IsWindowClosed
 	t.isRead = h.isLastInputAnsweredLocked() && !t.isClientBehind
-	if stallDuration := now.Sub(t.progressAt); progress.HasUnreadOutput && stallDuration >= h.libraryTimeout {
-		// The close follows the read by two iterations of the event loop, each of which may block again.
-		t.stalledUntil = now.Add(readDelay + 2*(stallDuration+progressInterval))
+	if progress.HasUnreadOutput && now.Sub(t.progressAt) >= h.libraryTimeout {
+		t.recordStall(now)
 	}
 }
 

@@ -42,3 +42,39 @@ func TestReplyIsLateOnlyIfLibraryMayHaveTimedOut(t *testing.T) {
 		}
 	}
 }
+
+// The client shares the machine, so it reads and discards its reply before the server can look again.
+func TestCloseAfterPauseOfMachineLeavesWriteThatWasNotSeenRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Each delay precedes a tick. The client reads after the first unreadTickCount ticks.
+		tickDelays      []time.Duration
+		unreadTickCount int
+		closeDelay      time.Duration
+		expected        int
+	}{
+		"close before a tick":  {nil, 0, 3 * time.Second, 1},
+		"close after a tick":   {[]time.Duration{3 * time.Second}, 0, 0, 1},
+		"pause during a stall": {[]time.Duration{time.Second, time.Second, time.Minute}, 2, 0, 1},
+		"short pause":          {[]time.Duration{time.Second}, 0, 0, 0},
+		"reply that was read":  {[]time.Duration{progressInterval, 3 * time.Second}, 0, 0, 0},
+		"close long after it":  {[]time.Duration{3 * time.Second, 10 * time.Second}, 0, 0, 0},
+	} {
+		guard := New()
+		client := newSender(guard)
+		client.ExpectPooledWatch()
+		client.send(30, time.Millisecond)
+		for index, delay := range test.tickDelays {
+			client.now = client.now.Add(delay)
+			client.Advance(1, client.now)
+			client.CheckReadProgress(client.now, func() eventloop.ReadProgress {
+				return eventloop.ReadProgress{HasUnreadOutput: index < test.unreadTickCount}
+			})
+		}
+		client.Advance(1, client.now.Add(test.closeDelay))
+		client.Suspend(EndingClose)
+		client.Settle(!client.MayHaveDiscardedReply(false, false))
+		if actual := countReplays(guard); actual != test.expected {
+			t.Errorf("%s: orphan_count=%d, expected %d", name, actual, test.expected)
+		}
+	}
+}
