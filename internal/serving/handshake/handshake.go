@@ -84,12 +84,16 @@ func (c *Client) setLibrary(name []byte) {
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
 
+func (c *Client) markUnnamedGoRedis() {
+	c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch, c.MixesReplicaReads = true, true, true
+}
+
 // DetectLibrary takes the arguments of each request, and reports whether it has set LibraryName. Old versions of ioredis,
 // and those with disableClientInfo, send no name, but end their handshake with a ready check: INFO in lower case.
 func (c *Client) DetectLibrary(arguments [][]byte) bool {
 	// With DisableIdentity, go-redis sends no name. It differs from ioredis in the case of this option.
 	if c.LibraryName == "" && len(arguments) > 2 && string(arguments[0]) == "hello" && string(arguments[2]) == "auth" {
-		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch, c.MixesReplicaReads = true, true, true
+		c.markUnnamedGoRedis()
 	}
 	if c.isPastHandshake || slices.Contains([]string{"auth", "client", "hello", "readonly", "select"}, string(arguments[0])) {
 		return false
@@ -246,7 +250,7 @@ func (c *Client) RunClient(operands [][]byte) {
 		c.writeOK()
 	// Only go-redis writes this in lower case, also with DisableIdentity. After a refusal, its later connections would omit it.
 	case c.AllowsNotifications && c.Replies.Version == resp.Version3 && string(subcommand) == "maint_notifications" && len(operands) == 3 && string(operands[0]) == "on":
-		c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
+		c.markUnnamedGoRedis()
 		c.writeOK()
 	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
 		c.setLibrary(operands[1])

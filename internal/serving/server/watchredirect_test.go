@@ -120,3 +120,11 @@ func TestFormerPrimaryAwaitsReloadOfGoRedis(t *testing.T) {
 		}
 	})
 }
+
+func TestReadOfUnnamedGoRedisDoesNotPassRefusedWrite(t *testing.T) {
+	runReplica(t, func(f *fixture) {
+		c := f.connect().send("hello 3", "client maint_notifications on moving-endpoint-type none")
+		c.takeReplies()
+		c.send("READONLY", "GET {a}").send("SET {a} 2").send("GET {a}").expectReplies("OK", "1", movedToOther, movedToOther)
+	})
+}
