@@ -6,4 +6,6 @@
 - **Fix:** The node uses the gateway's rule. After a pause of 1.75 s, the plain writes of an input above 1 KiB get `UNCERTAIN`, until a request starts a later burst. That applies only to libraries that re-send.
 - **Result:** At 100,000 bytes the tester's script gave 3 and 2 duplicates before the fix, and none in two runs after it. At 150,000 bytes neither build had one. The script depends on chance.
 - **Cost:** Those writes fail although they had no effect. In those runs `UNCERTAIN` rose from 220 and 209 to 368 and 292.
+- **A regression:** At first only plain writes were refused. A tester (a model) showed that the payments after a refused deposit then ran, and were finally declined, in 4 of 4 pipelines.
+  The later writes of that input now get `UNCERTAIN` too (`TestPaymentDoesNotPassDepositThatIsRefusedAfterPause`, seen to fail without that). As with any refusal, that does not reach a part of the pipeline that starts a later burst.
 - **Test:** `TestLargePlainWriteIsRefusedAfterPause`, seen to fail without the fix.

@@ -47,7 +47,8 @@ type connection struct {
 	// isBetweenRequests is set while no byte of the next request has been read.
 	isBetweenRequests bool
 	// isInputSuspect is set from an input that MayDelayHangUp until a request starts a later burst.
-	isInputSuspect bool
+	// hasRefusedSuspect is set from the refusal of a write of that input. No later write may pass it.
+	isInputSuspect, hasRefusedSuspect bool
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	// isDiscarding is set while the rest of an oversized request is read.

@@ -90,8 +90,10 @@ func (c *connection) beginHistoryRead() {
 
 func (c *connection) endHistoryRead(input replayguard.Input, startsRequest bool) {
 	input.FollowsPause = c.server.replays.isCatchingUp(c.receivedAt)
-	isNewInput := startsRequest && input.StartsBurst && !input.FollowsPause
-	c.isInputSuspect = c.isInputSuspect && !isNewInput || input.MayDelayHangUp()
+	if startsRequest && input.StartsBurst && !input.FollowsPause {
+		c.isInputSuspect, c.hasRefusedSuspect = false, false
+	}
+	c.isInputSuspect = c.isInputSuspect || input.MayDelayHangUp()
 	input.FollowsPause = input.FollowsPause && c.session.PoolsWatch // No other library discards a reply without a reset.
 	if c.lastInput = input; input.Size > 0 && c.history.Load() != nil {
 		c.advanceHistory()
@@ -111,8 +113,9 @@ func (c *connection) admitCall(call *command.Call) bool {
 	startsWatch := (c.session.DetachesWatch || c.session.PoolsWatch) && call.Name() == "watch"
 	endsWatch := c.hasRecordedWatch && call.Name() == "exec"
 	isTransaction := call.IsWrite() && call.Name() == "exec" || call.MayHaveDetachedWatch() || endsWatch
+	isSuspect := c.isInputSuspect && !call.IsIdempotent() || c.hasRefusedSuspect && call.IsWrite()
 	if !c.session.ResendsWrites || call.UsesSession() || call.IsIdempotent() && !isTransaction && !startsWatch {
-		return true
+		return !c.hasRefusedSuspect || !call.IsWrite() || c.refuseSuspect(call)
 	}
 	history, account := c.getHistory(), replayguard.Digest(0).Add([]byte(c.session.user))
 	digest := account.AddCommands(call.VisitCommands)
@@ -133,15 +136,14 @@ func (c *connection) admitCall(call *command.Call) bool {
 		number, verdict = history.WaitAndRecordWrite(digest, 0, c.receivedAt.Add(minResendDelay))
 		hasLostWatch = hasLostWatch || call.MayHaveDetachedWatch() && c.mayLackWatch(account, digest, call)
 	}
+	c.hasRefusedSuspect = c.hasRefusedSuspect || isSuspect
 	switch {
 	case verdict == replayguard.VerdictReplay:
 		call.RecordRefusal()
 		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical request ended before it had read the reply; its write may have been committed")
 		return false
-	case c.isInputSuspect && !call.IsIdempotent():
-		call.RecordRefusal()
-		c.router.refuse("uncertain", errorcode.Uncertain, "The node was paused for so long that the client may have sent the request twice; its write may have been committed")
-		return false
+	case isSuspect:
+		return c.refuseSuspect(call)
 	case hasLostWatch:
 		history.Withdraw(number)
 		c.server.executor.WriteRefusal(&c.replies, "watch", command.NewDetachedWatchError(call.IsWrite()).Error())
@@ -150,6 +152,13 @@ func (c *connection) admitCall(call *command.Call) bool {
 		history.Withdraw(number)
 	}
 	return true
+}
+
+// refuseSuspect replies to call, and returns the result of admitCall.
+func (c *connection) refuseSuspect(call *command.Call) (isAdmitted bool) {
+	call.RecordRefusal()
+	c.router.refuse("uncertain", errorcode.Uncertain, "The node was paused for so long that the client may have sent the request twice; its write may have been committed")
+	return false
 }
 
 // handleHangUp runs before the loop reads any request that the client has sent again on another connection.

@@ -108,3 +108,23 @@ func TestLargePlainWriteIsRefusedAfterPause(t *testing.T) {
 		})
 	}
 }
+
+// The payment would be finally declined for lack of the deposit.
+func TestPaymentDoesNotPassDepositThatIsRefusedAfterPause(t *testing.T) {
+	const payment = "TRANSFER {a}second {a}from {a}to 5"
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect().nameLibrary("redis-py")
+		c.send("MSET {a}from 1 {a}to 0").expectReplies("OK")
+		time.Sleep(historyInterval / 2)
+		f.server.replays.previousTickAt.Store(new(time.Now().Add(-3 * time.Second)))
+		c.send("TRANSFER {a}first {a}from {a}to 1", "INCRBY {a}from 5", payment, "HGET {a} "+strings.Repeat("x", 2000))
+		time.Sleep(time.Second)
+		if replies := c.takeReplies(); len(replies) != 4 || !strings.HasPrefix(replies[1], "-UNCERTAIN") || !strings.HasPrefix(replies[2], "-UNCERTAIN") {
+			t.Errorf("replies=%q, expected UNCERTAIN for the deposit and the second payment", replies)
+		}
+		c.send("INCRBY {a}from 5", payment)
+		time.Sleep(time.Second)
+		c.takeReplies()
+		c.send("GET {a}to").expectReplies("6")
+	})
+}
