@@ -239,7 +239,7 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 		s.dropRefusedWatch()
 	}
 	if startsPipeline || input.StartsBurst && !input.FollowsPause {
-		s.isInputSuspect = false
+		s.isInputSuspect, s.hasRefusedInput = false, false
 	}
 	s.isInputSuspect = s.isInputSuspect || input.MayDelayHangUp()
 	switch shutdownAt := c.shutdownAt.Load(); {

@@ -37,11 +37,13 @@ func (s *session) admitOperation(added *operation) bool {
 	isUnwatched, receivedAt := added == s.transaction && s.watch == nil, s.receivedAt
 	hasLostWatch := isUnwatched && s.mayLackWatch()
 	verdict := replayguard.VerdictNew
+	// A later payment could be finally declined for the lack of a refused write.
+	if s.isInputSuspect && (!added.IsIdempotent || added.IsWrite && s.hasRefusedInput) {
+		s.hasRefusedInput = true
+		added.refuseAsReplay("the gateway was paused for so long that the client may have sent it twice")
+		return false
+	}
 	if !added.IsIdempotent {
-		if s.isInputSuspect {
-			added.refuseAsReplay("the gateway was paused for so long that the client may have sent it twice")
-			return false
-		}
 		if added.record, verdict = s.recordWrite(added); added.RequiresWatch != nil {
 			s.pipeline.history.RecordWatchCommand()
 		}

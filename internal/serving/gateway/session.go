@@ -34,6 +34,8 @@ type session struct {
 	burstIndex uint64
 	// isInputSuspect is set if the client may have left and re-sent call.
 	isInputSuspect bool
+	// hasRefusedInput is set from the refusal of a write in such input until its end.
+	hasRefusedInput bool
 	// isShuttingDown makes every operation fail.
 	isShuttingDown bool
 

@@ -1,0 +1,13 @@
+# A paused gateway skipped a deposit and declined the payments after it
+
+**Found by** a tester (a model), in 3 of 3 pauses of 2.5 s. A pipeline's `INCRBY` got `UNCERTAIN`, and the 20 `TRANSFER`s that it should have funded were finally declined.
+
+**Cause.** After a pause, the gateway [refuses the plain writes](bug-gateway-replayed-writes.md) of large waiting input. It let the idempotent ones after them execute.
+
+**Fix.** After one such refusal, every write of that input gets `UNCERTAIN`. A pipeline of payments alone still executes.
+
+**What remains.** A write that is refused as an identical re-send stops no later payment. If its first attempt had not executed either, that payment can be declined in the same way. This was found by reading, and not changed: another client's identical write can cause that refusal, and would then fail unrelated payments.
+
+**Test.** `TestPausedGatewayDeclinesNoPaymentAfterRefusedDeposit`, on real processes, seen to fail without the fix. The tester's script now holds for the gateway.
+
+**Cost.** Those payments must be sent again.
