@@ -103,3 +103,21 @@ func TestWriteOfAsyncioAppliesOnceAfterLongerSecondStall(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, reply == ":2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
 }
+
+// The first gateway has recorded the deposit, but has executed neither request.
+func TestResentPaymentIsNotDeclinedAfterRefusedDeposit(t *testing.T) {
+	const requests = "INCR {a}from;TRANSFER {a}p {a}from a 1"
+	var replies string
+	runWithRestart(t, func(f *fixture, restart func()) {
+		f.connect().expectReplies("MSET {a}from 0 a 0", "+OK")
+		f.startOutage()
+		f.connect().send(requests)
+		time.Sleep(dialDelay)
+		restart()
+		time.Sleep(2 * DefaultRequestTimeout)
+		f.injectFaults("")
+		replies = f.connect().send(requests).readReplies(2)
+	})
+	isDeclined := strings.HasPrefix(replies, "-UNCERTAIN") && strings.Contains(replies, "the decline is final")
+	knownissuetest.ExpectFailure(t, isDeclined, "the re-sent pipeline got replies=%q, expected no final decline", replies)
+}
