@@ -37,3 +37,15 @@ func TestScanOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"[0 [{a}]]"}), "SCAN got replies=%q, expected an error or the new key", replies)
 }
+
+// With DisableIdentity and Protocol 2, go-redis sends nothing that identifies it.
+func TestReadOfUnidentifiedGoRedisDoesNotPassRefusedWrite(t *testing.T) {
+	var replies []string
+	runReplica(t, func(f *fixture) {
+		c := f.connect().send("hello 2")
+		c.takeReplies()
+		c.send("READONLY", "GET {a}").send("SET {a} 2").expectReplies("OK", "1", movedToOther)
+		replies = c.send("GET {a}").takeReplies()
+	})
+	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"1"}), "GET got replies=%q, expected a redirect or 2", replies)
+}
