@@ -8,4 +8,6 @@
 - **Cost:** Those writes fail although they had no effect. In those runs `UNCERTAIN` rose from 220 and 209 to 368 and 292.
 - **A regression:** At first only plain writes were refused. A tester (a model) showed that the payments after a refused deposit then ran, and were finally declined, in 4 of 4 pipelines.
   The later writes of that input now get `UNCERTAIN` too (`TestPaymentDoesNotPassDepositThatIsRefusedAfterPause`, seen to fail without that). As with any refusal, that does not reach a part of the pipeline that starts a later burst.
+  With a timeout, the refused deposit also left a record. That refused it in the re-send, whose payments were then declined. A refused write now leaves none, unless it has taken an earlier attempt's or has a `WATCH`
+  (`TestPipelineThatIsRefusedAfterPauseExecutesWholeIfSentAgain`, seen to fail without that).
 - **Test:** `TestLargePlainWriteIsRefusedAfterPause`, seen to fail without the fix.

@@ -143,6 +143,10 @@ func (c *connection) admitCall(call *command.Call) bool {
 		c.router.refuse("uncertain", errorcode.Uncertain, "A connection that sent an identical request ended before it had read the reply; its write may have been committed")
 		return false
 	case isSuspect:
+		// A record would refuse the re-send of this write, but not the payments behind it. That of a watched transaction guards its WATCH.
+		if !call.UsesWatch() {
+			history.Withdraw(number)
+		}
 		return c.refuseSuspect(call)
 	case hasLostWatch:
 		history.Withdraw(number)

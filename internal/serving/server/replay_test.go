@@ -128,3 +128,20 @@ func TestPaymentDoesNotPassDepositThatIsRefusedAfterPause(t *testing.T) {
 		c.send("GET {a}to").expectReplies("6")
 	})
 }
+
+// The library has timed out during the pause, and reads none of the refusals.
+func TestPipelineThatIsRefusedAfterPauseExecutesWholeIfSentAgain(t *testing.T) {
+	pipeline := []string{"INCRBY {a}from 5", "TRANSFER {a}p {a}from {a}to 5", "HGET {a} " + strings.Repeat("x", 2000)}
+	runServer(t, Options{}, func(f *fixture) {
+		closed := f.connect().nameLibrary("redis-py")
+		f.connect().send("MSET {a}from 0 {a}to 0").expectReplies("OK")
+		time.Sleep(historyInterval / 2)
+		f.server.replays.previousTickAt.Store(new(time.Now().Add(-3 * time.Second)))
+		closed.send(pipeline...).expectReplies("-UNCERTAIN", "-UNCERTAIN", "nil")
+		closed.closeSocket()
+		time.Sleep(time.Second)
+		f.connect().nameLibrary("redis-py").send(pipeline...)
+		time.Sleep(time.Second)
+		f.connect().send("MGET {a}from {a}to").expectReplies("[0 5]")
+	})
+}
