@@ -5,7 +5,9 @@
   was delayed by a blocking call, in 1 of 4 runs, and also without a gateway.
 - **Cause, by reading:** The library has one timeout for the whole send. It then stops reading, but its transport flushes the buffer before it closes. The first connection therefore stays open and keeps executing
   while the library re-sends on another. The replay guard compares a write only with those of connections that have ended.
-- **Open; no fix was tried.** The tester suggested distrusting an open connection that has sent for a timeout without reading. But every long pipeline of synchronous redis-py without a timeout looks the same,
-  so that would stall or fail the identical writes of parallel loaders. No time was left to test it.
+- **Open; one attempt failed.** A prototype, which was not committed, made the writes of an open connection unsettled once it had read no reply for 1.5 s. It had no duplicate in three runs of the tester's script; one run without it had 40%.
+  But a long pipeline of synchronous redis-py without a timeout looks the same. Beside one, another client's increments of a shared counter waited up to 1.8 s, and 4 of 31 got `UNCERTAIN` without any fault, against none of 58.
+  One run of two identical loaders that started 2 s apart had no error.
+- **Not tried:** Distrusting only a connection whose whole beginning equals that of the open one. It needs an index of open pipelines, and no time was left to test that.
 - **Avoiding it:** Keep a pipeline small enough to be sent within `socket_timeout`, or use `TRANSFER` and `IDEMPOTENT`.
 - **Test:** `TestWriteOfAsyncioAppliesOnceAfterTimeoutOfItsSend`, which is expected to fail. It imitates the library's two connections.
