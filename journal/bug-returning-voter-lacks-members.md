@@ -18,7 +18,7 @@ Another tester (a model) showed three more outages on real processes, each in 2 
 | symptom | cause | fix | test, which fails without it |
 |---|---|---|---|
 | A voter had missed a `readdress`. When the primary died, two running voters of three elected nobody. | It asked only once it had no primary, and then at the old address. | A voter also asks until it has read its store, and whenever its watch cannot resume. | `TestVoterWithPrimaryAsksForChangedAddresses` |
-| A primary had missed `set-role`, and removed the promoted voter from the ack set. One failure then stopped three voters. | A primary never asked. | The same. | `TestPrimaryAsksForChangedRoles`, `TestPrimaryAdmitsVoterThatWasPromotedWithoutIt` |
+| A primary had missed `set-role`, and removed the promoted voter from the ack set. One failure then stopped three voters. | A primary never asked. | The same. | `TestPrimaryAsksForChangedRoles`, `TestPrimaryAsksAgainOnceItsWatchFails`, `TestPrimaryAdmitsVoterThatWasPromotedWithoutIt` |
 | After a restore of an earlier copy of the store, the primary forgot an added voter and was blocked. `recover-store` needed `--accept-data-loss`. | Any view of the store replaced that of a peer. Status omitted the peer's, so the controller also rewrote the copy's layout, which raised its revision. | The peer's view stays until the store has reached its revision, or is replaced. Status reports it. | `TestRestoredStoreReplacesNoLaterViewOfPeer` |
 
 In the tester's scripts the outages fell from over 35 s to at most 0.4 s. The simulator has no views of peers, so its seeds say nothing about this fix.

@@ -24,6 +24,7 @@ The test slows the primary first, and then each other voter. If commits already 
 The primary acted on those, and the kill 50 ms later found a switchover under way.
 
 The test now kills the primary of the third write that is acknowledged after the last delay, not of the first. It requires the same events, and passed 120 of 120 runs on that disk.
+`TestPausedCandidateServesNoStaleRead` shares that helper, `runElectionUntil`, so its kill comes two writes later too.
 
 | rejected | why |
 |---|---|

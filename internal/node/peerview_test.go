@@ -1,6 +1,9 @@
 package node
 
 import (
+	"context"
+	"net"
+	"syscall"
 	"testing"
 
 	"example.com/cascade/internal/control/metadata"
@@ -21,6 +24,22 @@ func TestVoterWithPrimaryAsksForChangedAddresses(t *testing.T) {
 // A primary whose plan still has a promoted voter as a reader removes it from the ack set.
 func TestPrimaryAsksForChangedRoles(t *testing.T) {
 	runShardTest(t, func(_ *testShard, primary *testVoter, _ []*testVoter) { expectRequestsUntilStoreIsRead(t, primary) })
+}
+
+func TestPrimaryAsksAgainOnceItsWatchFails(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // The first read of the watch fails, and no other follows.
+	refuseConnection := func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	failedStore, err := metadata.Connect(ctx, metadata.Options{Endpoints: []string{"store"}, ClusterID: "test", Dial: refuseConnection})
+	requireNoError(t, err)
+	failedStore.WatchShard(ctx, 0, func(metadata.ShardView) {})
+	requireNoError(t, failedStore.Close())
+	runShardTest(t, func(s *testShard, primary *testVoter, _ []*testVoter) {
+		expectRequestsUntilStoreIsRead(t, primary)
+		if primary.store = failedStore; !primary.mayLackMembers() {
+			s.t.Errorf("the primary has is_asking=false with watch_error=%v, expected true", failedStore.GetWatchError())
+		}
+	})
 }
 
 func expectRequestsUntilStoreIsRead(t *testing.T, v *testVoter) {
