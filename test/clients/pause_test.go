@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -22,19 +23,38 @@ func TestPausedGatewayDeclinesNoPaymentAfterRefusedDeposit(t *testing.T) {
 	stock := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: time.Minute})
 	defer stock.Close()
 	requireNoError(t, stock.MSet(ctx, "{a}payer", 0, "{a}payee", 0).Err())
-	pipeline := stock.Pipeline()
-	pipeline.IncrBy(ctx, "{a}payer", paymentCount)
-	for index := range paymentCount {
-		pipeline.Do(ctx, "TRANSFER", "{a}payment"+strconv.Itoa(index), "{a}payer", "{a}payee", 1)
+	sendPipeline := func() ([]redis.Cmder, error) {
+		pipeline := stock.Pipeline()
+		pipeline.IncrBy(ctx, "{a}payer", paymentCount)
+		for index := range paymentCount {
+			pipeline.Do(ctx, "TRANSFER", "{a}payment"+strconv.Itoa(index), "{a}payer", "{a}payee", 1)
+		}
+		return pipeline.Exec(ctx)
+	}
+	expectBalances := func(expected ...any) {
+		t.Helper()
+		if balances, err := stock.MGet(ctx, "{a}payer", "{a}payee").Result(); err != nil || !slices.Equal(balances, expected) {
+			t.Fatalf("balances=%v error=%v, expected %v", balances, err, expected)
+		}
 	}
 
 	requireNoError(t, gateway.Process.Signal(syscall.SIGSTOP))
 	time.AfterFunc(pauseDuration, func() { _ = gateway.Process.Signal(syscall.SIGCONT) })
 	time.Sleep(pauseDuration / 10) // The signal stops the threads asynchronously.
-	results, _ := pipeline.Exec(ctx)
+	results, err := sendPipeline()
+	if err == nil {
+		expectBalances("0", strconv.Itoa(paymentCount))
+		t.Skip("the gateway read the pipeline too long after its pause to refuse the deposit")
+	}
 	for _, result := range results {
-		if err := result.Err(); err != nil && !strings.HasPrefix(err.Error(), "UNCERTAIN") {
-			t.Fatalf("%v, expected a success or UNCERTAIN", result)
+		if err := result.Err(); err == nil || !strings.HasPrefix(err.Error(), "UNCERTAIN") || !strings.Contains(err.Error(), "paused") {
+			t.Fatalf("%v, expected UNCERTAIN for the pause", result)
 		}
 	}
+	expectBalances("0", "0")
+
+	time.Sleep(pauseDuration) // The gateway distrusts its input for 0.5 s after the pause.
+	_, err = sendPipeline()
+	requireNoError(t, err)
+	expectBalances("0", strconv.Itoa(paymentCount))
 }
