@@ -6,7 +6,7 @@
 
 **Fix.** After one such refusal, every write of that input gets `UNCERTAIN`. A pipeline of payments alone still executes.
 
-**What remains.** A write that is refused as an identical re-send stops no later payment. If its first attempt had not executed either, that payment can be declined in the same way. `TestResentPaymentIsNotDeclinedAfterRefusedDeposit` is the expected failure; it was not run on real processes. It was not changed: another client's identical write can cause that refusal, and would then fail unrelated payments.
+**What remains.** A write that is refused as an identical re-send stops no later payment. If its first attempt had not executed either, that payment can be declined in the same way. `TestResentPaymentIsNotDeclinedAfterRefusedDeposit` is the expected failure. A tester (a model) showed it on a node with direct redis-py and `socket_timeout=2`; [a write that a paused node refuses](bug-resend-overtakes-hang-up.md) now leaves no record, which ends that case. It was not changed: another client's identical write can cause that refusal, and would then fail unrelated payments.
 
 **Test.** `TestPausedGatewayDeclinesNoPaymentAfterRefusedDeposit`, on real processes, seen to fail without the fix. The tester's script now holds for the gateway.
 
