@@ -8,3 +8,5 @@
 - **Result:** In the tester's two variants, 4 and 126 gateway errors became none, and the slowest small `GET` went from 2.1 s to under 0.2 s.
 - **Cost:** Up to 32 MiB more of `client_buffer_size` in use for each class. Beyond that amount of waiting requests, the class pauses as before.
 - **Tests:** `TestReadsPassReadsThatWaitForLargeWrite`, seen to fail without the fix, and `TestReadsThatWaitForLargeWriteHoldBoundedMemory`, seen to fail without the limit.
+- **Still open:** Another tester (a model) exceeded the limit with 16 readers of 3 MiB beside four writers of 4 MiB, and 3 of 6 small `GET`s through the gateway failed, in one run.
+  `TestReadPassesManyReadsThatWaitForLargeWrite` shows the pause on a node, and is expected to fail.

@@ -10,7 +10,7 @@
 - **Rejected:** Never adding such a voter. It may be the only one that can meet the rule, and may need a leader to learn that it must fetch a snapshot.
 - **Cost:** If a lagging voter is needed, and another planned voter besides the lost primary is silent, the election takes 2 s longer.
 
-A current voter that answers later than that still leaves the shard waiting for the snapshot.
+A current voter that answers later than that still leaves the shard waiting for the snapshot. `TestElectionAwaitsNoSnapshotAfterLateVotes` is expected to fail.
 
 ## The same in an ordinary failover
 

@@ -7,7 +7,7 @@
 - **Fix:** A target whose campaign failed runs again, until it or another node raises the promised epoch. Other voters still do not run, so a dead primary stays unreplaced, as `pause` says.
 - **Second fix:** A tester, which is a model, stalled the target until it needed a snapshot. It then acted on the old request, deposed the primary, and could not finish. Now the voters elect if the deposed primary still runs and no campaign starts for 4 s.
   A first form let only that primary run, and the tester drained it.
-  That also covers a target that dies. The old request still costs that outage, because refusing it would need a new field in vote requests.
+  That also covers a target that dies. The old request still costs that outage, because refusing it would need a new field in vote requests. `TestFailedSwitchoverDeposesNoPrimaryLater` shows that it deposes the primary, and is expected to fail.
 - **Elsewhere:** A drain and a stopping primary use the same request. A slow primary does not step down during a pause.
 - **Rejected:** Letting any voter run whose promise is above its primary's epoch. A restarted voter takes its promise from the store, and could then replace a dead primary during a pause.
 - **Tests:** `TestStalledSwitchoverCompletesWhileFailoverIsPaused` and `TestFailedSwitchoverEndsWithPrimaryWhileFailoverIsPaused`, which fail without their fixes. With the first, the same switchover on real processes took 12 s, on a disk that was saturated besides.

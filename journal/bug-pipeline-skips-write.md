@@ -20,4 +20,4 @@ The Go client's pointer to the predecessor was not extended: a request that fini
 
 **Tests.** `TestPipelineExecutesNoWriteAfterFailedOne`, `TestRecoveryExecutesNoRestOfRefusedBacklog` and `TestForwardedWriteIsNotSentAfterSkippedOne`, seen to fail without the fix. The forwarded case was not run on real processes.
 
-**Cost.** If an outage ends within about 50 ms of a timeout, a client that sends continuously on one connection gets errors for all its waiting requests to that shard. After back-pressure, a client that retries without a pause of 250 ms gets errors for up to 2 s more. Speed was not measured.
+**Cost.** If an outage ends within about 50 ms of a timeout, a client that sends continuously on one connection gets errors for all its waiting requests to that shard. After back-pressure, a client that retries without a pause of 250 ms gets errors for up to 2 s more (`TestRetryAfterRefusedBacklogSucceedsOnceShardHasRecovered`, which is expected to fail). Speed was not measured.

@@ -22,3 +22,5 @@ The gateway cannot shorten that: the two cases look the same to it until the key
 
 **Not explained.** A tester's recorded check still showed 57 gateway errors without a write gap in one of six runs after that fix, with 20 nodes on four cores. Each group of errors came beside large writes, so either no probe was answered
 within 1.2 s or its answer did not count. The last three runs logged the probes, and had no such error.
+
+Another tester (a model) got `UNAVAILABLE` and `UNCERTAIN` from a gateway for ten concurrent pipelines of 40,000 `INCR` on saturated cores, without a fault, in 2 of 7 runs. That was not traced.

@@ -10,4 +10,4 @@
 
 **Test.** `TestReplicaReadPassesSlowReplyAndLeavesSilentReplica`, seen to fail without the fix. The tester's script now holds.
 
-**Cost.** A silent replica is left after 7 s, where it took 6 to 7 s.
+**Cost.** A silent replica is left after 7 s, where it took 6 to 7 s. That is 2 s beyond `ResponseTimeout`, so `TestReplicaReadLeavesSilentReplicaAfterResponseTimeout` is expected to fail.

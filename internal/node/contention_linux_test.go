@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/cascade/internal/testing/skiptest"
 )
 
 func TestContentionNeedsWaitInProportionToWork(t *testing.T) {
@@ -33,7 +35,7 @@ func TestThreadsOnOneCoreAreSeenToWait(t *testing.T) {
 	}
 	before, deadline := readSchedulingTimes(), time.Now().Add(time.Minute)
 	if before == (schedulingTimes{}) {
-		t.Skip("the kernel has no scheduler statistics")
+		skiptest.SkipUnsupported(t, "the kernel has no scheduler statistics")
 	}
 	var threads sync.WaitGroup
 	for range 2 {
