@@ -27,5 +27,8 @@ func TestReplicaReadLeavesSilentReplicaAfterResponseTimeout(t *testing.T) {
 		err = client.ReadAfterOn(t.Context(), "reader1:1", Token{}, "GET", "key").Error()
 		elapsed = time.Since(startedAt)
 	})
+	if elapsed > responseTimeout+2*time.Second+tolerance {
+		t.Fatalf("error=%v came after elapsed=%s, which exceeds the known delay of 2s", err, elapsed)
+	}
 	knownissuetest.ExpectFailure(t, errors.Is(err, errSilent) && elapsed > responseTimeout+tolerance, "error=%v came after elapsed=%s, expected %s", err, elapsed, responseTimeout)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/testing/skiptest"
 )
 
 // The gateway refuses the deposit, because the client may have re-sent a pipeline that has waited through its pause.
@@ -44,7 +45,7 @@ func TestPausedGatewayDeclinesNoPaymentAfterRefusedDeposit(t *testing.T) {
 	results, err := sendPipeline()
 	if err == nil {
 		expectBalances("0", strconv.Itoa(paymentCount))
-		t.Skip("the gateway read the pipeline too long after its pause to refuse the deposit")
+		skiptest.SkipUnsupported(t, "the gateway read the pipeline too long after its pause to refuse the deposit")
 	}
 	for _, result := range results {
 		if err := result.Err(); err == nil || !strings.HasPrefix(err.Error(), "UNCERTAIN") || !strings.Contains(err.Error(), "paused") {

@@ -20,7 +20,7 @@ func TestRetryAfterRefusedBacklogSucceedsOnceShardHasRecovered(t *testing.T) {
 		var hasRecovered atomic.Bool
 		go func(other *testClient) {
 			defer hasRecovered.Store(true)
-			other.expectReplies("INCR b", ":1")
+			other.expectReplies("INCR {a}other", ":1")
 		}(f.connect())
 		for !hasRecovered.Load() {
 			client.send("GET a").readReplies(1)
