@@ -132,3 +132,22 @@ func TestRarePlainCommandMovesGoRedisOffLeavingNode(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"OK"}), "SET got replies=%q, expected MOVED", replies)
 }
+
+// The payment is the rest of the pipeline: the client has read no reply when it arrives.
+func TestLatePartOfPipelineDoesNotPassRefusedDeposit(t *testing.T) {
+	var replies []string
+	runServer(t, Options{}, func(f *fixture) {
+		c := f.connect().nameLibrary("redis-py")
+		c.send("MSET {a}from 0 {a}to 0").expectReplies("OK")
+		time.Sleep(historyInterval / 2)
+		f.server.replays.previousTickAt.Store(new(time.Now().Add(-3 * time.Second)))
+		c.send("INCRBY {a}from 5", "HGET {a} "+strings.Repeat("x", 2000))
+		time.Sleep(time.Second)
+		replies = c.send("TRANSFER {a}payment {a}from {a}to 5").takeReplies()
+	})
+	if len(replies) != 3 {
+		t.Fatalf("replies=%q, expected 3", replies)
+	}
+	isDeclined := strings.HasPrefix(replies[0], "-UNCERTAIN") && strings.HasPrefix(replies[2], "-INSUFFICIENT")
+	knownissuetest.ExpectFailure(t, isDeclined, "replies=%q, expected no final decline after the refused deposit", replies)
+}
