@@ -15,6 +15,8 @@ const (
 	FormatVersion3 FormatVersion = 3
 	// FormatVersion4 adds the records, messages and results that docs/formats.md lists for it.
 	FormatVersion4 FormatVersion = 4
+	// FormatVersion5 adds ATOMIC, and the other records and messages that docs/formats.md lists for it.
+	FormatVersion5 FormatVersion = 5
 	// MaxFormatVersion is the highest version that this build supports.
-	MaxFormatVersion = FormatVersion4
+	MaxFormatVersion = FormatVersion5
 )

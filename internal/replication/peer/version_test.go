@@ -54,7 +54,7 @@ func TestRefusedChildLearnsBothVersions(t *testing.T) {
 	transport := &Transport{options: Options{NodeID: "parent", Format: &memoryFormat{version: 1}}}
 	for expected, greeting := range map[string]hello{
 		"node=child runs version=first-release, which supports format_version=1 but not format_version=2": {Version: 1},
-		"supports format_version=4 but not format_version=5":                                              {Version: 5, Build: shard.Build{MaxFormatVersion: 5}},
+		"supports format_version=5 but not format_version=6":                                              {Version: 6, Build: shard.Build{MaxFormatVersion: 6}},
 	} {
 		parent, child := newConnectionPair(t)
 		greeting.From, greeting.Subscription = "child", &protocol.Subscription{}
