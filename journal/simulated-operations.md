@@ -9,8 +9,8 @@
 | Cut the history back to the log that the planner chose. | It takes the product's word, and cannot check old voters that go on. |
 | A branch for each recovery, which starts with what the survivors' disks hold and what the command says is kept. | Chosen. The mutant `S3-lagging-source` fails it in the fifth seed. |
 
-**Found.** Two wrong answers ([reads](bug-old-voter-serves-lost-writes.md), [the list of lost writes](bug-restored-write-listed-as-lost.md)) and two outages
-([a damaged source](bug-unreadable-source-blocks-failover.md), [a demoted voter](bug-demoted-voter-never-rejoins.md)).
+**Found.** Two wrong answers ([reads](bugs/old-voter-serves-lost-writes.md), [the list of lost writes](bugs/restored-write-listed-as-lost.md)) and two outages
+([a damaged source](bugs/unreadable-source-blocks-failover.md), [a demoted voter](bugs/demoted-voter-never-rejoins.md)).
 
 **Mistakes in the new oracle and model.**
 
@@ -21,4 +21,4 @@
 - Its operator never repeated a forced failover. The runbook asks for that if the command waits for a survivor, as when the fence's restart finds damage in its log (seed 810001897).
 
 **Left out.** Forged logs block a forced failover until the operator stops the nodes that status names, so blocked seeds with forged frames force none.
-Seeds still end early after an [unnoticed rollback](bug-unnoticed-rollback.md), which is outside the fault model.
+Seeds still end early after an [unnoticed rollback](bugs/unnoticed-rollback.md), which is outside the fault model.

@@ -9,7 +9,7 @@ const (
 	DefaultFailureTimeout  = 300 * time.Millisecond
 
 	// contendedTimeout is the least timeout of a primary that competes for its processors. It outlasts the
-	// scheduler's delays, and leaves a failover within P5's 100 ms (journal/bug-scheduling-stall-deposes-primary.md).
+	// scheduler's delays, and leaves a failover within P5's 100 ms (journal/bugs/scheduling-stall-deposes-primary.md).
 	contendedTimeout = 50 * time.Millisecond
 	// maxTimeout bounds what failed elections add to those timeouts.
 	maxTimeout = time.Second

@@ -1,8 +1,0 @@
-# A switchover lost a WATCH
-
-A tester, which is a model, showed this on real processes.
-
-- **Cause:** A watched `EXEC` got `MOVED`, and libraries repeated it without the watch.
-- **Fix:** It replies null. Reading the libraries showed that `MOVED` for the `GET` before it drops the watch too, so a watching connection is never redirected.
-- **Test:** `TestRefusedTransactionAfterWatchAborts`. The original reproduction now holds. ioredis needed [more](bug-watch-on-another-connection.md).
-- **Cost:** A watcher can delay SIGTERM by 8 s. Speed was not measured.
