@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/cascade/internal/testing/emulation/packetlink"
+	"example.com/cascade/internal/devtools/emulation/packetlink"
 )
 
 func main() {

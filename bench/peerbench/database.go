@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/hedge"
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 // replicaCount is the number of replicas that every system must have.

@@ -7,7 +7,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 // etcd is the reference for the failover gap of Raft. It stores each payment's

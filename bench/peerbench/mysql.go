@@ -9,7 +9,7 @@ import (
 
 	_ "github.com/go-sql-driver/mysql"
 
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 //go:embed mysql.sql

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/testing/bench"
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 // storedState is a database that only reports a state.

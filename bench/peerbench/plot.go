@@ -16,8 +16,8 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 
-	"example.com/cascade/internal/testing/bench"
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 // minPlottedMs keeps a second without samples on a logarithmic axis.

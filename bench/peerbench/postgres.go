@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 //go:embed postgres.sql

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cascade/internal/devtools/emulation"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/emulation"
 )
 
 func newProxyCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cascade/internal/testing/bench"
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 // runner measures one peer.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"example.com/cascade/internal/testing/bench/load"
+	"example.com/cascade/internal/devtools/bench/load"
 )
 
 //go:embed valkey.lua

@@ -17,9 +17,9 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var books = []string{"eu", "us"}

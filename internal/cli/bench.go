@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/bench"
+	"example.com/cascade/internal/devtools/bench/load"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/bench"
-	"example.com/cascade/internal/testing/bench/load"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 const benchHelp = `Send payments, measure them at the client, then check every acknowledged

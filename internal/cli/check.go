@@ -14,8 +14,8 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/checker"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/checker"
 )
 
 const checkHelp = `Send payments and reads to every node, record each request and reply, and check

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/demo"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/demo"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // demoTimeout is generous: the demo takes about 15 s on two cores.

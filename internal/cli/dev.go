@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // devFlags are the flags of `cascade dev`.

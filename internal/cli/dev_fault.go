@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 const (

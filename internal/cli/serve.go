@@ -13,8 +13,8 @@ import (
 	"example.com/cascade/internal/base/asynclog"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/release"
+	"example.com/cascade/internal/devtools/emulation"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/emulation"
 )
 
 const defaultConfigPath = "/etc/cascade/" + config.FileName

@@ -11,7 +11,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // maxTreeCount is the number of shards above which status prints a line for each.

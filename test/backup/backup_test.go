@@ -14,9 +14,9 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/objectstore/s3test"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/internal/tools/backup"
 )
 

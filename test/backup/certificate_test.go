@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/base/network"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestBackupCertificateReadsNothingFromTheStore(t *testing.T) {

@@ -13,13 +13,13 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // isolatePrimary cuts the primary off from every process, but not from clients.

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func TestFollowerSurvivesItsSourcesAndThePrimary(t *testing.T) {

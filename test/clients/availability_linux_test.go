@@ -19,8 +19,8 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/testing/skiptest"
 	"example.com/cascade/test/faulttest"
 )

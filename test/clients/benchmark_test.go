@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 // streamRequests sends count requests without waiting, and fails at an error reply.

@@ -20,9 +20,9 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func requireNoError(t testing.TB, err error) {

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

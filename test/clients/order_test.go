@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 // incrementInBatch raises key from value by length, with a read after each step. A

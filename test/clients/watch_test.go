@@ -15,8 +15,8 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 // manualCluster has its automatic failover paused, so that only the test changes its primary.

@@ -15,11 +15,11 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func requireNoError(t *testing.T, err error) {

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command/commandtest"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var (

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func switchOver(t *testing.T, cluster *devcluster.Cluster) {

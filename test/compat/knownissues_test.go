@@ -15,8 +15,8 @@ import (
 
 	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 // The tests in this file show the README's known issues that need a real library, and are expected to fail.

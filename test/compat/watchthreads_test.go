@@ -20,8 +20,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 var watchFaultCount = flag.Int("watch-fault-count", 0, "the number of faults in TestThreadsOfRedisPyPassNoWatch, which takes up to 45 s for each")

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

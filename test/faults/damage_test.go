@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/devtools/checker"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -15,14 +15,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gomodule/redigo/redis"
 
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/writeset"
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 	"example.com/cascade/internal/tools/backup"
 	"example.com/cascade/test/faulttest"
 )

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

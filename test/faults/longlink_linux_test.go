@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/devtools/emulation/packetlink"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster/devtest"
-	"example.com/cascade/internal/testing/emulation/packetlink"
 	"example.com/cascade/internal/testing/skiptest"
 )
 

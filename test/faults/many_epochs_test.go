@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/checker"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/testing/checker"
 	"example.com/cascade/test/faulttest"
 )
 

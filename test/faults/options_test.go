@@ -5,8 +5,8 @@ package faults
 import (
 	"time"
 
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

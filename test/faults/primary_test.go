@@ -10,10 +10,10 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

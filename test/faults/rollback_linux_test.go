@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/datagram"
-	"example.com/cascade/internal/testing/emulation/packetlink"
+	"example.com/cascade/internal/devtools/emulation/packetlink"
 	"example.com/cascade/internal/testing/skiptest"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

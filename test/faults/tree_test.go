@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/test/faulttest"
 )
 

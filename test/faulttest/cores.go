@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 const defaultCoreCount = 4

@@ -4,7 +4,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // HoldFaults leaves the current faults in effect for duration, while the load goes on.

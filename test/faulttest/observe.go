@@ -14,10 +14,10 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const pollInterval = 10 * time.Millisecond

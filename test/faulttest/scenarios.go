@@ -10,11 +10,11 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/checker"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/tools/inspect"
 )
 

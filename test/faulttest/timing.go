@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/testing/checker"
+	"example.com/cascade/internal/devtools/checker"
 )
 
 // ExpectMaxWriteGap runs during, and fails the test if no write is acknowledged

@@ -14,7 +14,7 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 // The two connections send what ioredis sends with disableClientInfo and without enableReadyCheck if it reloads the topology between WATCH and EXEC.

@@ -17,8 +17,8 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func TestDirectLibraryWritesWhileOnlyOthersReachPrimary(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 var voterIDs = []string{"s0-voter1", "s0-voter2", "s0-voter3", "s0-voter4", "s0-voter5"}

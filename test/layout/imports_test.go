@@ -17,7 +17,7 @@ const (
 )
 
 // groups lists the directories of internal/. A group imports only itself and earlier groups.
-var groups = []string{"base", "model", "disk", "replication", "control", "serving", "node", "tools", "testing", "cli"}
+var groups = []string{"base", "model", "disk", "replication", "control", "serving", "node", "tools", "devtools", "cli", "testing"}
 
 func findGroupIndex(relativePath string) int {
 	group, _, _ := strings.Cut(strings.TrimSuffix(relativePath, `"`), "/")

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func TestExamplesOfLedgerDesign(t *testing.T) {

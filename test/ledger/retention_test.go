@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 func TestPaymentsExpireOnceOldAndArchived(t *testing.T) {

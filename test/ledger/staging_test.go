@@ -13,8 +13,8 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestLargeWritesBesidePaymentsSurviveAFailover(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestTokenOfAnotherClusterIsRefused(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var (

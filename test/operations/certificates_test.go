@@ -20,12 +20,12 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
-	"example.com/cascade/internal/testing/devcluster"
 	"example.com/cascade/internal/tools/provision"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/durability"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // TestDailyOperations runs every routine command, with TLS and accounts.

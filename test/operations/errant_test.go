@@ -12,9 +12,9 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // startWithOnlyErrantLog returns a shard in which only an errant old voter has the key "early", after the loss of the new voters' disks.

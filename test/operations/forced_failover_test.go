@@ -15,9 +15,9 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func TestSurvivorThatFetchesSnapshotRevealsHiddenPrimary(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // connectTo returns a client whose only seed is node id.

@@ -19,9 +19,9 @@ import (
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // The volumes of the eastern nodes are unmounted during the second bootstrap, so those nodes report empty logs.

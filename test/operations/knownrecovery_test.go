@@ -12,7 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // The tests in this file show the README's known issues, and are expected to fail.

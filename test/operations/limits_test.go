@@ -14,8 +14,8 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func TestCallersWithoutCredentialsAreLimited(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 const lostKey = "lost"

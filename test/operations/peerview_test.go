@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func startOneRegion(t *testing.T) *harness {

@@ -14,9 +14,9 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // waitForEvent returns once the audit log has an event of kind, and one about each of nodeIDs. The leading

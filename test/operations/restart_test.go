@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/cascade/internal/testing/devcluster"
+	"example.com/cascade/internal/devtools/devcluster"
 )
 
 // TestRollingRestart follows the procedure of docs/operations.md over every

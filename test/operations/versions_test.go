@@ -10,8 +10,8 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 func TestNewClusterShowsLatestFormatVersion(t *testing.T) {

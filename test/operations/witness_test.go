@@ -11,9 +11,9 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // The tests in this file concern the members from which old voters learn of a forced failover (S3).

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
 )
 
 // BenchmarkZoneLossWithStoreLeader measures the client's write gap when the

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestStoppedClusterStartsOnThisBuild(t *testing.T) {

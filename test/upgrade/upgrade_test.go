@@ -20,9 +20,9 @@ import (
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
 )
 
 var newFixture = flag.String("new-fixture", "", "name of a fixture to create in testdata")

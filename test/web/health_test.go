@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestFaultsAreNeverShownAsHealthy(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestSharedLinkShowsItsSubject(t *testing.T) {

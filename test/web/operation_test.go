@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/testing/devcluster"
-	"example.com/cascade/internal/testing/devcluster/devtest"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/devtools/devcluster/devtest"
 )
 
 func TestOutdatedPreviewIsNotApplied(t *testing.T) {
