@@ -8,8 +8,8 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/network"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/topology"
 )
 
 // callerRole is what a certificate's identity is to this node.
@@ -91,7 +91,7 @@ func (n *node) checkCaller(request *http.Request) error {
 }
 
 // getMembers returns the shard's nodes by ID, or nil before the first view.
-func (n *node) getMembers() map[string]metadata.NodeSpec {
+func (n *node) getMembers() map[string]topology.NodeSpec {
 	if view := n.view.Load(); view != nil {
 		return view.Nodes
 	}

@@ -20,12 +20,12 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/discovery"
 )
@@ -62,7 +62,7 @@ type testShard struct {
 	voters []*testVoter
 
 	mutex sync.Mutex
-	view  metadata.ShardView
+	view  topology.ShardView
 }
 
 // testVoter is an instance with the faults that it suffers.
@@ -79,10 +79,10 @@ type testVoter struct {
 
 // startShard returns once a primary has committed a write. Its network is in memory.
 func startShard(t testing.TB, disk vfs.FS, root string) *testShard {
-	s := &testShard{t: t, view: metadata.ShardView{
+	s := &testShard{t: t, view: topology.ShardView{
 		Record: shard.Record{Revision: 1, StoreID: "store", Configuration: durability.Configuration{Rule: durability.Majority}},
 		Plan:   shard.Plan{Rule: durability.Majority, FormatVersion: shard.MaxFormatVersion},
-		Nodes:  map[string]metadata.NodeSpec{},
+		Nodes:  map[string]topology.NodeSpec{},
 	}}
 	for index := range testVoterCount {
 		s.addVoter(disk, root, fmt.Sprint("voter", index))
@@ -101,7 +101,7 @@ func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 	v.instance = openInstance(s.t, errorfs.Wrap(disk, errorfs.InjectorFunc(v.interceptOperation)), root, id, func(ctx context.Context, address string) (net.Conn, error) {
 		return s.dial(ctx, v, address)
 	})
-	v.setRoutes(metadata.NewRoutes(1))
+	v.setRoutes(topology.NewRoutes(1))
 	v.records, v.shutDown = s, sync.OnceValue(func() error {
 		v.stop(nil)
 		return v.close()
@@ -109,7 +109,7 @@ func (s *testShard) addVoter(disk vfs.FS, root, id string) {
 	s.t.Cleanup(func() { _ = v.shutDown() }) // A test that fails the disk checks the error itself.
 	s.voters = append(s.voters, v)
 	s.view.Plan.Peers = append(s.view.Plan.Peers, shard.Peer{ID: id, Role: shard.RoleVoter, Zone: id, Promotable: true})
-	s.view.Nodes[id] = metadata.NodeSpec{ID: id, Role: shard.RoleVoter, Zone: id, PeerAddress: id}
+	s.view.Nodes[id] = topology.NodeSpec{ID: id, Role: shard.RoleVoter, Zone: id, PeerAddress: id}
 }
 
 func (s *testShard) dial(ctx context.Context, from *testVoter, address string) (net.Conn, error) {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // The tests in test/upgrade serve this directory after a forced recovery, which replaces what is read here.
@@ -29,7 +29,7 @@ func TestReadsStateViewAndRoutesOfVersion2(t *testing.T) {
 		view.Plan.FormatVersion != shard.FormatVersion2 {
 		t.Errorf("view=%+v with error %v, expected a record, a plan and the nodes", view, err)
 	}
-	routes, err := newCacheFile[metadata.Routes](n, routesFileName).read()
+	routes, err := newCacheFile[topology.Routes](n, routesFileName).read()
 	if err != nil || len(routes.Shards) != 1 || len(routes.Shards[0].Nodes) == 0 {
 		t.Errorf("routes=%+v with error %v, expected one shard with nodes", routes, err)
 	}

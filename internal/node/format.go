@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -92,7 +92,7 @@ func (t donorTransport) RoundTrip(request *http.Request) (*http.Response, error)
 		return nil, err
 	}
 	version, _ := strconv.Atoi(response.Header.Get(formatVersionHeader)) // The first release sends none.
-	isVoter := func(member metadata.NodeSpec) bool {
+	isVoter := func(member topology.NodeSpec) bool {
 		return member.AdminAddress == request.URL.Host && member.Role == shard.RoleVoter
 	}
 	if shard.FormatVersion(version) > t.node.FormatVersion() && !slices.ContainsFunc(t.node.listOtherMembers(), isVoter) {

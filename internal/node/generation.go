@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -142,14 +142,14 @@ func (n *node) sampleLaterRecovery(ctx context.Context, origin shard.Origin) boo
 	return nodeapi.HasWitness(origin, n.queryRoutes(ctx, n.sampleOtherMembers()))
 }
 
-func (n *node) sampleOtherMembers() []metadata.NodeSpec {
+func (n *node) sampleOtherMembers() []topology.NodeSpec {
 	members := n.listOtherMembers()
 	rand.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
 	return members[:min(len(members), generationSampleSize)]
 }
 
-func (n *node) queryRoutes(ctx context.Context, members []metadata.NodeSpec) []nodeapi.RouteReport {
-	return queryMembers(ctx, members, func(ctx context.Context, member metadata.NodeSpec) nodeapi.RouteReport {
+func (n *node) queryRoutes(ctx context.Context, members []topology.NodeSpec) []nodeapi.RouteReport {
+	return queryMembers(ctx, members, func(ctx context.Context, member topology.NodeSpec) nodeapi.RouteReport {
 		report := nodeapi.RouteReport{IsDistant: member.Region != n.spec.Region, IsVoter: member.Role == shard.RoleVoter}
 		if route, err := n.queryRoute(ctx, member.AdminAddress); err == nil && route.ClusterID == n.Cluster.ID && route.Shard == n.spec.Shard {
 			report.Route = route

@@ -17,11 +17,11 @@ import (
 
 	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
 	"example.com/cascade/internal/replication/snapshot"
@@ -259,7 +259,7 @@ func (i *instance) applyView() {
 }
 
 // updatePeers must be called within a step.
-func (i *instance) updatePeers(view *metadata.ShardView) {
+func (i *instance) updatePeers(view *topology.ShardView) {
 	i.memberIDs = i.replica.ListMemberIDs()
 	i.transport.SetPeers(i.listPeers(view, i.memberIDs))
 }

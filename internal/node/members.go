@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // memberTimeout bounds one request to another member's admin API.
@@ -27,8 +27,8 @@ func (n *node) getRole() shard.Role {
 }
 
 // listOtherMembers returns the rest of the shard, the node's own region first.
-func (n *node) listOtherMembers() (members []metadata.NodeSpec) {
-	var distant []metadata.NodeSpec
+func (n *node) listOtherMembers() (members []topology.NodeSpec) {
+	var distant []topology.NodeSpec
 	for id, member := range n.getMembers() {
 		if member.Region != n.spec.Region {
 			distant = append(distant, member)
@@ -41,7 +41,7 @@ func (n *node) listOtherMembers() (members []metadata.NodeSpec) {
 
 // pollOtherVoters returns a status for each. That of a silent voter has only its ID.
 func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
-	return queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) nodeapi.NodeStatus {
+	return queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) nodeapi.NodeStatus {
 		status, _ := n.newMemberClient().PollStatus(ctx, voter.AdminAddress, time.Now())
 		status.ID = voter.ID
 		return status
@@ -49,13 +49,13 @@ func (n *node) pollOtherVoters(ctx context.Context) []nodeapi.NodeStatus {
 }
 
 // queryOtherVoters returns the result of query for each, from concurrent calls.
-func queryOtherVoters[Result any](ctx context.Context, n *node, query func(context.Context, metadata.NodeSpec) Result) []Result {
-	voters := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return member.Role != shard.RoleVoter })
+func queryOtherVoters[Result any](ctx context.Context, n *node, query func(context.Context, topology.NodeSpec) Result) []Result {
+	voters := slices.DeleteFunc(n.listOtherMembers(), func(member topology.NodeSpec) bool { return member.Role != shard.RoleVoter })
 	return queryMembers(ctx, voters, query)
 }
 
 // queryMembers returns the result of query for each of members, from concurrent calls.
-func queryMembers[Result any](ctx context.Context, members []metadata.NodeSpec, query func(context.Context, metadata.NodeSpec) Result) []Result {
+func queryMembers[Result any](ctx context.Context, members []topology.NodeSpec, query func(context.Context, topology.NodeSpec) Result) []Result {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	results := make([]Result, len(members))

@@ -26,6 +26,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/serving/discovery"
@@ -59,7 +60,7 @@ type node struct {
 	shardClock *shardclock.Clock
 
 	instance atomic.Pointer[instance] // the latest, possibly stopped
-	view     atomic.Pointer[metadata.ShardView]
+	view     atomic.Pointer[topology.ShardView]
 	routes   *discovery.Table
 	// viewFilter decides which of the store's views become view.
 	viewFilter viewFilter

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -15,21 +15,21 @@ import (
 
 const peerViewInterval = time.Second
 
-func (n *node) serveView(*http.Request) (metadata.ShardView, error) {
+func (n *node) serveView(*http.Request) (topology.ShardView, error) {
 	if view := n.view.Load(); view != nil {
 		return *view, nil
 	}
-	return metadata.ShardView{}, errOpening
+	return topology.ShardView{}, errOpening
 }
 
 // watchPeerViews sends the other voters' views to views while this node's may be outdated, until ctx ends.
 // It asks no relay or reader, whose key must not be able to name a member.
-func (n *node) watchPeerViews(ctx context.Context, views chan<- *metadata.ShardView) {
+func (n *node) watchPeerViews(ctx context.Context, views chan<- *topology.ShardView) {
 	for wakeup.Sleep(ctx, peerViewInterval) {
 		if !n.mayLackMembers() {
 			continue
 		}
-		queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) error {
+		queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) error {
 			view, err := n.newMemberClient().GetView(ctx, voter.AdminAddress)
 			if _, isMember := view.Nodes[n.NodeID]; err == nil && isMember {
 				select {

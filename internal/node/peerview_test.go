@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Once its primary is lost, a voter can ask only at the addresses that it has.
@@ -32,7 +33,7 @@ func TestPrimaryAsksAgainOnceItsWatchFails(t *testing.T) {
 	refuseConnection := func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
 	failedStore, err := metadata.Connect(ctx, metadata.Options{Endpoints: []string{"store"}, ClusterID: "test", Dial: refuseConnection})
 	requireNoError(t, err)
-	failedStore.WatchShard(ctx, 0, func(metadata.ShardView) {})
+	failedStore.WatchShard(ctx, 0, func(topology.ShardView) {})
 	requireNoError(t, failedStore.Close())
 	runShardTest(t, func(s *testShard, primary *testVoter, _ []*testVoter) {
 		expectRequestsUntilStoreIsRead(t, primary)

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/topology"
 )
 
 // congestedProbeTimeout replaces memberTimeout while a snapshot may saturate the node's link.
@@ -28,7 +28,7 @@ func (n *node) probePrimary(httpRequest *http.Request) (nodeapi.ProbeResult, err
 	}
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), timeout)
 	defer cancel()
-	members := slices.DeleteFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool { return slices.Contains(request.ReachableIDs, member.ID) })
+	members := slices.DeleteFunc(n.listOtherMembers(), func(member topology.NodeSpec) bool { return slices.Contains(request.ReachableIDs, member.ID) })
 	results := make([]nodeapi.ProbeResult, len(members))
 	var polls sync.WaitGroup
 	for index, member := range members {

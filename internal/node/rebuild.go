@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
@@ -45,7 +45,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 	defer n.isFetchingSnapshot.Store(false)
 	listDonorURLs := func() []string { return n.listAdminURLs(listDonors()) }
 	isDistant := func(url string) bool {
-		return n.getRole() == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member metadata.NodeSpec) bool {
+		return n.getRole() == shard.RoleReader && slices.ContainsFunc(n.listOtherMembers(), func(member topology.NodeSpec) bool {
 			return n.Network.URL(member.AdminAddress) == url && member.Region != n.spec.Region
 		})
 	}

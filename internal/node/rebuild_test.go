@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -31,7 +31,7 @@ func TestReaderFetchesNoSnapshotThatItsLogCovers(t *testing.T) {
 	i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "reader", nil)
 	requireNoError(t, i.log.Append(first))
 	i.Cluster.ID = snapshottest.ClusterID
-	i.view.Store(&metadata.ShardView{Nodes: map[string]metadata.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}})
+	i.view.Store(&topology.ShardView{Nodes: map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	requireNoError(t, i.rebuild(ctx, []string{"donor"}))

@@ -21,6 +21,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -37,8 +38,8 @@ func newRefillingNode(t *testing.T, donor *snapshottest.Replica, frames ...frame
 	requireNoError(t, i.close())
 	requireNoError(t, i.directory.RemoveStorage())
 	i.Cluster.ID = snapshottest.ClusterID
-	i.view.Store(&metadata.ShardView{})
-	i.view.Load().Nodes = map[string]metadata.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}
+	i.view.Store(&topology.ShardView{})
+	i.view.Load().Nodes = map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}
 	return i.node
 }
 
@@ -97,9 +98,9 @@ func TestPromotedVoterKeepsItsStorageWhileAnotherIsDown(t *testing.T) {
 	donor.Commit(1, 10)
 	i := startDiskTasks(t, vfs.NewMem(), "node")
 	i.Cluster.ID, i.spec.Role = snapshottest.ClusterID, shard.RoleReader
-	i.view.Store(&metadata.ShardView{})
+	i.view.Store(&topology.ShardView{})
 	// The donor answers no request for its status.
-	i.view.Load().Nodes = map[string]metadata.NodeSpec{
+	i.view.Load().Nodes = map[string]topology.NodeSpec{
 		"node":  {ID: "node", Role: shard.RoleVoter},
 		"donor": {ID: "donor", Role: shard.RoleVoter, AdminAddress: strings.TrimPrefix(donor.URL, "http://")},
 	}
@@ -169,7 +170,7 @@ func TestRefillSkipsDonorFromLostBranch(t *testing.T) {
 			requireNoError(t, errors.Join(log.Append(last), log.Sync(), log.Close()))
 			view := n.view.Load()
 			view.Record.Primary = "primary" // The primary is the last donor.
-			view.Nodes["primary"] = metadata.NodeSpec{ID: "primary", AdminAddress: strings.TrimPrefix(primary.URL, "http://")}
+			view.Nodes["primary"] = topology.NodeSpec{ID: "primary", AdminAddress: strings.TrimPrefix(primary.URL, "http://")}
 			if applied := refillAndOpen(t, n).engine.Applied().Position(); applied != last.Position() {
 				t.Errorf("applied=%s, expected %s", applied, last.Position())
 			}

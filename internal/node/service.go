@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -33,7 +33,7 @@ func (i *instance) reportUnreachable(epoch gtid.Epoch, isWriter bool) {
 }
 
 // countHostPrimaries returns the planned peers with their HostPrimaryCount.
-func countHostPrimaries(view *metadata.ShardView, routes *metadata.Routes, shardID int) []shard.Peer {
+func countHostPrimaries(view *topology.ShardView, routes *topology.Routes, shardID int) []shard.Peer {
 	if routes == nil {
 		return view.Plan.Peers
 	}

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/topology"
 )
 
 // The interval between exchanges of clock readings doubles within these bounds after a start.
@@ -82,7 +82,7 @@ func (n *node) synchronizeShardClock(ctx context.Context) {
 		interval = min(2*interval, maxClockSyncInterval)
 		isVoter := own.Role == shard.RoleVoter
 		if isVoter || !n.shardClock.IsStarted() {
-			n.applyClockReadings(queryOtherVoters(ctx, n, func(ctx context.Context, voter metadata.NodeSpec) shardclock.Reading {
+			n.applyClockReadings(queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
 				reading, _ := client.ReadClock(ctx, voter.AdminAddress) // A silent voter has a zero reading.
 				return reading
 			}), isVoter)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -49,7 +49,7 @@ func newOldFork(t *testing.T, replacedCount int, epochCount gtid.Epoch) *oldFork
 }
 
 func (f *oldFork) addDonor(id string, donor *snapshottest.Replica) {
-	f.view.Load().Nodes[id] = metadata.NodeSpec{ID: id, AdminAddress: strings.TrimPrefix(donor.URL, "http://")}
+	f.view.Load().Nodes[id] = topology.NodeSpec{ID: id, AdminAddress: strings.TrimPrefix(donor.URL, "http://")}
 }
 
 // listExcluded refills the node, and returns what it would send to inspect.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -62,7 +62,7 @@ func newUnflushedRefill(t *testing.T, verifiedIndex int) *unflushedRefill {
 	}))
 	t.Cleanup(server.Close)
 	r.url, r.receiver.Cluster.ID = server.URL, r.donor.Cluster.ID
-	r.receiver.view.Load().Nodes["donor"] = metadata.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
+	r.receiver.view.Load().Nodes["donor"] = topology.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
 	return r
 }
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
@@ -26,7 +26,7 @@ func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(donor.serveDonor))
 	t.Cleanup(server.Close)
 	reader.Cluster.ID = donor.Cluster.ID
-	reader.view.Load().Nodes["donor"] = metadata.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
+	reader.view.Load().Nodes["donor"] = topology.NodeSpec{ID: "donor", AdminAddress: strings.TrimPrefix(server.URL, "http://")}
 
 	newState := func(origin gtid.Epoch, verified gtid.GTID) shard.DurableState {
 		return shard.DurableState{Incarnation: "original", Election: &shard.ElectionState{Origin: shard.Origin{Epoch: origin}, VerifiedCommit: verified}}

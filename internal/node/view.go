@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/peer"
 )
 
@@ -20,16 +21,16 @@ const (
 
 // savedView keeps the revision, which a record's own JSON omits.
 type savedView struct {
-	metadata.ShardView
+	topology.ShardView
 	RecordRevision int64
 	// RestoredStoreID is that of viewFilter.
 	RestoredStoreID string `json:",omitempty"`
 	// PeerView is that of viewFilter. An earlier release ignores it.
-	PeerView *metadata.ShardView `json:",omitempty"`
+	PeerView *topology.ShardView `json:",omitempty"`
 }
 
 // getView returns the latest layout, with the record that the node itself has read from the store.
-func (s *savedView) getView() *metadata.ShardView {
+func (s *savedView) getView() *topology.ShardView {
 	view := *cmp.Or(s.PeerView, &s.ShardView)
 	view.Record = s.Record
 	return &view
@@ -38,7 +39,7 @@ func (s *savedView) getView() *metadata.ShardView {
 // followStore keeps n.view and n.routes current until ctx ends. Until the store
 // answers they are those of the last run, so that a restart needs no controller.
 func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
-	routesFile, viewFile := newCacheFile[metadata.Routes](n, routesFileName), newCacheFile[savedView](n, viewFileName)
+	routesFile, viewFile := newCacheFile[topology.Routes](n, routesFileName), newCacheFile[savedView](n, viewFileName)
 	if routes := routesFile.load(); routes != nil {
 		n.setRoutes(routes)
 	}
@@ -50,17 +51,17 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
 	goroutines.Go(func() {
-		n.store.WatchRoutes(ctx, n.routes.Load(), func(routes *metadata.Routes) {
+		n.store.WatchRoutes(ctx, n.routes.Load(), func(routes *topology.Routes) {
 			n.setRoutes(routes)
 			routesFile.save(routes)
 		})
 	})
-	views, peerViews := make(chan *metadata.ShardView), make(chan *metadata.ShardView)
+	views, peerViews := make(chan *topology.ShardView), make(chan *topology.ShardView)
 	goroutines.Go(func() { n.filterViews(views, peerViews, viewFile) })
 	goroutines.Go(func() { n.watchPeerViews(ctx, peerViews) })
 	goroutines.Go(func() {
 		defer close(views)
-		n.store.WatchShard(ctx, n.spec.Shard, func(view metadata.ShardView) {
+		n.store.WatchShard(ctx, n.spec.Shard, func(view topology.ShardView) {
 			n.readCheck.ObserveRecord(view.Record)
 			views <- &view
 		})
@@ -68,8 +69,8 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 }
 
 // filterViews publishes and saves what n.viewFilter accepts, until views is closed.
-func (n *node) filterViews(views, peerViews <-chan *metadata.ShardView, file *cacheFile[savedView]) {
-	var view *metadata.ShardView
+func (n *node) filterViews(views, peerViews <-chan *topology.ShardView, file *cacheFile[savedView]) {
+	var view *topology.ShardView
 	var retry <-chan time.Time
 	offerStoreView := func() *savedView {
 		saved := n.viewFilter.offerView(view, n.directory.State())
@@ -99,7 +100,7 @@ func (n *node) filterViews(views, peerViews <-chan *metadata.ShardView, file *ca
 	}
 }
 
-func (n *node) setRoutes(routes *metadata.Routes) {
+func (n *node) setRoutes(routes *topology.Routes) {
 	if n.routes.Swap(routes) == nil {
 		close(n.routesKnown)
 	}
@@ -114,7 +115,7 @@ func (n *node) notifyViewChange() {
 
 // listPeers returns the members of view as the transport needs them. Those in
 // memberIDs, the log's membership, may vote even if the record lags behind it.
-func (n *node) listPeers(view *metadata.ShardView, memberIDs []string) map[string]peer.Peer {
+func (n *node) listPeers(view *topology.ShardView, memberIDs []string) map[string]peer.Peer {
 	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
 		peers[id] = peer.Peer{

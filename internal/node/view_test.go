@@ -3,12 +3,12 @@ package node
 import (
 	"testing"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestLogMembershipPermitsVoting(t *testing.T) {
-	view := &metadata.ShardView{Nodes: map[string]metadata.NodeSpec{
+	view := &topology.ShardView{Nodes: map[string]topology.NodeSpec{
 		"voter": {ID: "voter", Role: shard.RoleVoter}, "demoted": {ID: "demoted", Role: shard.RoleReader}, "reader": {ID: "reader", Role: shard.RoleReader},
 	}}
 	peers := new(node).listPeers(view, []string{"demoted", "removed"})

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // adoptionCheckInterval is how often a view is offered again while the node has not adopted its store.
@@ -17,18 +17,18 @@ const adoptionCheckInterval = 20 * time.Millisecond
 // the node's peers and plan (S3). It is safe for concurrent use.
 type viewFilter struct {
 	mutex    sync.Mutex
-	accepted *metadata.ShardView
+	accepted *topology.ShardView
 	// restoredStoreID names a store that has gone back in time. Its later views are
 	// refused too: their revisions grow again, but they derive from the old copy.
 	restoredStoreID string
 	// peerView, unless nil, is another voter's view with a later layout than accepted. It stays until the store
 	// has reached that layout or is replaced, since a store that trails it may be an old copy.
-	peerView *metadata.ShardView
+	peerView *topology.ShardView
 }
 
 // offerView returns the view that a node with state must use after reading view, or
 // nil if the node has not adopted the store of view.
-func (f *viewFilter) offerView(view *metadata.ShardView, state shard.DurableState) *savedView {
+func (f *viewFilter) offerView(view *topology.ShardView, state shard.DurableState) *savedView {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch record := view.Record; {
@@ -53,7 +53,7 @@ func (f *viewFilter) offerView(view *metadata.ShardView, state shard.DurableStat
 }
 
 // offerPeerView returns the view that the node must use after reading another voter's, or nil if that has no later layout.
-func (f *viewFilter) offerPeerView(view *metadata.ShardView) *savedView {
+func (f *viewFilter) offerPeerView(view *topology.ShardView) *savedView {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// After a restore, the other voter may follow the old copy.
@@ -65,7 +65,7 @@ func (f *viewFilter) offerPeerView(view *metadata.ShardView) *savedView {
 }
 
 // hasLaterLayout reports whether view has the store of other, and a later layout.
-func hasLaterLayout(view, other *metadata.ShardView) bool {
+func hasLaterLayout(view, other *topology.ShardView) bool {
 	return view.Record.StoreID == other.Record.StoreID && view.Plan.LayoutRevision > other.Plan.LayoutRevision
 }
 

@@ -3,14 +3,14 @@ package node
 import (
 	"testing"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestViewsOfRestoredAndForeignStoresAreIgnored(t *testing.T) {
 	var filter viewFilter
-	var expected *metadata.ShardView
+	var expected *topology.ShardView
 	for _, step := range []struct {
 		name, storeID, adoptedID       string
 		recordRevision, layoutRevision int64
@@ -24,7 +24,7 @@ func TestViewsOfRestoredAndForeignStoresAreIgnored(t *testing.T) {
 		{"adopted store", "b", "b", 2, 2, true},
 		{"replaced store", "a", "b", 30, 30, false},
 	} {
-		view := &metadata.ShardView{Record: shard.Record{StoreID: step.storeID, Revision: step.recordRevision}}
+		view := &topology.ShardView{Record: shard.Record{StoreID: step.storeID, Revision: step.recordRevision}}
 		view.Plan.LayoutRevision = step.layoutRevision
 		if step.isAccepted {
 			expected = view
@@ -37,7 +37,7 @@ func TestViewsOfRestoredAndForeignStoresAreIgnored(t *testing.T) {
 
 func TestViewOfPeerYieldsToTheStore(t *testing.T) {
 	var filter viewFilter
-	var current *metadata.ShardView
+	var current *topology.ShardView
 	for _, step := range []struct {
 		name, storeID                    string
 		isPeer                           bool
@@ -53,7 +53,7 @@ func TestViewOfPeerYieldsToTheStore(t *testing.T) {
 		{"old copy", "a", false, 11, 15},
 		{"peer that follows the old copy", "a", true, 20, 15},
 	} {
-		view := &metadata.ShardView{Record: shard.Record{StoreID: step.storeID, Revision: 1}}
+		view := &topology.ShardView{Record: shard.Record{StoreID: step.storeID, Revision: 1}}
 		view.Plan.LayoutRevision = step.layoutRevision
 		var saved *savedView
 		if step.isPeer {
@@ -74,8 +74,8 @@ func TestViewOfPeerYieldsToTheStore(t *testing.T) {
 // The node has read the earlier layout from the store, to which the store is then restored.
 func TestRestoredStoreReplacesNoLaterViewOfPeer(t *testing.T) {
 	const earlierRevision, laterRevision, rebuiltRevision = 10, 14, 2
-	newView := func(storeID string, layoutRevision int64) *metadata.ShardView {
-		return &metadata.ShardView{
+	newView := func(storeID string, layoutRevision int64) *topology.ShardView {
+		return &topology.ShardView{
 			Record: shard.Record{StoreID: storeID, Revision: 1}, Plan: shard.Plan{LayoutRevision: layoutRevision},
 			MinIssueTimes: map[string]int64{"removed": layoutRevision},
 		}

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/executor/executortest"
 	"example.com/cascade/internal/serving/server"
@@ -50,12 +50,12 @@ func TestOldClusterRefusesEarlyTokenOfAnother(t *testing.T) {
 
 // dialInProcessPrimary starts a server and an executor on in-memory storage, whose free space checkSpace reports.
 func dialInProcessPrimary(t *testing.T, checkSpace func() error) connection {
-	node, routes := new(executortest.Node), metadata.NewRoutes(1)
+	node, routes := new(executortest.Node), topology.NewRoutes(1)
 	primary := executor.New(executor.Options{Engine: &node.Engine, Replicator: node, CheckSpace: checkSpace})
 	node.Observer = primary
 	node.SetBehavior(executortest.Behavior{IsAutomatic: true})
 	node.Promote(1)
-	front := server.New(server.Options{NodeID: executortest.NodeID, Engine: &node.Engine, Executor: primary, Routes: func() *metadata.Routes { return routes }})
+	front := server.New(server.Options{NodeID: executortest.NodeID, Engine: &node.Engine, Executor: primary, Routes: func() *topology.Routes { return routes }})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	var services errgroup.Group

@@ -13,12 +13,12 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestControllerOfReplacedStoreJoinsTheNewOne(t *testing.T) {
@@ -71,7 +71,7 @@ func TestNodeOfAnotherClusterIsNotAdvertised(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(h.ctx, 20*time.Second)
 	defer cancel()
-	storetest.Connect(t, h.Config, nil).WatchRoutes(ctx, nil, func(routes *metadata.Routes) {
+	storetest.Connect(t, h.Config, nil).WatchRoutes(ctx, nil, func(routes *topology.Routes) {
 		if slices.Contains(routes.Shards[0].Unavailable, readerID) {
 			cancel()
 		}

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/topology"
 )
 
 const lostKey = "lost"
@@ -92,13 +92,13 @@ func TestAddedNodeIsRoutedOnlyOnceFenced(t *testing.T) {
 	h.loseWriteInForcedFailover(eastNodeIDs[1:])
 	h.run("remove-node " + relayID)
 	store := h.waitForController(h.Config.Controllers[0])
-	readLayout := func() metadata.Layout {
+	readLayout := func() topology.Layout {
 		stored, err := store.ReadShard(h.ctx, 0)
 		h.check(err)
 		return stored.Layout
 	}
 	isRouted := func() bool {
-		return slices.ContainsFunc(readLayout().ListRoutedNodes(), func(node metadata.NodeSpec) bool { return node.ID == relayID && !node.Drained })
+		return slices.ContainsFunc(readLayout().ListRoutedNodes(), func(node topology.NodeSpec) bool { return node.ID == relayID && !node.Drained })
 	}
 	h.waitForShard(0, func(adminapi.ShardStatus) bool { return readLayout().Unfenced[relayID].ID == "" })
 	h.run("add-node " + relayID + " --no-wait --id addition")

@@ -3,10 +3,10 @@ package adminapi
 import (
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Kind names an operation.
@@ -64,12 +64,12 @@ type Request struct {
 	To    string   `json:"to,omitempty"`
 	// Target is a host, a zone or a node.
 	Target string             `json:"target,omitempty"`
-	Node   *metadata.NodeSpec `json:"node,omitempty"`
+	Node   *topology.NodeSpec `json:"node,omitempty"`
 	Role   shard.Role         `json:"role,omitempty"`
 	Rule   durability.Rule    `json:"rule,omitempty"`
 	// Host is a machine whose nodes leave, and Members are nodes that join or move.
 	Host    string              `json:"host,omitempty"`
-	Members []metadata.NodeSpec `json:"members,omitempty"`
+	Members []topology.NodeSpec `json:"members,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 }

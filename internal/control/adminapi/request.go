@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // MaxMemberCount is the limit on Request.Members. An operation is one value in the store.
@@ -80,9 +80,9 @@ func (r Request) listFields() []field {
 }
 
 // ListMembers returns the nodes that the request adds or moves.
-func (r Request) ListMembers() []metadata.NodeSpec {
+func (r Request) ListMembers() []topology.NodeSpec {
 	if r.Node != nil {
-		return []metadata.NodeSpec{*r.Node}
+		return []topology.NodeSpec{*r.Node}
 	}
 	return r.Members
 }
@@ -162,7 +162,7 @@ func checkRole(role shard.Role) error {
 	return nil
 }
 
-func checkNode(node metadata.NodeSpec) error {
+func checkNode(node topology.NodeSpec) error {
 	for _, name := range []string{node.ID, node.Host, node.Zone, node.Region} {
 		if !namePattern.MatchString(name) {
 			return fmt.Errorf("node id, host, zone and region must match %s, and %.64q does not", namePattern, name)

@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -170,7 +171,7 @@ func isFirstPromotion(event shard.Event, history gtid.Set) bool {
 	return event.Kind == shard.EventFailover && event.Epoch == history.EpochAt(1)
 }
 
-func convertNodeEvent(view planner.Shard, node metadata.NodeSpec, event shard.Event) adminapi.Event {
+func convertNodeEvent(view planner.Shard, node topology.NodeSpec, event shard.Event) adminapi.Event {
 	kind := string(event.Kind)
 	if isFirstPromotion(event, view.Health[node.ID].Status.History) {
 		kind = adminapi.EventFirstPrimary

@@ -7,10 +7,10 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/etcdmember/storetest"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestElectionsNeverDisplaceOperatorsEvents(t *testing.T) {
@@ -56,7 +56,7 @@ func TestFirstPrimaryIsRecognizedBeforeItsStatusShowsAFrame(t *testing.T) {
 		health.Status.History = history
 		view := planner.Shard{Health: map[string]planner.Health{"a": health}}
 		event := shard.Event{Kind: shard.EventFailover, Epoch: 700, PreviousPrimary: test.previousPrimary}
-		if kind := convertNodeEvent(view, metadata.NodeSpec{ID: "a"}, event).Kind; kind != test.expectedKind {
+		if kind := convertNodeEvent(view, topology.NodeSpec{ID: "a"}, event).Kind; kind != test.expectedKind {
 			t.Errorf("kind=%s for %+v", kind, test)
 		}
 	}

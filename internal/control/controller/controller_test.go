@@ -13,8 +13,8 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -211,8 +211,8 @@ func TestTreeIsRepairedAndFailoverIsAudited(t *testing.T) {
 		second, _ := shard.FindNode("s0-east-reader2")
 		return shard.Writable && first.Parent == "s0-east-relay2" && second.Parent == "s0-east-relay2"
 	})
-	var routes atomic.Pointer[metadata.Routes]
-	routes.Store(metadata.NewRoutes(1))
+	var routes atomic.Pointer[topology.Routes]
+	routes.Store(topology.NewRoutes(1))
 	go s.store.WatchRoutes(s.ctx, nil, routes.Store)
 	s.waitUntil("routes without the dead nodes", func() bool {
 		return slices.Equal(routes.Load().Shards[0].Unavailable, []string{"s0-east-relay1", "s0-v1"})

@@ -10,10 +10,11 @@ import (
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // fleet maps each shard's ID to its stored state. It must not be changed.
-type fleet = map[int]metadata.Shard
+type fleet = map[int]topology.Shard
 
 // fleetReader reads shards from the store. For a shard that the store lacks it
 // gives the members in the cluster file, which bootstrap and recovery start from.
@@ -27,7 +28,7 @@ type fleetReader struct {
 func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader {
 	reader := &fleetReader{store: store, configured: make(fleet)}
 	for shard := range cluster.ShardCount {
-		reader.configured[shard] = metadata.Shard{Layout: metadata.NewLayout(nil, cluster.Rule)}
+		reader.configured[shard] = topology.Shard{Layout: topology.NewLayout(nil, cluster.Rule)}
 	}
 	for _, node := range cluster.Nodes {
 		reader.configured[node.Shard].Layout.Nodes[node.ID] = ConvertNode(node)
@@ -36,8 +37,8 @@ func newFleetReader(store *metadata.Store, cluster *config.Cluster) *fleetReader
 }
 
 // ConvertNode returns the store's description of a node of the cluster file.
-func ConvertNode(node config.Node) metadata.NodeSpec {
-	return metadata.NodeSpec{
+func ConvertNode(node config.Node) topology.NodeSpec {
+	return topology.NodeSpec{
 		ID: node.ID, Shard: node.Shard, Role: node.Role, Host: node.Host, Zone: node.Zone, Region: node.Region,
 		ClientAddress: node.Client.Address, PeerAddress: node.Peer.Address, AdminAddress: node.Admin.Address,
 		Promotable: node.Role == shard.RoleVoter && !node.NeverPrimary,
@@ -55,7 +56,7 @@ func (r *fleetReader) readAll(ctx context.Context) (fleet, error) {
 	return shards, nil
 }
 
-func (r *fleetReader) readOne(ctx context.Context, id int) (metadata.Shard, error) {
+func (r *fleetReader) readOne(ctx context.Context, id int) (topology.Shard, error) {
 	shard, err := r.store.ReadShard(ctx, id)
 	if err == nil && !shard.Exists() {
 		shard = r.configured[id]
@@ -64,8 +65,8 @@ func (r *fleetReader) readOne(ctx context.Context, id int) (metadata.Shard, erro
 }
 
 // selectUnlistedNodes returns view with only the nodes of the cluster file that it lacks, or lacks the address of.
-func (r *fleetReader) selectUnlistedNodes(view planner.Shard) metadata.Shard {
-	var unlisted []metadata.NodeSpec
+func (r *fleetReader) selectUnlistedNodes(view planner.Shard) topology.Shard {
+	var unlisted []topology.NodeSpec
 	for id, configured := range r.configured[view.ID].Layout.Nodes {
 		node := cmp.Or(view.Layout.Nodes[id], configured)
 		node.ClientAddress, node.PeerAddress, node.AdminAddress = configured.ClientAddress, configured.PeerAddress, configured.AdminAddress
@@ -73,7 +74,7 @@ func (r *fleetReader) selectUnlistedNodes(view planner.Shard) metadata.Shard {
 			unlisted = append(unlisted, node)
 		}
 	}
-	return metadata.Shard{Record: view.Record, Layout: metadata.NewLayout(unlisted, view.Layout.Rule)}
+	return topology.Shard{Record: view.Record, Layout: topology.NewLayout(unlisted, view.Layout.Rule)}
 }
 
 // getLatest returns the last known shards, or those of the cluster file.

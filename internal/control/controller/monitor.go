@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -195,7 +196,7 @@ func (c *controller) fenceReturningNodes(ctx context.Context, shard planner.Shar
 	return errs
 }
 
-func (c *controller) fenceReturningNode(ctx context.Context, shard planner.Shard, node metadata.NodeSpec) error {
+func (c *controller) fenceReturningNode(ctx context.Context, shard planner.Shard, node topology.NodeSpec) error {
 	if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
 		return nil
 	}

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -77,11 +77,11 @@ func newObserver(client *nodeapi.Client, clusterID string, minAckSetSize int) *o
 // observe returns shards, sorted by ID, with the health of their nodes. It polls,
 // all at once, the nodes that were last polled more than maxAge ago.
 func (o *observer) observe(ctx context.Context, shards fleet, maxAge time.Duration) []planner.Shard {
-	return o.observeEach(ctx, shards, func(metadata.NodeSpec) time.Duration { return maxAge })
+	return o.observeEach(ctx, shards, func(topology.NodeSpec) time.Duration { return maxAge })
 }
 
 // observeEach is observe with a maxAge for each node.
-func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func(metadata.NodeSpec) time.Duration) []planner.Shard {
+func (o *observer) observeEach(ctx context.Context, shards fleet, getMaxAge func(topology.NodeSpec) time.Duration) []planner.Shard {
 	var polls []*poll
 	o.mutex.Lock()
 	for _, shard := range shards {
@@ -166,7 +166,7 @@ func (p *poll) isSettled(answeredAt time.Time) bool {
 	return true
 }
 
-func (o *observer) getNode(spec metadata.NodeSpec) *observedNode {
+func (o *observer) getNode(spec topology.NodeSpec) *observedNode {
 	key := nodeKey{spec.ID, spec.AdminAddress}
 	if o.nodes[key] == nil {
 		o.nodes[key] = &observedNode{health: planner.Health{Error: "no answer yet", HeardAt: time.Now()}}
@@ -175,7 +175,7 @@ func (o *observer) getNode(spec metadata.NodeSpec) *observedNode {
 }
 
 // startPoll returns node's poll in flight, or a new one. The caller holds the mutex.
-func (o *observer) startPoll(spec metadata.NodeSpec, node *observedNode) *poll {
+func (o *observer) startPoll(spec topology.NodeSpec, node *observedNode) *poll {
 	if node.poll != nil {
 		return node.poll
 	}
@@ -195,7 +195,7 @@ func (o *observer) startPoll(spec metadata.NodeSpec, node *observedNode) *poll {
 	return node.poll
 }
 
-func (o *observer) checkIdentity(spec metadata.NodeSpec, status nodeapi.NodeStatus) error {
+func (o *observer) checkIdentity(spec topology.NodeSpec, status nodeapi.NodeStatus) error {
 	if status.ClusterID != "" && status.ClusterID != o.clusterID {
 		return fmt.Errorf("address=%s is served by a node of cluster_id=%q", spec.AdminAddress, status.ClusterID)
 	}
@@ -228,7 +228,7 @@ func (n *observedNode) finishPoll(status nodeapi.NodeStatus, err error) {
 }
 
 // assess builds the planner's view of one shard. The caller holds the mutex.
-func (o *observer) assess(id int, stored metadata.Shard) planner.Shard {
+func (o *observer) assess(id int, stored topology.Shard) planner.Shard {
 	now := time.Now()
 	shard := planner.Shard{ID: id, Shard: stored, MinAckSetSize: o.minAckSetSize, Health: make(map[string]planner.Health)}
 	for _, spec := range stored.Layout.Nodes {
@@ -247,7 +247,7 @@ func (o *observer) assess(id int, stored metadata.Shard) planner.Shard {
 }
 
 // takeEvents returns the events of spec's node that no earlier call returned.
-func (o *observer) takeEvents(spec metadata.NodeSpec) []shard.Event {
+func (o *observer) takeEvents(spec topology.NodeSpec) []shard.Event {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	node := o.getNode(spec)

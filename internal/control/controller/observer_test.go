@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestNodeOfAnotherClusterIsNoMember(t *testing.T) {
 	for clusterID, isMember := range map[string]bool{"first": true, "": true, "second": false} {
-		err := newObserver(nil, "first", 2).checkIdentity(metadata.NodeSpec{ID: "v1"}, nodeapi.NodeStatus{ID: "v1", ClusterID: clusterID})
+		err := newObserver(nil, "first", 2).checkIdentity(topology.NodeSpec{ID: "v1"}, nodeapi.NodeStatus{ID: "v1", ClusterID: clusterID})
 		if (err == nil) != isMember {
 			t.Errorf("checkIdentity() = %v for cluster_id=%q", err, clusterID)
 		}
@@ -35,7 +35,7 @@ func TestRecoveryPlansWithDistantNodeThatHasJustReturned(t *testing.T) {
 	defer server.Close()
 	client := nodeapi.NewClient(server.Client(), func(string) string { return server.URL })
 	c := &controller{observer: newObserver(client, "", 2)}
-	stored := fleet{0: {Layout: metadata.NewLayout([]metadata.NodeSpec{{ID: "r1"}}, "")}}
+	stored := fleet{0: {Layout: topology.NewLayout([]topology.NodeSpec{{ID: "r1"}}, "")}}
 	c.observer.observe(t.Context(), stored, 0)
 	isRunning.Store(true)
 	shards, err := c.observeRequestedShards(t.Context(), adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0)}, stored)

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/topology"
 )
 
 func isRecovery(request adminapi.Request) bool {
@@ -27,7 +27,7 @@ func (s *operationStore) listAcceptedAfter(sequence int64) (operations []adminap
 }
 
 // checkSuperseded returns planner.ErrSuperseded if a later operation conflicts with this one on a shard.
-func (e *execution) checkSuperseded(shardID int, layout metadata.Layout) error {
+func (e *execution) checkSuperseded(shardID int, layout topology.Layout) error {
 	changesShard := func(step adminapi.Step) bool { return step.Shard == shardID && len(step.Changes) > 0 }
 	for _, later := range e.operations.listAcceptedAfter(e.sequence) {
 		if planner.IsConflicting(e.request, later.Request, shardID, layout) && (!isRecovery(later.Request) || slices.ContainsFunc(later.Steps, changesShard)) {
@@ -55,7 +55,7 @@ type runningAttempt struct {
 	request  adminapi.Request
 	sequence int64
 	shardID  int
-	layout   metadata.Layout
+	layout   topology.Layout
 	done     <-chan struct{}
 }
 

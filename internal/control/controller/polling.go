@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 
 // limitHealthAge returns how old each node's health may be in a phase of request. A re-parent
 // polls only the nodes on which that phase depends, since others may be distant or silent.
-func limitHealthAge(request adminapi.Request, current phase, shards fleet) func(metadata.NodeSpec) time.Duration {
-	return func(node metadata.NodeSpec) time.Duration {
+func limitHealthAge(request adminapi.Request, current phase, shards fleet) func(topology.NodeSpec) time.Duration {
+	return func(node topology.NodeSpec) time.Duration {
 		isVoter := func(id string) bool { return shards[node.Shard].Layout.Nodes[id].Role == shard.RoleVoter }
 		isMoved := slices.Contains(request.Nodes, node.ID)
 		switch {

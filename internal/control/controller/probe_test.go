@@ -5,9 +5,9 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestUnansweredProbeDisprovesNoPrimary(t *testing.T) {
@@ -23,7 +23,7 @@ func TestUnansweredProbeDisprovesNoPrimary(t *testing.T) {
 		server := httptest.NewServer(testCase.handle)
 		c := &controller{nodes: nodeapi.NewClient(server.Client(), func(string) string { return server.URL })}
 		shard := planner.Shard{Health: map[string]planner.Health{"r1": {Reachable: true}}}
-		shard.Layout = metadata.NewLayout([]metadata.NodeSpec{{ID: "r1"}}, "")
+		shard.Layout = topology.NewLayout([]topology.NodeSpec{{ID: "r1"}}, "")
 		if pending, err := c.probeHiddenPrimaries(t.Context(), shard); err != nil || (pending != "") != testCase.isPending {
 			t.Errorf("with %s, probeHiddenPrimaries() = %q, %v; expected is_pending=%t", testCase.name, pending, err, testCase.isPending)
 		}

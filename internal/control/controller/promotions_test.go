@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestEpochWithoutEventIsReportedOnce(t *testing.T) {
@@ -42,7 +42,7 @@ func TestFailoverCauseTellsFalseAlarmFromCrash(t *testing.T) {
 
 func TestElectionDuringDrainIsNoFalseAlarm(t *testing.T) {
 	var view planner.Shard
-	view.Layout = metadata.NewLayout([]metadata.NodeSpec{{ID: "v1", Drained: true}}, "")
+	view.Layout = topology.NewLayout([]topology.NodeSpec{{ID: "v1", Drained: true}}, "")
 	event := shard.Event{Kind: shard.EventFailover, PreviousPrimary: "v1", Time: time.Now(), Duration: time.Millisecond}
 	if cause := describeFailoverCause(view, event); !strings.Contains(cause, "drained") {
 		t.Errorf("cause=%q; expected the drain", cause)

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // adoptTimeout allows for a node to sync its log and its state.
@@ -266,7 +266,7 @@ func describePendingAdoption(shard, adopted planner.Shard) string {
 	return ""
 }
 
-func (c *controller) adoptStore(ctx context.Context, node metadata.NodeSpec, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
+func (c *controller) adoptStore(ctx context.Context, node topology.NodeSpec, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
 	status, err := c.nodes.AdoptStore(ctx, node.AdminAddress, request)

@@ -11,10 +11,10 @@ import (
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -193,7 +193,7 @@ func isSwitchoverUnstarted(err error) bool {
 
 // isRefusalOutdated reports whether the primary of stored has started no switchover, and no longer leads that epoch.
 // Its refusal then says nothing of the present primary, which a slow store may name only after refusalTimeout.
-func (t *task) isRefusalOutdated(ctx context.Context, stored metadata.Shard, refusal error) bool {
+func (t *task) isRefusalOutdated(ctx context.Context, stored topology.Shard, refusal error) bool {
 	if !isSwitchoverUnstarted(refusal) {
 		return false
 	}
@@ -210,7 +210,7 @@ func (t *task) isSuccessorFixed() bool {
 
 // switchOver hands over to successor or, if the primary refuses it and any
 // voter will do, to the one that the primary finds best.
-func (t *task) switchOver(ctx context.Context, shard metadata.Shard, successor string) (nodeapi.SwitchoverResult, error) {
+func (t *task) switchOver(ctx context.Context, shard topology.Shard, successor string) (nodeapi.SwitchoverResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
 	address := shard.Layout.Nodes[shard.Record.Primary].AdminAddress

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
-// watchUnfenced makes the leader settle every shard's metadata.Layout.Unfenced, until ctx ends.
+// watchUnfenced makes the leader settle every shard's topology.Layout.Unfenced, until ctx ends.
 // It runs beside the monitor, which removed nodes that never answer must not delay.
 func (c *controller) watchUnfenced(ctx context.Context) {
 	for wakeup.Sleep(ctx, monitorInterval) {
@@ -55,7 +55,7 @@ func (c *controller) settleUnfenced(ctx context.Context, view planner.Shard) {
 }
 
 // fenceRemovedVoter reports whether node has adopted the store of view.
-func (c *controller) fenceRemovedVoter(ctx context.Context, view planner.Shard, node metadata.NodeSpec) bool {
+func (c *controller) fenceRemovedVoter(ctx context.Context, view planner.Shard, node topology.NodeSpec) bool {
 	pollContext, cancel := context.WithTimeout(ctx, firstSilenceTimeout)
 	defer cancel()
 	status, err := c.nodes.PollStatus(pollContext, node.AdminAddress, time.Now())

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // scenario is a shard with the voters a1, a2, b1, b2 and c1, in the zones that their IDs
@@ -25,7 +25,7 @@ type scenario struct {
 	// areDownStopped makes the nodes that are down refuse connections.
 	isStoreDown, areDownStopped bool
 	edit                        func(id string, status *nodeapi.NodeStatus)
-	editStored                  func(*metadata.Shard)
+	editStored                  func(*topology.Shard)
 	configuredNodes             []config.Node
 }
 
@@ -41,7 +41,7 @@ func (s scenario) buildStatus() adminapi.Status {
 	configuration := durability.Configuration{Primary: "a1", AckSet: parseMembers(cmp.Or(s.ackSet, voters)), Rule: cmp.Or(s.rule, durability.Majority)}
 	view := planner.Shard{MinAckSetSize: 2, Health: map[string]planner.Health{}}
 	view.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 8, PrimaryEpoch: 8, Configuration: configuration}
-	view.Layout = metadata.NewLayout(nil, configuration.Rule)
+	view.Layout = topology.NewLayout(nil, configuration.Rule)
 	configuration.IsPrimaryOptional = configuration.Rule == durability.Majority
 	view.Record.Origin, view.Layout.FormatVersion = &shard.Origin{}, shard.FormatVersion2
 	membership := durability.Membership{Epoch: 8, Current: configuration}
@@ -49,7 +49,7 @@ func (s scenario) buildStatus() adminapi.Status {
 		membership.Previous = []durability.Electors{parseMembers(s.previous)}
 	}
 	for _, member := range parseMembers(voters + " r1") {
-		node := metadata.NodeSpec{ID: member.ID, Host: "host-" + member.ID, Zone: member.Zone, Role: shard.RoleVoter, Promotable: true}
+		node := topology.NodeSpec{ID: member.ID, Host: "host-" + member.ID, Zone: member.Zone, Role: shard.RoleVoter, Promotable: true}
 		if node.ID == "r1" {
 			node.Role, node.Promotable = shard.RoleReader, false
 		}
@@ -138,9 +138,9 @@ func TestReaderFaultsAreReported(t *testing.T) {
 }
 
 func TestShardWithoutValidRecordShowsItsPrimary(t *testing.T) {
-	for expectedErr, editStored := range map[error]func(*metadata.Shard){
-		metadata.ErrNoShardRecord: func(stored *metadata.Shard) { stored.Record, stored.Layout.FormatVersion = shard.Record{}, 0 },
-		metadata.ErrRestoredStore: func(stored *metadata.Shard) {
+	for expectedErr, editStored := range map[error]func(*topology.Shard){
+		topology.ErrNoShardRecord: func(stored *topology.Shard) { stored.Record, stored.Layout.FormatVersion = shard.Record{}, 0 },
+		topology.ErrRestoredStore: func(stored *topology.Shard) {
 			stored.Restored, stored.Record.Primary, stored.Record.PrimaryEpoch = true, "b1", 7
 		},
 	} {
@@ -198,7 +198,7 @@ func TestUnreachableNodeLagsByItsSilence(t *testing.T) {
 }
 
 func TestDrainIsPendingWhileTheNodeIsNeeded(t *testing.T) {
-	drain := func(stored *metadata.Shard) {
+	drain := func(stored *topology.Shard) {
 		node := stored.Layout.Nodes["b2"]
 		node.Drained = true
 		stored.Layout.Nodes["b2"] = node

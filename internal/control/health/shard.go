@@ -7,11 +7,11 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // inferRecord replaces a lost or restored record by what the voters report, since they work without it.
@@ -62,7 +62,7 @@ func listRisks(status adminapi.ShardStatus) []string {
 	return []string{"writes stop if " + strings.Join(critical, " or ") + " fails"}
 }
 
-func (o Observation) describeNode(view planner.Shard, node metadata.NodeSpec) adminapi.NodeStatus {
+func (o Observation) describeNode(view planner.Shard, node topology.NodeSpec) adminapi.NodeStatus {
 	observed := view.Health[node.ID]
 	report := observed.Status
 	status := adminapi.NodeStatus{
@@ -100,7 +100,7 @@ func (o Observation) describeNode(view planner.Shard, node metadata.NodeSpec) ad
 	return status
 }
 
-func (o Observation) describePendingDrain(view planner.Shard, node metadata.NodeSpec) string {
+func (o Observation) describePendingDrain(view planner.Shard, node topology.NodeSpec) string {
 	switch {
 	case !view.IsWritable() && node.Role == shard.RoleVoter:
 		return "no working primary confirms that the shard can spare " + node.ID

@@ -18,11 +18,12 @@ import (
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // MayVote reports whether node takes part in the elections of a shard with
 // record. A demoted voter does until it has left the ack set.
-func MayVote(node NodeSpec, record shard.Record) bool {
+func MayVote(node topology.NodeSpec, record shard.Record) bool {
 	isNode := func(member durability.Member) bool { return member.ID == node.ID }
 	return node.Role == shard.RoleVoter || slices.ContainsFunc(record.GetMembership().ListMembers(), isNode)
 }
@@ -97,7 +98,7 @@ func (g Grant) checkOperation(operation *etcdserverpb.RequestOp) error {
 func checkValue(entry *mvccpb.KeyValue, recordKey, routeKey string) error {
 	switch string(entry.Key) {
 	case recordKey:
-		if _, err := decodeShardRecord(entry, &etcdserverpb.ResponseHeader{}); !errors.Is(err, ErrRestoredStore) {
+		if _, err := decodeShardRecord(entry, &etcdserverpb.ResponseHeader{}); !errors.Is(err, topology.ErrRestoredStore) {
 			return err
 		}
 	case routeKey:
@@ -118,7 +119,7 @@ type AccessPolicy struct {
 	mutex sync.Mutex
 	// layouts holds each shard's last decoded layout, and likelyShards the shard
 	// in which each node was last seen.
-	layouts      map[int]Layout
+	layouts      map[int]topology.Layout
 	likelyShards map[string]int
 	// writeLimiters has an entry for each member that has sent a request.
 	writeLimiters map[string]*rate.Limiter
@@ -133,7 +134,7 @@ func NewAccessPolicy(cluster *config.Cluster, readKey func(ctx context.Context, 
 	}
 	return &AccessPolicy{
 		keySpace: newKeySpace(cluster.ID), shardCount: cluster.ShardCount, readKey: readKey,
-		configuredShards: configuredShards, layouts: make(map[int]Layout), likelyShards: maps.Clone(configuredShards),
+		configuredShards: configuredShards, layouts: make(map[int]topology.Layout), likelyShards: maps.Clone(configuredShards),
 		writeLimiters: make(map[string]*rate.Limiter),
 	}
 }
@@ -158,23 +159,23 @@ func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, issueTime i
 			return p.buildGrant(ctx, node)
 		}
 		if layout.Revision == 0 && isConfigured && configuredShard == shardID {
-			return p.buildGrant(ctx, NodeSpec{ID: nodeID, Shard: shardID})
+			return p.buildGrant(ctx, topology.NodeSpec{ID: nodeID, Shard: shardID})
 		}
 	}
 	return Grant{}, errors.New("is not a controller or a member of any shard")
 }
 
-func (p *AccessPolicy) readLayout(ctx context.Context, shardID int) (Layout, error) {
+func (p *AccessPolicy) readLayout(ctx context.Context, shardID int) (topology.Layout, error) {
 	entry, err := p.readKey(ctx, p.formatKey(shardsPrefix, shardID, layoutName))
 	if err != nil {
-		return Layout{}, err
+		return topology.Layout{}, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if entry.GetModRevision() > p.layouts[shardID].Revision {
-		layout := Layout{Revision: entry.ModRevision}
+		layout := topology.Layout{Revision: entry.ModRevision}
 		if err := decode(entry, &layout); err != nil {
-			return Layout{}, err
+			return topology.Layout{}, err
 		}
 		p.layouts[shardID] = layout
 		for id := range layout.Nodes {
@@ -193,7 +194,7 @@ func (p *AccessPolicy) getWriteLimiter(nodeID string) *rate.Limiter {
 	return p.writeLimiters[nodeID]
 }
 
-func (p *AccessPolicy) buildGrant(ctx context.Context, node NodeSpec) (Grant, error) {
+func (p *AccessPolicy) buildGrant(ctx context.Context, node topology.NodeSpec) (Grant, error) {
 	formatKey := func(prefix, name string) string { return p.formatKey(prefix, node.Shard, name) }
 	grant := Grant{
 		readablePrefixes: []string{p.prefix + routesPrefix, formatKey(shardsPrefix, ""), formatKey(bootPrefix, ""), formatKey(watermarksPrefix, "")},

@@ -9,11 +9,12 @@ import (
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestUndecodableRecordFailsOnlyItsShard(t *testing.T) {
-	var stored Shard
-	err := stored.update(recordName, &mvccpb.KeyValue{Value: []byte("x"), ModRevision: 7}, &etcdserverpb.ResponseHeader{})
+	var stored topology.Shard
+	err := updateShard(&stored, recordName, &mvccpb.KeyValue{Value: []byte("x"), ModRevision: 7}, &etcdserverpb.ResponseHeader{})
 	if err != nil || stored.CheckRecord() == nil || stored.Record.Revision != 7 {
 		t.Errorf("update() = %v with shard=%+v; expected an unusable record that a recovery can replace", err, stored)
 	}
@@ -21,7 +22,7 @@ func TestUndecodableRecordFailsOnlyItsShard(t *testing.T) {
 
 func TestVoterMayWriteOnlyDecodableValues(t *testing.T) {
 	policy := NewAccessPolicy(&config.Cluster{ID: "test"}, func(context.Context, string) (*mvccpb.KeyValue, error) { return &mvccpb.KeyValue{}, nil })
-	grant, err := policy.buildGrant(t.Context(), NodeSpec{ID: "v1", Role: shard.RoleVoter})
+	grant, err := policy.buildGrant(t.Context(), topology.NodeSpec{ID: "v1", Role: shard.RoleVoter})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +38,7 @@ func TestVoterMayWriteOnlyDecodableValues(t *testing.T) {
 
 func TestNodeCannotFillTheStore(t *testing.T) {
 	policy := NewAccessPolicy(&config.Cluster{ID: "test"}, func(context.Context, string) (*mvccpb.KeyValue, error) { return &mvccpb.KeyValue{}, nil })
-	checkPut := func(node NodeSpec, key string, size int) error {
+	checkPut := func(node topology.NodeSpec, key string, size int) error {
 		grant, err := policy.buildGrant(t.Context(), node)
 		if err != nil {
 			t.Fatal(err)
@@ -47,14 +48,14 @@ func TestNodeCannotFillTheStore(t *testing.T) {
 	}
 	acceptedCount := 0
 	for range 100 {
-		if checkPut(NodeSpec{ID: "r1", Role: shard.RoleReader}, policy.formatKey(bootPrefix, 0, "r1"), 1<<20) == nil {
+		if checkPut(topology.NodeSpec{ID: "r1", Role: shard.RoleReader}, policy.formatKey(bootPrefix, 0, "r1"), 1<<20) == nil {
 			acceptedCount++
 		}
 	}
 	if acceptedCount > 20 {
 		t.Errorf("a reader stored %d MiB at once", acceptedCount)
 	}
-	voter := NodeSpec{ID: "v1", Role: shard.RoleVoter}
+	voter := topology.NodeSpec{ID: "v1", Role: shard.RoleVoter}
 	for name, isAllowed := range map[string]bool{"": true, marksName: true, "other": false} {
 		if err := checkPut(voter, policy.formatKey(watermarksPrefix, 0, name), 16<<10); (err == nil) != isAllowed {
 			t.Errorf("a voter's write of name=%q returned %v", name, err)

@@ -9,9 +9,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/cascade/internal/control/etcdmember/storetest"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // TestCreateFixture in test/upgrade writes the fixture.
@@ -38,8 +38,8 @@ func TestReadsRecordsOfVersion2(t *testing.T) {
 	if marks := must(store.ReadMarks(t.Context(), 0)); len(marks) == 0 || marks[0].Reached.Epoch == 0 || marks[0].Incarnation == "" {
 		t.Errorf("marks=%+v, expected an incarnation and its epoch", marks)
 	}
-	waitForRoutes := collect(t, func(ctx context.Context, onChange func(*metadata.Routes)) { store.WatchRoutes(ctx, nil, onChange) })
-	waitForRoutes(func(routes *metadata.Routes) bool { return len(routes.Shards[0].Nodes) == len(stored.Layout.Nodes) })
+	waitForRoutes := collect(t, func(ctx context.Context, onChange func(*topology.Routes)) { store.WatchRoutes(ctx, nil, onChange) })
+	waitForRoutes(func(routes *topology.Routes) bool { return len(routes.Shards[0].Nodes) == len(stored.Layout.Nodes) })
 }
 
 func putValues(t *testing.T, cluster *config.Cluster, values map[string][]byte) {

@@ -5,11 +5,13 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/cascade/internal/model/topology"
 )
 
 // SwapLayoutIfUnchanged is SwapLayout that also returns ErrConflict if guard has
 // changed since it was read. layout must have the stored members.
-func (s *Store) SwapLayoutIfUnchanged(ctx context.Context, shard int, layout Layout, guard Document) error {
+func (s *Store) SwapLayoutIfUnchanged(ctx context.Context, shard int, layout topology.Layout, guard Document) error {
 	value := encode(layout)
 	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value)
 	swap.conditions = append(swap.conditions, clientv3.Compare(clientv3.ModRevision(s.formatDocumentKey(guard.Key)), "=", guard.Revision))

@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestLayoutSwapLosesToChangeOfItsGuard(t *testing.T) {
@@ -18,7 +19,7 @@ func TestLayoutSwapLosesToChangeOfItsGuard(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	layout := metadata.Layout{FormatVersion: shard.FormatVersion2}
+	layout := topology.Layout{FormatVersion: shard.FormatVersion2}
 	if err := store.SwapLayoutIfUnchanged(t.Context(), 0, layout, metadata.Document{Key: "hold"}); !errors.Is(err, metadata.ErrConflict) {
 		t.Errorf("a swap with an outdated guard gave error %v, expected a conflict", err)
 	}

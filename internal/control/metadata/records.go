@@ -13,16 +13,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-)
-
-var (
-	// ErrNoShardRecord reports that no operator has created the shard (S4).
-	ErrNoShardRecord = errors.New("the store has no shard record: run `cascade bootstrap` for a new cluster, or `cascade recover-store` if the store was lost")
-	// ErrDamagedRecord reports a shard record that does not decode.
-	ErrDamagedRecord = errors.New("the shard record in the store is damaged: run `cascade recover-store`")
-	// ErrRestoredStore reports a shard record that was written to another etcd
-	// cluster, and so may be out of date (S3).
-	ErrRestoredStore = errors.New("the store was restored from a backup: run `cascade recover-store`")
+	"example.com/cascade/internal/model/topology"
 )
 
 // primaryRoute is the part of a shard record that the whole fleet watches.
@@ -102,7 +93,7 @@ func encodeShardRecord(record shard.Record) string {
 // decodeShardRecord returns the record even with ErrRestoredStore.
 func decodeShardRecord(entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (shard.Record, error) {
 	if entry == nil {
-		return shard.Record{}, ErrNoShardRecord
+		return shard.Record{}, topology.ErrNoShardRecord
 	}
 	stored := storedRecord{Record: shard.Record{Revision: entry.ModRevision}}
 	err := decode(entry, &stored)
@@ -114,7 +105,7 @@ func decodeShardRecord(entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHead
 		return shard.Record{}, err
 	}
 	if !strings.HasPrefix(record.StoreID, formatStoreID(header, "")) {
-		return record, ErrRestoredStore
+		return record, topology.ErrRestoredStore
 	}
 	return record, nil
 }

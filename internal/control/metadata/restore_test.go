@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/control/etcdmember/storetest"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestWatchRereadsRestoredStoreWhoseRevisionHasGrown(t *testing.T) {
@@ -38,7 +39,7 @@ func TestWatchRereadsRestoredStoreWhoseRevisionHasGrown(t *testing.T) {
 	layout := must(store.ReadShard(t.Context(), 0)).Layout
 	layout.Rule = durability.CrossZone
 	requireNoError(store.SwapLayout(t.Context(), 0, layout))
-	nextView(func(view metadata.ShardView) bool { return view.Plan.Rule == durability.CrossZone })
+	nextView(func(view topology.ShardView) bool { return view.Plan.Rule == durability.CrossZone })
 
 	isPartitioned.Store(true)
 	stop()
@@ -49,7 +50,7 @@ func TestWatchRereadsRestoredStoreWhoseRevisionHasGrown(t *testing.T) {
 		requireNoError(store.WriteDocuments(t.Context(), []metadata.Document{{Key: "unrelated", Value: []byte("1")}}))
 	}
 	isPartitioned.Store(false)
-	nextView(func(view metadata.ShardView) bool { return view.Plan.LayoutRevision == layout.Revision })
+	nextView(func(view topology.ShardView) bool { return view.Plan.LayoutRevision == layout.Revision })
 }
 
 func TestInvalidRouteStopsNoOtherRoute(t *testing.T) {
@@ -58,5 +59,5 @@ func TestInvalidRouteStopsNoOtherRoute(t *testing.T) {
 	putValues(t, cluster, map[string][]byte{"/cascade/v1/" + cluster.ID + "/routes/1/primary": []byte("x")})
 	nextRoutes := collect(t, watchRoutes(store))
 	must(store.SwapShard(t.Context(), 0, publish(record, 1, "b")))
-	nextRoutes(func(routes *metadata.Routes) bool { return routes.Shards[0].Primary == "b" })
+	nextRoutes(func(routes *topology.Routes) bool { return routes.Shards[0].Primary == "b" })
 }

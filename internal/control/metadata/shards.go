@@ -12,36 +12,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // ErrConflict reports that a record changed after it was read.
 var ErrConflict = errors.New("the record changed concurrently")
-
-// Shard is the stored state of one shard.
-type Shard struct {
-	Record shard.Record
-	Layout Layout
-	// Restored is true if nodes refuse Record with ErrRestoredStore.
-	Restored bool
-	// IsDamaged is true if the stored record does not decode. Record then has only its Revision.
-	IsDamaged bool
-}
-
-// Exists reports whether an operator has created the shard.
-func (s Shard) Exists() bool { return s.Record.Revision != 0 }
-
-// CheckRecord returns the reason, if any, why nodes cannot use the shard's record.
-func (s Shard) CheckRecord() error {
-	switch {
-	case !s.Exists():
-		return ErrNoShardRecord
-	case s.IsDamaged:
-		return ErrDamagedRecord
-	case s.Restored:
-		return ErrRestoredStore
-	}
-	return nil
-}
 
 // clusterRecord is written once. Nonce tells a rebuilt store from a lost one.
 type clusterRecord struct {
@@ -50,26 +25,26 @@ type clusterRecord struct {
 }
 
 // ReadShards returns every shard that exists, from one linearizable read.
-func (s *Store) ReadShards(ctx context.Context) (map[int]Shard, error) {
+func (s *Store) ReadShards(ctx context.Context) (map[int]topology.Shard, error) {
 	return s.readShards(ctx, s.prefix+shardsPrefix)
 }
 
 // ReadShard returns one shard, which is zero if it does not exist.
-func (s *Store) ReadShard(ctx context.Context, shard int) (Shard, error) {
+func (s *Store) ReadShard(ctx context.Context, shard int) (topology.Shard, error) {
 	shards, err := s.readShards(ctx, s.formatKey(shardsPrefix, shard, ""))
 	return shards[shard], err
 }
 
-func (s *Store) readShards(ctx context.Context, prefix string) (map[int]Shard, error) {
+func (s *Store) readShards(ctx context.Context, prefix string) (map[int]topology.Shard, error) {
 	response, err := s.run(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
 	if err != nil {
 		return nil, fmt.Errorf("read store prefix=%s: %w", prefix, err)
 	}
-	shards := make(map[int]Shard)
+	shards := make(map[int]topology.Shard)
 	for _, entry := range response.Responses[0].GetResponseRange().Kvs {
 		if id, name, ok := s.parseKey(shardsPrefix, entry.Key); ok {
 			shard := shards[id]
-			if err := shard.update(name, entry, response.Header); err != nil {
+			if err := updateShard(&shard, name, entry, response.Header); err != nil {
 				return nil, err
 			}
 			shards[id] = shard
@@ -78,19 +53,19 @@ func (s *Store) readShards(ctx context.Context, prefix string) (map[int]Shard, e
 	return shards, nil
 }
 
-// update sets the part of the shard that is stored under name.
-func (s *Shard) update(name string, entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (err error) {
+// updateShard sets the part of s that is stored under name.
+func updateShard(s *topology.Shard, name string, entry *mvccpb.KeyValue, header *etcdserverpb.ResponseHeader) (err error) {
 	switch name {
 	case recordName:
 		s.Record, err = decodeShardRecord(entry, header)
-		s.Restored = errors.Is(err, ErrRestoredStore)
+		s.Restored = errors.Is(err, topology.ErrRestoredStore)
 		// Voters write this key, and one of them must not disable the other shards.
 		if s.IsDamaged = err != nil && !s.Restored; s.IsDamaged {
 			s.Record.Revision = entry.ModRevision
 		}
 		return nil
 	case layoutName:
-		s.Layout = Layout{Revision: entry.ModRevision}
+		s.Layout = topology.Layout{Revision: entry.ModRevision}
 		err = decode(entry, &s.Layout)
 	}
 	return err
@@ -98,7 +73,7 @@ func (s *Shard) update(name string, entry *mvccpb.KeyValue, header *etcdserverpb
 
 // SwapLayout writes layout if the stored one is at layout.Revision, and
 // otherwise returns ErrConflict.
-func (s *Store) SwapLayout(ctx context.Context, shard int, layout Layout) error {
+func (s *Store) SwapLayout(ctx context.Context, shard int, layout topology.Layout) error {
 	value := encode(layout)
 	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, s.buildNodesRoute(shard, layout))
 	if _, err := s.commitSwap(ctx, swap, value); err != nil {
@@ -145,7 +120,7 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 // Only an operator's command may call it (S4). If the shard has ever had a
 // primary, its voters must have adopted record.StoreID first (S3), unless
 // record has their origin (E13).
-func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout Layout) error {
+func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout topology.Layout) error {
 	value := encodeShardRecord(record)
 	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value,
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
@@ -179,6 +154,6 @@ func (s *Store) PutUnavailable(ctx context.Context, nodeIDs map[int][]string) er
 
 // buildNodesRoute compresses the members, because draining a zone sends
 // those of every shard to every node.
-func (s *Store) buildNodesRoute(shard int, layout Layout) clientv3.Op {
+func (s *Store) buildNodesRoute(shard int, layout topology.Layout) clientv3.Op {
 	return putIfChanged(s.formatKey(routesPrefix, shard, nodesName), string(s2.EncodeBest(nil, []byte(encode(layout.ListRoutedNodes())))))
 }

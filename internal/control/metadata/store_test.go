@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const waitTimeout = 30 * time.Second
@@ -41,7 +42,7 @@ func startStore(t *testing.T) (cluster *config.Cluster, store *metadata.Store, s
 func createShard(t *testing.T, store *metadata.Store, nonce string) shard.Record {
 	t.Helper()
 	record := shard.Record{StoreID: must(store.InitializeCluster(t.Context(), 2, nonce))}
-	layout := metadata.NewLayout([]metadata.NodeSpec{{ID: "a"}, {ID: "b"}}, durability.Majority)
+	layout := topology.NewLayout([]topology.NodeSpec{{ID: "a"}, {ID: "b"}}, durability.Majority)
 	if err := store.ReplaceShard(t.Context(), 0, record, layout); err != nil {
 		t.Fatal(err)
 	}
@@ -73,16 +74,16 @@ func collect[T any](t *testing.T, watch func(context.Context, func(T))) func(mat
 	}
 }
 
-func watchFirstShard(store *metadata.Store) func(context.Context, func(metadata.ShardView)) {
-	return func(ctx context.Context, onChange func(metadata.ShardView)) { store.WatchShard(ctx, 0, onChange) }
+func watchFirstShard(store *metadata.Store) func(context.Context, func(topology.ShardView)) {
+	return func(ctx context.Context, onChange func(topology.ShardView)) { store.WatchShard(ctx, 0, onChange) }
 }
 
 func TestNodesCannotCreateShardRecord(t *testing.T) {
 	_, store, _ := startStore(t)
-	if _, err := store.SwapShard(t.Context(), 0, shard.Record{Epoch: 1}); !errors.Is(err, metadata.ErrNoShardRecord) {
+	if _, err := store.SwapShard(t.Context(), 0, shard.Record{Epoch: 1}); !errors.Is(err, topology.ErrNoShardRecord) {
 		t.Errorf("SwapShard() = %v; expected ErrNoShardRecord", err)
 	}
-	if _, err := store.ReadBoot(t.Context(), 0, "a"); !errors.Is(err, metadata.ErrNoShardRecord) {
+	if _, err := store.ReadBoot(t.Context(), 0, "a"); !errors.Is(err, topology.ErrNoShardRecord) {
 		t.Errorf("ReadBoot() = %v; expected ErrNoShardRecord", err)
 	}
 }
@@ -136,11 +137,11 @@ func TestBootViewAndReplacement(t *testing.T) {
 	}
 
 	replacement := shard.Record{StoreID: must(store.InitializeCluster(t.Context(), 2, "second"))}
-	if err := store.ReplaceShard(t.Context(), 0, replacement, metadata.Layout{}); !errors.Is(err, metadata.ErrConflict) {
+	if err := store.ReplaceShard(t.Context(), 0, replacement, topology.Layout{}); !errors.Is(err, metadata.ErrConflict) {
 		t.Errorf("creating a shard that exists returned %v; expected ErrConflict", err)
 	}
 	replacement.Revision = record.Revision
-	if err := store.ReplaceShard(t.Context(), 0, replacement, metadata.Layout{}); err != nil {
+	if err := store.ReplaceShard(t.Context(), 0, replacement, topology.Layout{}); err != nil {
 		t.Fatal(err)
 	}
 	if view := must(store.ReadBoot(t.Context(), 0, "a")); view.Boot != (shard.BootRecord{}) || view.Watermark != (shard.Watermark{}) {
@@ -153,10 +154,10 @@ func TestBootViewAndReplacement(t *testing.T) {
 
 func TestRecordOfAnotherEtcdClusterIsRefused(t *testing.T) {
 	_, store, _ := startStore(t)
-	if err := store.ReplaceShard(t.Context(), 0, shard.Record{StoreID: "0000000000000001-nonce"}, metadata.Layout{}); err != nil {
+	if err := store.ReplaceShard(t.Context(), 0, shard.Record{StoreID: "0000000000000001-nonce"}, topology.Layout{}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.ReadBoot(t.Context(), 0, "a"); !errors.Is(err, metadata.ErrRestoredStore) {
+	if _, err := store.ReadBoot(t.Context(), 0, "a"); !errors.Is(err, topology.ErrRestoredStore) {
 		t.Errorf("ReadBoot() = %v; expected ErrRestoredStore", err)
 	}
 	if shard := must(store.ReadShard(t.Context(), 0)); !shard.Restored {
@@ -168,14 +169,14 @@ func TestRoutesChangeOnlyWithPrimaryOrMembers(t *testing.T) {
 	_, store, _ := startStore(t)
 	nextView, nextRoutes := collect(t, watchFirstShard(store)), collect(t, watchRoutes(store))
 	record := createShard(t, store, "first")
-	initial := nextRoutes(func(routes *metadata.Routes) bool { return len(routes.Shards[0].Nodes) == 2 })
+	initial := nextRoutes(func(routes *topology.Routes) bool { return len(routes.Shards[0].Nodes) == 2 })
 
 	layout := must(store.ReadShard(t.Context(), 0)).Layout
 	layout.Parents["b"] = "a"
 	if err := store.SwapLayout(t.Context(), 0, layout); err != nil {
 		t.Fatal(err)
 	}
-	nextView(func(view metadata.ShardView) bool { return view.Plan.Peers[1].Parent == "a" })
+	nextView(func(view topology.ShardView) bool { return view.Plan.Peers[1].Parent == "a" })
 	layout.Paused = true
 	if err := store.SwapLayout(t.Context(), 0, layout); !errors.Is(err, metadata.ErrConflict) {
 		t.Errorf("SwapLayout() at an old revision = %v; expected ErrConflict", err)
@@ -184,7 +185,7 @@ func TestRoutesChangeOnlyWithPrimaryOrMembers(t *testing.T) {
 	record = must(store.SwapShard(t.Context(), 0, record))
 	must(store.SwapShard(t.Context(), 0, publish(record, 1, "b")))
 
-	if routes := nextRoutes(func(*metadata.Routes) bool { return true }); routes.Shards[0].Primary != "b" {
+	if routes := nextRoutes(func(*topology.Routes) bool { return true }); routes.Shards[0].Primary != "b" {
 		t.Errorf("a re-parent or an allocation woke the routes watch with %+v", routes.Shards[0])
 	}
 	if initial.Shards[0].Primary != "" {
@@ -199,7 +200,7 @@ func TestWatchesFollowRebuiltStore(t *testing.T) {
 	for epoch := range gtid.Epoch(10) {
 		record = must(store.SwapShard(t.Context(), 0, publish(record, epoch+1, "a")))
 	}
-	nextView(func(view metadata.ShardView) bool { return view.Record.Epoch == 10 })
+	nextView(func(view topology.ShardView) bool { return view.Record.Epoch == 10 })
 
 	stop()
 	if err := os.RemoveAll(cluster.Controllers[0].DataDirectory); err != nil {
@@ -209,10 +210,10 @@ func TestWatchesFollowRebuiltStore(t *testing.T) {
 	storetest.WaitForQuorum(t, store)
 	record = must(store.SwapShard(t.Context(), 0, publish(createShard(t, store, "second"), 11, "b")))
 
-	nextView(func(view metadata.ShardView) bool {
+	nextView(func(view topology.ShardView) bool {
 		return view.Record.StoreID == record.StoreID && view.Record.Primary == "b"
 	})
-	nextRoutes(func(routes *metadata.Routes) bool { return routes.Shards[0].Primary == "b" })
+	nextRoutes(func(routes *topology.Routes) bool { return routes.Shards[0].Primary == "b" })
 }
 
 // blackholeConnection discards what it receives while its address is blackholed, as if the member were paused.
@@ -249,14 +250,14 @@ func TestSwapsAndWatchesSurviveSilentMember(t *testing.T) {
 	})
 	nextView := collect(t, watchFirstShard(store))
 	record = must(store.SwapShard(t.Context(), 0, publish(record, 1, "a")))
-	nextView(func(view metadata.ShardView) bool { return view.Record.Primary == "a" })
+	nextView(func(view topology.ShardView) bool { return view.Record.Primary == "a" })
 	isFirstSilent.Store(true)
 
 	// The silent member applies the first attempt, so the one that is answered loses to it.
 	if current := must(store.SwapShard(t.Context(), 0, publish(record, 2, "b"))); current.Primary != "b" {
 		t.Errorf("SwapShard() = %+v; expected primary b", current)
 	}
-	nextView(func(view metadata.ShardView) bool { return view.Record.Primary == "b" })
+	nextView(func(view topology.ShardView) bool { return view.Record.Primary == "b" })
 }
 
 func TestDocumentsArePagedAndTruncated(t *testing.T) {
@@ -277,13 +278,13 @@ func TestDocumentsArePagedAndTruncated(t *testing.T) {
 	}
 }
 
-func watchRoutes(store *metadata.Store) func(context.Context, func(*metadata.Routes)) {
-	return func(ctx context.Context, onChange func(*metadata.Routes)) { store.WatchRoutes(ctx, nil, onChange) }
+func watchRoutes(store *metadata.Store) func(context.Context, func(*topology.Routes)) {
+	return func(ctx context.Context, onChange func(*topology.Routes)) { store.WatchRoutes(ctx, nil, onChange) }
 }
 
 func TestWatchErrorLastsWhileStoreIsUnreachable(t *testing.T) {
 	cluster, store, stop := startStore(t)
-	go store.WatchShard(t.Context(), 0, func(metadata.ShardView) {})
+	go store.WatchShard(t.Context(), 0, func(topology.ShardView) {})
 	waitForError := func(isExpected bool) {
 		t.Helper()
 		for deadline := time.Now().Add(waitTimeout); (store.GetWatchError() != nil) != isExpected; time.Sleep(10 * time.Millisecond) {

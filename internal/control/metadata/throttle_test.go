@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestThrottleBacksOffUntilAllowed(t *testing.T) {
@@ -17,7 +19,7 @@ func TestThrottleBacksOffUntilAllowed(t *testing.T) {
 			if err := gate.call(func() error { return nil }); !errors.Is(err, errThrottled) {
 				t.Errorf("a second request in flight returned %v; expected errThrottled", err)
 			}
-			return ErrNoShardRecord
+			return topology.ErrNoShardRecord
 		}
 		for range attemptCount {
 			_ = gate.call(fail)

@@ -7,20 +7,22 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"example.com/cascade/internal/model/topology"
 )
 
 // WatchShard calls onChange with the shard's view, once the shard exists, and
 // after each change, until ctx ends. It may skip or repeat a view. After a
 // rebuild of the store a view has another StoreID and an unrelated revision.
-func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardView)) {
-	var current Shard
+func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(topology.ShardView)) {
+	var current topology.Shard
 	s.watch(ctx, s.formatKey(shardsPrefix, shard, ""), func(changes update) error {
 		if changes.isComplete {
-			current = Shard{}
+			current = topology.Shard{}
 		}
 		for _, entry := range changes.entries {
 			_, name, _ := s.parseKey(shardsPrefix, entry.Key)
-			if err := current.update(name, entry, changes.header); err != nil {
+			if err := updateShard(&current, name, entry, changes.header); err != nil {
 				return err
 			}
 		}
@@ -28,7 +30,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 			s.bootThrottle.allowRetry()
 			plan := current.Layout.BuildPlan()
 			plan.StoreID = current.Record.StoreID
-			onChange(ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes, Unfenced: current.Layout.Unfenced, MinIssueTimes: current.Layout.MinIssueTimes})
+			onChange(topology.ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes, Unfenced: current.Layout.Unfenced, MinIssueTimes: current.Layout.MinIssueTimes})
 		}
 		return nil
 	})
@@ -36,17 +38,17 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(ShardVi
 
 // WatchRoutes calls onChange with the routes, once the cluster exists, and
 // after each change of them, until ctx ends. lastKnown may be nil.
-func (s *Store) WatchRoutes(ctx context.Context, lastKnown *Routes, onChange func(*Routes)) {
-	current := cmp.Or(lastKnown, &Routes{})
+func (s *Store) WatchRoutes(ctx context.Context, lastKnown *topology.Routes, onChange func(*topology.Routes)) {
+	current := cmp.Or(lastKnown, &topology.Routes{})
 	s.watch(ctx, s.prefix+routesPrefix, func(changes update) error {
-		next := &Routes{Shards: slices.Clone(current.Shards)}
+		next := &topology.Routes{Shards: slices.Clone(current.Shards)}
 		if index := slices.IndexFunc(changes.entries, s.isClusterRecord); index >= 0 {
 			var cluster clusterRecord
 			if err := decode(changes.entries[index], &cluster); err != nil {
 				return err
 			}
 			s.shardCount.Store(int32(cluster.ShardCount))
-			next = NewRoutes(cluster.ShardCount)
+			next = topology.NewRoutes(cluster.ShardCount)
 			// While a lost store is rebuilt, the shards that it does not have
 			// yet still serve, on their last known routes.
 			if len(next.Shards) == len(current.Shards) {
@@ -60,7 +62,7 @@ func (s *Store) WatchRoutes(ctx context.Context, lastKnown *Routes, onChange fun
 			if shard, name, ok := s.parseKey(routesPrefix, entry.Key); ok && shard < len(next.Shards) {
 				// Voters write their shard's route, and one of them must not stop the routes of the others.
 				route := next.Shards[shard]
-				if err := route.update(name, entry); err != nil {
+				if err := updateRoute(&route, name, entry); err != nil {
 					s.logger.Warn("ignoring an invalid route", "shard", shard, "error", err)
 				} else {
 					next.Shards[shard] = route
@@ -78,8 +80,8 @@ func (s *Store) isClusterRecord(entry *mvccpb.KeyValue) bool {
 	return string(entry.Key) == s.prefix+clusterKey
 }
 
-// update sets the part of the route that is stored under name.
-func (r *ShardRoute) update(name string, entry *mvccpb.KeyValue) (err error) {
+// updateRoute sets the part of r that is stored under name.
+func updateRoute(r *topology.ShardRoute, name string, entry *mvccpb.KeyValue) (err error) {
 	switch name {
 	case primaryName:
 		var route primaryRoute

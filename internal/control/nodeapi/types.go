@@ -13,11 +13,11 @@ import (
 	"context"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Node is the server side of the API. An error is a refusal and its reason.
@@ -67,7 +67,7 @@ type NodeStatus struct {
 	LayoutStoreID  string `json:"layout_store_id,omitempty"`
 	LayoutRevision int64  `json:"layout_revision,omitempty"`
 	// Unfenced and MinIssueTimes are those of that layout. A recovery of the store takes them from here.
-	Unfenced      map[string]metadata.NodeSpec `json:"unfenced,omitempty"`
+	Unfenced      map[string]topology.NodeSpec `json:"unfenced,omitempty"`
 	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`

@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // ErrLogUnknown reports a node that runs, but cannot say yet what its log holds.
@@ -21,7 +21,7 @@ var ErrLogUnknown = errors.New("its log is unknown; wait for it, or stop it to c
 // IsStoreRefused reports whether a node has seen the store of the shard's record go back in time.
 // Only a voter's report counts, or those of two other nodes, so that a reader cannot prevent its own removal.
 func (s Shard) IsStoreRefused() bool {
-	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.refusesStore(node.ID) }))
+	return isCredible(s.selectNodes(func(node topology.NodeSpec) bool { return s.refusesStore(node.ID) }))
 }
 
 func (s Shard) refusesStore(id string) bool {
@@ -70,7 +70,7 @@ func (s Shard) isUnrecordedMember(id string, status nodeapi.NodeStatus) bool {
 	_, isMember := s.Layout.Nodes[id]
 	_, wasRemoved := s.Layout.MinIssueTimes[id]
 	last := status.History.Last()
-	isBehind := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+	isBehind := slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		return s.hasUsableLog(node.ID) && s.Health[node.ID].Status.History.Last().Compare(last) > 0
 	})
 	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && last.Sequence > 0 && !isBehind
@@ -98,7 +98,7 @@ func (s Shard) checkUnlistedLogs(sourceID string) error {
 
 // cloneCurrentLayout returns the layout that a recovery starts from. That of an old copy of the
 // store loses its drains, pins and pause, which operators may have ended since.
-func (s Shard) cloneCurrentLayout() metadata.Layout {
+func (s Shard) cloneCurrentLayout() topology.Layout {
 	layout := s.Layout.Clone()
 	if s.isOldCopy() {
 		layout.Paused = false
@@ -114,7 +114,7 @@ func (s Shard) cloneCurrentLayout() metadata.Layout {
 // IsLayoutOutdated reports whether nodes follow a later layout of the same store. Either the
 // layout has changed since it was read, or the store is an old copy. It must not be the base of another.
 func (s Shard) IsLayoutOutdated() bool {
-	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.followsLaterLayout(node.ID) }))
+	return isCredible(s.selectNodes(func(node topology.NodeSpec) bool { return s.followsLaterLayout(node.ID) }))
 }
 
 func (s Shard) followsLaterLayout(id string) bool {
@@ -127,10 +127,10 @@ func (s Shard) IsStoreCurrent() bool { return s.CheckRecord() == nil && !s.IsLay
 
 // HasFollowerOf reports whether nodes have read a layout with the identity storeID.
 func (s Shard) HasFollowerOf(storeID string) bool {
-	return isCredible(s.selectNodes(func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.LayoutStoreID == storeID }))
+	return isCredible(s.selectNodes(func(node topology.NodeSpec) bool { return s.Health[node.ID].Status.LayoutStoreID == storeID }))
 }
 
-func isCredible(witnesses []metadata.NodeSpec) bool {
+func isCredible(witnesses []topology.NodeSpec) bool {
 	return len(witnesses) > 1 || len(witnesses) == 1 && witnesses[0].Role == shard.RoleVoter
 }
 
@@ -148,7 +148,7 @@ func (s Shard) getDataOrigin(id string) *shard.Origin {
 
 // hasUnrecordedHistory reports whether node holds data of a history that the record
 // neither describes nor has replaced by a recovery.
-func (s Shard) hasUnrecordedHistory(node metadata.NodeSpec) bool {
+func (s Shard) hasUnrecordedHistory(node topology.NodeSpec) bool {
 	origin := s.getDataOrigin(node.ID)
 	return origin != nil && origin.StoreID != s.Record.StoreID && !origin.IsSame(s.Record.Origin) && origin.Epoch.Generation() >= s.Record.Epoch.Generation()
 }
@@ -214,6 +214,6 @@ func (s Shard) getLoggedRule(sourceID string) durability.Rule {
 
 // MayHaveLostFormatHold reports whether the store has lost its contents during an upgrade of the shard.
 func (s Shard) MayHaveLostFormatHold() bool {
-	isRestored := func(node metadata.NodeSpec) bool { return s.Health[node.ID].Status.Durable.IsUnusedRestore() }
+	isRestored := func(node topology.NodeSpec) bool { return s.Health[node.ID].Status.Durable.IsUnusedRestore() }
 	return !s.IsStoreCurrent() && s.GetFormatVersion() < shard.MaxFormatVersion && !slices.ContainsFunc(s.Layout.ListNodes(), isRestored)
 }

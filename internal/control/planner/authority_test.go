@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func setOrigin(shardView Shard, id string, origin shard.Origin) Shard {
@@ -202,7 +202,7 @@ func TestForcedFailoverUsesSurvivorsThatFetchSnapshots(t *testing.T) {
 func unlistNode(shardView Shard, id string) (listed, unlisted Shard) {
 	health := shardView.Health[id]
 	health.Status.LayoutStoreID, health.Status.LayoutRevision = shardView.Record.StoreID, shardView.Layout.Revision+1
-	unlisted.Health, unlisted.Layout.Nodes = map[string]Health{id: health}, map[string]metadata.NodeSpec{id: shardView.Layout.Nodes[id]}
+	unlisted.Health, unlisted.Layout.Nodes = map[string]Health{id: health}, map[string]topology.NodeSpec{id: shardView.Layout.Nodes[id]}
 	shardView.Layout, shardView.Health = shardView.Layout.Clone(), maps.Clone(shardView.Health)
 	delete(shardView.Layout.Nodes, id)
 	delete(shardView.Health, id)
@@ -224,7 +224,7 @@ func TestRecoveryFromChangedOldCopyKeepsLaterMember(t *testing.T) {
 func TestRecoveryAddsNoRemovedOrEmptyNode(t *testing.T) {
 	const id = "east-reader0"
 	removed, unlistedRemoved := unlistNode(newShard(0), id)
-	removed.Layout.MinIssueTimes[id] = metadata.AllRevoked
+	removed.Layout.MinIssueTimes[id] = topology.AllRevoked
 	lacking, unlistedEmpty := unlistNode(changeHealth(newShard(0), id, func(health *Health) { health.Status.History = gtid.Set{} }), id)
 	removed.Layout.Revision, lacking.Layout.Revision = removed.Layout.Revision+1, lacking.Layout.Revision+1
 	// Release 8207e64 has left no record of this removal, and the shard has gone on.
@@ -250,7 +250,7 @@ func TestRecoveryIgnoresNoLaterLogOutsideTheLayout(t *testing.T) {
 		"is opening": func(health *Health) { health.Status.History, health.Status.Detail = gtid.Set{}, nodeapi.OpeningDetail },
 	} {
 		oldCopy, unlisted := unlistNode(changeHealth(setCondition(newShard(0), Down, voterIDs...), id, change), id)
-		oldCopy.Layout.MinIssueTimes[id] = metadata.AllRevoked
+		oldCopy.Layout.MinIssueTimes[id] = topology.AllRevoked
 		oldCopy.Layout.Revision += 2
 		if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, oldCopy.ExtendOldCopy(unlisted), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("PlanRecovery() = %v; expected a refusal with %q", err, expected)

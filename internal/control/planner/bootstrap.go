@@ -6,19 +6,19 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // PlanBootstrap returns the first layout of a shard whose Layout lists only its
 // members and rule. It refuses if a node has data, which a record at epoch 0
 // would deny (S4). The layout may be stored only once DescribePendingBootstrap returns "".
-func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
+func PlanBootstrap(shardView Shard) (topology.Layout, error) {
 	for _, node := range shardView.Layout.ListNodes() {
 		health := shardView.Health[node.ID]
 		if status := health.Status; health.Reachable && (status.Durable.PromisedEpoch > 0 || status.History.Last().Sequence > 0) {
-			return metadata.Layout{}, fmt.Errorf("node=%s has gtid_set=%q and promised_epoch=%d, so the shard is not new; run `cascade recover-store`",
+			return topology.Layout{}, fmt.Errorf("node=%s has gtid_set=%q and promised_epoch=%d, so the shard is not new; run `cascade recover-store`",
 				node.ID, status.History, status.Durable.PromisedEpoch)
 		}
 	}
@@ -30,7 +30,7 @@ func PlanBootstrap(shardView Shard) (metadata.Layout, error) {
 // DescribePendingBootstrap names the nodes that have not shown their logs, or returns "".
 // Any of them may hold the only copy of an earlier history.
 func DescribePendingBootstrap(shardView Shard) string {
-	ids := listIDs(shardView.selectNodes(func(node metadata.NodeSpec) bool {
+	ids := listIDs(shardView.selectNodes(func(node topology.NodeSpec) bool {
 		health := shardView.Health[node.ID]
 		return !health.Reachable || health.Status.Detail == nodeapi.OpeningDetail || health.Status.State == shard.StateRebuilding
 	}))
@@ -44,7 +44,7 @@ func DescribePendingBootstrap(shardView Shard) string {
 // so that a new fleet starts balanced.
 func chooseFirstPrimary(shard Shard) string {
 	votersByZone := make(map[string][]string)
-	for _, node := range shard.selectNodes(func(node metadata.NodeSpec) bool { return node.Promotable }) {
+	for _, node := range shard.selectNodes(func(node topology.NodeSpec) bool { return node.Promotable }) {
 		votersByZone[node.Zone] = append(votersByZone[node.Zone], node.ID)
 	}
 	if len(votersByZone) == 0 {
@@ -57,7 +57,7 @@ func chooseFirstPrimary(shard Shard) string {
 
 // buildTree places every node that has no working parent, for a shard whose
 // nodes wait for its record and so cannot report that they serve.
-func buildTree(shard Shard, willServe func(id string) bool) metadata.Layout {
+func buildTree(shard Shard, willServe func(id string) bool) topology.Layout {
 	shard.Health = make(map[string]Health)
 	for id := range shard.Layout.Nodes {
 		shard.Health[id] = Health{Condition: Down}

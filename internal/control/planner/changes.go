@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // DescribeChanges lists the differences between two states of a shard, with
@@ -71,7 +71,7 @@ func describeLayoutChanges(shard Shard, plan RecoveryPlan) []string {
 func (s Shard) listUnconfirmedMembers() []string {
 	membership, _ := s.findNewestMembership()
 	ackSet := durability.ListIDs(membership.Current.AckSet)
-	return listIDs(s.selectNodes(func(node metadata.NodeSpec) bool {
+	return listIDs(s.selectNodes(func(node topology.NodeSpec) bool {
 		health := s.Health[node.ID]
 		hasStream := health.Reachable && (health.Status.State == shard.StateStreaming || health.Status.State == shard.StateCatchingUp)
 		return !hasStream && !slices.Contains(ackSet, node.ID)

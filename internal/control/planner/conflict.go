@@ -2,12 +2,12 @@ package planner
 
 import (
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 // IsConflicting reports whether two requests ask for different states of the same part of a shard.
 // The later one then supersedes the earlier one there.
-func IsConflicting(a, b adminapi.Request, shardID int, layout metadata.Layout) bool {
+func IsConflicting(a, b adminapi.Request, shardID int, layout topology.Layout) bool {
 	others := listIntents(b, shardID, layout)
 	for subject, value := range listIntents(a, shardID, layout) {
 		if other, found := others[subject]; found && other != value {
@@ -21,7 +21,7 @@ func IsConflicting(a, b adminapi.Request, shardID int, layout metadata.Layout) b
 type intentSubject struct{ property, nodeID string }
 
 // listIntents returns the value that request gives to each property of a shard that it sets.
-func listIntents(request adminapi.Request, shardID int, layout metadata.Layout) map[intentSubject]any {
+func listIntents(request adminapi.Request, shardID int, layout topology.Layout) map[intentSubject]any {
 	if request.Shard != nil && *request.Shard != shardID {
 		return nil
 	}

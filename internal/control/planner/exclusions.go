@@ -3,12 +3,12 @@ package planner
 import (
 	"slices"
 
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 // restoreExclusions adds to layout the unfenced nodes, removals and revoked certificates that node
 // sourceID has read in a store that is now lost or outdated.
-func (s Shard) restoreExclusions(layout metadata.Layout, sourceID string) {
+func (s Shard) restoreExclusions(layout topology.Layout, sourceID string) {
 	if s.IsStoreCurrent() {
 		return
 	}
@@ -18,7 +18,7 @@ func (s Shard) restoreExclusions(layout metadata.Layout, sourceID string) {
 	}
 	for id, issueTime := range source.MinIssueTimes {
 		layout.MinIssueTimes[id] = max(layout.MinIssueTimes[id], issueTime)
-		if issueTime == metadata.AllRevoked && id != sourceID && slices.Contains(unconfirmedIDs, id) {
+		if issueTime == topology.AllRevoked && id != sourceID && slices.Contains(unconfirmedIDs, id) {
 			delete(layout.Nodes, id)
 		}
 	}

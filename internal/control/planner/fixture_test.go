@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 var currentBuild = shard.CurrentBuild
@@ -19,9 +19,9 @@ var currentBuild = shard.CurrentBuild
 // b, b and c, and in each of the regions east and west, relays 1 and 2 and
 // readers 0 to 9, such as east-relay1 and west-reader9. In shard 0, v1 is the primary.
 func newShard(id int) Shard {
-	var nodes []metadata.NodeSpec
+	var nodes []topology.NodeSpec
 	addNode := func(name string, role shard.Role, zone, region string) {
-		nodes = append(nodes, metadata.NodeSpec{
+		nodes = append(nodes, topology.NodeSpec{
 			ID: name, Shard: id, Role: role, Host: "host-" + name, Zone: zone, Region: region, Promotable: role == shard.RoleVoter,
 		})
 	}
@@ -37,7 +37,7 @@ func newShard(id int) Shard {
 		}
 	}
 	shardView := Shard{ID: id, MinAckSetSize: 2, Health: map[string]Health{}}
-	shardView.Layout = metadata.NewLayout(nodes, durability.Majority)
+	shardView.Layout = topology.NewLayout(nodes, durability.Majority)
 	shardView.Layout, _ = PlanBootstrap(shardView)
 	shardView.Record = shard.Record{Revision: 1, StoreID: "store", Epoch: 1, PrimaryEpoch: 1}
 	shardView.Record.Primary = shardView.Layout.PreferredPrimary
@@ -76,7 +76,7 @@ func settle(shardView Shard) Shard {
 		shardView.Health[id] = health
 	}
 	shardView.Record.Rule = shardView.Layout.Rule
-	shardView.Record.AckSet = convertToMembers(shardView.selectNodes(func(node metadata.NodeSpec) bool {
+	shardView.Record.AckSet = convertToMembers(shardView.selectNodes(func(node topology.NodeSpec) bool {
 		return belongsInAckSet(node) && shardView.Health[node.ID].Reachable
 	}))
 	return shardView
@@ -98,7 +98,7 @@ func repair(shard Shard) Shard {
 
 // execute returns shard after request, or the refusal.
 func execute(shard Shard, request adminapi.Request) (Shard, error) {
-	steps, err := PlanSteps(request, []Shard{shard}, map[int]metadata.Shard{shard.ID: shard.Shard})
+	steps, err := PlanSteps(request, []Shard{shard}, map[int]topology.Shard{shard.ID: shard.Shard})
 	if err != nil || len(steps) == 0 {
 		return shard, err
 	}
@@ -131,7 +131,7 @@ func newSwitchover(to string) adminapi.Request {
 
 // countFeeds counts the reachable nodes of region that stream from another region.
 func countFeeds(shard Shard, region string) int {
-	return len(shard.selectNodes(func(node metadata.NodeSpec) bool {
+	return len(shard.selectNodes(func(node topology.NodeSpec) bool {
 		return node.Region == region && shard.Health[node.ID].Reachable && shard.Layout.Nodes[shard.GetPlannedParent(node.ID)].Region != region
 	}))
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // backupDetectionDelay is how long a node remembers a read by an older build. A restart clears that memory.
@@ -50,7 +50,7 @@ func (s Shard) checkSupport(controllers []adminapi.ControllerStatus, version sha
 			return fmt.Errorf("the version of controller=%s is unknown: %s", controller.ID, controller.Error)
 		}
 	}
-	isBackedUp := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+	isBackedUp := slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		backup := s.Health[node.ID].Status.Backup
 		return backup != nil && !backup.IsZero()
 	})

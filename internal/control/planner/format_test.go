@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestPlanFormat(t *testing.T) {
@@ -36,7 +36,7 @@ func TestPlanFormat(t *testing.T) {
 			state.reader.Status.Build = shard.CurrentBuild
 			testCase.change(&state)
 			view := Shard{Health: map[string]Health{"reader": state.reader}}
-			view.Layout = metadata.NewLayout([]metadata.NodeSpec{{ID: "reader", Role: shard.RoleReader, Drained: true}}, "")
+			view.Layout = topology.NewLayout([]topology.NodeSpec{{ID: "reader", Role: shard.RoleReader, Drained: true}}, "")
 			actual, delay := PlanFormat(view, []adminapi.ControllerStatus{state.controller}, state.isHeld)
 			if actual != testCase.expected || !strings.Contains(fmt.Sprint(delay), testCase.expectedDelay) {
 				t.Errorf("PlanFormat = %d, %v; expected %d, %q", actual, delay, testCase.expected, testCase.expectedDelay)

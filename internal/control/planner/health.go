@@ -3,8 +3,8 @@ package planner
 import (
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Condition says how far the planner trusts a node as a parent. The gap between
@@ -105,7 +105,7 @@ func ListUnavailable(shard Shard) []string {
 			}
 		}
 	}
-	return listIDs(shard.selectNodes(func(node metadata.NodeSpec) bool {
+	return listIDs(shard.selectNodes(func(node topology.NodeSpec) bool {
 		isObservable := len(isVisible) > 0 && (isVisible[node.Region] || !isFed[node.Region])
 		hasFailed := findOutcome(shard, node.ID) == Down || shard.IsWritable() && isFarBehind(shard.Health[node.ID])
 		return node.ID != shard.Record.Primary && isObservable && hasFailed

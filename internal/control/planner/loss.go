@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // assessLoss says what may be lost if the shard continues from the log of sourceID.
@@ -143,7 +143,7 @@ func (s Shard) listReplacedVoters() (ids []string) {
 // areRolesUnknown reports whether only an outdated store or the cluster file says who the voters were. The fence of an earlier
 // command erases what a node knows of them, and one that has not caught up may know earlier ones. A restored backup has had none in this cluster.
 func (s Shard) areRolesUnknown() bool {
-	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+	return !s.IsStoreCurrent() && s.AcceptedRecovery.Source == "" && !slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		status := s.Health[node.ID].Status
 		namesVoter := status.Primary != "" || len(status.Membership.Current.AckSet) > 0
 		return s.Health[node.ID].Reachable && (status.HasCaughtUp() && namesVoter || status.Durable.IsUnusedRestore())

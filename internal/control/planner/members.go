@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // checkMembers refuses members that would contradict each other or the rest of
 // fleet. They replace the nodes with the same IDs.
-func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) error {
+func checkMembers(members []topology.NodeSpec, fleet map[int]topology.Shard) error {
 	shardsByID := make(map[string]int)
 	for _, member := range members {
 		if _, isRepeated := shardsByID[member.ID]; isRepeated {
@@ -22,7 +22,7 @@ func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) err
 	}
 	var locations config.Locations
 	idsByAddress := make(map[string]string)
-	add := func(node metadata.NodeSpec) error {
+	add := func(node topology.NodeSpec) error {
 		for _, address := range node.ListAddresses() {
 			if owner, isTaken := idsByAddress[address]; isTaken {
 				return fmt.Errorf("address=%s belongs to node=%s", address, owner)
@@ -57,8 +57,8 @@ func checkMembers(members []metadata.NodeSpec, fleet map[int]metadata.Shard) err
 }
 
 // checkVoterReplacement refuses a request that replaces a voter of shardID by no voter.
-func checkVoterReplacement(request adminapi.Request, shardID int, layout metadata.Layout) error {
-	isVoter := func(node metadata.NodeSpec) bool { return node.Shard == shardID && node.Role == shard.RoleVoter }
+func checkVoterReplacement(request adminapi.Request, shardID int, layout topology.Layout) error {
+	isVoter := func(node topology.NodeSpec) bool { return node.Shard == shardID && node.Role == shard.RoleVoter }
 	for _, node := range layout.ListNodes() {
 		if matchNamed(request)(node) && isVoter(node) && !slices.ContainsFunc(request.ListMembers(), isVoter) {
 			return fmt.Errorf("node=%s is a voter, and its replacement is not; to continue with fewer voters, use `cascade remove-node`", node.ID)
@@ -69,8 +69,8 @@ func checkVoterReplacement(request adminapi.Request, shardID int, layout metadat
 
 // editMembers returns a stage that calls change with each of the members that
 // belong to its shard, and is complete when those that are not drained are current.
-func editMembers(members []metadata.NodeSpec, change func(shard *Shard, member metadata.NodeSpec) error) Stage {
-	isListed := func(node metadata.NodeSpec) bool {
+func editMembers(members []topology.NodeSpec, change func(shard *Shard, member topology.NodeSpec) error) Stage {
+	isListed := func(node topology.NodeSpec) bool {
 		return !node.Drained && slices.ContainsFunc(members, matchNode(node.ID))
 	}
 	return Stage{
@@ -90,8 +90,8 @@ func editMembers(members []metadata.NodeSpec, change func(shard *Shard, member m
 }
 
 // buildAddition is complete when every member is current, even one that has been drained meanwhile.
-func buildAddition(members []metadata.NodeSpec) Stage {
-	stage := editMembers(members, func(shard *Shard, added metadata.NodeSpec) error {
+func buildAddition(members []topology.NodeSpec) Stage {
+	stage := editMembers(members, func(shard *Shard, added topology.NodeSpec) error {
 		existing, isMember := shard.Layout.Nodes[added.ID]
 		switch existing.Drained = added.Drained; {
 		case !isMember:
@@ -105,15 +105,15 @@ func buildAddition(members []metadata.NodeSpec) Stage {
 	return stage
 }
 
-func matchMembers(members []metadata.NodeSpec) selector {
-	return func(node metadata.NodeSpec) bool { return slices.ContainsFunc(members, matchNode(node.ID)) }
+func matchMembers(members []topology.NodeSpec) selector {
+	return func(node topology.NodeSpec) bool { return slices.ContainsFunc(members, matchNode(node.ID)) }
 }
 
 // buildReplacement is buildAddition that also waits until no member is drained,
 // since the nodes that they replace are removed next.
-func buildReplacement(members []metadata.NodeSpec) Stage {
+func buildReplacement(members []topology.NodeSpec) Stage {
 	stage := buildAddition(members)
-	stage.describePending = waitForNodes(matchMembers(members), func(shard Shard, node metadata.NodeSpec) string {
+	stage.describePending = waitForNodes(matchMembers(members), func(shard Shard, node topology.NodeSpec) string {
 		if node.Drained {
 			return node.ID + " is drained, and replaces no node until `cascade undrain`"
 		}
@@ -124,8 +124,8 @@ func buildReplacement(members []metadata.NodeSpec) Stage {
 
 // buildReaddress gives nodes the addresses and host of members, and keeps their
 // roles. It skips those that the shard does not have.
-func buildReaddress(members []metadata.NodeSpec) []Stage {
-	edit := editMembers(members, func(shard *Shard, moved metadata.NodeSpec) error {
+func buildReaddress(members []topology.NodeSpec) []Stage {
+	edit := editMembers(members, func(shard *Shard, moved topology.NodeSpec) error {
 		node, isMember := shard.Layout.Nodes[moved.ID]
 		health, addresses := shard.Health[moved.ID], moved.ListAddresses()
 		switch {
@@ -145,22 +145,22 @@ func buildReaddress(members []metadata.NodeSpec) []Stage {
 }
 
 func buildRemoval(isSelected selector) Stage {
-	return Stage{edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+	return Stage{edit: editNodes(isSelected, func(shard *Shard, node topology.NodeSpec) error {
 		if !node.Drained || shard.isInAckSet(node.ID) {
 			return fmt.Errorf("node=%s was put back in service before it could be removed", node.ID)
 		}
 		delete(shard.Layout.Nodes, node.ID)
-		shard.Layout.MinIssueTimes[node.ID] = metadata.AllRevoked
+		shard.Layout.MinIssueTimes[node.ID] = topology.AllRevoked
 		return nil
 	})}
 }
 
 // AdmitCertificates returns the layout in which each ID that was added again accepts
 // the certificate of the node that answers at its address, and no earlier one.
-func AdmitCertificates(shard Shard) metadata.Layout {
+func AdmitCertificates(shard Shard) topology.Layout {
 	layout := shard.Layout.Clone()
 	for id, health := range shard.Health {
-		if health.Reachable && layout.MinIssueTimes[id] == metadata.AllRevoked {
+		if health.Reachable && layout.MinIssueTimes[id] == topology.AllRevoked {
 			layout.MinIssueTimes[id] = health.Status.CertificateIssueTime
 		}
 	}
@@ -169,7 +169,7 @@ func AdmitCertificates(shard Shard) metadata.Layout {
 
 // matchNamed selects the nodes that request names by ID or by host.
 func matchNamed(request adminapi.Request) selector {
-	return func(node metadata.NodeSpec) bool {
+	return func(node topology.NodeSpec) bool {
 		return slices.Contains(request.Nodes, node.ID) || request.Host != "" && node.Host == request.Host
 	}
 }

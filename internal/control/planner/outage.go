@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // IsStateUnknown reports whether no working primary answers, but one may work among
@@ -19,9 +19,9 @@ func (s Shard) IsStateUnknown() bool {
 		return false
 	}
 	// A firewall also refuses connections, so a refusal proves nothing unless some node answers.
-	isAnyReachable := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	isAnyReachable := slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool { return s.Health[node.ID].Reachable })
 	// It also proves nothing while a node that refuses connections feeds another.
-	isFirewalled := slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool {
+	isFirewalled := slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool {
 		return !s.Health[node.ID].Reachable && s.Health[node.ID].IsStopped && findOutcome(s, node.ID) == Suspect
 	})
 	mayAcknowledge := func(member durability.Member) bool {
@@ -55,13 +55,13 @@ func (s Shard) CheckNoHiddenPrimary() error {
 
 // BuildProbeRequest returns the request with which the reachable nodes look for a primary that the controller cannot reach.
 func (s Shard) BuildProbeRequest() nodeapi.ProbeRequest {
-	reachable := s.selectNodes(func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	reachable := s.selectNodes(func(node topology.NodeSpec) bool { return s.Health[node.ID].Reachable })
 	return nodeapi.ProbeRequest{ReachableIDs: listIDs(reachable), Epoch: s.Record.Epoch}
 }
 
 // IsInTransition reports whether the shard may be electing a primary, or a node has only just stopped serving.
 func (s Shard) IsInTransition() bool {
-	return !s.IsWritable() || slices.ContainsFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return s.Health[node.ID].Condition == Suspect })
+	return !s.IsWritable() || slices.ContainsFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool { return s.Health[node.ID].Condition == Suspect })
 }
 
 // DescribeOutage says why the shard is not known to be writable, or returns "" if it is.
@@ -101,7 +101,7 @@ func (s Shard) describeOutageWithRemedy() string {
 }
 
 func (s Shard) listUnreachableVoters() []string {
-	return listIDs(s.selectNodes(func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable }))
+	return listIDs(s.selectNodes(func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable }))
 }
 
 // listUncountedVoters returns the members of the ack set whose running processes do not answer for them.

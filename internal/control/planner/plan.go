@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // fullCopyVoterCount is the smallest ack set with which Majority keeps three copies of a write.
@@ -19,7 +19,7 @@ const fullCopyVoterCount = 4
 const NoToleranceWarning = "warning: writes will stop on the failure of "
 
 // SelectShards returns the shards of fleet that a valid request concerns, in order.
-func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int, error) {
+func SelectShards(request adminapi.Request, fleet map[int]topology.Shard) ([]int, error) {
 	shardsByNode := make(map[string]int)
 	selected := make(map[int]bool)
 	for id, shard := range fleet {
@@ -48,7 +48,7 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 			return nil, err
 		}
 		for _, id := range slices.Sorted(maps.Keys(selected)) {
-			if request.Kind == adminapi.KindReplaceHost && !slices.ContainsFunc(request.Members, func(member metadata.NodeSpec) bool { return member.Shard == id }) {
+			if request.Kind == adminapi.KindReplaceHost && !slices.ContainsFunc(request.Members, func(member topology.NodeSpec) bool { return member.Shard == id }) {
 				return nil, fmt.Errorf("host=%s has a node of shard=%d, and its replacement has none; add one to the cluster file, or use `cascade remove-node`", request.Host, id)
 			}
 			if err := checkVoterReplacement(request, id, fleet[id].Layout); err != nil {
@@ -76,7 +76,7 @@ func SelectShards(request adminapi.Request, fleet map[int]metadata.Shard) ([]int
 // PlanSteps returns a step for each of the shards that request concerns. It
 // runs the request's stages on a model in which nodes comply at once, and
 // refuses the whole request if any stage is unsafe on any shard.
-func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]metadata.Shard) ([]adminapi.Step, error) {
+func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.Shard) ([]adminapi.Step, error) {
 	var successors map[int]string
 	if request.Kind == adminapi.KindRebalance {
 		if request.Shard == nil {
@@ -171,7 +171,7 @@ func (s Shard) assumeCompliance(before Shard) Shard {
 		primary.Status.State, primary.Status.PrimaryEpoch = shard.StateLeading, s.Record.PrimaryEpoch
 		s.Health[s.Record.Primary] = primary
 	}
-	s.Record.AckSet = convertToMembers(s.selectNodes(func(node metadata.NodeSpec) bool {
+	s.Record.AckSet = convertToMembers(s.selectNodes(func(node topology.NodeSpec) bool {
 		isJoining := !belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
 		return belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
 	}))

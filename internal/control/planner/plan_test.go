@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestUnsafeRequestsAreRefused(t *testing.T) {
@@ -36,7 +36,7 @@ func TestUnsafeRequestsAreRefused(t *testing.T) {
 		{zoneDrained, adminapi.Request{Kind: adminapi.KindRemoveNode, Nodes: []string{"v5"}}, "writes would stop"},
 		{zoneDrained, adminapi.Request{Kind: adminapi.KindSetRole, Nodes: []string{"v5"}, Role: shard.RoleReader}, "writes would stop"},
 		{healthy, adminapi.Request{Kind: adminapi.KindSetRule, Rule: durability.CrossRegion}, "cannot meet rule=cross_region"},
-		{healthy, adminapi.Request{Kind: adminapi.KindAddNode, Node: &metadata.NodeSpec{ID: "v2"}}, "already exists"},
+		{healthy, adminapi.Request{Kind: adminapi.KindAddNode, Node: &topology.NodeSpec{ID: "v2"}}, "already exists"},
 		{healthy, newSwitchover("east-relay1"), "only a voter"},
 		{zoneDrained, newSwitchover("v3"), "is drained"},
 		{zoneDown, newSwitchover("v3"), "v3 is unreachable"},
@@ -60,7 +60,7 @@ func TestDeadVoterCanBeRemovedFromDegradedShard(t *testing.T) {
 
 func TestReplacementCountsNewVoter(t *testing.T) {
 	shardView := mustExecute(t, newShard(0), newDrain("b"))
-	added := metadata.NodeSpec{ID: "v6", Role: shard.RoleVoter, Zone: "c", Region: "home", Promotable: true}
+	added := topology.NodeSpec{ID: "v6", Role: shard.RoleVoter, Zone: "c", Region: "home", Promotable: true}
 	if shardView = mustExecute(t, shardView, adminapi.Request{Kind: adminapi.KindReplaceNode, Nodes: []string{"v5"}, Node: &added}); !shardView.isInAckSet("v6") || shardView.isInAckSet("v5") {
 		t.Errorf("ack_set=%v; expected v6 in place of v5", shardView.Record.AckSet)
 	}
@@ -68,7 +68,7 @@ func TestReplacementCountsNewVoter(t *testing.T) {
 
 func TestPreviewNamesEveryChange(t *testing.T) {
 	shard := mustExecute(t, newShard(0), newDrain("v4"))
-	steps, err := PlanSteps(newDrain("a"), []Shard{shard}, map[int]metadata.Shard{0: shard.Shard})
+	steps, err := PlanSteps(newDrain("a"), []Shard{shard}, map[int]topology.Shard{0: shard.Shard})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,7 +119,7 @@ func TestVoterWithFullDiskIsLastSuccessor(t *testing.T) {
 		shard = changeHealth(shard, id, fillDisk)
 	}
 	// Zone a, with v1 and v2, has three primaries.
-	load := countPrimaries(map[int]metadata.Shard{0: shard.Shard, 1: shard.Shard, 2: shard.Shard})
+	load := countPrimaries(map[int]topology.Shard{0: shard.Shard, 1: shard.Shard, 2: shard.Shard})
 	if successor, err := shard.chooseSuccessor(matchNode("v1"), load.getCost); successor != "v2" {
 		t.Errorf("chooseSuccessor = %q, %v; expected v2, which alone has space", successor, err)
 	}
@@ -138,7 +138,7 @@ func TestPrimariesStaySpreadOverZones(t *testing.T) {
 		shards[id] = newShard(id)
 	}
 	executeOnFleet := func(request adminapi.Request) (switchoverCount int, countsByZone []int) {
-		fleet := make(map[int]metadata.Shard)
+		fleet := make(map[int]topology.Shard)
 		for _, shard := range shards {
 			fleet[shard.ID] = shard.Shard
 		}

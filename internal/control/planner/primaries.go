@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // successorCost ranks the voters that could become the primary, the lowest first.
-type successorCost func(metadata.NodeSpec) int
+type successorCost func(topology.NodeSpec) int
 
 // buildSwitchover makes target the primary. Without a target it ends epoch,
 // which any later primary has done, so that a resumed operation switches once.
@@ -47,17 +47,17 @@ func (s Shard) chooseSuccessor(isExcluded selector, getCost successorCost) (stri
 	if withSpace := slices.DeleteFunc(slices.Clone(candidates), s.hasFullDisk); len(withSpace) > 0 {
 		candidates = withSpace
 	}
-	return slices.MinFunc(candidates, func(a, b metadata.NodeSpec) int {
+	return slices.MinFunc(candidates, func(a, b topology.NodeSpec) int {
 		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(s.countChildren(a.ID, ""), s.countChildren(b.ID, "")))
 	}).ID, nil
 }
 
-func (s Shard) hasFullDisk(node metadata.NodeSpec) bool {
+func (s Shard) hasFullDisk(node topology.NodeSpec) bool {
 	return s.Health[node.ID].Status.Disk.Space == nodeapi.SpaceFull
 }
 
-func (s Shard) listSuccessors() []metadata.NodeSpec {
-	return s.selectNodes(func(node metadata.NodeSpec) bool {
+func (s Shard) listSuccessors() []topology.NodeSpec {
+	return s.selectNodes(func(node topology.NodeSpec) bool {
 		return node.ID != s.Record.Primary && s.checkSuccessor(node.ID) == nil
 	})
 }
@@ -87,7 +87,7 @@ type primaryLoad struct {
 	shardCount     int
 }
 
-func countPrimaries(fleet map[int]metadata.Shard) primaryLoad {
+func countPrimaries(fleet map[int]topology.Shard) primaryLoad {
 	load := primaryLoad{byZone: map[string]int{}, byHost: map[string]int{}, shardCount: len(fleet)}
 	for _, shard := range fleet {
 		load.add(shard.Layout.Nodes[shard.Record.Primary], 1)
@@ -95,13 +95,13 @@ func countPrimaries(fleet map[int]metadata.Shard) primaryLoad {
 	return load
 }
 
-func (l primaryLoad) add(primary metadata.NodeSpec, count int) {
+func (l primaryLoad) add(primary topology.NodeSpec, count int) {
 	l.byZone[primary.Zone] += count
 	l.byHost[primary.Host] += count
 }
 
 // getCost orders voters by the primaries in their zone, then by those on their host.
-func (l primaryLoad) getCost(voter metadata.NodeSpec) int {
+func (l primaryLoad) getCost(voter topology.NodeSpec) int {
 	return l.byZone[voter.Zone]*(l.shardCount+1) + l.byHost[voter.Host]
 }
 
@@ -118,7 +118,7 @@ func balancePrimaries(shards []Shard, load primaryLoad) map[int]string {
 			}
 			best := shard.Layout.Nodes[cmp.Or(successors[shard.ID], shard.Record.Primary)]
 			load.add(best, -1)
-			for _, candidate := range append([]metadata.NodeSpec{shard.Layout.Nodes[shard.Record.Primary]}, shard.listSuccessors()...) {
+			for _, candidate := range append([]topology.NodeSpec{shard.Layout.Nodes[shard.Record.Primary]}, shard.listSuccessors()...) {
 				if load.getCost(candidate) < load.getCost(best) && !shard.hasFullDisk(candidate) {
 					best, isChanged = candidate, true
 				}

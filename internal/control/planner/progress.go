@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // ListWarnings returns the ways in which the shard falls short of its layout.
@@ -37,12 +37,12 @@ func ListWarnings(shard Shard) []string {
 	return warnings
 }
 
-func (s Shard) listVotersFirst() []metadata.NodeSpec {
-	isVoter := func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter }
+func (s Shard) listVotersFirst() []topology.NodeSpec {
+	isVoter := func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter }
 	// An unreachable node precedes the children whose trouble it causes.
 	others := slices.DeleteFunc(s.Layout.ListNodes(), isVoter)
-	reachable := slices.DeleteFunc(slices.Clone(others), func(node metadata.NodeSpec) bool { return !s.Health[node.ID].Reachable })
-	unreachable := slices.DeleteFunc(others, func(node metadata.NodeSpec) bool { return s.Health[node.ID].Reachable })
+	reachable := slices.DeleteFunc(slices.Clone(others), func(node topology.NodeSpec) bool { return !s.Health[node.ID].Reachable })
+	unreachable := slices.DeleteFunc(others, func(node topology.NodeSpec) bool { return s.Health[node.ID].Reachable })
 	return slices.Concat(s.selectNodes(isVoter), unreachable, reachable)
 }
 
@@ -75,7 +75,7 @@ func (s Shard) describePendingRule() string {
 
 // describePendingNode says what keeps node from being current in its planned
 // position, or returns "" if nothing does.
-func (s Shard) describePendingNode(node metadata.NodeSpec) string {
+func (s Shard) describePendingNode(node topology.NodeSpec) string {
 	health := s.Health[node.ID]
 	if node.ID == s.Record.Primary {
 		return ""
@@ -93,7 +93,7 @@ func (s Shard) describePendingNode(node metadata.NodeSpec) string {
 }
 
 // describePendingMove is describePendingNode for a node that may still lag.
-func (s Shard) describePendingMove(node metadata.NodeSpec) string {
+func (s Shard) describePendingMove(node topology.NodeSpec) string {
 	health, parent := s.Health[node.ID], s.GetPlannedParent(node.ID)
 	switch {
 	case node.ID == s.Record.Primary:
@@ -116,8 +116,8 @@ func (s Shard) describePendingMove(node metadata.NodeSpec) string {
 func (s Shard) isUpgrading() bool { return len(s.listNodeConflicts(shard.FormatVersion3)) > 0 }
 
 // DescribePendingDrain says what still depends on node, or returns "" if it can be switched off.
-func (s Shard) DescribePendingDrain(node metadata.NodeSpec) string {
-	children := s.selectNodes(func(child metadata.NodeSpec) bool {
+func (s Shard) DescribePendingDrain(node topology.NodeSpec) string {
+	children := s.selectNodes(func(child topology.NodeSpec) bool {
 		return !child.Drained && s.Health[child.ID].Reachable && s.Health[child.ID].Status.Parent == node.ID
 	})
 	switch {
@@ -138,7 +138,7 @@ func (s Shard) DescribePendingDrain(node metadata.NodeSpec) string {
 }
 
 // describeFirst returns the first description that is not empty.
-func describeFirst(nodes []metadata.NodeSpec, describe func(metadata.NodeSpec) string) string {
+func describeFirst(nodes []topology.NodeSpec, describe func(topology.NodeSpec) string) string {
 	for _, node := range nodes {
 		if description := describe(node); description != "" {
 			return description

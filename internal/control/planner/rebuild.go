@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // rebuildSeparator precedes the rebuild number at the end of a store identity.
@@ -74,7 +74,7 @@ func PlanRebuild(shardView Shard, primaryID string) (RecoveryPlan, error) {
 }
 
 // getReportedRole returns the role in which node runs. Its Role may be out of date.
-func (s Shard) getReportedRole(node metadata.NodeSpec) shard.Role {
+func (s Shard) getReportedRole(node topology.NodeSpec) shard.Role {
 	switch health := s.Health[node.ID]; {
 	case s.isInAckSet(node.ID):
 		return shard.RoleVoter

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -28,7 +28,7 @@ var ErrConsentRequired = errors.New("bring the voters back with their latest dis
 type RecoveryPlan struct {
 	// Record lacks a StoreID, and has the Revision of the record that it replaces.
 	Record shard.Record
-	Layout metadata.Layout
+	Layout topology.Layout
 	// IsRebuild is true for a plan from PlanRebuild. Marks are then the primary's,
 	// with which the store is a mark store at once, even if there are none yet (E13).
 	IsRebuild bool
@@ -52,7 +52,7 @@ func (s Shard) isRecoveryUnfinished() bool {
 
 // contradictsRecord reports whether node is a voter that knows another store,
 // or a later state of this one. The record may also have changed since it was read.
-func (s Shard) contradictsRecord(node metadata.NodeSpec) bool {
+func (s Shard) contradictsRecord(node topology.NodeSpec) bool {
 	health := s.Health[node.ID]
 	seen := health.Status.Durable
 	isUnallocated := s.Record.Origin == nil && seen.PromisedEpoch > s.Record.Epoch
@@ -192,9 +192,9 @@ func (s Shard) hasSourceLog(id string) bool {
 
 // findMostAdvanced prefers a voter among equal logs. A node that has not caught up
 // since it started may be errant, and is ignored if the others hold every write.
-func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
-	isUnverified := func(node metadata.NodeSpec) bool { return !s.Health[node.ID].Status.HasCaughtUp() }
-	candidates := s.selectNodes(func(node metadata.NodeSpec) bool { return s.hasSourceLog(node.ID) })
+func (s Shard) findMostAdvanced() (best topology.NodeSpec, found bool) {
+	isUnverified := func(node topology.NodeSpec) bool { return !s.Health[node.ID].Status.HasCaughtUp() }
+	candidates := s.selectNodes(func(node topology.NodeSpec) bool { return s.hasSourceLog(node.ID) })
 	if missing, restarted := s.listUnprovenVoters(); len(missing)+len(restarted) == 0 {
 		candidates = slices.DeleteFunc(candidates, isUnverified)
 	}
@@ -210,7 +210,7 @@ func (s Shard) findMostAdvanced() (best metadata.NodeSpec, found bool) {
 // replaceVoters makes readers of the unreachable voters and a voter of source.
 // If the voters then cannot commit, or target is not one of them, it promotes
 // the nodes nearest to target or source.
-func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
+func (s *Shard) replaceVoters(source topology.NodeSpec, target string) error {
 	anchor, isMember := s.Layout.Nodes[cmp.Or(target, source.ID)]
 	if !isMember || anchor.ID != source.ID && !s.hasUsableLog(anchor.ID) {
 		return fmt.Errorf("target=%s is not a reachable node of this shard with a usable log", target)
@@ -221,9 +221,9 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 		}
 	}
 	s.Layout.PreferredPrimary = anchor.ID
-	listVoters := func() []metadata.NodeSpec { return s.selectNodes(belongsInAckSet) }
+	listVoters := func() []topology.NodeSpec { return s.selectNodes(belongsInAckSet) }
 	isRelocating := anchor.Role != shard.RoleVoter || !s.canMeetRule(listVoters())
-	for _, node := range []metadata.NodeSpec{source, anchor} {
+	for _, node := range []topology.NodeSpec{source, anchor} {
 		if !belongsInAckSet(node) || node.ID == target {
 			node.Drained = false
 			if node.ID == target { // The operator's choice overrides never_primary.
@@ -235,7 +235,7 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 
 	for isRelocating {
 		voters := listVoters()
-		candidates := s.selectNodes(func(node metadata.NodeSpec) bool {
+		candidates := s.selectNodes(func(node topology.NodeSpec) bool {
 			return !belongsInAckSet(node) && !node.Drained && s.hasUsableLog(node.ID)
 		})
 		isSufficient := s.canMeetRule(voters)
@@ -244,12 +244,12 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 				"or with a new id in the controllers' cluster file if the store is lost or restored", listIDs(voters), s.Layout.Rule)
 		}
 		if isSufficient {
-			candidates = slices.DeleteFunc(candidates, func(node metadata.NodeSpec) bool { return node.Region != anchor.Region })
+			candidates = slices.DeleteFunc(candidates, func(node topology.NodeSpec) bool { return node.Region != anchor.Region })
 			if len(candidates) == 0 || len(voters) >= recoveredVoterCount {
 				break
 			}
 		}
-		setRole(s.Layout, slices.MinFunc(candidates, func(a, b metadata.NodeSpec) int {
+		setRole(s.Layout, slices.MinFunc(candidates, func(a, b topology.NodeSpec) int {
 			return cmp.Compare(s.getPromotionCost(a, anchor, voters), s.getPromotionCost(b, anchor, voters))
 		}), shard.RoleVoter)
 	}
@@ -258,7 +258,7 @@ func (s *Shard) replaceVoters(source metadata.NodeSpec, target string) error {
 
 // getPromotionCost prefers anchor's region unless that leaves the rule unmet,
 // then the zone with the fewest voters, then readers, so that relays keep their job.
-func (s Shard) getPromotionCost(candidate, anchor metadata.NodeSpec, voters []metadata.NodeSpec) int {
+func (s Shard) getPromotionCost(candidate, anchor topology.NodeSpec, voters []topology.NodeSpec) int {
 	const unmetRuleCost, remoteCost, zoneCost = 1 << 20, 1 << 10, 2
 	cost := 0
 	if len(voters)+1 >= s.MinAckSetSize && !s.canMeetRule(append(slices.Clone(voters), candidate)) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 var voterIDs = []string{"v1", "v2", "v3", "v4", "v5"}
@@ -96,10 +96,10 @@ func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
 	if plan.Record.Epoch <= unfencedEpochMargin || plan.Record.Revision != shardView.Record.Revision {
 		t.Errorf("record=%+v; expected the old revision, and an epoch that the missing voters cannot have used", plan.Record)
 	}
-	recovered := Shard{Shard: metadata.Shard{Record: plan.Record, Layout: plan.Layout}, Health: shardView.Health, MinAckSetSize: 2}
+	recovered := Shard{Shard: topology.Shard{Record: plan.Record, Layout: plan.Layout}, Health: shardView.Health, MinAckSetSize: 2}
 	recovered.Record.StoreID = "recovered"
 	voters := recovered.selectNodes(belongsInAckSet)
-	isMisplaced := func(voter metadata.NodeSpec) bool { return voter.Region != "west" && voter.ID != "east-relay2" }
+	isMisplaced := func(voter topology.NodeSpec) bool { return voter.Region != "west" && voter.ID != "east-relay2" }
 	if len(voters) != recoveredVoterCount || !recovered.canMeetRule(voters) || slices.ContainsFunc(voters, isMisplaced) {
 		t.Errorf("voters=%v; expected the source and four nodes of region west", listIDs(voters))
 	}

@@ -6,22 +6,22 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // buildReparent refuses a move only when it is requested. A failure after that
 // delays it: the pin stays, and takes effect once the nodes are back.
 func buildReparent(isSelected selector, to string) Stage {
 	return Stage{
-		edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error { return shard.moveNode(node, to) }),
+		edit: editNodes(isSelected, func(shard *Shard, node topology.NodeSpec) error { return shard.moveNode(node, to) }),
 		checkRequest: func(before, after Shard) (err error) {
 			for _, node := range before.selectNodes(isSelected) {
 				err = cmp.Or(err, checkMove(before, after, node, to))
 			}
 			return err
 		},
-		describePending: waitForNodes(isSelected, func(shard Shard, node metadata.NodeSpec) string {
+		describePending: waitForNodes(isSelected, func(shard Shard, node topology.NodeSpec) string {
 			if pin := shard.Layout.Pins[node.ID]; pin != "" && shard.Layout.Parents[node.ID] != pin {
 				return fmt.Sprintf("%s moves under %s once that node is stable", node.ID, pin)
 			}
@@ -31,7 +31,7 @@ func buildReparent(isSelected selector, to string) Stage {
 }
 
 // moveNode pins node under to, or unpins it for ToAuto.
-func (s *Shard) moveNode(node metadata.NodeSpec, to string) error {
+func (s *Shard) moveNode(node topology.NodeSpec, to string) error {
 	pin, isPinned := s.Layout.Pins[node.ID]
 	// The primary is where the planner puts a voter, and a pin to its ID would
 	// keep the voter under that node after a failover.
@@ -61,7 +61,7 @@ func (s *Shard) moveNode(node metadata.NodeSpec, to string) error {
 	return nil
 }
 
-func (s Shard) checkParent(child metadata.NodeSpec, parentID string) error {
+func (s Shard) checkParent(child topology.NodeSpec, parentID string) error {
 	parent, isMember := s.Layout.Nodes[parentID]
 	switch {
 	case parentID == "":
@@ -77,7 +77,7 @@ func (s Shard) checkParent(child metadata.NodeSpec, parentID string) error {
 }
 
 // checkMove refuses a move that the nodes cannot make now.
-func checkMove(before, after Shard, node metadata.NodeSpec, to string) error {
+func checkMove(before, after Shard, node topology.NodeSpec, to string) error {
 	pin, isPinned := after.Layout.Pins[node.ID]
 	oldPin, wasPinned := before.Layout.Pins[node.ID]
 	switch {

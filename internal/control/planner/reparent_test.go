@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestMovedVoterStaysInAckSet(t *testing.T) {
@@ -26,7 +26,7 @@ func TestMovedVoterStaysInAckSet(t *testing.T) {
 func TestDrainToThreeVotersWarns(t *testing.T) {
 	shard := newShard(0)
 	for target, isWarningExpected := range map[string]bool{"v3": false, "b": true} {
-		steps, err := PlanSteps(newDrain(target), []Shard{shard}, map[int]metadata.Shard{0: shard.Shard})
+		steps, err := PlanSteps(newDrain(target), []Shard{shard}, map[int]topology.Shard{0: shard.Shard})
 		if err != nil || strings.Contains(strings.Join(steps[0].Changes, ";"), "warning: only 3 voters") != isWarningExpected {
 			t.Errorf("drain of target=%s has steps=%+v, %v; expected a warning: %t", target, steps, err, isWarningExpected)
 		}

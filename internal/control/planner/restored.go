@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // checkRestoreTargets refuses nodes that were restored to different targets, or that have other data beside
@@ -25,7 +25,7 @@ func (s Shard) checkRestoreTargets() error {
 		return fmt.Errorf("the nodes were restored to different targets (%s); stop those with the wrong one, empty their data directories and restore them again",
 			strings.Join(positions, ", "))
 	}
-	others := s.selectNodes(func(node metadata.NodeSpec) bool {
+	others := s.selectNodes(func(node topology.NodeSpec) bool {
 		return s.hasUsableData(node) && !targets[s.Health[node.ID].Status.History.Last()]
 	})
 	if len(targets) > 0 && len(others) > 0 {
@@ -38,14 +38,14 @@ func (s Shard) checkRestoreTargets() error {
 // checkEmptySource refuses to start a shard empty while a voter is unreachable. After a restore only the voters have data.
 func (s Shard) checkEmptySource() error {
 	nodes := s.Layout.ListNodes()
-	unreachable := s.selectNodes(func(node metadata.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable })
-	hasSource := slices.ContainsFunc(nodes, func(node metadata.NodeSpec) bool { return s.hasUsableLog(node.ID) })
+	unreachable := s.selectNodes(func(node topology.NodeSpec) bool { return node.Role == shard.RoleVoter && !s.Health[node.ID].Reachable })
+	hasSource := slices.ContainsFunc(nodes, func(node topology.NodeSpec) bool { return s.hasUsableLog(node.ID) })
 	if hasSource && len(unreachable) > 0 && !slices.ContainsFunc(nodes, s.hasUsableData) {
 		return fmt.Errorf("every reachable node is empty, and voters=%v are unreachable; start them, even if their data is lost", listIDs(unreachable))
 	}
 	return nil
 }
 
-func (s Shard) hasUsableData(node metadata.NodeSpec) bool {
+func (s Shard) hasUsableData(node topology.NodeSpec) bool {
 	return (s.hasSourceLog(node.ID) || s.mayHaveAbandonedLog(node.ID)) && s.Health[node.ID].Status.History.Last().Sequence > 0
 }

@@ -4,22 +4,22 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // canMeetRule reports whether voters, with one of them as the primary, form an
 // ack set that the layout's rule and A1 allow.
-func (s Shard) canMeetRule(voters []metadata.NodeSpec) bool {
+func (s Shard) canMeetRule(voters []topology.NodeSpec) bool {
 	configuration := durability.Configuration{AckSet: convertToMembers(voters), Rule: s.Layout.Rule}
-	return len(voters) >= s.MinAckSetSize && slices.ContainsFunc(voters, func(primary metadata.NodeSpec) bool {
+	return len(voters) >= s.MinAckSetSize && slices.ContainsFunc(voters, func(primary topology.NodeSpec) bool {
 		configuration.Primary = primary.ID
 		return primary.Promotable && configuration.IsSatisfiable()
 	})
 }
 
-func convertToMembers(voters []metadata.NodeSpec) []durability.Member {
+func convertToMembers(voters []topology.NodeSpec) []durability.Member {
 	members := make([]durability.Member, len(voters))
 	for index, voter := range voters {
 		members[index] = durability.Member{ID: voter.ID, Zone: voter.Zone, Region: voter.Region}
@@ -28,8 +28,8 @@ func convertToMembers(voters []metadata.NodeSpec) []durability.Member {
 }
 
 // listAvailableVoters returns the working members of the ack set that the layout keeps in it.
-func (s Shard) listAvailableVoters() []metadata.NodeSpec {
-	return s.selectNodes(func(node metadata.NodeSpec) bool {
+func (s Shard) listAvailableVoters() []topology.NodeSpec {
+	return s.selectNodes(func(node topology.NodeSpec) bool {
 		return belongsInAckSet(node) && s.isAcknowledging(node.ID) && s.isUsable(node.ID)
 	})
 }
@@ -40,7 +40,7 @@ func (s Shard) listAvailableVoters() []metadata.NodeSpec {
 func checkAvailability(before, after Shard) error {
 	if !before.IsWritable() && after.Layout.Rule != before.Layout.Rule {
 		// Without commits every voter lags, and the ack set cannot follow the voters' health.
-		voters := before.selectNodes(func(node metadata.NodeSpec) bool { return belongsInAckSet(node) && before.hasUsableLog(node.ID) })
+		voters := before.selectNodes(func(node topology.NodeSpec) bool { return belongsInAckSet(node) && before.hasUsableLog(node.ID) })
 		if after.canMeetRule(voters) || !before.IsStateUnknown() && !before.canMeetRule(voters) && after.canRecover() {
 			return nil
 		}
@@ -78,7 +78,7 @@ func checkCopies(before, after Shard) error {
 			return fmt.Errorf("voter=%s holds the data of a recovery that has no primary yet; let that recovery finish", node.ID)
 		}
 		isReleased := changed.ID == "" || changed.Drained && !node.Drained
-		if hasData && isReleased && !slices.ContainsFunc(after.Layout.ListNodes(), func(other metadata.NodeSpec) bool {
+		if hasData && isReleased && !slices.ContainsFunc(after.Layout.ListNodes(), func(other topology.NodeSpec) bool {
 			// A node that fetches a snapshot may remove its storage to make room.
 			status := before.Health[other.ID].Status
 			return !other.Drained && before.hasUsableLog(other.ID) && status.State != shard.StateRebuilding && status.History.Last().Compare(last) >= 0

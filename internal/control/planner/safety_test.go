@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func TestOnlyCopiesAreNotReleased(t *testing.T) {
@@ -40,7 +40,7 @@ func TestNodeThatFetchesSnapshotIsNoRemainingCopy(t *testing.T) {
 }
 
 func TestReplacementWaitsForDrainedSuccessor(t *testing.T) {
-	added := metadata.NodeSpec{ID: "v6", Role: shard.RoleVoter, Zone: "c", Region: "home"}
+	added := topology.NodeSpec{ID: "v6", Role: shard.RoleVoter, Zone: "c", Region: "home"}
 	shardView, drained := newShard(0), added
 	drained.Drained = true
 	shardView.Layout.Nodes[added.ID] = drained
@@ -82,7 +82,7 @@ func TestDrainWaitsForClientsOfFormerPrimary(t *testing.T) {
 
 func TestDeadVoterIsNotReportedAsAdded(t *testing.T) {
 	shardView := settle(setCondition(newShard(0), Down, "v4"))
-	steps, err := PlanSteps(newReparent("east-reader0", "east-relay2"), []Shard{shardView}, map[int]metadata.Shard{0: shardView.Shard})
+	steps, err := PlanSteps(newReparent("east-reader0", "east-relay2"), []Shard{shardView}, map[int]topology.Shard{0: shardView.Shard})
 	if err != nil || strings.Contains(strings.Join(steps[0].Changes, ";"), "ack set") {
 		t.Errorf("PlanSteps() = %+v, %v; expected no change of the ack set", steps, err)
 	}
@@ -106,10 +106,10 @@ func TestMoveUnderLaggingParentIsRefused(t *testing.T) {
 }
 
 func TestHostReplacementMustCoverEveryShard(t *testing.T) {
-	request := adminapi.Request{Kind: adminapi.KindReplaceHost, Host: "host-v5", Members: []metadata.NodeSpec{{
+	request := adminapi.Request{Kind: adminapi.KindReplaceHost, Host: "host-v5", Members: []topology.NodeSpec{{
 		ID: "v6", Role: shard.RoleVoter, Host: "new", Zone: "c", Region: "home", ClientAddress: "new:1", PeerAddress: "new:2", AdminAddress: "new:3",
 	}}}
-	if _, err := SelectShards(request, map[int]metadata.Shard{0: newShard(0).Shard, 1: newShard(1).Shard}); err == nil || !strings.Contains(err.Error(), "shard=1") {
+	if _, err := SelectShards(request, map[int]topology.Shard{0: newShard(0).Shard, 1: newShard(1).Shard}); err == nil || !strings.Contains(err.Error(), "shard=1") {
 		t.Errorf("SelectShards() = %v; expected a refusal for shard=1", err)
 	}
 }

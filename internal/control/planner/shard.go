@@ -10,15 +10,15 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Shard is everything that the planner knows about one shard.
 type Shard struct {
 	ID int
-	metadata.Shard
+	topology.Shard
 	// Health has an entry for each node that was polled. It must not be changed.
 	Health map[string]Health
 	// Unlisted has, for a recovery, an entry for each node of the cluster file that Layout lacks, or has at another address.
@@ -71,7 +71,7 @@ func (s Shard) isInAckSet(id string) bool {
 }
 
 // belongsInAckSet reports whether the layout lets the primary count node. Its parent does not matter (T1).
-func belongsInAckSet(node metadata.NodeSpec) bool {
+func belongsInAckSet(node topology.NodeSpec) bool {
 	return node.Role == shard.RoleVoter && !node.Drained
 }
 
@@ -109,11 +109,11 @@ func (s Shard) countChildren(parentID, excluded string) int {
 }
 
 // selectNodes returns the nodes that match, sorted by ID.
-func (s Shard) selectNodes(matches func(metadata.NodeSpec) bool) []metadata.NodeSpec {
-	return slices.DeleteFunc(s.Layout.ListNodes(), func(node metadata.NodeSpec) bool { return !matches(node) })
+func (s Shard) selectNodes(matches func(topology.NodeSpec) bool) []topology.NodeSpec {
+	return slices.DeleteFunc(s.Layout.ListNodes(), func(node topology.NodeSpec) bool { return !matches(node) })
 }
 
-func listIDs(nodes []metadata.NodeSpec) []string {
+func listIDs(nodes []topology.NodeSpec) []string {
 	ids := make([]string, len(nodes))
 	for index, node := range nodes {
 		ids[index] = node.ID

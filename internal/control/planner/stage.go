@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 // ErrSuperseded reports that a later operation undid a stage's change.
@@ -32,7 +32,7 @@ type Progress struct {
 }
 
 // Apply returns the layout after the stage, or the reason why it is unsafe.
-func (s Stage) Apply(shard Shard) (metadata.Layout, error) {
+func (s Stage) Apply(shard Shard) (topology.Layout, error) {
 	edited, err := s.editCopy(shard)
 	if err == nil {
 		err = cmp.Or(checkAvailability(shard, edited), checkCopies(shard, edited))

@@ -6,15 +6,15 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // BuildStages returns the stages of one step of a valid request, in order. For
 // a recovery they are those that follow the publication of a primary.
 func BuildStages(request adminapi.Request, step adminapi.Step) []Stage {
-	return buildStages(request, step, func(voter metadata.NodeSpec) int {
+	return buildStages(request, step, func(voter topology.NodeSpec) int {
 		if voter.ID == step.Successor {
 			return 0
 		}
@@ -47,7 +47,7 @@ func buildStages(request adminapi.Request, step adminapi.Step, getCost successor
 	case adminapi.KindReaddress:
 		return buildReaddress(request.Members)
 	case adminapi.KindSetRole:
-		leaving := func(node metadata.NodeSpec) bool { return isNamed(node) && request.Role != shard.RoleVoter }
+		leaving := func(node topology.NodeSpec) bool { return isNamed(node) && request.Role != shard.RoleVoter }
 		return []Stage{{chooseSuccessor: replacePrimary(leaving, getCost)}, buildRoleChange(isNamed, request.Role)}
 	case adminapi.KindSetRule:
 		return []Stage{buildRuleChange(request.Rule)}
@@ -63,20 +63,20 @@ func buildStages(request adminapi.Request, step adminapi.Step, getCost successor
 }
 
 // selector picks the nodes that a request names.
-type selector = func(metadata.NodeSpec) bool
+type selector = func(topology.NodeSpec) bool
 
 func matchNode(id string) selector {
-	return func(node metadata.NodeSpec) bool { return node.ID == id }
+	return func(node topology.NodeSpec) bool { return node.ID == id }
 }
 
 func matchTarget(target string) selector {
-	return func(node metadata.NodeSpec) bool {
+	return func(node topology.NodeSpec) bool {
 		return slices.Contains([]string{node.ID, node.Host, node.Zone, node.Region}, target)
 	}
 }
 
 // editNodes returns an edit that applies change to each selected node.
-func editNodes(isSelected selector, change func(shard *Shard, node metadata.NodeSpec) error) func(*Shard) error {
+func editNodes(isSelected selector, change func(shard *Shard, node topology.NodeSpec) error) func(*Shard) error {
 	return func(shard *Shard) error {
 		for _, node := range shard.selectNodes(isSelected) {
 			if err := change(shard, node); err != nil {
@@ -88,14 +88,14 @@ func editNodes(isSelected selector, change func(shard *Shard, node metadata.Node
 }
 
 // waitForNodes returns a condition that holds when describe is empty for each selected node.
-func waitForNodes(isSelected selector, describe func(Shard, metadata.NodeSpec) string) func(Shard) (string, error) {
+func waitForNodes(isSelected selector, describe func(Shard, topology.NodeSpec) string) func(Shard) (string, error) {
 	return func(shard Shard) (string, error) {
-		return describeFirst(shard.selectNodes(isSelected), func(node metadata.NodeSpec) string { return describe(shard, node) }), nil
+		return describeFirst(shard.selectNodes(isSelected), func(node topology.NodeSpec) string { return describe(shard, node) }), nil
 	}
 }
 
 func setDrained(isSelected selector, isDrained bool) func(*Shard) error {
-	return editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+	return editNodes(isSelected, func(shard *Shard, node topology.NodeSpec) error {
 		node.Drained = isDrained
 		shard.Layout.Nodes[node.ID] = node
 		return nil
@@ -121,7 +121,7 @@ func buildRebalance() Stage {
 			return nil
 		},
 		describePending: func(shard Shard) (string, error) {
-			isWorking := func(node metadata.NodeSpec) bool { return shard.isUsable(node.ID) }
+			isWorking := func(node topology.NodeSpec) bool { return shard.isUsable(node.ID) }
 			return waitForNodes(isWorking, Shard.describePendingMove)(shard)
 		},
 	}
@@ -130,7 +130,7 @@ func buildRebalance() Stage {
 func buildRoleChange(isSelected selector, role shard.Role) Stage {
 	isPromotion := role == shard.RoleVoter // Voters that have missed a demotion may have elected that node.
 	return Stage{
-		edit: editNodes(isSelected, func(shard *Shard, node metadata.NodeSpec) error {
+		edit: editNodes(isSelected, func(shard *Shard, node topology.NodeSpec) error {
 			if node.Role == role {
 				return nil
 			}
@@ -140,7 +140,7 @@ func buildRoleChange(isSelected selector, role shard.Role) Stage {
 			setRole(shard.Layout, node, role)
 			return nil
 		}),
-		describePending: waitForNodes(isSelected, func(shard Shard, node metadata.NodeSpec) string {
+		describePending: waitForNodes(isSelected, func(shard Shard, node topology.NodeSpec) string {
 			if !shard.Health[node.ID].Reachable && !belongsInAckSet(node) && !shard.isInAckSet(node.ID) {
 				return "" // It takes the role when it returns.
 			}
@@ -150,7 +150,7 @@ func buildRoleChange(isSelected selector, role shard.Role) Stage {
 }
 
 // setRole changes node's role, and returns the choice of its parent to the planner.
-func setRole(layout metadata.Layout, node metadata.NodeSpec, role shard.Role) {
+func setRole(layout topology.Layout, node topology.NodeSpec, role shard.Role) {
 	isExcluded, isVoter := node.NeverPrimary || node.Role == shard.RoleVoter && !node.Promotable, role == shard.RoleVoter
 	node.Role, node.Promotable, node.NeverPrimary = role, isVoter && !isExcluded, !isVoter && isExcluded
 	layout.Nodes[node.ID] = node

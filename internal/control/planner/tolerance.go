@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // MeasureTolerance returns how many of the working members may fail at once, given
@@ -67,11 +67,11 @@ func (s Shard) predictTolerance() adminapi.Tolerance {
 }
 
 func (s Shard) measureTolerance(membership durability.Membership) adminapi.Tolerance {
-	working := s.selectNodes(func(node metadata.NodeSpec) bool {
+	working := s.selectNodes(func(node topology.NodeSpec) bool {
 		return belongsInAckSet(node) && s.Health[node.ID].Reachable && !s.Health[node.ID].Status.IsSyncStalled && findOutcome(s, node.ID) != Down
 	})
-	getLocation := func(voter metadata.NodeSpec) (string, string) { return voter.ID, voter.Zone }
-	return MeasureTolerance(working, getLocation, func(survivors []metadata.NodeSpec) bool {
+	getLocation := func(voter topology.NodeSpec) (string, string) { return voter.ID, voter.Zone }
+	return MeasureTolerance(working, getLocation, func(survivors []topology.NodeSpec) bool {
 		isPresent := func(member durability.Member) bool {
 			return slices.ContainsFunc(survivors, matchNode(member.ID)) && s.answersFor(member)
 		}

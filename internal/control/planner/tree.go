@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -37,13 +37,13 @@ const (
 // is down, lagging, drained or gone, or which has a stable parent of a better
 // tier. It keeps the tree acyclic and follows pins while they are usable. On a
 // paused shard it acts only on drains and removals.
-func Repair(shard Shard) metadata.Layout {
+func Repair(shard Shard) topology.Layout {
 	return newTree(shard).arrange()
 }
 
 // Rebalance is Repair that also evens out the children of equal parents, and
 // does not wait for parents to be stable.
-func Rebalance(shard Shard) metadata.Layout {
+func Rebalance(shard Shard) topology.Layout {
 	t := newTree(shard)
 	t.isBalancing = true
 	return t.arrange()
@@ -52,7 +52,7 @@ func Rebalance(shard Shard) metadata.Layout {
 // tree is a shard whose layout is a copy under construction.
 type tree struct {
 	Shard
-	nodes       []metadata.NodeSpec
+	nodes       []topology.NodeSpec
 	isBalancing bool
 }
 
@@ -61,13 +61,13 @@ func newTree(shardView Shard) *tree {
 	// Parents are placed before their children.
 	roleOrder := []shard.Role{shard.RoleVoter, shard.RoleRelay, shard.RoleReader}
 	nodes := shardView.Layout.ListNodes()
-	slices.SortStableFunc(nodes, func(a, b metadata.NodeSpec) int {
+	slices.SortStableFunc(nodes, func(a, b topology.NodeSpec) int {
 		return cmp.Compare(slices.Index(roleOrder, a.Role), slices.Index(roleOrder, b.Role))
 	})
 	return &tree{Shard: shardView, nodes: nodes}
 }
 
-func (t *tree) arrange() metadata.Layout {
+func (t *tree) arrange() topology.Layout {
 	isObsolete := func(child, parent string) bool {
 		return child == t.Record.Primary || !t.hasNode(child) || parent != "" && !t.hasNode(parent)
 	}
@@ -87,7 +87,7 @@ func (t *tree) arrange() metadata.Layout {
 	return t.Layout
 }
 
-func setParent(layout metadata.Layout, child, parent string) {
+func setParent(layout topology.Layout, child, parent string) {
 	if parent == "" {
 		delete(layout.Parents, child)
 	} else {
@@ -100,7 +100,7 @@ func (t *tree) hasNode(id string) bool {
 	return found
 }
 
-func (t *tree) chooseParent(child metadata.NodeSpec) string {
+func (t *tree) chooseParent(child topology.NodeSpec) string {
 	if child.ID == t.Record.Primary {
 		return ""
 	}
@@ -126,7 +126,7 @@ func (t *tree) chooseParent(child metadata.NodeSpec) string {
 
 // hasFailed reports whether child should leave parent for being in one of the
 // conditions. A child that is down too stays: both are usually cut off together.
-func (t *tree) hasFailed(child metadata.NodeSpec, parent string, conditions ...Condition) bool {
+func (t *tree) hasFailed(child topology.NodeSpec, parent string, conditions ...Condition) bool {
 	return !t.Layout.Paused && t.Health[child.ID].Reachable && slices.Contains(conditions, t.Health[parent].Condition)
 }
 
@@ -138,7 +138,7 @@ func (t *tree) isSettled(id string) bool {
 	return !t.Layout.Paused && t.Health[id].Condition == Stable
 }
 
-func (t *tree) canFollowPin(child metadata.NodeSpec, pin string) bool {
+func (t *tree) canFollowPin(child topology.NodeSpec, pin string) bool {
 	switch {
 	case pin == "":
 		return true
@@ -154,7 +154,7 @@ func (t *tree) canFollowPin(child metadata.NodeSpec, pin string) bool {
 
 // isConnected reports whether frames reach parent from the primary without
 // passing child or a node that has failed or is still to be placed.
-func (t *tree) isConnected(child metadata.NodeSpec, parent string) bool {
+func (t *tree) isConnected(child topology.NodeSpec, parent string) bool {
 	return !slices.ContainsFunc(t.listPath(parent), func(id string) bool {
 		node, condition := t.Layout.Nodes[id], t.Health[id].Condition
 		_, isPinned := t.Layout.Pins[id]
@@ -164,7 +164,7 @@ func (t *tree) isConnected(child metadata.NodeSpec, parent string) bool {
 }
 
 // findBestParent returns the best eligible parent for child, or "" if there is none.
-func (t *tree) findBestParent(child metadata.NodeSpec, isEligible func(id string) bool) string {
+func (t *tree) findBestParent(child topology.NodeSpec, isEligible func(id string) bool) string {
 	var bestID string
 	var bestCost []int
 	for _, parent := range t.nodes {
@@ -180,14 +180,14 @@ func (t *tree) findBestParent(child metadata.NodeSpec, isEligible func(id string
 }
 
 // isImprovement lets a repair move a child only for a better tier.
-func (t *tree) isImprovement(child metadata.NodeSpec, current, candidate string) bool {
+func (t *tree) isImprovement(child topology.NodeSpec, current, candidate string) bool {
 	currentCost, candidateCost := t.getCost(child, t.Layout.Nodes[current]), t.getCost(child, t.Layout.Nodes[candidate])
 	return candidateCost[0] < currentCost[0] || t.isBalancing && slices.Compare(candidateCost, currentCost) < 0
 }
 
 // getCost orders parents by tier, depth, load and zone. A relay of a reader's
 // own zone counts as unloaded until it has its share of the region's readers.
-func (t *tree) getCost(child, parent metadata.NodeSpec) []int {
+func (t *tree) getCost(child, parent topology.NodeSpec) []int {
 	parentTier, load := t.getTier(child, parent), t.countChildren(parent.ID, child.ID)
 	if parentTier == tierLocalRelay && parent.Zone == child.Zone &&
 		load*t.countInRegion(shard.RoleRelay, child.Region) < t.countInRegion(shard.RoleReader, child.Region) {
@@ -206,7 +206,7 @@ func (t *tree) countInRegion(role shard.Role, region string) int {
 	return count
 }
 
-func (t *tree) getTier(child, parent metadata.NodeSpec) tier {
+func (t *tree) getTier(child, parent topology.NodeSpec) tier {
 	isLocal, isRelay := child.Region == parent.Region, child.Role == shard.RoleRelay
 	result := tierOther
 	switch {
@@ -233,7 +233,7 @@ func (t *tree) getTier(child, parent metadata.NodeSpec) tier {
 
 // countPlaced counts the nodes other than excluded for which matches is true
 // of the node and its parent.
-func (t *tree) countPlaced(excluded metadata.NodeSpec, matches func(node, parent metadata.NodeSpec) bool) int {
+func (t *tree) countPlaced(excluded topology.NodeSpec, matches func(node, parent topology.NodeSpec) bool) int {
 	count := 0
 	for id, parent := range t.Layout.Parents {
 		if id != excluded.ID && matches(t.Layout.Nodes[id], t.Layout.Nodes[parent]) {
@@ -244,8 +244,8 @@ func (t *tree) countPlaced(excluded metadata.NodeSpec, matches func(node, parent
 }
 
 // countOtherFeeds counts the working relays of relay's region that stream from another region.
-func (t *tree) countOtherFeeds(relay metadata.NodeSpec) int {
-	return t.countPlaced(relay, func(node, parent metadata.NodeSpec) bool {
+func (t *tree) countOtherFeeds(relay topology.NodeSpec) int {
+	return t.countPlaced(relay, func(node, parent topology.NodeSpec) bool {
 		condition := t.Health[node.ID].Condition
 		return node.Role == shard.RoleRelay && node.Region == relay.Region && parent.Region != relay.Region &&
 			!node.Drained && condition != Down && condition != Lagging
@@ -254,10 +254,10 @@ func (t *tree) countOtherFeeds(relay metadata.NodeSpec) int {
 
 // countZoneOverlap breaks ties. A distant child avoids the zones that already
 // feed its region, and a local child prefers its own zone.
-func (t *tree) countZoneOverlap(child, candidate metadata.NodeSpec) int {
+func (t *tree) countZoneOverlap(child, candidate topology.NodeSpec) int {
 	switch {
 	case child.Region != candidate.Region:
-		return t.countPlaced(child, func(node, parent metadata.NodeSpec) bool {
+		return t.countPlaced(child, func(node, parent topology.NodeSpec) bool {
 			return node.Region == child.Region && parent.Region == candidate.Region && parent.Zone == candidate.Zone
 		})
 	case child.Zone != candidate.Zone:

@@ -10,8 +10,8 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 func expectChildCounts(t *testing.T, shard Shard, expected map[string]int) {
@@ -128,7 +128,7 @@ func TestPausedShardMovesOnlyForOperators(t *testing.T) {
 func TestFanOutIsBounded(t *testing.T) {
 	shardView := newShard(0)
 	for index := range 60 {
-		reader := metadata.NodeSpec{ID: fmt.Sprint("added", index), Role: shard.RoleReader, Region: "east"}
+		reader := topology.NodeSpec{ID: fmt.Sprint("added", index), Role: shard.RoleReader, Region: "east"}
 		shardView = mustExecute(t, shardView, adminapi.Request{Kind: adminapi.KindAddNode, Node: &reader})
 	}
 	for id := range shardView.Layout.Nodes {
@@ -177,7 +177,7 @@ func TestProperties(t *testing.T) {
 				shard = repair(setCondition(shard, condition, drawNode(t, shard)))
 			},
 			"failover": func(t *rapid.T) {
-				voters := listIDs(shard.selectNodes(func(node metadata.NodeSpec) bool { return node.Promotable && !node.Drained }))
+				voters := listIDs(shard.selectNodes(func(node topology.NodeSpec) bool { return node.Promotable && !node.Drained }))
 				if len(voters) == 0 {
 					t.Skip("no voter is eligible")
 				}
@@ -213,7 +213,7 @@ func TestProperties(t *testing.T) {
 
 // drawNode favours the voters and relays, whose changes move other nodes.
 func drawNode(t *rapid.T, shardView Shard) string {
-	inner := shardView.selectNodes(func(node metadata.NodeSpec) bool { return node.Role != shard.RoleReader })
+	inner := shardView.selectNodes(func(node topology.NodeSpec) bool { return node.Role != shard.RoleReader })
 	return rapid.SampledFrom(listIDs(slices.Concat(inner, inner, shardView.Layout.ListNodes()))).Draw(t, "node")
 }
 

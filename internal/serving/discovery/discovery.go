@@ -16,9 +16,9 @@ import (
 
 	"example.com/cascade/internal/base/hedge"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -38,10 +38,10 @@ type Table struct {
 	ownShard  int
 	query     QueryFunc
 	requests  wakeup.Signal
-	merged    atomic.Pointer[metadata.Routes]
+	merged    atomic.Pointer[topology.Routes]
 
 	mutex  sync.Mutex
-	stored *metadata.Routes
+	stored *topology.Routes
 	shards map[int]*remoteShard
 }
 
@@ -60,10 +60,10 @@ func NewTable(clusterID string, ownShard int, query QueryFunc) *Table {
 }
 
 // Load returns the newest routes known, or nil before the first Swap.
-func (t *Table) Load() *metadata.Routes { return t.merged.Load() }
+func (t *Table) Load() *topology.Routes { return t.merged.Load() }
 
 // Swap records the store's routes, and returns its previous ones.
-func (t *Table) Swap(stored *metadata.Routes) (previous *metadata.Routes) {
+func (t *Table) Swap(stored *topology.Routes) (previous *topology.Routes) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous, t.stored = t.stored, stored
@@ -72,7 +72,7 @@ func (t *Table) Swap(stored *metadata.Routes) (previous *metadata.Routes) {
 }
 
 func (t *Table) mergeLocked() {
-	merged := &metadata.Routes{Shards: slices.Clone(t.stored.Shards)}
+	merged := &topology.Routes{Shards: slices.Clone(t.stored.Shards)}
 	for index := range merged.Shards {
 		if remote := t.shards[index]; remote != nil && remote.route.Epoch > merged.Shards[index].Epoch {
 			merged.Shards[index].SetPrimary(remote.route.Epoch, remote.route.Primary)
@@ -126,11 +126,11 @@ func (t *Table) getShard(index int) *remoteShard {
 	return t.shards[index]
 }
 
-func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard, members []metadata.NodeSpec) {
+func (t *Table) verifyShard(ctx context.Context, index int, remote *remoteShard, members []topology.NodeSpec) {
 	defer remote.isQuerying.Store(false)
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	voters := slices.DeleteFunc(slices.Clone(members), func(node metadata.NodeSpec) bool { return node.Role != shard.RoleVoter })
+	voters := slices.DeleteFunc(slices.Clone(members), func(node topology.NodeSpec) bool { return node.Role != shard.RoleVoter })
 	policy := hedge.Policy{TargetCount: len(voters), MaxAttempts: len(voters), Preferred: &remote.preferredVoter, Delay: hedgeDelay}
 	route, err := hedge.Do(ctx, policy, func(ctx context.Context, voterIndex int) (nodeapi.Route, error) {
 		route, err := t.query(ctx, voters[voterIndex].AdminAddress)

@@ -8,20 +8,20 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // newRoutes returns shards of five voters, whose admin address is "SHARD VOTER".
-func newRoutes(shardCount int, epoch gtid.Epoch) *metadata.Routes {
-	routes := metadata.NewRoutes(shardCount)
+func newRoutes(shardCount int, epoch gtid.Epoch) *topology.Routes {
+	routes := topology.NewRoutes(shardCount)
 	for index := range routes.Shards {
 		routes.Shards[index].SetPrimary(epoch, "stored")
 		for voter := range 5 {
 			routes.Shards[index].Nodes = append(routes.Shards[index].Nodes,
-				metadata.NodeSpec{Role: shard.RoleVoter, AdminAddress: fmt.Sprint(index, voter)})
+				topology.NodeSpec{Role: shard.RoleVoter, AdminAddress: fmt.Sprint(index, voter)})
 		}
 	}
 	return routes

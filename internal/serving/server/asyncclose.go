@@ -23,7 +23,7 @@ const (
 
 // primaryTracker remembers when some shard's primary last changed. It is safe for concurrent use.
 type primaryTracker struct {
-	topology *topology
+	topology *topologyView
 
 	mutex sync.Mutex
 	// primaries is indexed by shard, and has "" until one is known.

@@ -11,22 +11,22 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/topology"
 )
 
 // maxWaitPrimaryTimeout caps the timeout_ms of CASCADE.WAITPRIMARY.
 const maxWaitPrimaryTimeout = time.Hour
 
-var topologyWriters = map[string]func(*topology, *resp.Writer, []shardView){
-	"slots":  (*topology).writeClusterSlots,
-	"shards": (*topology).writeClusterShards,
-	"nodes":  (*topology).writeClusterNodes,
-	"info":   (*topology).writeClusterInfo,
+var topologyWriters = map[string]func(*topologyView, *resp.Writer, []shardView){
+	"slots":  (*topologyView).writeClusterSlots,
+	"shards": (*topologyView).writeClusterShards,
+	"nodes":  (*topologyView).writeClusterNodes,
+	"info":   (*topologyView).writeClusterInfo,
 }
 
 // formatNodeID returns the 40 hexadecimal digits that clients expect as a node's identifier.
@@ -35,7 +35,7 @@ func formatNodeID(nodeID string) string {
 	return hex.EncodeToString(hash[:20])
 }
 
-func splitAddress(node metadata.NodeSpec) (host string, port int64) {
+func splitAddress(node topology.NodeSpec) (host string, port int64) {
 	host, portText, _ := net.SplitHostPort(node.ClientAddress) // The configuration has validated the address.
 	port, _ = strconv.ParseInt(portText, 10, 64)
 	return host, port
@@ -64,7 +64,7 @@ func runCluster(c *connection, operands [][]byte) {
 	}
 }
 
-func (t *topology) writeClusterSlots(replies *resp.Writer, shards []shardView) {
+func (t *topologyView) writeClusterSlots(replies *resp.Writer, shards []shardView) {
 	replies.WriteArray(len(shards))
 	for _, shard := range shards {
 		replies.WriteArray(2 + len(shard.members))
@@ -77,7 +77,7 @@ func (t *topology) writeClusterSlots(replies *resp.Writer, shards []shardView) {
 	}
 }
 
-func (t *topology) writeClusterShards(replies *resp.Writer, shards []shardView) {
+func (t *topologyView) writeClusterShards(replies *resp.Writer, shards []shardView) {
 	replies.WriteArray(len(shards))
 	for _, shard := range shards {
 		replies.WriteMap(2)
@@ -98,7 +98,7 @@ func (t *topology) writeClusterShards(replies *resp.Writer, shards []shardView) 
 	}
 }
 
-func (t *topology) writeClusterNodes(replies *resp.Writer, shards []shardView) {
+func (t *topologyView) writeClusterNodes(replies *resp.Writer, shards []shardView) {
 	var text strings.Builder
 	selfID := t.options.NodeID
 	for _, shard := range shards {
@@ -124,7 +124,7 @@ func (t *topology) writeClusterNodes(replies *resp.Writer, shards []shardView) {
 
 // writeClusterInfo reports "ok" while any shard has a primary: clients refuse to
 // connect to a failed cluster, and the other shards do not depend on a failed one.
-func (t *topology) writeClusterInfo(replies *resp.Writer, shards []shardView) {
+func (t *topologyView) writeClusterInfo(replies *resp.Writer, shards []shardView) {
 	state, slotCount, nodeCount, epoch := "fail", 0, 0, gtid.Epoch(0)
 	for _, shard := range shards {
 		state, epoch = "ok", max(epoch, shard.Epoch)
@@ -150,7 +150,7 @@ func runRoute(c *connection, operands [][]byte) {
 	}
 	route := c.server.topology.getRoute(routes, int(shard))
 	primary, _ := route.FindNode(route.Primary)
-	nodes := slices.DeleteFunc(slices.Clone(route.Nodes), func(node metadata.NodeSpec) bool {
+	nodes := slices.DeleteFunc(slices.Clone(route.Nodes), func(node topology.NodeSpec) bool {
 		return node.Drained && node.ID != route.Primary
 	})
 	c.replies.WriteArray(4)

@@ -12,8 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/valkey-io/valkey-go"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
@@ -46,8 +46,8 @@ func TestTopologyReplies(t *testing.T) {
 }
 
 // newFleetRoutes returns 64 shards of 29 nodes.
-func newFleetRoutes() *metadata.Routes {
-	routes := metadata.NewRoutes(64)
+func newFleetRoutes() *topology.Routes {
+	routes := topology.NewRoutes(64)
 	for shardID := range routes.Shards {
 		route := &routes.Shards[shardID]
 		for _, kind := range []struct {
@@ -128,10 +128,10 @@ func TestClusterClientsConnect(t *testing.T) {
 	}
 	addresses := []string{listener.Addr().String()}
 	f := startFixture(t, Options{}, listener)
-	routes := metadata.NewRoutes(2)
+	routes := topology.NewRoutes(2)
 	for shard := range routes.Shards {
 		routes.Shards[shard].Epoch, routes.Shards[shard].Primary = 1, executortest.NodeID
-		routes.Shards[shard].Nodes = []metadata.NodeSpec{{ID: executortest.NodeID, ClientAddress: addresses[0]}}
+		routes.Shards[shard].Nodes = []topology.NodeSpec{{ID: executortest.NodeID, ClientAddress: addresses[0]}}
 	}
 	f.routes.Store(routes)
 

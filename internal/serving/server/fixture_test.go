@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/eventloop/eventlooptest"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
@@ -31,15 +31,15 @@ const (
 // batchTimeout exceeds the time for which the executor keeps a batch open.
 const batchTimeout = 10 * time.Millisecond
 
-func newNodeSpec(id string, role shard.Role, region string) metadata.NodeSpec {
-	return metadata.NodeSpec{ID: id, Role: role, Region: region, ClientAddress: id + ":6379"}
+func newNodeSpec(id string, role shard.Role, region string) topology.NodeSpec {
+	return topology.NodeSpec{ID: id, Role: role, Region: region, ClientAddress: id + ":6379"}
 }
 
-func newTestRoutes() *metadata.Routes {
-	routes := metadata.NewRoutes(2)
+func newTestRoutes() *topology.Routes {
+	routes := topology.NewRoutes(2)
 	routes.Shards[0].Epoch, routes.Shards[0].Primary = 7, "foreign"
-	routes.Shards[0].Nodes = []metadata.NodeSpec{newNodeSpec("foreign", shard.RoleVoter, "home")}
-	routes.Shards[1].Nodes = []metadata.NodeSpec{
+	routes.Shards[0].Nodes = []topology.NodeSpec{newNodeSpec("foreign", shard.RoleVoter, "home")}
+	routes.Shards[1].Nodes = []topology.NodeSpec{
 		newNodeSpec("far", shard.RoleReader, "remote"),
 		newNodeSpec("other", shard.RoleVoter, "home"),
 		newNodeSpec(executortest.NodeID, shard.RoleVoter, "home"),
@@ -51,7 +51,7 @@ type fixture struct {
 	*executortest.Node
 	t      *testing.T
 	server *Server
-	routes atomic.Pointer[metadata.Routes]
+	routes atomic.Pointer[topology.Routes]
 	pipes  pipeListener
 	// stop ends the server and the executor, and waits for both.
 	stop func()

@@ -33,7 +33,7 @@ type forwarder struct {
 	// ctx is that of Server.Serve.
 	ctx         context.Context
 	options     *Options
-	topology    *topology
+	topology    *topologyView
 	metrics     *metrics
 	connections *registry
 	// isStopping is set by WaitForRedirects.

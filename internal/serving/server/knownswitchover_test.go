@@ -15,7 +15,7 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"example.com/cascade/internal/base/knownissuetest"
-	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/model/topology"
 )
 
 // The tests in this file show the README's known issues of direct libraries at a switchover, and are expected to fail.
@@ -149,7 +149,7 @@ func TestNewWriteSucceedsAfterCloseOfAsyncio(t *testing.T) {
 
 // The library closes the pool of an omitted node after a minute, between the third and the last attempt of Watch.
 func TestWatchOfGoRedisReportsNoFalseSuccessAfterRemovalOfPrimary(t *testing.T) {
-	watchOnDeadPrimary := func(editRoute func(*metadata.Routes)) (hasRun bool, err error) {
+	watchOnDeadPrimary := func(editRoute func(*topology.Routes)) (hasRun bool, err error) {
 		runServer(t, Options{}, func(f *fixture) {
 			f.Follow(2, "other")
 			var isReloading atomic.Bool
@@ -180,9 +180,9 @@ func TestWatchOfGoRedisReportsNoFalseSuccessAfterRemovalOfPrimary(t *testing.T) 
 		})
 		return hasRun, err
 	}
-	if _, err := watchOnDeadPrimary(func(routes *metadata.Routes) { routes.Shards[1].Unavailable = []string{"other"} }); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := watchOnDeadPrimary(func(routes *topology.Routes) { routes.Shards[1].Unavailable = []string{"other"} }); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("with a listed node, Watch returned error=%v, expected that of the dial", err)
 	}
-	hasRun, err := watchOnDeadPrimary(func(routes *metadata.Routes) { routes.Shards[1].Nodes = slices.Delete(routes.Shards[1].Nodes, 1, 2) })
+	hasRun, err := watchOnDeadPrimary(func(routes *topology.Routes) { routes.Shards[1].Nodes = slices.Delete(routes.Shards[1].Nodes, 1, 2) })
 	knownissuetest.ExpectFailure(t, !hasRun && err == nil, "Watch returned error=%v with has_run=%t", err, hasRun)
 }

@@ -5,13 +5,13 @@ import (
 	"context"
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
 )
 
@@ -39,7 +39,7 @@ type router struct {
 // part is loaded on first use, so after those requests arrived.
 type nodeView struct {
 	flushCount  uint64
-	routes      *metadata.Routes
+	routes      *topology.Routes
 	hasProgress bool
 	progress    shard.Progress
 	isDrained   bool
@@ -53,7 +53,7 @@ func (r *router) getView() *nodeView {
 	return &r.view
 }
 
-func (r *router) getRoutes() *metadata.Routes {
+func (r *router) getRoutes() *topology.Routes {
 	view := r.getView()
 	if view.routes == nil {
 		view.routes = r.server.options.Routes()

@@ -22,10 +22,10 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/replayguard"
@@ -51,7 +51,7 @@ type Options struct {
 	// Log holds the transactions of the change feed.
 	Log *wal.Log
 	// Routes returns the current routes, or nil until they are known.
-	Routes func() *metadata.Routes
+	Routes func() *topology.Routes
 	// VerifyRoutes is called when a client is told of another shard's primary. It
 	// must not block, and may be nil.
 	VerifyRoutes func()
@@ -88,7 +88,7 @@ type Server struct {
 	tlsConfig  *tls.Config
 	newPoller  func() (eventloop.Poller, error)
 
-	topology    *topology
+	topology    *topologyView
 	memory      *memoryPool
 	scheduler   *scheduler
 	forwarder   *forwarder
@@ -123,7 +123,7 @@ func New(options Options) *Server {
 	}
 	s.connections.clock = s.clock
 	s.connections.limit.Store(int64(options.MaxConnections))
-	s.topology = &topology{&s.options}
+	s.topology = &topologyView{&s.options}
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
 	s.forwarder = newForwarder(s)

@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -33,11 +33,11 @@ const (
 	Isolated
 )
 
-// topology is the node's knowledge of who serves which slots.
-type topology struct{ options *Options }
+// topologyView is the node's knowledge of who serves which slots.
+type topologyView struct{ options *Options }
 
 // checkRoutes reports whether routes is known, and otherwise replies.
-func (t *topology) checkRoutes(replies *resp.Writer, routes *metadata.Routes) bool {
+func (t *topologyView) checkRoutes(replies *resp.Writer, routes *topology.Routes) bool {
 	if routes == nil {
 		t.options.Executor.WriteRefusal(replies, "loading", errorcode.Loading.Sprintf("The node has not yet read the cluster's routes from the store"))
 	}
@@ -45,20 +45,20 @@ func (t *topology) checkRoutes(replies *resp.Writer, routes *metadata.Routes) bo
 }
 
 // findSelf returns the zero NodeSpec if routes is nil or does not list this node.
-func (t *topology) findSelf(routes *metadata.Routes) metadata.NodeSpec {
+func (t *topologyView) findSelf(routes *topology.Routes) topology.NodeSpec {
 	return t.findShardMember(routes, t.options.NodeID)
 }
 
-func (t *topology) findShardMember(routes *metadata.Routes, nodeID string) metadata.NodeSpec {
+func (t *topologyView) findShardMember(routes *topology.Routes, nodeID string) topology.NodeSpec {
 	if routes == nil || t.options.Shard >= len(routes.Shards) {
-		return metadata.NodeSpec{}
+		return topology.NodeSpec{}
 	}
 	node, _ := routes.Shards[t.options.Shard].FindNode(nodeID)
 	return node
 }
 
 // findPeerAddress implements executor.Stream.FindAddress.
-func (t *topology) findPeerAddress(nodeID string) string {
+func (t *topologyView) findPeerAddress(nodeID string) string {
 	if nodeID == t.options.NodeID {
 		return ""
 	}
@@ -66,15 +66,15 @@ func (t *topology) findPeerAddress(nodeID string) string {
 }
 
 // getOwnAddress implements executor.Stream.GetOwnAddress.
-func (t *topology) getOwnAddress() string { return t.findSelf(t.options.Routes()).ClientAddress }
+func (t *topologyView) getOwnAddress() string { return t.findSelf(t.options.Routes()).ClientAddress }
 
 // shardView is one shard as a client is told about it.
 type shardView struct {
-	metadata.ShardRoute
+	topology.ShardRoute
 	// members starts with the primary.
-	members []metadata.NodeSpec
+	members []topology.NodeSpec
 	// failedVoters is empty until addFailedVoters. Only CLUSTER SHARDS lists them.
-	failedVoters []metadata.NodeSpec
+	failedVoters []topology.NodeSpec
 }
 
 // addFailedVoters keeps go-redis from closing its pool of a former primary. A ClusterClient.Watch
@@ -92,7 +92,7 @@ func addFailedVoters(shards []shardView) {
 
 // getRoute returns the route of shard. A node learns its own shard's primary from
 // replication, usually before the store's watch reports it.
-func (t *topology) getRoute(routes *metadata.Routes, shard int) metadata.ShardRoute {
+func (t *topologyView) getRoute(routes *topology.Routes, shard int) topology.ShardRoute {
 	route := routes.Shards[shard]
 	if shard == t.options.Shard {
 		if progress := t.options.Executor.Progress(); progress.PrimaryEpoch > route.Epoch {
@@ -106,7 +106,7 @@ func (t *topology) getRoute(routes *metadata.Routes, shard int) metadata.ShardRo
 // the client's region. That is the one in its name, or else this node's.
 //
 // A node that has lost its shard has probably been replaced, so it does not name itself.
-func (t *topology) listShards(routes *metadata.Routes, clientName string, clientAddress net.Addr) []shardView {
+func (t *topologyView) listShards(routes *topology.Routes, clientName string, clientAddress net.Addr) []shardView {
 	t.options.VerifyRoutes()
 	connectivity := t.options.GetConnectivity()
 	if connectivity == Isolated {
@@ -122,7 +122,7 @@ func (t *topology) listShards(routes *metadata.Routes, clientName string, client
 	for shard := range routes.Shards {
 		route := t.getRoute(routes, shard)
 		if primary, ok := route.FindNode(route.Primary); ok && (connectivity == Connected || primary.ID != t.options.NodeID) {
-			members := append([]metadata.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
+			members := append([]topology.NodeSpec{primary}, selectReplicas(route, region, clientHash)...)
 			shards = append(shards, shardView{ShardRoute: route, members: members})
 		}
 	}
@@ -135,10 +135,10 @@ func (t *topology) listShards(routes *metadata.Routes, clientName string, client
 //
 // The previous primary is left out: clients reload the topology right after a
 // failover, before it is reported unavailable, and some never reload again.
-func selectReplicas(route metadata.ShardRoute, region string, clientHash uint64) []metadata.NodeSpec {
-	var selected []metadata.NodeSpec
+func selectReplicas(route topology.ShardRoute, region string, clientHash uint64) []topology.NodeSpec {
+	var selected []topology.NodeSpec
 	for _, role := range []shard.Role{shard.RoleReader, shard.RoleRelay, shard.RoleVoter} {
-		candidates := make([]*metadata.NodeSpec, 0, 32)
+		candidates := make([]*topology.NodeSpec, 0, 32)
 		for index := range route.Nodes {
 			if node := &route.Nodes[index]; node.Role == role && node.Region == region && isListable(route, node) {
 				candidates = append(candidates, node)
@@ -152,6 +152,6 @@ func selectReplicas(route metadata.ShardRoute, region string, clientHash uint64)
 }
 
 // isListable reports whether clients should send reads to node.
-func isListable(route metadata.ShardRoute, node *metadata.NodeSpec) bool {
+func isListable(route topology.ShardRoute, node *topology.NodeSpec) bool {
 	return !node.Drained && node.ID != route.Primary && node.ID != route.PreviousPrimary && !slices.Contains(route.Unavailable, node.ID)
 }

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 const (
@@ -23,9 +23,9 @@ const (
 // controller does the I/O of package controller, beside the store, and leaves the decisions to package planner.
 type controller struct {
 	*simulation
-	layout metadata.Layout
+	layout topology.Layout
 	// specs describes each node as the cluster file does.
-	specs []metadata.NodeSpec
+	specs []topology.NodeSpec
 	// hasAccessControl keeps the nodes outside the layout from the store.
 	hasAccessControl bool
 	health           map[string]planner.Health
@@ -81,14 +81,14 @@ func (c *controller) isMember(id string) bool { return c.layout.Nodes[id].ID != 
 
 // isRouted reports whether the store sends clients to node id.
 func (c *controller) isRouted(id string) bool {
-	return !c.store.isRestored && slices.ContainsFunc(c.layout.ListRoutedNodes(), func(spec metadata.NodeSpec) bool { return spec.ID == id && !spec.Drained })
+	return !c.store.isRestored && slices.ContainsFunc(c.layout.ListRoutedNodes(), func(spec topology.NodeSpec) bool { return spec.ID == id && !spec.Drained })
 }
 
 func (c *controller) listMembers() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !c.isMember(n.id) })
 }
 
-func (c *controller) writeLayout(layout metadata.Layout) {
+func (c *controller) writeLayout(layout topology.Layout) {
 	c.store.revision++
 	layout.Revision = c.store.revision
 	c.layout, c.store.plan = layout, layout.BuildPlan()
@@ -106,7 +106,7 @@ func (c *controller) requestStore(execute func()) {
 	})
 }
 
-func (c *controller) swapLayout(layout metadata.Layout) {
+func (c *controller) swapLayout(layout topology.Layout) {
 	if revision := c.layout.Revision; !layout.Equal(c.layout) {
 		c.requestStore(func() {
 			if c.layout.Revision == revision {
@@ -139,7 +139,7 @@ func (p *process) getNodeStatus() nodeapi.NodeStatus {
 // observeShard reads the store and polls the nodes.
 func (c *controller) observeShard() planner.Shard {
 	view := planner.Shard{
-		Shard:  metadata.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored},
+		Shard:  topology.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored},
 		Health: map[string]planner.Health{}, MinAckSetSize: c.config.minAckSetSize,
 	}
 	now, members := startTime.Add(c.now), c.listMembers()
@@ -217,7 +217,7 @@ func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest)
 // submitRequest starts an operation other than a recovery, unless the planner refuses it.
 func (c *controller) submitRequest(request adminapi.Request) {
 	view := c.observeShard()
-	fleet := map[int]metadata.Shard{0: view.Shard}
+	fleet := map[int]topology.Shard{0: view.Shard}
 	var steps []adminapi.Step
 	_, err := planner.SelectShards(request, fleet)
 	if err == nil {

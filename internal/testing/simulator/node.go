@@ -3,10 +3,10 @@ package simulator
 import (
 	"time"
 
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/election"
 )
 
@@ -40,7 +40,7 @@ type node struct {
 	savedPlan   shard.Plan
 	savedRecord shard.Record
 	// savedLayout is the rest of that view, under a controller.
-	savedLayout metadata.Layout
+	savedLayout topology.Layout
 
 	// hostMarks is in the machine's memory (E15).
 	hostMarks shard.Marks

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // machineFaults are the faults that need no operator, apart from forged frames and jumps of a clock, which a recovery's report takes at face value.
@@ -69,7 +69,7 @@ func RunOperations(seed uint64, trace io.Writer) (Statistics, error) {
 }
 
 // startSpare starts a node outside the shard, if there is one, and returns it as a new member. A removed one keeps its disk.
-func (c *controller) startSpare() *metadata.NodeSpec {
+func (c *controller) startSpare() *topology.NodeSpec {
 	spares := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return c.isMember(n.id) })
 	if len(spares) == 0 {
 		spares = c.nodes

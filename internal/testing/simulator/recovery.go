@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // isRecovering is true from a restore of the store until the next publication.
@@ -196,11 +196,11 @@ func (s *store) awaitFailover(history gtid.Set) {
 
 // pollShard returns the controller's view of the shard.
 func (s *store) pollShard() planner.Shard {
-	layout := metadata.NewLayout(nil, s.plan.Rule)
+	layout := topology.NewLayout(nil, s.plan.Rule)
 	layout.PreferredPrimary, layout.Paused, layout.RecoveryEpoch = s.plan.PreferredPrimary, s.plan.FailoverPaused, s.recoveryEpoch
 	health := map[string]planner.Health{}
 	for index, peer := range s.plan.Peers {
-		layout.Nodes[peer.ID] = metadata.NodeSpec{
+		layout.Nodes[peer.ID] = topology.NodeSpec{
 			ID: peer.ID, Role: peer.Role, Host: peer.ID, Zone: peer.Zone, Region: peer.Region, Promotable: peer.Promotable, Drained: peer.Drained,
 		}
 		if peer.Parent != "" {
@@ -211,7 +211,7 @@ func (s *store) pollShard() planner.Shard {
 		}
 	}
 	return planner.Shard{
-		Shard:  metadata.Shard{Record: s.record, Layout: layout, Restored: s.isRestored},
+		Shard:  topology.Shard{Record: s.record, Layout: layout, Restored: s.isRestored},
 		Health: health, MinAckSetSize: s.config.minAckSetSize,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -27,7 +28,7 @@ func (p *process) authorizesPeer(id string, mustVote bool) bool {
 	}
 	index := p.findPeerIndex(id)
 	return index >= 0 && (!mustVote ||
-		metadata.MayVote(metadata.NodeSpec{ID: id, Role: p.savedPlan.Peers[index].Role}, p.savedRecord) || slices.Contains(p.replica.ListMemberIDs(), id))
+		metadata.MayVote(topology.NodeSpec{ID: id, Role: p.savedPlan.Peers[index].Role}, p.savedRecord) || slices.Contains(p.replica.ListMemberIDs(), id))
 }
 
 func (p *process) authorizesFeed(c *connection) bool {

@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // simulatedSuffix ends the admin address of a simulated node.
@@ -58,7 +59,7 @@ func Start(ctx context.Context, t testing.TB, cluster *config.Cluster, store *me
 			IsDown: make(map[string]bool), IsSilent: make(map[string]bool), IsDivergent: make(map[string]bool),
 		}
 		f.Shards = append(f.Shards, shard)
-		go store.WatchShard(ctx, id, func(view metadata.ShardView) { shard.Change(ctx, func() { shard.observe(view) }) })
+		go store.WatchShard(ctx, id, func(view topology.ShardView) { shard.Change(ctx, func() { shard.observe(view) }) })
 	}
 	f.serveNodes(t, cluster)
 	return f

@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/topology"
 )
 
 // Shard stands in for all the nodes of a shard. They follow the layout at once.
@@ -21,7 +22,7 @@ type Shard struct {
 	store *metadata.Store
 
 	mutex sync.Mutex
-	view  metadata.ShardView
+	view  topology.ShardView
 	// Nodes that are down close connections, silent ones do not answer, and
 	// divergent ones give another checksum.
 	IsDown, IsSilent, IsDivergent map[string]bool
@@ -47,7 +48,7 @@ func (s *Shard) Change(ctx context.Context, edit func()) {
 	s.publish(ctx, primary, kind)
 }
 
-func (s *Shard) observe(view metadata.ShardView) {
+func (s *Shard) observe(view topology.ShardView) {
 	if view.Record.Revision < s.view.Record.Revision {
 		view.Record = s.view.Record
 	}
