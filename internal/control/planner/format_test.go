@@ -22,14 +22,14 @@ func TestPlanFormat(t *testing.T) {
 		expected      shard.FormatVersion
 		expectedDelay string
 	}{
-		{"every process is upgraded", func(*input) {}, 4, "<nil>"},
+		{"every process is upgraded", func(*input) {}, shard.MaxFormatVersion, "<nil>"},
 		{"hold", func(i *input) { i.isHeld = true }, 1, "on hold"},
 		{"outdated node", func(i *input) { i.reader.Status.Build = shard.Build{} }, 1, "node=reader runs version=first-release"},
 		{"silent node", func(i *input) { i.reader.Reachable = false }, 1, "node=reader is unknown"},
 		{"outdated backup", func(i *input) { i.reader.Status.OutdatedReader = &shard.Build{} }, 1, "a backup"},
 		{"outdated controller", func(i *input) { i.controller.Build = shard.Build{} }, 1, "controller=first runs"},
 		{"silent controller", func(i *input) { i.controller.Error = "timeout" }, 1, "controller=first is unknown"},
-		{"the layout lost an active version", func(i *input) { i.isHeld, i.reader.Status.Durable.FormatVersion = true, 4 }, 4, "<nil>"},
+		{"the layout lost an active version", func(i *input) { i.isHeld, i.reader.Status.Durable.FormatVersion = true, shard.MaxFormatVersion }, shard.MaxFormatVersion, "<nil>"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			state := input{reader: Health{Reachable: true}, controller: adminapi.ControllerStatus{ID: "first", Build: shard.CurrentBuild}}
