@@ -99,22 +99,19 @@ func (s *bucketStore) Get(ctx context.Context, name string) (io.ReadCloser, erro
 	return object, s.annotateError("get", name, err)
 }
 
-func (s *bucketStore) List(ctx context.Context, directory, startAfter string) (objects []Object, err error) {
-	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/", Recursive: true}
-	// SeaweedFS ignores the prefix if StartAfter is outside it.
-	if startAfter = s.prefix + startAfter; strings.HasPrefix(startAfter, options.Prefix) {
-		options.StartAfter = startAfter
-	}
+// List sends no start key, whose meaning depends on the order in which the server lists.
+func (s *bucketStore) List(ctx context.Context, directory, namePrefix string) (objects []Object, err error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + directory + "/" + namePrefix, Recursive: true}
 	for info := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, s.annotateError("list", directory, info.Err)
 		}
-		// The caller may delete every listed object that it does not know.
-		if strings.HasPrefix(info.Key, options.Prefix) && info.Key > startAfter {
+		// Some servers ignore the prefix.
+		if strings.HasPrefix(info.Key, options.Prefix) {
 			objects = append(objects, Object{strings.TrimPrefix(info.Key, s.prefix), info.Size, info.LastModified})
 		}
 	}
-	return objects, ctx.Err()
+	return sortObjects(objects), ctx.Err()
 }
 
 func (s *bucketStore) Delete(ctx context.Context, name string) error {

@@ -53,8 +53,8 @@ func TestBucketAbortsUploadsThatNoPrefixLists(t *testing.T) {
 func TestBucketListsNothingOutsideDirectory(t *testing.T) {
 	store, err := Open(startProxiedBucket(t, func(_ http.ResponseWriter, request *http.Request) bool {
 		query := request.URL.Query()
-		if after := query.Get("start-after"); after != "" && !strings.HasPrefix(after, query.Get("prefix")) {
-			t.Errorf("start_after=%q is outside prefix=%q", after, query.Get("prefix"))
+		if after := query.Get("start-after"); after != "" {
+			t.Errorf("start_after=%q relies on the server's order", after)
 		}
 		query.Del("prefix")
 		request.URL.RawQuery = query.Encode()
@@ -68,11 +68,29 @@ func TestBucketListsNothingOutsideDirectory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for startAfter, expected := range map[string][]string{"": {"files/1/a", "files/1/b"}, "files/1/a": {"files/1/b"}, "log": nil} {
-		objects, err := store.List(t.Context(), "files/1", startAfter)
+	for namePrefix, expected := range map[string][]string{"": {"files/1/a", "files/1/b"}, "b": {"files/1/b"}, "log": nil} {
+		objects, err := store.List(t.Context(), "files/1", namePrefix)
 		if err != nil || !slices.EqualFunc(objects, expected, func(object Object, name string) bool { return object.Name == name }) {
-			t.Errorf("objects=%v with start_after=%q, expected %q: %v", objects, startAfter, expected, err)
+			t.Errorf("objects=%v with name_prefix=%q, expected %q: %v", objects, namePrefix, expected, err)
 		}
+	}
+}
+
+func TestBucketSortsUnorderedListingWithRepeatedKey(t *testing.T) {
+	store, err := Open(startProxiedBucket(t, func(writer http.ResponseWriter, _ *http.Request) bool {
+		listing := ""
+		for _, name := range []string{"c", "a", "c", "b"} {
+			listing += "<Contents><Key>cascade/log/" + name + "</Key></Contents>"
+		}
+		_, _ = io.WriteString(writer, "<ListBucketResult>"+listing+"</ListBucketResult>")
+		return true
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	objects, err := store.List(t.Context(), "log", "")
+	if expected := []Object{{Name: "log/a"}, {Name: "log/b"}, {Name: "log/c"}}; err != nil || !slices.Equal(objects, expected) {
+		t.Errorf("objects=%v, expected %v: %v", objects, expected, err)
 	}
 }
 

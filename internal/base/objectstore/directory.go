@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -65,8 +64,10 @@ func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, erro
 	return os.Open(path)
 }
 
-func (s directoryStore) List(_ context.Context, directory, startAfter string) ([]Object, error) {
-	return s.listFiles(directory, func(name string) bool { return name > startAfter && !isUnfinished(name) })
+func (s directoryStore) List(_ context.Context, directory, namePrefix string) ([]Object, error) {
+	return s.listFiles(directory, func(name string) bool {
+		return strings.HasPrefix(name, directory+"/"+namePrefix) && !isUnfinished(name)
+	})
 }
 
 func (s directoryStore) listFiles(directory string, isIncluded func(name string) bool) (objects []Object, err error) {
@@ -82,8 +83,7 @@ func (s directoryStore) listFiles(directory string, isIncluded func(name string)
 		}
 		return err
 	})
-	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
-	return objects, err
+	return sortObjects(objects), err
 }
 
 func (s directoryStore) Delete(_ context.Context, name string) error {

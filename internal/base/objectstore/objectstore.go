@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,8 +30,9 @@ type Store interface {
 	Put(ctx context.Context, name string, size int64, contents io.Reader) error
 	// Get opens an object. If it is missing, Get or the first read fails.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
-	// List returns the objects below directory, at any depth, whose names sort after startAfter, in that order.
-	List(ctx context.Context, directory, startAfter string) ([]Object, error)
+	// List returns the objects below directory, at any depth, whose names continue with namePrefix.
+	// Each appears once, in the order of the names.
+	List(ctx context.Context, directory, namePrefix string) ([]Object, error)
 	// Delete removes an object, if it exists.
 	Delete(ctx context.Context, name string) error
 	// DeleteUnfinished removes what the Put calls of killed processes have left below directory, which List omits.
@@ -42,6 +44,18 @@ type Store interface {
 func IsNotFound(err error) bool {
 	var response minio.ErrorResponse
 	return errors.Is(err, fs.ErrNotExist) || errors.As(err, &response) && response.Code == minio.NoSuchKey
+}
+
+// IsArchived reports whether err, from Get or a read, means that the object is in an archive tier.
+func IsArchived(err error) bool {
+	var response minio.ErrorResponse
+	return errors.As(err, &response) && response.Code == "InvalidObjectState"
+}
+
+// sortObjects orders objects by name, and removes repeated names.
+func sortObjects(objects []Object) []Object {
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Name == b.Name })
 }
 
 // IsFull reports whether err, from Put, means that the store has no space or quota left.

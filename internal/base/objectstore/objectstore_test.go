@@ -52,8 +52,8 @@ func TestStores(t *testing.T) {
 			if _, err := readObject(t, store, "a/deleted"); err == nil {
 				t.Error("a deleted object is readable")
 			}
-			if objects, err := store.List(t.Context(), "a", "a/b/large"); err != nil || len(objects) != 1 || objects[0].Name != "a/empty" {
-				t.Errorf("List after a/b/large = %v, %v; expected a/empty", objects, err)
+			if objects, err := store.List(t.Context(), "a", "e"); err != nil || len(objects) != 1 || objects[0].Name != "a/empty" {
+				t.Errorf("List with name_prefix=e = %v, %v; expected a/empty", objects, err)
 			}
 			for directory, expected := range map[string][]string{"a": {"a/b/large", "a/empty"}, "missing": nil} {
 				objects, err := store.List(t.Context(), directory, "")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"path"
 	"slices"
 	"time"
@@ -83,7 +82,7 @@ func (a *Archiver) findDamagedObjects(ctx context.Context, catalog *Catalog) ([]
 		}
 	}
 	// An audit during an upload cannot check its parts, so a part's age does not show that it was read.
-	isAudited, isSeen := catalog.listPartObjects(previous.SnapshotID), map[string]bool{}
+	isAudited, isSeen := catalog.listPartNames(previous.SnapshotID), map[string]bool{}
 	for index, s := range slices.Backward(catalog.listedSnapshots) {
 		isNewest := index == len(catalog.listedSnapshots)-1
 		for _, part := range s.Parts {
@@ -94,7 +93,7 @@ func (a *Archiver) findDamagedObjects(ctx context.Context, catalog *Catalog) ([]
 			}
 			if isListed && isDue && !isSeen[part.Object] {
 				names, checks = append(names, object.Name), append(checks, func(ctx context.Context) error {
-					return repository.readObject(ctx, object.Name, func(contents io.Reader) error { return part.copyVerified(io.Discard, contents) })
+					return repository.verifyPart(ctx, part)
 				})
 			}
 			isSeen[part.Object] = true

@@ -83,12 +83,12 @@ func TestScrubFindsSilentDamageWithinItsPeriod(t *testing.T) {
 // stalledStore never completes a listing of the log.
 type stalledStore struct{ objectstore.Store }
 
-func (s stalledStore) List(ctx context.Context, directory, startAfter string) ([]objectstore.Object, error) {
+func (s stalledStore) List(ctx context.Context, directory, namePrefix string) ([]objectstore.Object, error) {
 	if strings.HasPrefix(directory, logDirectory) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return s.Store.List(ctx, directory, startAfter)
+	return s.Store.List(ctx, directory, namePrefix)
 }
 
 func TestFollowArchivesDuringStalledListing(t *testing.T) {

@@ -37,7 +37,7 @@ type Catalog struct {
 	damagedNames, documentDamage []string
 	// damagedSnapshots holds the unreadable descriptions of snapshots.
 	damagedSnapshots []objectstore.Object
-	// framesBeforeGap is indexed by snapshot ID. Only ReadCatalog sets it.
+	// framesBeforeGap is indexed by snapshot ID. Only readFramesBeforeGap sets it.
 	framesBeforeGap map[string]frameSummary
 }
 
@@ -71,8 +71,8 @@ func (c *Catalog) getLastSnapshot() Snapshot {
 	return c.listedSnapshots[len(c.listedSnapshots)-1]
 }
 
-// listPartObjects returns the set of StoredPart.Object of a listed snapshot.
-func (c *Catalog) listPartObjects(snapshotID string) map[string]bool {
+// listPartNames returns the set of StoredPart.Object of a listed snapshot.
+func (c *Catalog) listPartNames(snapshotID string) map[string]bool {
 	objects := map[string]bool{}
 	if index := slices.IndexFunc(c.listedSnapshots, func(s Snapshot) bool { return s.ID == snapshotID }); index >= 0 {
 		for _, part := range c.listedSnapshots[index].Parts {
@@ -91,7 +91,7 @@ func (c *Catalog) FindGeneration(number int) (Generation, bool) {
 	return c.Generations[index], true
 }
 
-// ReadCatalog lists the whole repository.
+// ReadCatalog lists the whole repository, with the damage that the last audit found.
 func (r Repository) ReadCatalog(ctx context.Context) (*Catalog, error) {
 	c, err := r.readCatalog(ctx, catalogScope{})
 	if err != nil {
@@ -142,13 +142,13 @@ func (r Repository) readCatalog(ctx context.Context, scope catalogScope) (*Catal
 		if lastAudit = generation.Audit; scope.generation != 0 && generation.Number != scope.generation {
 			continue
 		}
-		chunks, err := r.listChunks(ctx, generation.Number, scope.firstSequence)
+		chunks, err := r.listChunks(ctx, generation, scope.firstSequence)
 		if err != nil {
 			return nil, err
 		}
 		c.listedChunks = append(c.listedChunks, chunks...)
 	}
-	objects, err := r.Store.List(ctx, r.formatName(filesDirectory), "")
+	objects, err := r.listPartObjects(ctx)
 	for _, object := range objects {
 		c.listedParts[path.Base(object.Name)] = object
 	}
@@ -157,7 +157,7 @@ func (r Repository) readCatalog(ctx context.Context, scope catalogScope) (*Catal
 }
 
 func (c *Catalog) readSnapshots(ctx context.Context, r Repository, scope catalogScope) error {
-	objects, err := r.Store.List(ctx, r.formatName(snapshotsDirectory), "")
+	objects, err := r.listSnapshotObjects(ctx)
 	if err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func compareSnapshots(a, b Snapshot) int {
 }
 
 func (c *Catalog) readGenerations(ctx context.Context, r Repository) error {
-	objects, err := r.Store.List(ctx, r.formatName(generationsDirectory), "")
+	objects, err := r.listGenerationObjects(ctx)
 	if err != nil {
 		return err
 	}

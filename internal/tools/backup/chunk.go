@@ -42,16 +42,24 @@ type chunk struct {
 	isRewritten bool
 }
 
-// listChunks returns a generation's chunks that start at firstSequence or later, in that order.
-func (r Repository) listChunks(ctx context.Context, generation int, firstSequence gtid.Sequence) (chunks []chunk, err error) {
-	objects, err := r.Store.List(ctx, r.formatLogName(generation), r.formatLogName(generation, fmt.Sprintf(chunkNameFormat, firstSequence, 0)))
+// listChunks returns, in order, a generation's recorded chunks that start at firstSequence or later.
+// If firstSequence is 0, it returns all unrecorded ones too.
+func (r Repository) listChunks(ctx context.Context, generation Generation, firstSequence gtid.Sequence) (chunks []chunk, err error) {
+	var objects []objectstore.Object
+	for _, prefix := range listSequencePrefixes(firstSequence, generation.getSequence()) {
+		listed, err := r.listOwnObjects(ctx, r.formatLogName(generation.Number), prefix, chunkNamePattern)
+		if err != nil {
+			return nil, err
+		}
+		objects = append(objects, listed...)
+	}
 	for index, object := range objects {
-		found := chunk{Object: object, generation: generation, isRewritten: index+1 < len(objects) && object.ModifiedAt.After(objects[index+1].ModifiedAt)}
-		if _, err := fmt.Sscanf(path.Base(object.Name), chunkNameFormat, &found.first, &found.last); err == nil {
+		found := chunk{Object: object, generation: generation.Number, isRewritten: index+1 < len(objects) && object.ModifiedAt.After(objects[index+1].ModifiedAt)}
+		if _, err := fmt.Sscanf(path.Base(object.Name), chunkNameFormat, &found.first, &found.last); err == nil && found.first >= firstSequence {
 			chunks = append(chunks, found)
 		}
 	}
-	return chunks, err
+	return chunks, nil
 }
 
 // describeChunk returns the name and the range of the chunk that holds frames.
@@ -129,7 +137,7 @@ func (r Repository) readChunk(ctx context.Context, stored chunk) (frames []frame
 		frames, encoded, sequence = append(frames, next), encoded[len(next):], next.Position().Sequence
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read backup object=%s: %w: %w", stored.Name, ErrDamaged, err)
+		return nil, objectError{stored.Name, fmt.Errorf("%w: %w", ErrDamaged, err)}
 	}
 	return frames, nil
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -68,6 +69,26 @@ func TestUnreadableObjectCountsAsDamaged(t *testing.T) {
 				require(t, os.Chtimes(filepath.Join(f.location, f.findLargestObject(directory)), now, now))
 			}
 			f.runInterval()
+			f.requireRestore(Target{}, newGTID(1, 80))
+		})
+	}
+}
+
+func TestRestoreReadsObjectsThatAnAuditCouldNotRead(t *testing.T) {
+	for _, directory := range []string{filesDirectory, logDirectory} {
+		t.Run(directory, func(t *testing.T) {
+			f := newLogFixture(t, t.TempDir())
+			store, name, now := f.repository.Store, f.findLargestObject(directory), time.Now()
+			require(t, os.Chtimes(filepath.Join(f.location, name), now, now)) // An audit reads an object that has changed.
+			f.Purge()
+			f.failReads(name)
+			archiver := f.newArchiver()
+			require(t, archiver.audit(t.Context()))
+			if names := archiver.getState().generation.Audit.DamagedNames; !slices.Contains(names, name) {
+				t.Fatalf("the audit found damaged_names=%v, expected %s", names, name)
+			}
+			f.requireNotCovered(Target{})
+			f.repository.Store = store
 			f.requireRestore(Target{}, newGTID(1, 80))
 		})
 	}

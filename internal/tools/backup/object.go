@@ -31,6 +31,16 @@ var firstRetryDelay = 50 * time.Millisecond
 // ErrDamaged means that an object of a backup is missing, is unreadable or fails its checksum.
 var ErrDamaged = errors.New("damaged backup")
 
+// objectError is the failure to read one object.
+type objectError struct {
+	name  string
+	cause error
+}
+
+func (e objectError) Error() string { return fmt.Sprintf("read backup object=%s: %v", e.name, e.cause) }
+
+func (e objectError) Unwrap() error { return e.cause }
+
 // locationError is a failure of the store, which another donor would not avoid.
 type locationError struct{ error }
 
@@ -56,8 +66,8 @@ func (r Repository) readOnce(ctx context.Context, name string, read func(io.Read
 
 // canReadOtherThan reports whether the store serves the newest generation or snapshot description that is not name.
 func (r Repository) canReadOtherThan(ctx context.Context, name string) bool {
-	for _, directory := range []string{generationsDirectory, snapshotsDirectory} {
-		objects, _ := r.Store.List(ctx, r.formatName(directory), "")
+	for _, list := range []func(context.Context) ([]objectstore.Object, error){r.listGenerationObjects, r.listSnapshotObjects} {
+		objects, _ := list(ctx)
 		objects = slices.DeleteFunc(objects, func(object objectstore.Object) bool { return object.Name == name })
 		if len(objects) > 0 && r.readOnce(ctx, objects[len(objects)-1].Name, func(contents io.Reader) error {
 			_, err := io.Copy(io.Discard, contents)
@@ -74,7 +84,7 @@ func (r Repository) canReadOtherThan(ctx context.Context, name string) bool {
 func (r Repository) readObject(ctx context.Context, name string, read func(io.Reader) error) error {
 	attempt := func() error {
 		err := r.readOnce(ctx, name, read)
-		if objectstore.IsNotFound(err) {
+		if objectstore.IsNotFound(err) || objectstore.IsArchived(err) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if errors.Is(err, ErrDamaged) {
@@ -97,7 +107,7 @@ func (r Repository) readObject(ctx context.Context, name string, read func(io.Re
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("read backup object=%s: %w", name, err)
+		return objectError{name, err}
 	}
 	return nil
 }
@@ -108,6 +118,10 @@ func (r Repository) readBytes(ctx context.Context, name string) (contents []byte
 		return err
 	})
 	return contents, err
+}
+
+func (r Repository) verifyPart(ctx context.Context, part StoredPart) error {
+	return r.readObject(ctx, r.formatName(filesDirectory, part.Object), func(contents io.Reader) error { return part.copyVerified(io.Discard, contents) })
 }
 
 // copyVerified copies the part's contents to output, and checks their SHA-256.
@@ -160,7 +174,7 @@ func (r Repository) readDocument(ctx context.Context, name string, value any) er
 		err = json.Unmarshal(decoded.Value, value)
 	}
 	if err != nil {
-		return fmt.Errorf("read backup object=%s: %w: %w", name, ErrDamaged, err)
+		return objectError{name, fmt.Errorf("%w: %w", ErrDamaged, err)}
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/snapshot"
 )
 
 // ErrNotCovered means that a repository cannot restore to a target.
@@ -84,10 +85,54 @@ func AlignTargets(ctx context.Context, source Repository, targets []Target) erro
 	return nil
 }
 
-// PlanRestore finds the transaction at target, and the snapshots that lead there.
+// PlanRestore finds the transaction at target, and the snapshots that lead there. It excludes only
+// objects that it has failed to read itself: what an audit could not read may be readable again.
 func (r Repository) PlanRestore(ctx context.Context, target Target) (Plan, error) {
-	catalog, err := r.ReadCatalog(ctx)
+	catalog, err := r.readCatalog(ctx, catalogScope{})
 	if err != nil {
+		return Plan{}, err
+	}
+	isSuspect := map[string]bool{}
+	for _, name := range catalog.damagedNames {
+		isSuspect[name] = true
+	}
+	var failures []error
+	for catalog.classifyObjects(nil); ; {
+		plan, err := r.planInCatalog(ctx, catalog, target)
+		if err == nil {
+			err = plan.verifyObjects(ctx, isSuspect)
+		}
+		var failed objectError
+		if err == nil {
+			return plan, nil
+		} else if !errors.Is(err, ErrDamaged) || !errors.As(err, &failed) {
+			return Plan{}, errors.Join(append([]error{err}, failures...)...)
+		}
+		failures = append(failures, err)
+		catalog.classifyObjects(append(catalog.damagedNames, failed.name))
+	}
+}
+
+// verifyObjects reads those objects of the newest snapshot and the log after it for which isSuspect is set.
+func (p Plan) verifyObjects(ctx context.Context, isSuspect map[string]bool) error {
+	newest := p.Snapshots[0]
+	parts := slices.DeleteFunc(slices.Clone(newest.Parts), func(part StoredPart) bool {
+		return !isSuspect[p.Repository.formatName(filesDirectory, part.Object)]
+	})
+	chunks := slices.DeleteFunc(slices.Clone(p.chunks), func(stored chunk) bool {
+		return !isSuspect[stored.Name] || stored.last <= newest.getSequence() || stored.first > p.Last.Sequence
+	})
+	return snapshot.RunStreams(ctx, streamCount, len(parts)+len(chunks), func(ctx context.Context, index int) error {
+		if index < len(parts) {
+			return p.Repository.verifyPart(ctx, parts[index])
+		}
+		_, err := p.Repository.readChunk(ctx, chunks[index-len(parts)])
+		return err
+	})
+}
+
+func (r Repository) planInCatalog(ctx context.Context, catalog *Catalog, target Target) (Plan, error) {
+	if err := catalog.readFramesBeforeGap(ctx, r); err != nil {
 		return Plan{}, err
 	}
 	windows := catalog.ListWindows()

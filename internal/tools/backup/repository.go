@@ -64,7 +64,7 @@ type Audit struct {
 	FullStoreTime time.Time `json:"full_store_time,omitzero"`
 	// SnapshotID names the newest snapshot, all of whose parts an audit has read.
 	SnapshotID string `json:"snapshot_id,omitempty"`
-	// DamagedNames names the parts and chunks that fail their checksums.
+	// DamagedNames names the parts and chunks that were unreadable or failed their checksums. A restore reads them again.
 	DamagedNames []string `json:"damaged_names,omitempty"`
 }
 
@@ -111,7 +111,7 @@ func ListRepositories(ctx context.Context, store objectstore.Store) ([]Repositor
 	objects, err := store.List(ctx, generationsDirectory, "")
 	var repositories []Repository
 	for _, object := range objects {
-		if parts := strings.Split(object.Name, "/"); len(parts) == 4 {
+		if parts := strings.Split(object.Name, "/"); len(parts) == 4 && generationNamePattern.MatchString(parts[3]) {
 			if number, err := strconv.Atoi(parts[2]); err == nil {
 				repositories = append(repositories, Repository{store, parts[1], number})
 			}

@@ -97,7 +97,7 @@ func (r Repository) readStoreClock(ctx context.Context) (time.Time, error) {
 	if err := r.Store.Put(ctx, name, 0, strings.NewReader("")); err != nil {
 		return time.Time{}, err
 	}
-	objects, err := r.Store.List(ctx, r.formatName(clockDirectory), "")
+	objects, err := r.Store.List(ctx, r.formatName(clockDirectory), path.Base(name))
 	if err = errors.Join(err, r.Store.Delete(ctx, name)); len(objects) == 0 {
 		return time.Time{}, errors.Join(err, errors.New("the store does not list object="+name))
 	}
@@ -121,7 +121,7 @@ func (a *Archiver) deleteUnusedParts(ctx context.Context, keepReusable bool) err
 	defer a.auditMutex.Unlock()
 	repository := a.options.Repository
 	a.deleteUnfinishedObjects(ctx)
-	parts, err := repository.Store.List(ctx, repository.formatName(filesDirectory), "")
+	parts, err := repository.listPartObjects(ctx)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (a *Archiver) deleteUnusedParts(ctx context.Context, keepReusable bool) err
 	}
 	isUsed := map[string]bool{}
 	for _, s := range catalog.listedSnapshots {
-		maps.Copy(isUsed, catalog.listPartObjects(s.ID))
+		maps.Copy(isUsed, catalog.listPartNames(s.ID))
 	}
 	for key, value := range a.reusableParts.Range {
 		if object := value.(reusablePart).Object; keepReusable {
