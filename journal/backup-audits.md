@@ -33,3 +33,16 @@ taken, so a dead donor at most doubles the lost time, and records its donor for 
 The first fix for the spooled log demanded an extra sixteenth of the snapshot before any transfer. That was a mistake: a shard whose disks are 95% full
 could then never be rebuilt, although it accepts no writes and spools nothing. The sixteenth now only decides whether the old storage stays. The room is checked
 again as the spool grows, and a new session empties the spool.
+
+## Verdicts and listings
+
+A tester (a model) put old objects into an archive tier for one audit. The generation then named them as damaged, and every later restore refused
+them although they were readable again. Another bucket listed its keys in the order of their hashes, and the log looked full of gaps to a restore.
+
+| question | options | choice |
+|---|---|---|
+| A stored finding | Record only checksum failures; read all named objects before each restore; read those that the plan needs. | The last. Old generations do not say why they name an object, and after a month in an archive tier they name all of them. The plan starts without exclusions, and is made again after each object that it fails to read. |
+| A listing's start key | Keep it and sort the result; list everything; list by prefixes. | Prefixes. A server with another order may apply the start key in that order and omit chunks. At most ten decimal prefixes cover the log after the newest snapshot, so the periodic audit still skips the older log. |
+| Keys of other tools | Parse what looks like a name, as `Sscanf` did; match whole names. | Whole names. `000009.json.part` counted as the newest generation, which refused a restore to the end; a copy of a part in a subdirectory hid the part; and pruning deleted unknown files. |
+
+The first version of the prefix filter broke listings of the root directory, which two tests of a full location use.

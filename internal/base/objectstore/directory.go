@@ -66,7 +66,7 @@ func (s directoryStore) Get(_ context.Context, name string) (io.ReadCloser, erro
 
 func (s directoryStore) List(_ context.Context, directory, namePrefix string) ([]Object, error) {
 	return s.listFiles(directory, func(name string) bool {
-		return strings.HasPrefix(name, directory+"/"+namePrefix) && !isUnfinished(name)
+		return strings.HasPrefix(strings.TrimPrefix(name, directory+"/"), namePrefix) && !isUnfinished(name)
 	})
 }
 
