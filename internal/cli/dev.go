@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,8 @@ of real links between zones and regions. It prints "ready" once every shard is
 healthy, and stops all processes on SIGINT or SIGTERM.
 
 The flags that shape the cluster apply when DIRECTORY is new. Afterwards the
-cluster restarts from its data and from DIRECTORY/cluster.yaml, which you may edit.`,
+cluster restarts from its data and from DIRECTORY/cluster.yaml, which you may edit.
+--role changes that file, so the role lasts until it is given again.`,
 		Example: "  cascade dev --dir /tmp/cascade\n  cascade dev --dir /tmp/fleet --shards 4 --topology full --base-port 7000",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, &f) },
@@ -50,10 +52,12 @@ cluster restarts from its data and from DIRECTORY/cluster.yaml, which you may ed
 	flags.TextVar(&f.memoryBudget, "memory-budget", config.Size(0), "memory `size` per node (default: a share of 8GiB, at most 256MiB)")
 	flags.TextVar(&f.logRetention, "log-retention", config.Size(0), "log `size` per node (default: a share of 8GiB, at most 256MiB)")
 	flags.BoolVar(&f.options.IsSecure, "secure", false, "use TLS and accounts, with passwords in DIRECTORY/passwords")
+	flags.StringVar((*string)(&f.options.Role), "role", os.Getenv("CASCADE_DEV_ROLE"),
+		"`role` of the application's clients: payments, or read_write for plain writes, MULTI and WATCH (default: $CASCADE_DEV_ROLE, or else payments)")
 	flags.BoolVar(&f.options.HasNoDelay, "no-delay", false, "leave out the topology's link delay and loss")
 	flags.BoolVar(&f.isPrepareOnly, "prepare", false, "write the cluster file and exit")
 	flags.DurationVar(&f.startTimeout, "timeout", 10*time.Minute, "how long the cluster may take to become healthy")
-	hideDefaults(flags, "memory-budget", "log-retention")
+	hideDefaults(flags, "memory-budget", "log-retention", "role")
 	command.AddCommand(newDevFaultCommand(&f.options.Directory))
 	return command
 }

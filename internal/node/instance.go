@@ -165,7 +165,8 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,
 		ReportUnreachable: i.reportUnreachable, Suspensions: i.suspensions,
 		ClusterID: n.Cluster.ID, VerifyRoutes: n.routes.RequestVerification, GetConnectivity: n.getConnectivity,
-		Users: n.Cluster.Security.Users, MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
+		Users: n.Cluster.Security.Users, AnonymousRole: n.Cluster.Security.AnonymousRole,
+		MaxConnections: settings.MaxConnections, MaxStaleness: settings.MaxStaleness,
 		GetTLSConfig: n.Network.NewServerTLS(tls.NoClientCert), Dial: n.Network.Dial,
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/cascade/internal/devtools/emulation"
 	"example.com/cascade/internal/model/config"
@@ -36,6 +37,11 @@ type Options struct {
 	// Configure may change the rule, settings and nodes before ports are assigned.
 	Configure func(*config.Cluster)
 
+	// Role, unless empty, becomes the role of the application's clients, also in an existing
+	// cluster: of config.DefaultUser if there are accounts, and otherwise of every client.
+	// A new cluster has config.RolePayments by default.
+	Role config.AccountRole
+
 	// Binary is the path of the cascade binary. It defaults to this executable.
 	Binary string
 	// CommandPrefix may return a wrapper that execs a process, such as taskset.
@@ -56,6 +62,9 @@ func Prepare(options Options) (*config.Cluster, error) {
 	if options.Directory == "" {
 		return nil, errors.New("a dev cluster needs a directory")
 	}
+	if options.Role != "" && !slices.Contains(config.ApplicationRoles, options.Role) {
+		return nil, fmt.Errorf("role=%q: expected payments or read_write", options.Role)
+	}
 	path := filepath.Join(options.Directory, config.FileName)
 	_, err := os.Stat(path)
 	isNew := errors.Is(err, fs.ErrNotExist)
@@ -73,6 +82,14 @@ func Prepare(options Options) (*config.Cluster, error) {
 	if !isNew {
 		if err := checkOptionsMatch(cluster, options); err != nil {
 			return nil, fmt.Errorf("%s holds a cluster with %w; omit the option or use another directory", options.Directory, err)
+		}
+	}
+	if options.Role != "" {
+		if err := config.SetApplicationRole(path, options.Role); err != nil {
+			return nil, err
+		}
+		if cluster, err = config.Load(path); err != nil {
+			return nil, err
 		}
 	}
 	if cluster.Security.TLSDirectory != "" {

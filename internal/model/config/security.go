@@ -15,6 +15,8 @@ type Security struct {
 	TLSDirectory string `yaml:"tls_directory,omitempty"`
 	// Users may connect to client listeners. Without any, AUTH is not required.
 	Users Accounts `yaml:"users,omitempty"`
+	// AnonymousRole is the role of every client if there are no Users. The default is RolePayments.
+	AnonymousRole AccountRole `yaml:"anonymous_role,omitempty"`
 	// Operators may use the admin API and web page. Without any, every
 	// request has RoleOperator.
 	Operators Accounts `yaml:"operators,omitempty"`
@@ -24,7 +26,7 @@ type Security struct {
 
 // IsZero reports whether no key of the section is set.
 func (s Security) IsZero() bool {
-	return s.TLSDirectory == "" && len(s.Users) == 0 && len(s.Operators) == 0 && !s.AllowInsecure
+	return s.TLSDirectory == "" && len(s.Users) == 0 && len(s.Operators) == 0 && s.AnonymousRole == "" && !s.AllowInsecure
 }
 
 // AccountRole is the set of permissions of an account.

@@ -51,6 +51,11 @@ func (c *Cluster) validate(path string, lines map[string]int) error {
 	v.check(err == nil, "rule", c.Rule, "expected majority, cross_zone, cross_region or all")
 	v.checkSettings(c.Settings)
 	v.checkAccounts("security.users", c.Security.Users, RoleReadOnly, RolePayments, RoleReadWrite)
+	if role := c.Security.AnonymousRole; role != "" {
+		v.check(slices.Contains([]AccountRole{RoleReadOnly, RolePayments, RoleReadWrite}, role), "security.anonymous_role", role,
+			"expected read_only, payments or read_write")
+		v.check(len(c.Security.Users) == 0, "security.anonymous_role", role, "every client must authenticate if security.users is set; remove one of the two")
+	}
 	v.checkAccounts("security.operators", c.Security.Operators, RoleViewer, RoleOperator)
 	for index, address := range c.ExternalStore {
 		v.checkAddress(fmt.Sprintf("external_store[%d]", index), address)

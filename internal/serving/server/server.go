@@ -64,7 +64,9 @@ type Options struct {
 	// Dial connects to the client address of a member of the shard. Nil disables forwarding.
 	Dial network.DialFunc
 	// Users must authenticate, if there are any.
-	Users          config.Accounts
+	Users config.Accounts
+	// AnonymousRole is the role of every client if there are no Users.
+	AnonymousRole  config.AccountRole
 	MaxConnections int
 	// BufferSize is the budget in bytes for the requests and replies of all connections.
 	BufferSize int
@@ -99,6 +101,7 @@ type Server struct {
 // New returns a Server. Options that are zero take their defaults.
 func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.AnonymousRole = cmp.Or(options.AnonymousRole, config.RoleReadWrite)
 	options.BufferSize = cmp.Or(options.BufferSize, DefaultBufferSize)
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, DefaultMaxStaleness)
 	options.Suspensions = cmp.Or(options.Suspensions, suspension.NewTracker(suspension.ReadTotal))
