@@ -22,3 +22,5 @@ Before format version 3 a shard has no sessions or fences, because the builds th
 **Cost.** Format version 4 has the status `futureid`. Once any key was declined as occupied, each new payment tests a bit of a filter.
 
 Another tester (a model) found that `EXECABORT` could say "final for this payment_key" of a leg whose neighbor had the decline. It now names that leg (`TestAbortNamesTheLegThatHasTheDecline`).
+
+**Closed.** The proof above stands, so the fault was in the reply: `DISKFULL` looked like an outcome. A write's `DISKFULL`, `OOM` and `IOERR` are now `UNCERTAIN cause=...` (`TestFullDiskGivesPaymentNoOutcome`). A stream after `CASCADE.RESUME` keeps the old codes, because a gateway of the last release would repeat an `UNCERTAIN` until its timeout; the sender rewrites them for its caller.

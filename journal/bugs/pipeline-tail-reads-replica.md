@@ -10,3 +10,5 @@
 - **Cost:** Those reads go to the primary.
 - **Open:** A pipeline that takes over 5 s to arrive is not covered. Nor is a `SCAN` in its tail, which has no slot for a `MOVED` (`TestScanOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst`, an expected failure). Neither was shown on real processes.
 - **Test:** `TestReadOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst`, seen to fail without the fix.
+
+**Closed.** The timer and the library's name are gone. Once a node has refused or redirected any write of a connection, it answers none of that connection's reads as a replica, for as long as the connection lasts. `SCAN` gets `STALE` (`TestReplicaAnswersNoReadAfterRefusedWrite`). The cost is that a pooled connection to a former primary sends its reads to the new one until the library replaces it.

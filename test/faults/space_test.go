@@ -173,7 +173,7 @@ func TestFillingDiskWarnsThenRefusesOnlyGrowth(t *testing.T) {
 	waitForSpace(95, nodeapi.SpaceFull)
 	r.WaitUntil("payments are refused", func() bool {
 		fillDisks(95)
-		return strings.Contains(fmt.Sprint(sendNewPayment()), "DISKFULL")
+		return strings.Contains(fmt.Sprint(sendNewPayment()), "UNCERTAIN cause=diskfull")
 	})
 	receipt, err := payer.Transfer(t.Context(), newLargePayment(0))
 	if err != nil || !receipt.Duplicate {

@@ -4,19 +4,10 @@ package knownissues
 
 import (
 	"fmt"
-	"net"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/model/topology"
-	"example.com/cascade/internal/serving/executor"
-	"example.com/cascade/internal/serving/executor/executortest"
-	"example.com/cascade/internal/serving/server"
 )
 
 func TestPaymentSucceedsBesideCraftedKeys(t *testing.T) {
@@ -37,7 +28,7 @@ func TestPaymentSucceedsBesideCraftedKeys(t *testing.T) {
 		t.Fatalf("a payment with another hash got reply=%q", reply)
 	}
 	reply := c.sendCommand("TRANSFER " + formatKey(keyCount) + " {tag}from {tag}to 1")
-	expectFailure(t, strings.HasPrefix(reply, "IOERR ") || strings.Contains(reply, "same hash"), "the payment got reply=%q", reply)
+	expectFailure(t, strings.HasPrefix(reply, "UNCERTAIN cause=ioerr ") || strings.Contains(reply, "same hash"), "the payment got reply=%q", reply)
 }
 
 // Shards that were created before format version 3 all started at epoch 1, and a token names no cluster.
@@ -46,40 +37,4 @@ func TestOldClusterRefusesEarlyTokenOfAnother(t *testing.T) {
 	foreign, err := gtid.ParseToken("0:1:50")
 	requireNoError(t, err)
 	expectFailure(t, history.MayContain(foreign.GTID), "token=%s of another cluster matches gtid_set=%s", foreign, history)
-}
-
-// dialInProcessPrimary starts a server and an executor on in-memory storage, whose free space checkSpace reports.
-func dialInProcessPrimary(t *testing.T, checkSpace func() error) connection {
-	node, routes := new(executortest.Node), topology.NewRoutes(1)
-	primary := executor.New(executor.Options{Engine: &node.Engine, Replicator: node, CheckSpace: checkSpace})
-	node.Observer = primary
-	node.SetBehavior(executortest.Behavior{IsAutomatic: true})
-	node.Promote(1)
-	front := server.New(server.Options{NodeID: executortest.NodeID, Engine: &node.Engine, Executor: primary, Routes: func() *topology.Routes { return routes }})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	var services errgroup.Group
-	services.Go(func() error { return primary.Run(t.Context()) })
-	services.Go(func() error { return front.Serve(t.Context(), listener) })
-	t.Cleanup(func() { requireNoError(t, services.Wait()) })
-	return (&fixture{t: t, ctx: t.Context()}).dialAddress(listener.Addr().String())
-}
-
-func TestPaymentThatGotDiskFullNeverPays(t *testing.T) {
-	const payment = "TRANSFER {a}payment {a}from {a}to 1"
-	var isFull atomic.Bool
-	c := dialInProcessPrimary(t, func() error {
-		if isFull.Load() {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	c.expectReply("OK", "MSET {a}from 1 {a}to 0")
-	isFull.Store(true)
-	reply := c.sendCommand(payment)
-	c.expectReply("0", "GET {a}to")
-	isFull.Store(false)
-	c.sendCommand(payment)
-	balance := c.sendCommand("GET {a}to")
-	expectFailure(t, strings.HasPrefix(reply, "DISKFULL ") && balance == "1", "the retry after reply=%.40q left balance=%s, expected 0", reply, balance)
 }

@@ -99,11 +99,15 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 	}
 }
 
-// parseErrorCode returns the code of an error, or that of the command for which it discarded a transaction.
+// parseErrorCode returns the code of an error, or that of the command for which it discarded a transaction, or the cause of an UNCERTAIN.
 func parseErrorCode(errorReply redis.Error) string {
 	var index int
 	code, _, _ := strings.Cut(string(errorReply), " ")
 	_, _ = fmt.Sscanf(string(errorReply), "EXECABORT index=%d code=%s", &index, &code) // Any other error keeps its code.
+	// Such a reply says that its attempt had no effect, so it is checked as a refusal.
+	if _, err := fmt.Sscanf(string(errorReply), "UNCERTAIN cause=%s", &code); err == nil {
+		return strings.ToUpper(code)
+	}
 	return code
 }
 

@@ -160,7 +160,7 @@ func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 		executortest.CheckReplies(t,
 			f.execute("TRANSFER {a}p2 {a}from {a}to 1", "TRANSFER {a}p1 {a}from {a}to 1",
 				"MULTI", "DEL {a}from", "SET {a} 1", "EXEC", "IDEMPOTENT {a} 1000 id HDEL {a}hash f", "GET {a}from"),
-			"-DISKFULL", "[duplicate 0:1:3]", "-DISKFULL", "[1 0:1:5]", "9")
+			"-UNCERTAIN cause=diskfull", "[duplicate 0:1:3]", "-UNCERTAIN cause=diskfull", "[1 0:1:5]", "9")
 	})
 }
 

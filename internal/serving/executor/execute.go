@@ -132,6 +132,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	}
 	if request.call.IsWrite() && !p.admitWrite(group, request.call) {
 		group.Stream.RefuseWrites()
+		group.Stream.RecordRefusedWrite()
 		p.writeRefusalOfCall(group, request.call, refusalOvertaken)
 		return true
 	}
@@ -156,8 +157,7 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		p.writeRefusal(group, refusalOrder)
 	default:
 		group.Stream.RecordRejection()
-		request.call.RecordRefusal()
-		p.WriteFailure(&group.Replies, err)
+		p.WriteFailure(&group.Replies, group.Stream, request.call, err)
 	}
 	return true
 }

@@ -41,7 +41,7 @@ func TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull(t *testing.T) {
 		retry := f.newClient().submit(payment)
 		f.executor.checkSpace = func() error { return nil }
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		retry.expectReplies("-DISKFULL")
+		retry.expectReplies("-UNCERTAIN cause=diskfull")
 		late.expectReplies("-UNCERTAIN an earlier attempt of the client library may have been executed: The client has closed its connection")
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
@@ -36,7 +37,7 @@ func TestSlowCommandsLinkedToPaymentAreRefused(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		group.expectReplies("-OOM This attempt was not executed: its commands delay other clients")
+		group.expectReplies("-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: its commands delay other clients")
 	})
 }
 
@@ -75,7 +76,7 @@ func TestNoFrameExceedsThePayloadLimit(t *testing.T) {
 	limits.payloadSize = 1000
 	runWithLimits(t, limits, func(f *fixture) {
 		value := strings.Repeat("v", 600)
-		executortest.CheckReplies(t, f.execute("SET {a}1 "+value, "SET {a}2 "+value, "EXISTS {a}1 {a}2"), "OK", "-OOM", "1")
+		executortest.CheckReplies(t, f.execute("SET {a}1 "+value, "SET {a}2 "+value, "EXISTS {a}1 {a}2"), "OK", "-UNCERTAIN cause=oom", "1")
 	})
 }
 
@@ -103,7 +104,7 @@ func TestRepeatedScanWaitsForLargeWrite(t *testing.T) {
 
 func TestRefusalOfCollidingKeyNamesItsCause(t *testing.T) {
 	var replies resp.Writer
-	New(Options{}).WriteFailure(&replies, fmt.Errorf("read key: %w", storage.ErrHashCollisions))
+	New(Options{}).WriteFailure(&replies, new(Stream), new(command.Call), fmt.Errorf("read key: %w", storage.ErrHashCollisions))
 	if !strings.Contains(string(replies.Buffer), "use another key") {
 		t.Errorf("reply=%q", replies.Buffer)
 	}

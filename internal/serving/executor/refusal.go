@@ -181,6 +181,9 @@ func (e *Executor) refuse(group *Group, progress shard.Progress, reason refusal)
 // its application, so it gets only one whose reaction is harmless (docs/serving.md, Refusals).
 func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, address string) {
 	call, stream := group.requests[index].call, group.Stream
+	if call.IsWrite() {
+		stream.RecordRefusedWrite()
+	}
 	switch {
 	case stream.IsResumable():
 	case call.Name() == "exec" && call.UsesWatch():
@@ -227,6 +230,7 @@ func (e *Executor) writeRefusalOfCall(group *Group, call *command.Call, reason r
 }
 
 func (e *Executor) writeRefusal(group *Group, reason refusal) {
+	group.Stream.RecordRefusedWrite() // Only a write gets here, unless the stream is resumable.
 	if stream := group.Stream; reason == refusalUncertain && stream.isResumable.Load() && !group.followsRefusal() {
 		raiseTo(&stream.firstAcceptedBurst, group.burst+1)
 	}
@@ -253,20 +257,29 @@ type limitError struct{ error }
 // diskFullError holds an error of Options.CheckSpace.
 type diskFullError struct{ error }
 
-// WriteFailure writes the reply of a request that had no effect because of err,
-// which is from package memorybudget, from the engine, a limitError or a diskFullError.
-func (e *Executor) WriteFailure(replies *resp.Writer, err error) {
+// WriteFailure writes the reply of call, which had no effect because of err. That
+// is from package memorybudget, from the engine, a limitError or a diskFullError.
+func (e *Executor) WriteFailure(replies *resp.Writer, stream *Stream, call *command.Call, err error) {
+	reason, message := e.describeFailure(err)
+	// The sender of a resumable stream knows its own attempts, and qualifies the reply itself.
+	if stream.RecordRefusedCall(call); call.IsWrite() && !stream.IsResumable() {
+		message = errorcode.QualifyForWrite(message)
+	}
+	e.WriteRefusal(replies, reason, message)
+}
+
+func (e *Executor) describeFailure(err error) (reason, message string) {
 	switch {
 	case errors.As(err, new(diskFullError)):
-		e.WriteRefusal(replies, "disk_full", errorcode.DiskFull.Sprintf("%v", err))
+		return "disk_full", errorcode.DiskFull.Sprintf("%v", err)
 	case errors.As(err, new(limitError)):
-		e.WriteRefusal(replies, "read_size", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err))
+		return "read_size", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err)
 	case errors.Is(err, memorybudget.ErrExhausted), errors.Is(err, memorybudget.ErrTooLarge):
-		e.WriteRefusal(replies, "memory", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err))
+		return "memory", errorcode.OutOfMemory.Sprintf("This attempt was not executed: %v", err)
 	case errors.Is(err, storage.ErrHashCollisions):
-		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("This attempt was not executed: %v", storage.ErrHashCollisions))
+		return "storage", errorcode.IOError.Sprintf("This attempt was not executed: %v", storage.ErrHashCollisions)
 	default:
 		e.logLimiter.Do(func() { e.logger.Error("storage read failed", "error", err) })
-		e.WriteRefusal(replies, "storage", errorcode.IOError.Sprintf("This attempt was not executed: a storage read failed; see the node's log"))
+		return "storage", errorcode.IOError.Sprintf("This attempt was not executed: a storage read failed; see the node's log")
 	}
 }

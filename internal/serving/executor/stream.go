@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/serving/command"
 )
 
 // Stream is the executor's view of one client connection.
@@ -23,6 +24,8 @@ type Stream struct {
 	forwardedCount                                atomic.Int32
 	// isResumable is set by Resume.
 	isResumable atomic.Bool
+	// hasRefusedWrite is set by RecordRefusedWrite.
+	hasRefusedWrite atomic.Bool
 	// ignoresLastWatchRedirect is set by SetIgnoresLastWatchRedirect.
 	ignoresLastWatchRedirect atomic.Bool
 	// isRefusalPartial is what mayHaveUnreadInput was at the last RefuseBurst.
@@ -66,6 +69,19 @@ func (s *Stream) RefuseBurst() {
 	s.isRefusalPartial.Store(s.mayHaveUnreadInput.Load())
 	raiseTo(&s.firstAcceptedBurst, s.burst.Load()+1)
 }
+
+// RecordRefusedWrite must precede the reply to a write that the client may send again, to any node.
+func (s *Stream) RecordRefusedWrite() { s.hasRefusedWrite.Store(true) }
+
+// RecordRefusedCall must precede a reply that says that call was not executed.
+func (s *Stream) RecordRefusedCall(call *command.Call) {
+	if call.RecordRefusal(); call.IsWrite() {
+		s.RecordRefusedWrite()
+	}
+}
+
+// HasRefusedWrite reports whether RecordRefusedWrite was ever called. A replica's data may then lack a write that precedes the stream's reads.
+func (s *Stream) HasRefusedWrite() bool { return s.hasRefusedWrite.Load() }
 
 // SetAwaitingInput records whether the connection has submitted all that it has received, and waits for more.
 func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(!isAwaiting) }

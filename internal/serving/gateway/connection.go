@@ -31,7 +31,8 @@ const (
 )
 
 var (
-	errNoMemory = errors.New(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request"))
+	// The unread request may be a write.
+	errNoMemory = errors.New(errorcode.QualifyForWrite(errorcode.OutOfMemory.Sprintf("the gateway has no memory for the request")))
 	errShutdown = errors.New("the gateway is shutting down")
 )
 

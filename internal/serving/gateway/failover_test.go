@@ -76,7 +76,7 @@ func TestRejectedRetryLeavesTheWriteUncertain(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		client := f.connect()
 		f.injectFaults("INCR", faultReject, faultCloseAfterCommit, faultReject)
-		client.expectReplies("INCR a", "-OOM")
+		client.expectReplies("INCR a", "-UNCERTAIN cause=oom ")
 		client.expectReplies("INCR a", "-UNCERTAIN")
 		client.expectReplies("GET a", "$1 1")
 	})
@@ -198,7 +198,7 @@ func TestRetryOnFullDiskHasCertainOutcome(t *testing.T) {
 			client.expectReplies("MSET {a}from 1 a 0", "+OK")
 			f.injectFaults(strings.Fields(write)[0], faultDelay, faultDiskFull)
 			time.AfterFunc(time.Millisecond, func() { f.Publish(routingtest.Members[1].Address) })
-			client.expectReplies(write, "-DISKFULL")
+			client.expectReplies(write, "-UNCERTAIN cause=diskfull ")
 			time.Sleep(2 * delayDuration)
 			client.expectReplies("GET a", "$1 0")
 		})

@@ -53,6 +53,9 @@ func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.Record
 // isHarmlessToRepeat reports whether the reply shows that a library may send the finished write again.
 func (o *operation) isHarmlessToRepeat() bool {
 	code := routing.ParseErrorCode(o.Reply)
+	if code == errorcode.Uncertain {
+		code = errorcode.ParseCause(string(o.Reply[1:]))
+	}
 	return code != "" && code != errorcode.Uncertain && code != errorcode.Executed && !o.MayHaveExecuted && o.RequiresWatch == nil
 }
 

@@ -227,9 +227,9 @@ func (p *pipeline) advanceLocked() {
 func (p *pipeline) handleReply(answered *operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch routing.ParseErrorCode(answered.Reply) {
-	case errorcode.Uncertain, errorcode.Unavailable: // The stream has given up, so the shard may be silent.
-	case errorcode.WrongPassword, errorcode.NoAuth:
+	switch code := routing.ParseErrorCode(answered.Reply); {
+	case answered.IsAbandoned(): // The shard may be silent.
+	case code == errorcode.WrongPassword, code == errorcode.NoAuth:
 		if p.addedCount > 1 { // redis-py takes these codes for a lost connection, and repeats the pipeline.
 			answered.Reply = routing.EncodeError(errorcode.NoPermission.Sprintf(
 				"the primary of shard=%d refused the account: %s", answered.shard, bytes.TrimSpace(answered.Reply[1:])))

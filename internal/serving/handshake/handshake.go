@@ -61,8 +61,6 @@ type Client struct {
 	IgnoresLastWatchRedirect bool
 	// NeedsForwardedWatch is set for go-redis, and for valkey-go, whose dedicated client follows no MOVED.
 	NeedsForwardedWatch bool
-	// MixesReplicaReads is set for go-redis, which can send READONLY to a primary too, and repeats only the redirected commands of a pipeline.
-	MixesReplicaReads bool
 	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
 	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
@@ -79,13 +77,13 @@ func (c *Client) setLibrary(name []byte) {
 	c.IsMultiplexing = c.DetachesWatch
 	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
 	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
-	c.IgnoresLastWatchRedirect, c.MixesReplicaReads = c.KeepsWatch, c.KeepsWatch
+	c.IgnoresLastWatchRedirect = c.KeepsWatch
 	c.NeedsForwardedWatch = c.IgnoresLastWatchRedirect || c.NeedsQueuedRedirect
 	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
 }
 
 func (c *Client) markUnnamedGoRedis() {
-	c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch, c.MixesReplicaReads = true, true, true
+	c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
 }
 
 // DetectLibrary takes the arguments of each request, and reports whether it has set LibraryName. Old versions of ioredis,

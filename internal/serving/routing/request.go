@@ -174,7 +174,13 @@ func (r *Request) QualifyReplyForResend() {
 	}
 }
 
+// IsAbandoned reports whether the finished request has a reply of Abandon, and not one of a node.
+func (r *Request) IsAbandoned() bool { return r.isAbandoned }
+
 func (r *Request) finish(reply []byte) {
+	if r.IsWrite && ParseErrorCode(reply) != "" {
+		reply = EncodeError(errorcode.QualifyForWrite(getErrorMessage(reply)))
+	}
 	r.Reply, r.isFinished = reply, true
 	r.number.release()
 	switch {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,8 @@ type fixture struct {
 	server *Server
 	routes atomic.Pointer[topology.Routes]
 	pipes  pipeListener
+	// isDiskFull makes the executor refuse new data.
+	isDiskFull atomic.Bool
 	// stop ends the server and the executor, and waits for both.
 	stop func()
 }
@@ -66,7 +69,7 @@ func startFixtureWithRole(t *testing.T, options Options, listener net.Listener, 
 	f := &fixture{Node: new(executortest.Node), t: t}
 	f.routes.Store(newTestRoutes())
 	options.NodeID, options.Shard, options.Engine, options.Routes = executortest.NodeID, 1, &f.Engine, f.routes.Load
-	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node})
+	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node, CheckSpace: f.checkSpace})
 	f.Observer, f.server = options.Executor, New(options)
 	if _, isInMemory := listener.(pipeListener); isInMemory {
 		f.server.newPoller = eventlooptest.NewPoller
@@ -76,6 +79,13 @@ func startFixtureWithRole(t *testing.T, options Options, listener net.Listener, 
 
 	f.stop = startServices(t, options.Executor, f.server, listener)
 	return f
+}
+
+func (f *fixture) checkSpace() error {
+	if f.isDiskFull.Load() {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 // startServices runs until stop is called or the test ends, and then checks that nothing leaked.

@@ -255,6 +255,9 @@ func (q *forwardQueue) writeReply(request *forwardedRequest) {
 		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
 		return
 	}
+	if request.IsWrite && (request.IsAbandoned() || routing.ParseErrorCode(request.Reply) == errorcode.Uncertain) {
+		x.Stream.RecordRefusedWrite()
+	}
 	if request.IsWrite && request.IsIdempotent {
 		request.QualifyReplyForResend()
 	}

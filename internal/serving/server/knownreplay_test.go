@@ -27,25 +27,3 @@ func TestWriteOfRedisPyAppliesOnceAfterShortPauseAndSlowCommit(t *testing.T) {
 	})
 	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"2"}), "the re-sent INCR got replies=%q, expected 1 or UNCERTAIN", replies)
 }
-
-func TestScanOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst(t *testing.T) {
-	var replies []string
-	runReplica(t, func(f *fixture) {
-		c := f.connect().nameLibrary("go-redis(,go1.26)")
-		c.send("READONLY", "SET {a}new 1").expectReplies("OK", movedToOther)
-		replies = c.send("SCAN 0").takeReplies()
-	})
-	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"[0 [{a}]]"}), "SCAN got replies=%q, expected an error or the new key", replies)
-}
-
-// With DisableIdentity and Protocol 2, go-redis sends nothing that identifies it.
-func TestReadOfUnidentifiedGoRedisDoesNotPassRefusedWrite(t *testing.T) {
-	var replies []string
-	runReplica(t, func(f *fixture) {
-		c := f.connect().send("hello 2")
-		c.takeReplies()
-		c.send("READONLY", "GET {a}").send("SET {a} 2").expectReplies("OK", "1", movedToOther)
-		replies = c.send("GET {a}").takeReplies()
-	})
-	knownissuetest.ExpectFailure(t, slices.Equal(replies, []string{"1"}), "GET got replies=%q, expected a redirect or 2", replies)
-}

@@ -146,16 +146,24 @@ func TestReplicaReadDoesNotPassRefusedWrite(t *testing.T) {
 	})
 }
 
-// go-redis repeats only the redirected commands of a pipeline, which it writes in parts.
-func TestReadOfGoRedisDoesNotPassRefusedWriteOfEarlierBurst(t *testing.T) {
+// A library may write a pipeline in parts, and repeat only its redirected commands.
+func TestReplicaAnswersNoReadAfterRefusedWrite(t *testing.T) {
+	for write, expected := range map[string]string{"SET {a} 2": movedToOther, "SET {b} 2": movedToForeign} {
+		runReplica(t, func(f *fixture) {
+			c := f.connect()
+			c.send("READONLY", "GET {a}").send(write).send("GET {a}").expectReplies("OK", "1", expected, movedToOther)
+			time.Sleep(time.Hour)
+			f.Update(func(progress *shard.Progress) { progress.CurrentAt = time.Now() })
+			c.send("READAFTER {a} 1:1:1 GET {a}").send("SCAN 0").expectReplies(movedToOther, "-STALE")
+			c.send("RESET", "READONLY", "GET {a}").expectReplies("RESET", "OK", movedToOther)
+			f.connect().send("READONLY", "GET {a}", "SCAN 0").expectReplies("OK", "1", "[0 [{a}]]")
+		})
+	}
+}
+
+func TestRedirectedReadLeavesReplicaReadable(t *testing.T) {
 	runReplica(t, func(f *fixture) {
-		c := f.connect().nameLibrary("go-redis(,go1.26)")
-		c.send("READONLY", "GET {a}").send("SET {a} 2").send("GET {a}").expectReplies("OK", "1", movedToOther, movedToOther)
-		time.Sleep(maxPipelineDuration - time.Millisecond)
-		c.send("MULTI", "GET {a}", "EXEC").expectReplies("OK", "QUEUED", movedToOther)
-		time.Sleep(time.Millisecond)
-		f.Update(func(progress *shard.Progress) { progress.CurrentAt = time.Now() })
-		c.send("GET {a}").expectReplies("1")
+		f.connect().send("GET {a}").send("GET {b}").send("READONLY", "GET {a}").expectReplies(movedToOther, movedToForeign, "OK", "1")
 	})
 }
 

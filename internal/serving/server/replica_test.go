@@ -20,8 +20,8 @@ func TestReplicaServesOnlyReadsThatAllowIt(t *testing.T) {
 	runReplica(t, func(f *fixture) {
 		c := f.connect()
 		c.send("GET {a}").send("SCAN 0").expectReplies(movedToOther, "[0 [{a}]]")
-		c.send("READONLY", "GET {a}", "SET {a} 2", "GET {b}").send("MULTI", "GET {a}", "EXEC", "WATCH {a}").
-			expectReplies("OK", "1", movedToOther, movedToForeign, "OK", "QUEUED", "[1]", movedToOther)
+		c.send("READONLY", "GET {a}", "GET {b}").send("MULTI", "GET {a}", "EXEC", "WATCH {a}").send("SET {a} 2").
+			expectReplies("OK", "1", movedToForeign, "OK", "QUEUED", "[1]", movedToOther, movedToOther)
 		c.send("READWRITE", "GET {a}").expectReplies("OK", movedToOther)
 
 		// Within one pipeline, no read of the shard executes after a redirect.

@@ -29,3 +29,19 @@ func TestRefusalThatLibrariesRetryDescribesOneAttemptOfPayment(t *testing.T) {
 		}
 	})
 }
+
+func TestFullDiskGivesPaymentNoOutcome(t *testing.T) {
+	const payment = "TRANSFER {a}p {a}from {a}to 1"
+	runSuccession(t, Options{}, func(s *succession) {
+		direct, forwarded := s.successor.connect(), s.former.connect()
+		direct.send("MSET {a}from 1 {a}to 0").expectReplies("OK")
+		s.former.Follow(2, "other")
+		s.successor.isDiskFull.Store(true)
+		for _, c := range []*client{direct, forwarded} {
+			c.send(payment).send("GET {a}to").expectReplies("-UNCERTAIN cause=diskfull this attempt did nothing", "0")
+		}
+		s.successor.connect().send("CASCADE.RESUME", payment).expectReplies("OK", "-DISKFULL")
+		s.successor.isDiskFull.Store(false)
+		direct.send(payment, payment, "GET {a}to").expectReplies("[ok 1:1:3]", "[duplicate 1:1:3]", "1")
+	})
+}

@@ -15,12 +15,8 @@ import (
 	"example.com/cascade/internal/serving/command"
 )
 
-const (
-	// tokenTimeout is how long READAFTER waits for its token.
-	tokenTimeout = time.Second
-	// maxPipelineDuration is the default timeout of go-redis for writing a whole pipeline.
-	maxPipelineDuration = 5 * time.Second
-)
+// tokenTimeout is how long READAFTER waits for its token.
+const tokenTimeout = time.Second
 
 // router decides where a connection's calls run: on another shard, on this
 // replica's committed state, or through the executor.
@@ -31,8 +27,6 @@ type router struct {
 	pipeline *pipeline
 	replies  *resp.Writer
 	view     nodeView
-	// lastWriteAt is when the connection's last write arrived.
-	lastWriteAt time.Time
 }
 
 // nodeView is the node's state as the requests between two flushes see it. Each
@@ -78,9 +72,6 @@ func (r *router) refuse(reason string, code errorcode.Code, format string, value
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
 func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	r.pipeline.acquirePermit(r.server.scheduler.data, r.pipeline.mayBlock())
-	if call.IsWrite() {
-		r.lastWriteAt = receivedAt
-	}
 	token, hasToken := call.ReadAfter()
 	if !r.checkWatchSize(call) || !r.checkPermission(call) || !r.checkSlot(call) || hasToken && !r.waitForToken(token, receivedAt) {
 		call.RecordRefusal()
@@ -93,15 +84,17 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		r.pipeline.stream.SetIgnoresLastWatchRedirect(r.session.IgnoresLastWatchRedirect)
 	}
 	var err error
-	if !r.shouldReadOnReplica(call, hasToken, receivedAt) {
+	switch {
+	case !r.shouldReadOnReplica(call, hasToken):
 		err = r.pipeline.submit()
-	} else if r.checkReadable(receivedAt) {
+	case call.IsKeyScan() && r.pipeline.stream.HasRefusedWrite():
+		r.refuse("stale", errorcode.Stale, "This replica has refused a write of the connection; send SCAN to the primary, or on a new connection")
+	case r.checkReadable(receivedAt):
 		err = r.pipeline.readCommitted()
 	}
 	if err != nil {
-		call.RecordRefusal()
 		r.pipeline.stream.RecordRejection()
-		r.server.executor.WriteFailure(r.replies, err)
+		r.server.executor.WriteFailure(r.replies, &r.pipeline.stream, call, err)
 	}
 }
 
@@ -126,6 +119,7 @@ func (r *router) redirectQueuedCall() {
 	if address := r.server.topology.findPeerAddress(progress.Primary); address != "" && progress.LeaderEpoch == 0 && !progress.PrimaryLost {
 		r.session.Abort()
 		r.pipeline.stream.RefuseBurst()
+		r.pipeline.stream.RecordRefusedCall(call)
 		r.server.executor.RecordRefusal(&r.pipeline.stream)
 		r.server.forwarder.recordRequest()
 		r.server.executor.WriteRedirect(r.replies, call.Slot(), address)
@@ -142,7 +136,7 @@ func (r *router) checkWatchSize(call *command.Call) bool {
 	err := r.pipeline.quota.reserveWatches(r.session.Size())
 	if err != nil {
 		r.session.InvalidateWatches()
-		r.server.executor.WriteFailure(r.replies, err)
+		r.server.executor.WriteFailure(r.replies, &r.pipeline.stream, call, err)
 	}
 	return err == nil
 }
@@ -168,6 +162,7 @@ func (r *router) checkSlot(call *command.Call) bool {
 	slot, routes := call.Slot(), r.getRoutes()
 	if !r.server.topology.checkRoutes(r.replies, routes) {
 		r.pipeline.stream.RefuseBurst()
+		r.pipeline.stream.RecordRefusedCall(call)
 		return false
 	}
 	if slot == command.NoSlot {
@@ -178,6 +173,7 @@ func (r *router) checkSlot(call *command.Call) bool {
 		return true
 	}
 	r.server.options.VerifyRoutes()
+	r.pipeline.stream.RecordRefusedCall(call)
 	if call.Name() == "watch" && r.session.IgnoresLastWatchRedirect {
 		r.refuse("watch", errorcode.Unavailable, "slot=%d belongs to shard=%d; the request was not executed; reload the topology and repeat the transaction", slot, shard)
 	} else if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
@@ -227,7 +223,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 // shouldReadOnReplica reports whether this node is a replica that may answer the call. Otherwise
 // the executor forwards or redirects it: on a drained replica, for a client that asks only
 // primaries, and wherever a local read would not follow the connection's earlier requests.
-func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool, receivedAt time.Time) bool {
+func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
 	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
 	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
 		return false
@@ -238,14 +234,8 @@ func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool, received
 	// The node may be promoted, and execute the connection's held writes, meanwhile.
 	r.pipeline.drain()
 	progress := r.getProgress()
-	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained && !r.mayFollowRefusedWrite(receivedAt)) &&
+	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained && !stream.HasRefusedWrite()) &&
 		!stream.IsRefusing() && !progress.CurrentAt.Before(r.pipeline.forwardQueue.getLastReplyTime())
-}
-
-// mayFollowRefusedWrite reports whether a read that arrived at receivedAt may be a later part of a pipeline
-// whose write the library will repeat on the primary. It would then return this node's reply as the result after that write.
-func (r *router) mayFollowRefusedWrite(receivedAt time.Time) bool {
-	return r.session.MixesReplicaReads && receivedAt.Sub(r.lastWriteAt) < maxPipelineDuration && r.server.executor.HasRefused(&r.pipeline.stream)
 }
 
 // checkReadable reports whether this replica's committed prefix is recent enough
