@@ -2,10 +2,14 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/cascade/internal/base/hedge"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/replication/protocol"
 )
@@ -24,6 +28,8 @@ const (
 	// idleTimeout closes an unused connection to a peer that is not kept warm.
 	idleTimeout = 5 * time.Second
 )
+
+var errDialReplaced = errors.New("another dial has replaced this one")
 
 // controlLink carries control messages to one peer.
 type controlLink struct {
@@ -116,13 +122,14 @@ func (t *Transport) runControlLink(ctx context.Context, id string, link *control
 func (t *Transport) runControlConnection(ctx context.Context, id string, link *controlLink) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(pingTimeout, cancel)
-	defer watchdog.Stop()
+	startedAt := time.Now()
 	c, err := t.connect(ctx, id, nil)
 	if err != nil {
 		return
 	}
-	watchdog.Reset(pingTimeout)
+	// The first answer takes a round trip, as the dial did. Later ones follow each other.
+	watchdog := time.AfterFunc(pingTimeout+2*time.Since(startedAt), cancel)
+	defer watchdog.Stop()
 	link.setConnection(c)
 	t.goroutines.Go(func() {
 		defer cancel()
@@ -135,6 +142,31 @@ func (t *Transport) runControlConnection(ctx context.Context, id string, link *c
 	}
 	for link.sendPing() && wakeup.Sleep(ctx, pingInterval) {
 	}
+}
+
+// dialRepeatedly lets its first dial take as long as a slow link needs. Beside that it starts
+// a brief one every pingTimeout, which after a partition is quicker than TCP's retransmission backoff.
+func (t *Transport) dialRepeatedly(ctx context.Context, address string) (net.Conn, error) {
+	var hasFirstStarted, isDecided atomic.Bool
+	policy := hedge.Policy{
+		TargetCount: 1, Preferred: new(atomic.Int32), Delay: pingTimeout, MaxAttempts: int(connectTimeout / pingTimeout),
+		IsFinal: func(err error) bool { return !errors.Is(err, errDialReplaced) },
+	}
+	return hedge.Do(ctx, policy, func(ctx context.Context, _ int) (net.Conn, error) {
+		if hasFirstStarted.Swap(true) {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, pingTimeout)
+			defer cancel()
+		}
+		socket, err := t.options.Dial(ctx, address)
+		if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) && !isDecided.Swap(true) {
+			return socket, err
+		}
+		if err == nil {
+			_ = socket.Close() // Nothing was sent on it.
+		}
+		return nil, errDialReplaced
+	})
 }
 
 func (t *Transport) receiveMessages(c *connection, from string) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/network"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -19,6 +20,8 @@ var testMessage = protocol.Message{StoreID: "store"}
 type fakePeer struct {
 	dialCount, messageCount atomic.Int32
 	ignoresPings            atomic.Bool
+	// dialDelay is the duration of each dial that starts now.
+	dialDelay atomic.Int64
 }
 
 // startTransport returns the Transport of node "near", whose only peer is "far".
@@ -26,7 +29,10 @@ func startTransport(t *testing.T) (*Transport, *fakePeer) {
 	far := new(fakePeer)
 	transport := New(t.Context(), Options{
 		NodeID: "near", Format: &memoryFormat{version: 2}, Counters: new(Counters), Logger: slog.New(slog.DiscardHandler),
-		Dial: func(context.Context, string) (net.Conn, error) {
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			if !wakeup.Sleep(ctx, time.Duration(far.dialDelay.Load())) {
+				return nil, ctx.Err()
+			}
 			dialed, accepted := net.Pipe()
 			far.dialCount.Add(1)
 			go far.serve(newConnection(t.Context(), network.NewSocket(accepted), new(atomic.Uint64)))
@@ -109,5 +115,33 @@ func TestHeartbeatsNeedNoLockOfTheFramesAndEndWithoutRenewal(t *testing.T) {
 		transport.SetHeartbeat(nil, testMessage, interval)
 		time.Sleep(10 * interval)
 		far.expectCounts(t, 1, 101)
+	})
+}
+
+func TestControlConnectionOpensOnSlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 8 * pingTimeout
+		transport, far := startTransport(t)
+		far.dialDelay.Store(int64(roundTrip))
+		far.ignoresPings.Store(true)
+		transport.Send("far", testMessage)
+		for range 2 * roundTrip / pingTimeout {
+			time.Sleep(pingTimeout)
+			transport.Send("far", testMessage)
+		}
+		far.expectCounts(t, 1, 17)
+	})
+}
+
+func TestLostDialDelaysNoControlConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport, far := startTransport(t)
+		far.dialDelay.Store(int64(time.Hour))
+		transport.Send("far", testMessage)
+		time.Sleep(10*pingTimeout + pingTimeout/2)
+		far.dialDelay.Store(0)
+		transport.Send("far", testMessage)
+		time.Sleep(pingTimeout)
+		far.expectCounts(t, 1, 2)
 	})
 }

@@ -29,8 +29,9 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// connectTimeout bounds a dial, and the wait for a new connection's hello.
-const connectTimeout = 2 * time.Second
+// connectTimeout bounds a dial, and the wait for a new connection's hello. It only frees resources:
+// the protocol gives up a stream sooner, and dialRepeatedly replaces a lost dial.
+const connectTimeout = 30 * time.Second
 
 // Counters are totals that outlive a Transport.
 type Counters struct {
@@ -194,7 +195,9 @@ func (t *Transport) connect(ctx context.Context, id string, subscription *protoc
 	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	dial := t.options.Dial
-	if subscription != nil && t.isDistant(id) {
+	if subscription == nil {
+		dial = t.dialRepeatedly
+	} else if t.isDistant(id) {
 		dial = t.options.DialDistant
 	}
 	socket, err := dial(dialCtx, peer.Address)
