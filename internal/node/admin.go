@@ -92,7 +92,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
-	status.ClusterID, status.CertificateIssueTime = n.Cluster.ID, n.Network.GetOwnIssueTime()
+	status.ClusterID, status.Certificate = n.Cluster.ID, n.Network.GetOwnCertificate()
 	n.viewFilter.describeViews(&status)
 	status.IsSyncStalled = n.syncStall.isStalled.Load()
 	status.OutdatedReader = n.outdatedReader.getBuild()

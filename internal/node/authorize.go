@@ -42,7 +42,7 @@ func listPermittedCallers(path string) []callerRole {
 	return []callerRole{callerController}
 }
 
-func (n *node) getCallerRole(identity string, issueTime int64) callerRole {
+func (n *node) getCallerRole(identity string, certificate network.Certificate) callerRole {
 	_, isMember := n.getMembers()[identity]
 	switch {
 	case identity == network.AdminIdentity:
@@ -51,7 +51,7 @@ func (n *node) getCallerRole(identity string, issueTime int64) callerRole {
 		return callerBackup
 	case slices.Contains(n.Cluster.ListControllerIDs(), identity):
 		return callerController
-	case isMember && issueTime >= n.view.Load().MinIssueTimes[identity]:
+	case isMember && n.view.Load().GetAdmission(identity).Accepts(certificate):
 		return callerMember
 	}
 	return callerOther
@@ -61,6 +61,7 @@ func (n *node) getCallerRole(identity string, issueTime int64) callerRole {
 func (n *node) authorizeAdmin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := cmp.Or(network.CheckClusterID(request, n.Cluster.ID), n.checkCaller(request)); err != nil {
+			writer.Header().Set("Connection", "close") // The caller's next connection presents its newest certificate.
 			jsonhttp.WriteError(writer, err)
 			return
 		}
@@ -84,7 +85,7 @@ func (n *node) checkCaller(request *http.Request) error {
 	if identity == "" {
 		return jsonhttp.Errorf(http.StatusUnauthorized, "expected a certificate of this cluster, or an operator account for /metrics")
 	}
-	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity, network.GetIssueTime(*request.TLS))) {
+	if !slices.Contains(listPermittedCallers(path), n.getCallerRole(identity, network.GetCertificate(*request.TLS))) {
 		return jsonhttp.Errorf(http.StatusForbidden, "identity=%q may not request path=%.128q from a node of shard=%d", identity, path, n.spec.Shard)
 	}
 	return nil

@@ -79,6 +79,6 @@ func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
 	defer f.mutex.Unlock()
 	if view := cmp.Or(f.peerView, f.accepted); view != nil {
 		status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = view.Record.StoreID, view.Plan.LayoutRevision, f.restoredStoreID
-		status.Unfenced, status.MinIssueTimes = view.Unfenced, view.MinIssueTimes
+		status.Unfenced, status.MinIssueTimes, status.AdmittedKeys = view.Unfenced, view.MinIssueTimes, view.AdmittedKeys
 	}
 }

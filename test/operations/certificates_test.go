@@ -260,6 +260,20 @@ func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
 	}
 }
 
+// The node keeps running, so its open connections have the certificate from before the renewal.
+func TestRenewedNodeFollowsStoreAfterItIsAddedAgain(t *testing.T) {
+	const id = "s0-reader1"
+	h := startHarness(t, devcluster.Options{IsSecure: true})
+	oldDirectory := t.TempDir()
+	h.check(os.CopyFS(oldDirectory, os.DirFS(h.Config.Security.TLSDirectory)))
+	_, err := provision.IssueCertificates(h.Config, true)
+	h.check(err)
+	h.run("remove-node " + id)
+	h.run("add-node " + id)
+	h.run("reparent " + id + " --to s0-reader2")
+	h.expectRevocation(id, oldDirectory)
+}
+
 // expectRevocation checks that node id has access with its present certificate, and none with that in leakedDirectory.
 func (h *harness) expectRevocation(id, leakedDirectory string) {
 	h.Helper()

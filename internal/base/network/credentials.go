@@ -145,12 +145,33 @@ func (f Files) parse() (*credentials, error) {
 	if name := certificate.Leaf.Subject.CommonName; name != identity {
 		return nil, fmt.Errorf("certificate=%s has common_name=%q; expected %q, from which other processes derive its permissions", f.Certificate, name, identity)
 	}
-	// The issuer is not in the file if the certificate comes with an intermediate one.
-	issuer := slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-	for _, authority := range authorities {
-		if certificate.Leaf.CheckSignatureFrom(authority) == nil {
-			issuer = authority
+	expiry, err := findExpiry(certificate, authorities)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate=%s: %w", f.Certificate, err)
+	}
+	return &credentials{certificate, newPool(authorities), expiry}, nil
+}
+
+// findExpiry covers every certificate that the other end verifies: those of the chain, and the one of authorities that signed it.
+// If none did, it takes the one that expires first.
+func findExpiry(chain tls.Certificate, authorities []*x509.Certificate) (Expiry, error) {
+	expiry := Expiry{Certificate: chain.Leaf.NotAfter}
+	for _, encoded := range chain.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return Expiry{}, err
+		}
+		if certificate.NotAfter.Before(expiry.Certificate) {
+			expiry.Certificate = certificate.NotAfter
+		}
+		for _, authority := range authorities {
+			if certificate.CheckSignatureFrom(authority) == nil && authority.NotAfter.After(expiry.Authority) {
+				expiry.Authority = authority.NotAfter
+			}
 		}
 	}
-	return &credentials{certificate, newPool(authorities), Expiry{certificate.Leaf.NotAfter, issuer.NotAfter}}, nil
+	if expiry.Authority.IsZero() {
+		expiry.Authority = slices.MinFunc(authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	}
+	return expiry, nil
 }

@@ -2,7 +2,6 @@ package network
 
 import (
 	"crypto/tls"
-	"math"
 	"net"
 	"net/http"
 
@@ -19,31 +18,6 @@ func GetIdentity(state tls.ConnectionState) string {
 		return ""
 	}
 	return state.VerifiedChains[0][0].Subject.CommonName
-}
-
-// GetIssueTime returns the Unix time from which the other end's verified certificate is valid, or 0 if it presented none.
-func GetIssueTime(state tls.ConnectionState) int64 {
-	if len(state.VerifiedChains) == 0 {
-		return 0
-	}
-	return state.VerifiedChains[0][0].NotBefore.Unix()
-}
-
-// GetPeerIssueTime is GetIssueTime for a connection whose handshake is complete.
-// Without TLS it returns math.MaxInt64, since nothing can be revoked.
-func GetPeerIssueTime(connection net.Conn) int64 {
-	if secured, hasTLS := connection.(interface{ ConnectionState() tls.ConnectionState }); hasTLS {
-		return GetIssueTime(secured.ConnectionState())
-	}
-	return math.MaxInt64
-}
-
-// GetOwnIssueTime returns what GetIssueTime gives other processes for this one, or 0 without TLS.
-func (n *Network) GetOwnIssueTime() int64 {
-	if n.credentials == nil {
-		return 0
-	}
-	return n.credentials.load().certificate.Leaf.NotBefore.Unix()
 }
 
 // GetPeerIdentity is GetIdentity for a connection whose handshake is complete.

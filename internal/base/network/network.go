@@ -210,7 +210,7 @@ func (n *Network) NewClientTLS(serverIdentities ...string) *tls.Config {
 	}
 }
 
-// Expiry holds the ends of the validity of a process's certificate and of its authority's.
+// Expiry holds the ends of the validity of a process's certificate, with its intermediate ones, and of its authority's.
 type Expiry struct{ Certificate, Authority time.Time }
 
 // GetExpiry returns the expiry of the current certificate, and false without TLS.

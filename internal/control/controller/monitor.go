@@ -139,8 +139,8 @@ func (c *controller) maintainShards(ctx context.Context, shards []planner.Shard,
 			if shard.IsLayoutOutdated() {
 				return nil
 			}
-			if layout := planner.AdmitCertificates(shard); !layout.Equal(shard.Layout) {
-				return c.store.SwapLayout(ctx, shard.ID, layout)
+			if !planner.AdmitCertificates(shard).Equal(shard.Layout) {
+				return c.admitCertificates(ctx, shard)
 			}
 			return errors.Join(c.fenceReturningNodes(ctx, shard), c.repairTree(ctx, shard), c.activateFormat(ctx, shard))
 		})

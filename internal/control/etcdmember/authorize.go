@@ -55,15 +55,15 @@ func (a *authorizer) readKey(ctx context.Context, key string) (*mvccpb.KeyValue,
 // authorize returns an error unless the caller in ctx may send request.
 func (a *authorizer) authorize(ctx context.Context, request any) error {
 	var identity string
-	var issueTime int64
+	var certificate network.Certificate
 	if caller, found := peer.FromContext(ctx); found {
 		info, _ := caller.AuthInfo.(credentials.TLSInfo)
-		identity, issueTime = network.GetIdentity(info.State), network.GetIssueTime(info.State)
+		identity, certificate = network.GetIdentity(info.State), network.GetCertificate(info.State)
 	}
 	if slices.Contains(a.controllerIDs, identity) {
 		return nil
 	}
-	grant, err := a.policy.FindGrant(ctx, identity, issueTime)
+	grant, err := a.policy.FindGrant(ctx, identity, certificate)
 	if err == nil {
 		err = checkRequest(grant, request)
 	}

@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
@@ -139,9 +140,8 @@ func NewAccessPolicy(cluster *config.Cluster, readKey func(ctx context.Context, 
 	}
 }
 
-// FindGrant returns an error if nodeID is not a member of any shard, or its certificate,
-// which was issued at the Unix time issueTime, is revoked.
-func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, issueTime int64) (Grant, error) {
+// FindGrant returns an error if nodeID is not a member of any shard, or its certificate is revoked.
+func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, certificate network.Certificate) (Grant, error) {
 	p.mutex.Lock()
 	likelyShard := p.likelyShards[nodeID]
 	p.mutex.Unlock()
@@ -153,7 +153,7 @@ func (p *AccessPolicy) FindGrant(ctx context.Context, nodeID string, issueTime i
 			return Grant{}, err
 		}
 		if node, isMember := layout.Nodes[nodeID]; isMember {
-			if issueTime < layout.MinIssueTimes[nodeID] {
+			if !layout.GetAdmission(nodeID).Accepts(certificate) {
 				return Grant{}, errors.New("has a certificate that the node's removal has revoked")
 			}
 			return p.buildGrant(ctx, node)

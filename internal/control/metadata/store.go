@@ -129,9 +129,8 @@ func DialMember(address string, options Options) (*grpc.ClientConn, error) {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
 	}
-	if options.Dial != nil {
-		dialOptions = append(dialOptions, grpc.WithContextDialer(options.Dial))
-	}
+	dialer := &memberDialer{options: options}
+	dialOptions = append(dialOptions, grpc.WithContextDialer(dialer.dial), grpc.WithUnaryInterceptor(dialer.interceptCall))
 	return grpc.NewClient("passthrough:///"+address, dialOptions...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -43,8 +44,8 @@ type NodeStatus struct {
 	shard.Build
 	// ClusterID is empty in the status of a release before format version 4.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// CertificateIssueTime is the result of network.Network.GetOwnIssueTime.
-	CertificateIssueTime int64 `json:"certificate_issue_time,omitempty"`
+	// Certificate is the one that the node presents on new connections.
+	network.Certificate
 	// OutdatedReader is an older build that has recently read the log or a snapshot.
 	OutdatedReader *shard.Build `json:"outdated_reader,omitempty"`
 
@@ -66,9 +67,10 @@ type NodeStatus struct {
 	// LayoutStoreID and LayoutRevision identify the layout that the node follows.
 	LayoutStoreID  string `json:"layout_store_id,omitempty"`
 	LayoutRevision int64  `json:"layout_revision,omitempty"`
-	// Unfenced and MinIssueTimes are those of that layout. A recovery of the store takes them from here.
+	// Unfenced, MinIssueTimes and AdmittedKeys are those of that layout. A recovery of the store takes them from here.
 	Unfenced      map[string]topology.NodeSpec `json:"unfenced,omitempty"`
 	MinIssueTimes map[string]int64             `json:"min_issue_times,omitempty"`
+	AdmittedKeys  map[string][]string          `json:"admitted_keys,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
 	// LoggedRule is the rule of the last configuration frame in the node's log, if it has one.

@@ -18,6 +18,9 @@ func (s Shard) restoreExclusions(layout topology.Layout, sourceID string) {
 	}
 	for id, issueTime := range source.MinIssueTimes {
 		layout.MinIssueTimes[id] = max(layout.MinIssueTimes[id], issueTime)
+		if layout.AdmittedKeys[id] = source.AdmittedKeys[id]; len(layout.AdmittedKeys[id]) == 0 || layout.MinIssueTimes[id] == topology.AllRevoked {
+			delete(layout.AdmittedKeys, id)
+		}
 		if issueTime == topology.AllRevoked && id != sourceID && slices.Contains(unconfirmedIDs, id) {
 			delete(layout.Nodes, id)
 		}

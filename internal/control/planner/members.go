@@ -151,17 +151,28 @@ func buildRemoval(isSelected selector) Stage {
 		}
 		delete(shard.Layout.Nodes, node.ID)
 		shard.Layout.MinIssueTimes[node.ID] = topology.AllRevoked
+		delete(shard.Layout.AdmittedKeys, node.ID)
 		return nil
 	})}
 }
 
 // AdmitCertificates returns the layout in which each ID that was added again accepts
-// the certificate of the node that answers at its address, and no earlier one.
+// only the keys with which its node has answered at its address since then.
 func AdmitCertificates(shard Shard) topology.Layout {
 	layout := shard.Layout.Clone()
 	for id, health := range shard.Health {
-		if health.Reachable && layout.MinIssueTimes[id] == topology.AllRevoked {
-			layout.MinIssueTimes[id] = health.Status.CertificateIssueTime
+		minIssueTime, wasRemoved := layout.MinIssueTimes[id]
+		if _, isMember := layout.Nodes[id]; !wasRemoved || !isMember || !health.Reachable {
+			continue
+		}
+		certificate := health.Status.Certificate
+		if minIssueTime == topology.AllRevoked {
+			layout.MinIssueTimes[id] = certificate.NotBefore
+		}
+		if certificate.KeyID == "" { // A node of format version 4 reports no key, so it could not renew an admitted one.
+			delete(layout.AdmittedKeys, id)
+		} else if certificate.NotBefore >= layout.MinIssueTimes[id] && !slices.Contains(layout.AdmittedKeys[id], certificate.KeyID) {
+			layout.AdmittedKeys[id] = append(slices.Clip(layout.AdmittedKeys[id]), certificate.KeyID)
 		}
 	}
 	return layout

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
@@ -31,6 +32,23 @@ func TestOnlyVoterReplacesVoter(t *testing.T) {
 			if _, err := SelectShards(request, fleet); (err == nil) != isAccepted {
 				t.Errorf("%v returned %v; expected is_accepted=%t", request, err, isAccepted)
 			}
+		}
+	}
+}
+
+func TestAdmissionFollowsKeysWhateverTheirStartTime(t *testing.T) {
+	view := Shard{Health: map[string]Health{}}
+	view.Layout = topology.NewLayout([]topology.NodeSpec{{ID: "reader"}}, "")
+	view.Layout.MinIssueTimes["reader"] = topology.AllRevoked
+	for _, keyID := range []string{"added", "renewed"} {
+		health := Health{Reachable: true}
+		health.Status.Certificate = network.Certificate{KeyID: keyID, NotBefore: 10}
+		view.Health["reader"] = health
+		view.Layout = AdmitCertificates(view)
+	}
+	for keyID, expected := range map[string]bool{"leaked": false, "added": true, "renewed": true} {
+		if actual := view.Layout.GetAdmission("reader").Accepts(network.Certificate{KeyID: keyID, NotBefore: 10}); actual != expected {
+			t.Errorf("key_id=%s has is_accepted=%t, expected %t", keyID, actual, expected)
 		}
 	}
 }

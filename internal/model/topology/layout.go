@@ -64,6 +64,8 @@ type Layout struct {
 	// MinIssueTimes maps each ID that has ever been removed to the Unix time before which
 	// its certificates are revoked. That is AllRevoked until the ID's new node has answered.
 	MinIssueTimes map[string]int64 `json:"min_issue_times,omitempty"`
+	// AdmittedKeys maps an ID that was added again to the keys that its node has held since. They replace the comparison of times.
+	AdmittedKeys map[string][]string `json:"admitted_keys,omitempty"`
 	// FormatVersion is the shard's active version. It never falls.
 	FormatVersion shard.FormatVersion `json:"format_version,omitempty"`
 }
@@ -83,7 +85,7 @@ func NewLayout(nodes []NodeSpec, rule durability.Rule) Layout {
 // Clone returns a copy whose maps are not nil and may be changed.
 func (l Layout) Clone() Layout {
 	l.Nodes, l.Parents, l.Pins = cloneMap(l.Nodes), cloneMap(l.Parents), cloneMap(l.Pins)
-	l.Unfenced, l.MinIssueTimes = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes)
+	l.Unfenced, l.MinIssueTimes, l.AdmittedKeys = cloneMap(l.Unfenced), cloneMap(l.MinIssueTimes), cloneMap(l.AdmittedKeys)
 	return l
 }
 
@@ -96,10 +98,10 @@ func cloneMap[V any](source map[string]V) map[string]V {
 // Equal reports whether both layouts have the same contents, at any revision.
 func (l Layout) Equal(other Layout) bool {
 	return l.HasSameIntent(other) && maps.Equal(l.Parents, other.Parents) && maps.Equal(l.Unfenced, other.Unfenced) &&
-		maps.Equal(l.MinIssueTimes, other.MinIssueTimes)
+		maps.Equal(l.MinIssueTimes, other.MinIssueTimes) && maps.EqualFunc(l.AdmittedKeys, other.AdmittedKeys, slices.Equal)
 }
 
-// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced and MinIssueTimes,
+// HasSameIntent reports whether both layouts are equal apart from Parents, Unfenced and the certificates,
 // which the planner derives from the other fields and the nodes' health.
 func (l Layout) HasSameIntent(other Layout) bool {
 	return l.Rule == other.Rule && l.PreferredPrimary == other.PreferredPrimary && l.Paused == other.Paused &&
@@ -162,7 +164,8 @@ type ShardView struct {
 	Record shard.Record
 	Plan   shard.Plan
 	Nodes  map[string]NodeSpec
-	// Unfenced and MinIssueTimes are those of the Layout.
+	// Unfenced, MinIssueTimes and AdmittedKeys are those of the Layout.
 	Unfenced      map[string]NodeSpec `json:",omitempty"`
 	MinIssueTimes map[string]int64    `json:",omitempty"`
+	AdmittedKeys  map[string][]string `json:",omitempty"`
 }

@@ -21,9 +21,8 @@ const (
 
 // caller is an admitted connection from another node.
 type caller struct {
-	id string
-	// issueTime is the result of network.GetPeerIssueTime.
-	issueTime int64
+	id          string
+	certificate network.Certificate
 	// subscription is nil on a control connection.
 	subscription *protocol.Subscription
 	// controlSocket is nil on any other.
@@ -37,7 +36,7 @@ func (t *Transport) admit(ctx context.Context, socket net.Conn, c *caller) error
 	if identity, hasTLS := network.GetPeerIdentity(socket); hasTLS && identity != c.id {
 		return fmt.Errorf("the certificate of identity=%q cannot act as node=%.128q", identity, c.id)
 	}
-	c.issueTime = network.GetPeerIssueTime(socket)
+	c.certificate = network.GetPeerCertificate(socket)
 	for deadline := time.Now().Add(admissionTimeout); ; {
 		err := t.register(ctx, c)
 		if err == nil || time.Now().After(deadline) || !wakeup.Sleep(ctx, admissionPollInterval) {
@@ -68,7 +67,7 @@ func (t *Transport) checkRole(c *caller) error {
 	switch s := c.subscription; {
 	case !isMember:
 		return fmt.Errorf("node=%.128q is not a member of shard=%d", c.id, t.options.Shard)
-	case c.issueTime < peer.MinIssueTime:
+	case c.certificate.NotBefore < peer.MinIssueTime:
 		return fmt.Errorf("node=%s has a certificate that its removal has revoked", c.id)
 	case s == nil:
 	case s.Child.ID != c.id:
