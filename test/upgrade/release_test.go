@@ -25,14 +25,19 @@ import (
 const (
 	// releaseDirectoryVariable names a directory with cascade-COMMIT for each release. `.ci/run upgrade` sets it.
 	releaseDirectoryVariable = "CASCADE_RELEASE_DIRECTORY"
-	// A stopped cluster upgrades from each release, and a running one from those of rollingFormatVersions.
+	// These are the commits of the releases 0.1.0 to 0.4.0.
 	firstRelease    = "cdf668b"
 	secondRelease   = "7024824"
-	previousRelease = "8207e64"
+	thirdRelease    = "8207e64"
+	previousRelease = "9663aa7"
 	scenarioTimeout = 8 * time.Minute
 )
 
-var rollingFormatVersions = map[string]shard.FormatVersion{secondRelease: shard.FormatVersion2, previousRelease: shard.FormatVersion3}
+// A stopped cluster upgrades from each of releases, and a running one from those of rollingFormatVersions.
+var (
+	releases              = []string{firstRelease, secondRelease, thirdRelease, previousRelease}
+	rollingFormatVersions = map[string]shard.FormatVersion{previousRelease: shard.FormatVersion4}
+)
 
 // mixedCluster is a dev cluster with TLS and accounts that an earlier release
 // created. Each process runs the binary that a symbolic link with its ID names.
@@ -66,7 +71,7 @@ func startReleaseCluster(t *testing.T, commit string) *mixedCluster {
 
 // prepareRelease lets the release write a cluster's files to c.directory.
 func (c *mixedCluster) prepareRelease() {
-	if c.release == findRelease(c.t, previousRelease) {
+	if c.release == findRelease(c.t, thirdRelease) || c.release == findRelease(c.t, previousRelease) {
 		// It would refuse ports that this process has reserved, and its own reservation ends when it exits.
 		c.runCommand(c.release, "dev", "--prepare", "--secure", "--no-delay", "--base-port", "0")
 		shiftPorts(c.t, filepath.Join(c.directory, config.FileName), reservePorts(c.t))
@@ -151,6 +156,16 @@ func (c *mixedCluster) expectFailure(expected, binary string, arguments ...strin
 	if output, err := c.buildCommand(binary, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
 		c.t.Fatalf("%s %v gave error %v, expected %q in:\n%s", binary, arguments, err, expected, output)
 	}
+}
+
+// restartOnThisBuild stops every process before it starts any on this build.
+func (c *mixedCluster) restartOnThisBuild() {
+	c.t.Helper()
+	requireNoError(c.t, c.Stop(devcluster.TargetAll))
+	for _, process := range c.Config.ListProcesses() {
+		c.installBinary(c.current, process.ID)
+	}
+	requireNoError(c.t, c.StartProcesses(devcluster.TargetAll))
 }
 
 // rollOut moves processes to binary with `cascade rolling-restart`.

@@ -17,7 +17,7 @@ import (
 
 func TestStoppedClusterStartsOnThisBuild(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{firstRelease, secondRelease, previousRelease} {
+	for _, commit := range releases {
 		t.Run(commit+"/stopped", func(t *testing.T) {
 			startReleaseCluster(t, commit).upgradeStopped(devcluster.ActionStop, false)
 		})
@@ -76,7 +76,7 @@ func (c *mixedCluster) hasRebuilt(id string) bool {
 
 func TestBackupOfReleaseIsRestored(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{firstRelease, secondRelease, previousRelease} {
+	for _, commit := range releases {
 		t.Run(commit, func(t *testing.T) {
 			c, location := startReleaseCluster(t, commit), t.TempDir()
 			c.backUpSampleData(c.release, location, "snapshot")
@@ -119,14 +119,21 @@ func TestRestoredClusterRollsBackWhileFormatIsHeld(t *testing.T) {
 }
 
 func TestBackupOfReleaseIsContinued(t *testing.T) {
-	runOnRollingReleases(t, func(t *testing.T, c *mixedCluster) {
-		location := t.TempDir()
-		c.backUpSampleData(c.release, location, "snapshot")
-		c.rollOut(c.current)
-		c.waitForActivation()
-		c.backUpSampleData(c.current, location, "log")
-		c.restoreAndCompare(location)
-	})
+	t.Parallel()
+	for _, commit := range []string{secondRelease, thirdRelease, previousRelease} {
+		t.Run(commit, func(t *testing.T) {
+			c, location := startReleaseCluster(t, commit), t.TempDir()
+			c.backUpSampleData(c.release, location, "snapshot")
+			if commit == previousRelease {
+				c.rollOut(c.current)
+			} else {
+				c.restartOnThisBuild()
+			}
+			c.waitForActivation()
+			c.backUpSampleData(c.current, location, "log")
+			c.restoreAndCompare(location)
+		})
+	}
 }
 
 func (c *mixedCluster) backUpSampleData(binary, location, tag string) {

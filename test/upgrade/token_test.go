@@ -14,7 +14,7 @@ func TestOldClusterRefusesTokenOfAnother(t *testing.T) {
 	connected := connectAsApplication(c.ctx, t, c.Cluster)
 	reply, oldToken := connected.Write(c.ctx, "SET", "key", "1")
 	requireNoError(t, reply.Error())
-	c.rollOut(c.current)
+	c.restartOnThisBuild()
 	c.waitForShard(func(status adminapi.ShardStatus) bool { return status.Healthy && !status.Epoch.IsShared() })
 	reply, token := connected.Write(c.ctx, "SET", "second", "1")
 	requireNoError(t, reply.Error())

@@ -1,18 +1,29 @@
 // Package release names the build that is running.
 package release
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime/debug"
+)
 
-// version is set by packaging/build. Other builds report their commit.
+// number is that of the changelog's first section.
+const number = "0.5.0"
+
+// version is set by packaging/build.
 var version string
 
-// GetVersion returns the text that `cascade --version` prints.
+// GetVersion returns the text that `cascade --version` prints: the packaged version,
+// or else the release's number with the commit, if the build has recorded one.
 func GetVersion() string {
 	if version != "" {
 		return version
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", number, setting.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return number
 }
