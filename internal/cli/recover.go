@@ -16,29 +16,41 @@ A shard with a working primary keeps serving. Any other is fenced and continues 
 its most advanced log. That is refused unless the voters prove that nothing is lost:
 all must answer, and those that have restarted must be in one zone.
 
+With --accept-data-loss it is refused while unreachable nodes could still acknowledge
+writes. Stop them and the old controllers, and name the nodes with --confirm-stopped.
+
 A lost store takes its members from the controllers' cluster file. The command warns
 of each one that may have been removed since.`,
 		Args: cobra.MaximumNArgs(1),
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "go on without that proof, although acknowledged writes may be lost")
+	addRecoveryFlags(command, request)
 	return command
 }
 
 func newForceFailoverCommand() *cobra.Command {
 	request := &adminapi.Request{Kind: adminapi.KindForceFailover}
 	command := runAsOperation(&cobra.Command{
-		Use:   "force-failover SHARD --accept-data-loss [--to NODE]",
+		Use:   "force-failover SHARD --accept-data-loss [--confirm-stopped NODE|ZONE|REGION] [--to NODE] [--rule RULE]",
 		Short: "Promote surviving replicas when the voters are gone; may lose writes",
 		Long: `Continue a shard from its most advanced reachable replica, when too few voters are
 left for a safe failover. Acknowledged writes that only the lost voters hold are
 lost: --dry-run says which. Survivors are promoted to voters as needed, and the
 lost voters are fenced and become readers when they return.
 
---dry-run also says whether those voters could still acknowledge writes behind a
-partition. If so, keep clients away from them first.`,
+The command is refused while the unreachable voters could still acknowledge writes.
+Stop them, and name them with --confirm-stopped. A paused or isolated process is not
+stopped, and whatever it acknowledges later is lost.`,
 		Args: cobra.ExactArgs(1),
 	}, request, setShard)
 	command.Flags().BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "consent to the loss of acknowledged writes")
 	command.Flags().StringVar(&request.To, "to", "", "the `node` to make the primary (default: the most advanced)")
+	addRecoveryFlags(command, request)
 	return command
+}
+
+func addRecoveryFlags(command *cobra.Command, request *adminapi.Request) {
+	command.Flags().StringSliceVar(&request.ConfirmStopped, "confirm-stopped", nil,
+		"`nodes`, hosts, zones or regions that you have stopped, and keep stopped until they reach the survivors")
+	command.Flags().StringVar((*string)(&request.Rule), "rule", "", "durability `rule` in place of one that the survivors cannot meet")
 }

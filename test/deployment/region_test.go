@@ -42,7 +42,7 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 		output, _ := runCascade(t, "recover-store", "--dry-run", "--dir", d.directory)
 		return strings.Contains(output, "change s0-reader1, s0-reader2 to voter")
 	})
-	d.run(t, "recover-store --accept-data-loss", "may be lost")
+	d.run(t, "recover-store --accept-data-loss --confirm-stopped home", "may be lost")
 	d.createKey(t, "during", "before")
 
 	startCascade(t, "controller", "--config", oldPath, "--id", "c1")

@@ -98,7 +98,7 @@ func (h *harness) forceFailoverFromHome() {
 	h.run("verify")
 	h.check(h.Partition([]string{"home"}, nil))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 }
 
 func (h *harness) expectHomeFenced() {
@@ -169,7 +169,7 @@ func TestRepeatedBootstrapDiscardsNoHistory(t *testing.T) {
 	h.check(h.StartProcesses(devcluster.TargetAll))
 	h.expectRefusal("operations wait repeated", "the shard is not new")
 	h.waitForLogs(eastNodeIDs...)
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.expectKey("first")
 }
 
@@ -183,7 +183,7 @@ func TestForcedFailoverWaitsForItsSlowSource(t *testing.T) {
 	h.check(h.Kill("home"))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
 	h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
-	h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home --no-wait --id forced")
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool {
 		output, _ := h.try("operations --json")
 		return status.Writable || strings.Contains(output, "waiting for s0-relay1") || strings.Contains(output, "node=s0-relay1 is opening")
@@ -252,7 +252,7 @@ func TestForcedFailoverCommitsWithVoterOfLostBranch(t *testing.T) {
 	h.check(h.Kill("s0-reader1", "s0-reader2", "s0-reader3"))
 	h.check(h.Heal())
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.writeKey("later")
 	h.expectKey("kept")
 }

@@ -34,7 +34,7 @@ func startWithOnlyErrantLog(t *testing.T) (h *harness, errantID string) {
 	errantID = h.getShard(0).Primary
 	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers}))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.check(h.Stop(homeVoterIDs...)) // Their storage then has the abandoned write, which no discard can remove.
 	h.check(h.Heal())
 	h.check(h.SetLink(eastNodeIDs, homeVoterIDs, devcluster.Link{BytesPerSecond: 20_000}))
@@ -54,7 +54,7 @@ func startWithOnlyErrantLog(t *testing.T) (h *harness, errantID string) {
 func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
 	t.Parallel()
 	h, errantID := startWithOnlyErrantLog(t)
-	h.expectRecoveryFromErrantLog("force-failover 0 --accept-data-loss", errantID)
+	h.expectRecoveryFromErrantLog("force-failover 0 --accept-data-loss --confirm-stopped home", errantID)
 }
 
 func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T) {
@@ -71,8 +71,8 @@ func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T
 	h.check(h.StartProcesses(errantID))
 	h.waitForNode(errantID, "is errant", func(status nodeapi.NodeStatus) bool { return status.State == shard.StateErrant })
 
-	commandLine := "force-failover 0 --accept-data-loss --to " + errantID
-	h.expectRefusal("force-failover 0 --accept-data-loss", commandLine)
+	commandLine := "force-failover 0 --accept-data-loss --confirm-stopped home --to " + errantID
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", commandLine)
 	h.expectRecoveryFromErrantLog(commandLine, errantID)
 }
 

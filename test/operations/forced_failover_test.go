@@ -57,10 +57,10 @@ func TestSurvivorThatFetchesSnapshotRevealsHiddenPrimary(t *testing.T) {
 		_, err := h.try("force-failover 0 --dry-run")
 		return err == nil || !strings.Contains(err.Error(), "use `cascade switchover`") && !strings.Contains(err.Error(), "still streams")
 	})
-	h.expectRefusal("force-failover 0 --accept-data-loss", "node=s0-relay1 reaches")
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", "node=s0-relay1 reaches")
 
 	h.check(h.PowerLoss("home"))
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 }
 
 // startWithExternalStore starts two regions on the store of storeCluster, which no partition affects.
@@ -98,7 +98,7 @@ func TestRestoredExternalStoreDoesNotResumeCanceledRecovery(t *testing.T) {
 	h.waitForLogs(eastNodeIDs...)
 
 	h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
-	h.run("recover-store --accept-data-loss --no-wait --id recovery")
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id recovery")
 	// The operation waits for its source, in the copy too.
 	h.check(h.Kill("s0-relay1"))
 	h.check(h.SetDisk("s0-relay1", devcluster.Disk{}))
@@ -123,7 +123,7 @@ func TestRestoredExternalStoreDoesNotResumeCanceledRecovery(t *testing.T) {
 		t.Fatalf("the copy's operation has state=%s and result=%q; expected that it forces no failover", operation.State, operation.Result)
 	}
 	h.waitForLogs(eastNodeIDs...)
-	h.check(h.ExecuteUntilDone(h.ctx, adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}))
+	h.check(h.ExecuteUntilDone(h.ctx, adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true, ConfirmStopped: []string{"home"}}))
 	h.expectKey("first")
 }
 
@@ -145,7 +145,7 @@ func TestRemovedVotersThatRestartAreFencedByOneWitness(t *testing.T) {
 	// s0-reader3 misses the forced failover, and the old voters reach only it and s0-reader2.
 	h.check(h.Partition(append([]string{"s0-reader3"}, homeVoterIDs...), []string{devcluster.TargetControllers, "s0-relay1", "s0-reader1"}))
 	h.check(h.Partition([]string{"s0-reader3"}, []string{"s0-reader2"}))
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
 	h.waitForLayout("s0-reader2")
 	for _, id := range homeVoterIDs {
@@ -178,7 +178,7 @@ func TestRecoveryFromOldCopyKeepsLaterMembers(t *testing.T) {
 			restoreStore()
 			if isHomeLost {
 				h.waitForLogs("s0-relay1", "s0-reader1", "s0-reader2")
-				h.run("recover-store --accept-data-loss --no-wait --id recovery", "continue from "+addedID)
+				h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id recovery", "continue from "+addedID)
 				h.check(h.Heal())
 				h.run("operations wait recovery")
 			} else {
@@ -209,7 +209,7 @@ func TestLaterMemberAloneRevealsOldCopy(t *testing.T) {
 	restoreStore()
 	h.check(h.StartProcesses(earlierIDs...))
 	h.waitForLogs(earlierIDs...)
-	h.run("force-failover 0 --accept-data-loss", "continue from "+addedID)
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home", "continue from "+addedID)
 	h.expectKey("later")
 }
 
@@ -239,7 +239,7 @@ func TestRecoveryFromOldCopyFindsMemberAtReusedAddress(t *testing.T) {
 	restoreStore()
 	h.check(h.StartProcesses(laggingIDs...))
 	h.waitForLogs(laggingIDs...)
-	h.run("force-failover 0 --accept-data-loss", addedID)
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home", addedID)
 	if h.getNode(0, addedID).ID == "" {
 		t.Fatalf("the recovery has dropped node=%s", addedID)
 	}
@@ -259,7 +259,7 @@ func TestRemovedVotersElectNobodyBesideTheirOldStore(t *testing.T) {
 	h.check(h.Kill(homeVoterIDs...))
 	restoreStore := h.copyStore()
 	h.waitForLogs(eastNodeIDs...)
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
 	h.waitForLayout(eastNodeIDs...)
 	restoreStore()
@@ -276,7 +276,7 @@ func TestRemovedVotersThatStartBeforeTheirNetworkElectNobody(t *testing.T) {
 			t.Parallel()
 			h := startTwoRegions(t, false)
 			h.killHome()
-			h.run("force-failover 0 --accept-data-loss")
+			h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 			h.run("remove-node " + strings.Join(homeVoterIDs, " "))
 			h.waitForLayout(eastNodeIDs...)
 			h.check(h.Pause("s0-reader3"))    // A silent member delays each check.

@@ -32,19 +32,18 @@ func (h *harness) killHome() {
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
 }
 
-// startAfterTwoRecoveries returns a shard with a primary among earlierIDs, which are cut off, and one among laterIDs.
-func startAfterTwoRecoveries(t *testing.T, earlierIDs, laterIDs []string) *harness {
+// startAfterLossOfFirstRecovery returns a shard with a primary among earlierIDs, which are cut off, and an empty store that reaches laterIDs.
+func startAfterLossOfFirstRecovery(t *testing.T, earlierIDs, laterIDs []string) *harness {
 	h := startTwoRegions(t, false)
 	h.killHome()
 	h.check(h.Stop(laterIDs...))
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.writeKey("earlier")
 	h.check(h.Partition(earlierIDs, nil))
 	h.destroy(controllerIDs...)
 	h.check(h.StartProcesses(laterIDs...))
 	h.startControllers()
 	h.waitForLogs(laterIDs...)
-	h.run("recover-store --accept-data-loss")
 	return h
 }
 
@@ -53,7 +52,8 @@ func TestForcedFailoversFromTwoStoresLeaveOnePrimary(t *testing.T) {
 	earlierIDs, laterIDs := []string{"s0-relay1", "s0-reader2"}, []string{"s0-reader1", "s0-reader3"}
 	for keptKey, discardedIDs := range map[string][]string{"earlier": laterIDs, "later": earlierIDs} {
 		t.Run(keptKey, func(t *testing.T) {
-			h := startAfterTwoRecoveries(t, earlierIDs, laterIDs)
+			h := startAfterLossOfFirstRecovery(t, earlierIDs, laterIDs)
+			h.run("recover-store --accept-data-loss --confirm-stopped home,east") // This confirmation is false.
 			h.check(h.Heal())
 			for _, id := range earlierIDs {
 				h.waitForNode(id, "is fenced", func(status nodeapi.NodeStatus) bool {
@@ -63,12 +63,12 @@ func TestForcedFailoversFromTwoStoresLeaveOnePrimary(t *testing.T) {
 			reply, _ := h.connectTo(laterIDs[0]).Write(h.ctx, "SET", "later", "value")
 			h.check(reply.Error())
 			h.waitForLogs(eastNodeIDs...)
-			h.expectRefusal("recover-store --accept-data-loss", "hold different histories")
+			h.expectRefusal("recover-store --accept-data-loss --confirm-stopped home,east", "hold different histories")
 
 			h.destroy(discardedIDs...)
 			if keptKey == "earlier" {
 				h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-				h.run("force-failover 0 --accept-data-loss")
+				h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 			}
 			h.expectKey(keptKey)
 		})
@@ -83,7 +83,7 @@ func TestOldVotersThatReachOneSurvivorAreFenced(t *testing.T) {
 	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers, "s0-relay1", "s0-reader1", "s0-reader2"}))
 	h.check(h.Partition([]string{"s0-reader3"}, []string{"home"}))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.run("remove-node " + strings.Join(homeVoterIDs, " "))
 	h.check(h.Heal("s0-reader3"))
 	h.expectHomeFenced()
@@ -95,7 +95,7 @@ func TestFailoverIsNotForcedWhileSurvivorsFollowThePrimary(t *testing.T) {
 	finishPayments := h.startPayments()
 	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers}))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.expectRefusal("force-failover 0 --accept-data-loss", "still streams its commits")
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", "still streams its commits")
 	finishPayments()
 }
 
@@ -142,7 +142,7 @@ func TestRestoredStoreDoesNotRepeatForcedFailover(t *testing.T) {
 			}
 			h.waitForLogs(eastNodeIDs...)
 			h.check(h.SetDisk("s0-relay1", devcluster.Disk{IsFrozen: true}))
-			h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
+			h.run("force-failover 0 --accept-data-loss --confirm-stopped home --no-wait --id forced")
 			// The operation waits for its source, in the copy too.
 			h.check(h.Kill("s0-relay1"))
 			h.check(h.SetDisk("s0-relay1", devcluster.Disk{}))
@@ -183,7 +183,7 @@ func TestForcedFailoverWaitsForSlowSurvivorThatTheRuleNeeds(t *testing.T) {
 	h.killHome()
 	h.check(h.Kill("s0-reader1", "s0-reader3"))
 	h.check(h.SetDisk("s0-reader2", devcluster.Disk{IsFrozen: true}))
-	h.run("force-failover 0 --accept-data-loss --no-wait --id forced")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home --no-wait --id forced")
 	h.waitForShard(0, func(adminapi.ShardStatus) bool {
 		operation, err := h.Admin.GetOperation(h.ctx, "forced")
 		return err == nil && (operation.State != adminapi.StateRunning || strings.Contains(operation.Steps[0].Detail, "s0-reader2"))

@@ -40,7 +40,7 @@ func TestRecoveryOfOldStoreKeepsLaterGenerationOfAddedVoter(t *testing.T) {
 
 	h.run("recover-store --dry-run", "continue from "+addedID)
 	h.expectRefusal("recover-store", "--accept-data-loss")
-	h.run("recover-store --accept-data-loss --no-wait --id recovery", "continue from "+addedID)
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id recovery", "continue from "+addedID)
 	for _, id := range slices.Concat(homeVoterIDs, refilledIDs) {
 		h.waitForNode(id, "has left the old primary", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 1 })
 	}
@@ -61,13 +61,13 @@ func TestRepeatedRecoveryWarnsOfOldVoters(t *testing.T) {
 		h.check(h.Partition(eastNodeIDs[:index], eastNodeIDs[index:]))
 	}
 	h.waitForLogs(eastNodeIDs...)
-	h.run("recover-store --accept-data-loss --no-wait --id first", warning)
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id first", warning)
 	for _, id := range eastNodeIDs {
 		h.waitForNode(id, "has booted from the record", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 0 })
 	}
 	h.run("operations cancel first")
 	h.expectRefusal("recover-store", "--accept-data-loss")
-	h.run("recover-store --accept-data-loss --no-wait --id second", warning)
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id second", warning)
 	for _, id := range eastNodeIDs {
 		h.waitForNode(id, "has booted from the second record", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 1 })
 	}

@@ -47,7 +47,7 @@ func (h *harness) loseWriteInForcedFailover(survivorIDs []string) {
 	h.writeKey(lostKey)
 	h.check(h.Partition(homeVoterIDs, []string{devcluster.TargetControllers}))
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 }
 
 func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {

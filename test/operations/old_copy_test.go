@@ -51,12 +51,10 @@ func TestRecoveryFromChangedOldCopyKeepsLaterWrites(t *testing.T) {
 				h.run("resume 0")
 			}
 
-			if isRemovalKnown {
-				h.expectRefusal("force-failover 0 --accept-data-loss", "cascade add-node "+addedID+" --no-wait")
-				h.run("add-node " + addedID + " --no-wait")
-				h.waitForLogs(addedID)
-			}
-			h.run("force-failover 0 --accept-data-loss --no-wait --id forced", "continue from "+addedID)
+			h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", "cascade add-node "+addedID+" --no-wait")
+			h.run("add-node " + addedID + " --no-wait")
+			h.waitForLogs(addedID)
+			h.run("force-failover 0 --accept-data-loss --confirm-stopped home --no-wait --id forced", "continue from "+addedID)
 			h.check(h.Heal())
 			h.run("operations wait forced")
 			h.waitForNode(laggingIDs[0], "has the later member's log", func(status nodeapi.NodeStatus) bool {

@@ -102,8 +102,8 @@ func (r *operatorRace) forceFailovers() {
 	r.run("verify")
 	r.check(r.Partition([]string{"home"}, nil))
 	r.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	r.run("force-failover 0 --accept-data-loss --no-wait --id first")
-	if _, err := r.try("force-failover 0 --accept-data-loss"); err != nil && !strings.Contains(err.Error(), "is working") {
+	r.run("force-failover 0 --accept-data-loss --confirm-stopped home --no-wait --id first")
+	if _, err := r.try("force-failover 0 --accept-data-loss --confirm-stopped home"); err != nil && !strings.Contains(err.Error(), "is working") {
 		r.Error(err)
 	}
 	if _, err := r.try("operations wait first"); err != nil && !strings.Contains(err.Error(), "superseded") {

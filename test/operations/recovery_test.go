@@ -50,7 +50,7 @@ func TestLostStoreIsRecoveredWithoutLoss(t *testing.T) {
 	h.run("status", "cascade recover-store")
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return shard.Writable && !shard.Converged })
 	h.expectRefusal("bootstrap", "the shard is not new")
-	h.expectRefusal("force-failover 0 --accept-data-loss", "is working")
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", "is working")
 	streamOpens := h.getNode(0, "s0-reader2").Counters.StreamOpens
 	h.run("recover-store", "no log changes, and writes continue")
 	if after := h.getShard(0); after.Epoch.Generation() != 0 || h.getNode(0, "s0-reader2").Counters.StreamOpens != streamOpens {
@@ -117,7 +117,7 @@ func TestRecoveryFromOldCopiesNeedsConsent(t *testing.T) {
 	})
 	h.run("force-failover 0 --dry-run", "possibly from old copies", "may be lost")
 	h.expectRefusal("recover-store", "--accept-data-loss")
-	h.run("recover-store --accept-data-loss", "may be lost")
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east", "may be lost")
 	if value, err := h.connect().Read(h.ctx, "GET", "key").ToString(); value != "value" || err != nil {
 		t.Errorf("GET key = %q, %v", value, err)
 	}
@@ -139,8 +139,8 @@ func TestForcedFailoverFencesReturningRegion(t *testing.T) {
 
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
 	h.expectRefusal("force-failover 0", "--accept-data-loss")
-	h.run("force-failover 0 --dry-run", "s0-voter1, s0-voter2, s0-voter3 cannot be fenced", "may be lost", "do not revoke the old primary")
-	h.run("force-failover 0 --accept-data-loss --to s0-reader2", "every write acknowledged before")
+	h.run("force-failover 0 --dry-run", "s0-voter1, s0-voter2, s0-voter3 cannot be fenced", "may be lost", "may still acknowledge writes")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home --to s0-reader2", "every write acknowledged before")
 	if shard := h.getShard(0); shard.Primary != "s0-reader2" {
 		t.Fatalf("primary=%s; expected s0-reader2", shard.Primary)
 	}
@@ -189,7 +189,7 @@ func TestInspectListsEveryWriteThatForcedFailoverLost(t *testing.T) {
 	}
 	h.check(h.Kill("home"))
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
-	h.run("force-failover 0 --accept-data-loss")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
 	h.expectRefusal("inspect --shard 0", "the list may be incomplete")
 
 	h.check(h.Heal())
@@ -232,7 +232,7 @@ func TestForcedFailoverWithSurvivorsInOneZone(t *testing.T) {
 	h.check(reply.Error())
 	h.destroy("s0-voter3", "s0-voter4", "s0-voter5", "s0-relay1", "s0-reader1", "s0-reader2")
 	h.waitForShard(0, func(shard adminapi.ShardStatus) bool { return !shard.Writable })
-	h.expectRefusal("force-failover 0 --accept-data-loss", "start an empty node in another zone")
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", "start an empty node in another zone")
 
 	h.check(h.StartProcesses("s0-reader1"))
 	h.run("add-node s0-reader1 --no-wait")
@@ -240,7 +240,7 @@ func TestForcedFailoverWithSurvivorsInOneZone(t *testing.T) {
 		_, err := h.try("force-failover 0 --dry-run")
 		return err == nil
 	})
-	h.run("force-failover 0 --accept-data-loss", "change s0-reader1 to voter", "the survivors revoke the old primary")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home", "change s0-reader1 to voter", "the operator confirms")
 	if value, err := h.connect().Read(h.ctx, "GET", "key").ToString(); value != "value" || err != nil || h.getShard(0).Epoch.Generation() != 1 {
 		t.Errorf("GET key = %q, %v in epoch=%d; expected the value, in a new generation", value, err, h.getShard(0).Epoch)
 	}
@@ -263,7 +263,7 @@ func TestForcedFailoverWithoutStore(t *testing.T) {
 	})
 
 	h.expectRefusal("recover-store", "--accept-data-loss")
-	h.run("recover-store --accept-data-loss", "may be lost")
+	h.run("recover-store --accept-data-loss --confirm-stopped home,east", "may be lost")
 	if value, err := h.connect().Read(h.ctx, "GET", "replicated").ToString(); value != "value" || err != nil {
 		t.Errorf("GET replicated = %q, %v", value, err)
 	}

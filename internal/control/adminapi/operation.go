@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -32,8 +33,8 @@ const (
 	KindPause         Kind = "pause"          // Shard
 	KindResume        Kind = "resume"         // Shard
 	KindVerify        Kind = "verify"         // optional Shard
-	KindRecoverStore  Kind = "recover_store"  // optional Shard, AcceptDataLoss
-	KindForceFailover Kind = "force_failover" // Shard, AcceptDataLoss, optional To
+	KindRecoverStore  Kind = "recover_store"  // optional Shard, AcceptDataLoss, ConfirmStopped, Rule
+	KindForceFailover Kind = "force_failover" // Shard, AcceptDataLoss, optional To, ConfirmStopped, Rule
 )
 
 // The values of Request.To that name no node in a re-parent.
@@ -72,6 +73,8 @@ type Request struct {
 	Members []topology.NodeSpec `json:"members,omitempty"`
 	// AcceptDataLoss is the operator's consent to lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+	// ConfirmStopped lists the nodes, hosts, zones and regions that the operator has stopped, and keeps stopped.
+	ConfirmStopped []string `json:"confirm_stopped,omitempty"`
 }
 
 // State is the state of an operation or of one of its steps.
@@ -166,4 +169,22 @@ type Recovery struct {
 	// LostEpoch is an epoch of an earlier forced failover that Source has missed, or 0.
 	// Every write of its generation is lost.
 	LostEpoch gtid.Epoch `json:"lost_epoch,omitempty"`
+	Revocation
+}
+
+// Revocation says whether the nodes that a recovery cannot fence may still commit.
+type Revocation struct {
+	// UnfencedVoters lists the unreachable nodes that may be voters.
+	UnfencedVoters []string `json:"unfenced_voters,omitempty"`
+	// ConfirmedStopped lists those of them that Request.ConfirmStopped covers.
+	ConfirmedStopped []string `json:"confirmed_stopped,omitempty"`
+	// FencedQuorum, unless empty, lists survivors without which the others can neither commit nor elect.
+	FencedQuorum []string `json:"fenced_quorum,omitempty"`
+	// MayCommit is true if the unconfirmed voters may still commit. Only a preview has that value.
+	MayCommit bool `json:"may_commit,omitempty"`
+}
+
+// ListUnconfirmed returns the UnfencedVoters that are not ConfirmedStopped.
+func (r Revocation) ListUnconfirmed() []string {
+	return slices.DeleteFunc(slices.Clone(r.UnfencedVoters), func(id string) bool { return slices.Contains(r.ConfirmedStopped, id) })
 }

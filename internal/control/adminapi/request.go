@@ -54,8 +54,8 @@ var kindSpecs = map[Kind]kindSpec{
 	KindPause:         {[]string{"shard"}, nil, shortTimeout},
 	KindResume:        {[]string{"shard"}, nil, shortTimeout},
 	KindVerify:        {nil, []string{"shard"}, longTimeout},
-	KindRecoverStore:  {nil, []string{"shard", "accept_data_loss"}, fleetTimeout},
-	KindForceFailover: {[]string{"shard"}, []string{"to", "accept_data_loss"}, fleetTimeout},
+	KindRecoverStore:  {nil, []string{"shard", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
+	KindForceFailover: {[]string{"shard"}, []string{"to", "accept_data_loss", "confirm_stopped", "rule"}, fleetTimeout},
 }
 
 type field struct {
@@ -76,6 +76,7 @@ func (r Request) listFields() []field {
 		{"role", r.Role != "", func() any { return r.Role }},
 		{"rule", r.Rule != "", func() any { return r.Rule }},
 		{"accept_data_loss", r.AcceptDataLoss, func() any { return true }},
+		{"confirm_stopped", len(r.ConfirmStopped) > 0, func() any { return strings.Join(r.ConfirmStopped, ",") }},
 	}
 }
 
@@ -128,6 +129,8 @@ func (r Request) Validate() error {
 		return fmt.Errorf("timeout_ms=%d: expected 0 to %d", r.TimeoutMs, maxTimeout.Milliseconds())
 	case len(r.Members) > MaxMemberCount:
 		return fmt.Errorf("members has length=%d: expected at most %d", len(r.Members), MaxMemberCount)
+	case len(r.ConfirmStopped) > MaxMemberCount:
+		return fmt.Errorf("confirm_stopped has length=%d: expected at most %d", len(r.ConfirmStopped), MaxMemberCount)
 	case r.Host != "" && slices.Contains(r.listMemberHosts(), r.Host):
 		return fmt.Errorf("host=%.64q cannot replace itself; start its nodes with empty data directories instead", r.Host)
 	case r.Kind == KindReplaceNode && r.Node != nil && (len(r.Nodes) != 1 || r.Nodes[0] == r.Node.ID):
@@ -148,6 +151,11 @@ func (r Request) Validate() error {
 	}
 	if r.Rule != "" {
 		_, err = durability.ParseRule(string(r.Rule))
+	}
+	for _, target := range r.ConfirmStopped {
+		if !namePattern.MatchString(target) {
+			return fmt.Errorf("confirm_stopped=%.64q: expected a node, host, zone or region that matches %s", target, namePattern)
+		}
 	}
 	for _, member := range r.ListMembers() {
 		err = cmp.Or(err, checkNode(member))

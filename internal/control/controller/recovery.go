@@ -51,7 +51,7 @@ func (c *controller) planRecovery(ctx context.Context, request adminapi.Request,
 	switch {
 	case !isForced && !planner.NeedsRecovery(shard):
 		step.State = adminapi.StateSucceeded
-		return nil
+		return shard.CheckUnrecordedMembers()
 	case !isForced && isElected:
 		_, err := buildRebuild(step, shard, primary)
 		return err

@@ -52,7 +52,7 @@ func (s Shard) ExtendOldCopy(unlisted Shard) Shard {
 	maps.Copy(extended.Layout.Nodes, unlisted.Layout.Nodes)
 	maps.Copy(extended.Health, unlisted.Health)
 	for id, health := range unlisted.Health {
-		if health.Reachable && (extended.refusesStore(id) || extended.followsLaterLayout(id) || s.isUnrecordedMember(id, health.Status)) {
+		if health.Reachable && (extended.refusesStore(id) || extended.followsLaterLayout(id)) {
 			extended.Restored = true
 		}
 	}
@@ -74,6 +74,18 @@ func (s Shard) isUnrecordedMember(id string, status nodeapi.NodeStatus) bool {
 		return s.hasUsableLog(node.ID) && s.Health[node.ID].Status.History.Last().Compare(last) > 0
 	})
 	return !isMember && !wasRemoved && status.LayoutStoreID == s.Record.StoreID && last.Sequence > 0 && !isBehind
+}
+
+// CheckUnrecordedMembers refuses a recovery beside a node for which isUnrecordedMember holds. Only the operator knows
+// whether the store is an old copy that lacks the node, or an earlier release has removed it.
+func (s Shard) CheckUnrecordedMembers() error {
+	for _, id := range slices.Sorted(maps.Keys(s.Unlisted)) {
+		if health := s.Unlisted[id]; health.Reachable && s.isUnrecordedMember(id, health.Status) {
+			return fmt.Errorf("node=%s of the cluster file has the shard's data, but the store knows neither it nor its removal; "+
+				"run `cascade add-node %[1]s --no-wait` if it is a member, or stop it", id)
+		}
+	}
+	return nil
 }
 
 // checkUnlistedLogs refuses to continue from sourceID while a node outside the layout has a later log. Only the operator

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
@@ -29,7 +28,7 @@ func TestNodeOfAnotherHistoryIsNeverOverwritten(t *testing.T) {
 		t.Error("a bootstrapped store would fence a node that holds an earlier history")
 	}
 	_, rebuildError := PlanRebuild(shardView, "v1")
-	_, recoveryError := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	_, recoveryError := PlanRecovery(confirmedRequest, shardView, nil)
 	if rebuildError == nil || recoveryError == nil {
 		t.Errorf("PlanRebuild() = %v and PlanRecovery() = %v; expected refusals to choose a history", rebuildError, recoveryError)
 	}
@@ -46,7 +45,7 @@ func TestRecoveryWaitsForNodeThatOpensItsData(t *testing.T) {
 	shardView := changeHealth(setCondition(newShard(0), Down, voterIDs...), "east-relay1", func(health *Health) {
 		health.Status.Status = shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail}
 	})
-	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); !errors.Is(err, ErrLogUnknown) {
+	if _, err := PlanRecovery(confirmedRequest, shardView, nil); !errors.Is(err, ErrLogUnknown) {
 		t.Errorf("PlanRecovery() = %v; expected ErrLogUnknown", err)
 	}
 }
@@ -57,7 +56,7 @@ func TestStoreRecoveryKeepsLoggedRuleAndFormat(t *testing.T) {
 	for id := range shardView.Health {
 		shardView = changeHealth(shardView, id, func(health *Health) { health.Status.LoggedRule = durability.CrossRegion })
 	}
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 	if err != nil || plan.Layout.Rule != durability.CrossRegion || plan.Record.Rule != durability.CrossRegion {
 		t.Errorf("PlanRecovery() has rule=%s, %v; expected the rule of the survivors' logs", plan.Layout.Rule, err)
 	}
@@ -65,7 +64,7 @@ func TestStoreRecoveryKeepsLoggedRuleAndFormat(t *testing.T) {
 		t.Errorf("text=%q; expected a format hold", text)
 	}
 	shardView = setCondition(shardView, Down, listIDs(shardView.selectNodes(matchTarget("west")))...)
-	plan, err = PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	plan, err = PlanRecovery(confirmedRequest, shardView, nil)
 	if text := strings.Join(DescribeRecovery(shardView, plan), ";"); err != nil || !strings.Contains(text, "cannot meet the shard's rule=cross_region") {
 		t.Errorf("with one region left, text=%q, %v; expected a warning about the rule", text, err)
 	}
@@ -87,7 +86,7 @@ func TestActivationWaitsUntilRestartedNodesKnowTheBackup(t *testing.T) {
 }
 
 func TestRoutesOmitNodesThatMissedForcedFailover(t *testing.T) {
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, setCondition(newShard(0), Down, voterIDs...), nil)
+	plan, err := PlanRecovery(confirmedRequest, setCondition(newShard(0), Down, voterIDs...), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +115,7 @@ func TestRecoveryDropsDrainsAndPauseOfRestoredStore(t *testing.T) {
 		shardView.Layout = mustExecute(t, newShard(0), newDrain("east-reader1"), newReparent("east-reader2", "east-reader3")).Layout
 		shardView.Layout.Paused, shardView.Restored = true, isRestored
 		rebuild, rebuildError := PlanRebuild(shardView, "v1")
-		recovery, recoveryError := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		recovery, recoveryError := PlanRecovery(confirmedRequest, shardView, nil)
 		if err := errors.Join(rebuildError, recoveryError); err != nil {
 			t.Fatal(err)
 		}
@@ -147,7 +146,7 @@ func TestNodeWithOldOriginIsFencedWhateverItsEpoch(t *testing.T) {
 func TestReturnToEarlierGenerationPromisesNoTime(t *testing.T) {
 	shardView, epoch := setCondition(newElectingShard(), Down, voterIDs...), gtid.Epoch(1).NextGeneration()
 	shardView.Record.Epoch, shardView.Record.Origin = epoch, &shard.Origin{StoreID: shardView.Record.StoreID, Epoch: epoch}
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 	if risk := describeRisk(plan.Report); err != nil || strings.Contains(risk, "is kept") || !strings.Contains(risk, "since that failover") {
 		t.Errorf("risk=%q, %v; expected the loss of the whole generation", risk, err)
 	}
@@ -168,7 +167,7 @@ func TestRecoveryWaitsForVoterThatReplacesItsStorage(t *testing.T) {
 	shardView := changeHealth(setCondition(newShard(0), Down, voterIDs[:4]...), "v5", func(health *Health) {
 		health.Status.Status, health.Status.IsLogUnopened = shard.Status{State: shard.StateRebuilding}, true
 	})
-	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); !errors.Is(err, ErrLogUnknown) {
+	if _, err := PlanRecovery(confirmedRequest, shardView, nil); !errors.Is(err, ErrLogUnknown) {
 		t.Errorf("PlanRecovery() = %v; expected ErrLogUnknown", err)
 	}
 }
@@ -193,7 +192,7 @@ func TestForcedFailoverUsesSurvivorsThatFetchSnapshots(t *testing.T) {
 			health.Status.State, health.Status.Durable.Incarnation = shard.StateRebuilding, "incarnation"
 		})
 	}
-	if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); err != nil {
+	if _, err := PlanRecovery(confirmedRequest, shardView, nil); err != nil {
 		t.Errorf("PlanRecovery() = %v; expected a plan", err)
 	}
 }
@@ -209,15 +208,21 @@ func unlistNode(shardView Shard, id string) (listed, unlisted Shard) {
 	return shardView, unlisted
 }
 
-// Each command on the old copy raises its layout's revision. With TLS the later member cannot read that store, and so does not refuse it.
-func TestRecoveryFromChangedOldCopyKeepsLaterMember(t *testing.T) {
+func TestRecoveryFromOldCopyKeepsLaterMember(t *testing.T) {
 	const laterID = "east-reader0"
-	for _, commandCount := range []int64{0, 2} {
-		oldCopy, unlisted := unlistNode(newShard(0), laterID)
-		oldCopy.Layout.Revision += commandCount
-		if extended := oldCopy.ExtendOldCopy(unlisted); extended.Layout.Nodes[laterID].ID == "" || !NeedsRecovery(extended) {
-			t.Errorf("after command_count=%d a recovery drops node=%s", commandCount, laterID)
-		}
+	oldCopy, unlisted := unlistNode(newShard(0), laterID)
+	if extended := oldCopy.ExtendOldCopy(unlisted); extended.Layout.Nodes[laterID].ID == "" || !NeedsRecovery(extended) {
+		t.Errorf("a recovery drops node=%s", laterID)
+	}
+}
+
+// Either commands have raised the revision of an old copy of the store, or a release that recorded no removals has removed the node.
+func TestRecoveryIsRefusedBesideCurrentNodeThatStoreDoesNotKnow(t *testing.T) {
+	const id = "east-reader0"
+	shardView, unlisted := unlistNode(newShard(0), id)
+	shardView.Layout.Revision += 2
+	if _, err := PlanRecovery(confirmedRequest, shardView.ExtendOldCopy(unlisted), nil); err == nil || !strings.Contains(err.Error(), "add-node "+id) {
+		t.Errorf("PlanRecovery() = %v; expected a refusal that names add-node", err)
 	}
 }
 
@@ -233,7 +238,7 @@ func TestRecoveryAddsNoRemovedOrEmptyNode(t *testing.T) {
 	for name, shardView := range map[string]Shard{
 		"removed": removed.ExtendOldCopy(unlistedRemoved), "empty": lacking.ExtendOldCopy(unlistedEmpty), "lagging": unrecorded.ExtendOldCopy(unlistedBehind),
 	} {
-		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 		if _, isMember := plan.Layout.Nodes[id]; err != nil || isMember || NeedsRecovery(shardView) {
 			t.Errorf("the %s node has is_member=%t after PlanRecovery() = %v, and NeedsRecovery() = %t", name, isMember, err, NeedsRecovery(shardView))
 		}
@@ -252,7 +257,7 @@ func TestRecoveryIgnoresNoLaterLogOutsideTheLayout(t *testing.T) {
 		oldCopy, unlisted := unlistNode(changeHealth(setCondition(newShard(0), Down, voterIDs...), id, change), id)
 		oldCopy.Layout.MinIssueTimes[id] = topology.AllRevoked
 		oldCopy.Layout.Revision += 2
-		if _, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, oldCopy.ExtendOldCopy(unlisted), nil); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := PlanRecovery(confirmedRequest, oldCopy.ExtendOldCopy(unlisted), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("PlanRecovery() = %v; expected a refusal with %q", err, expected)
 		}
 	}

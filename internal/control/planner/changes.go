@@ -91,9 +91,7 @@ func DescribeRecovery(shard Shard, plan RecoveryPlan) []string {
 	if plan.AbandonedRule != "" {
 		lines = append(lines, fmt.Sprintf("warning: the survivors cannot meet the shard's rule=%s, so it changes to rule=%s", plan.AbandonedRule, plan.Layout.Rule))
 	}
-	if len(report.MissingVoters) > 0 || report.LostEpoch != 0 {
-		lines = append(lines, shard.describeRevocation(report))
-	}
+	lines = append(lines, describeRevocation(report.Revocation)...)
 	if risk := describeRisk(report); risk != "" {
 		return append(lines, "warning: "+risk)
 	}

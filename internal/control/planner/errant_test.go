@@ -29,7 +29,7 @@ func TestRecoveryTakesLogThatEarlierReleaseDeclaredErrant(t *testing.T) {
 		{"the errant node is stopped", setCondition(shardView, Down, errantID), "", "east-reader1", ""},
 		{"another log is later", extendLog(shardView, "west-relay1", gtid.GTID{Epoch: 2, Sequence: 101}), "", "west-relay1", ""},
 	} {
-		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true, To: testCase.target}, testCase.shardView, nil)
+		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true, ConfirmStopped: []string{"home"}, To: testCase.target}, testCase.shardView, nil)
 		if plan.Report.Source != testCase.expectedSource || (err != nil) != (testCase.expectedReason != "") || err != nil && !strings.Contains(err.Error(), testCase.expectedReason) {
 			t.Errorf("%s: PlanRecovery() has source=%q and error=%v; expected source=%q and reason=%q", testCase.name, plan.Report.Source, err, testCase.expectedSource, testCase.expectedReason)
 		}

@@ -161,29 +161,6 @@ func (s Shard) findNewestMembership() (durability.Membership, gtid.GTID) {
 	return newest.Membership, newest.History.Last()
 }
 
-// describeRevocation says whether the voters that cannot be fenced are still
-// able to acknowledge writes, by the newest membership that a survivor has (E7, E13).
-func (s Shard) describeRevocation(report adminapi.Recovery) string {
-	membership, last := s.findNewestMembership()
-	// A member with a later log is no voter any more, and may have acknowledged a change of that membership.
-	isFenced := func(member durability.Member) bool {
-		status := s.Health[member.ID].Status
-		return s.hasUsableLog(member.ID) && status.History.Last().Compare(last) <= 0 &&
-			(member.Incarnation == status.Durable.Incarnation || slices.Contains(status.Inherited, member.Incarnation))
-	}
-	const consequence = "; if they are running, keep clients away from them, because what they acknowledge is lost"
-	current := membership.Current
-	switch primary, found := current.FindMember(current.Primary); {
-	case report.LostEpoch != 0 || len(s.listReplacedVoters()) > 0, // The membership says nothing of another generation's voters.
-		!found || !isFenced(primary) && !current.IsRevoked(isFenced):
-		return "warning: the survivors do not revoke the old primary, so the other voters can go on" + consequence
-	case !membership.IsWonBy(isFenced):
-		return fmt.Sprintf("warning: the survivors revoke the old primary %s, but the other voters are enough to elect another", current.Primary) + consequence
-	default:
-		return fmt.Sprintf("the survivors revoke the old primary %s, and the other voters cannot elect another", current.Primary)
-	}
-}
-
 // describeRisk says why a recovery may lose acknowledged writes. It returns ""
 // only if report proves that none is lost.
 func describeRisk(report adminapi.Recovery) string {

@@ -13,10 +13,13 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
+// confirmedRequest accepts data loss, and confirms that every unreachable node of newShard, and a voter outside it, is stopped.
+var confirmedRequest = adminapi.Request{AcceptDataLoss: true, ConfirmStopped: []string{"home", "east", "west", "v6"}}
+
 // planWithConsent returns the report of a recovery that accepts data loss.
 func planWithConsent(t *testing.T, shardView Shard) adminapi.Recovery {
 	t.Helper()
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,15 +69,15 @@ func TestRevisedRecoveryKeepsAcceptedRisk(t *testing.T) {
 	}
 }
 
-// expectConsentAndWarning fails the test unless a recovery of shardView needs consent, and warns to keep clients away from other voters.
+// expectConsentAndWarning fails the test unless a recovery of shardView needs consent, and warns of lost writes.
 func expectConsentAndWarning(t *testing.T, shardView Shard) adminapi.Recovery {
 	t.Helper()
 	if _, err := PlanRecovery(adminapi.Request{}, shardView, nil); !errors.Is(err, ErrConsentRequired) {
 		t.Errorf("PlanRecovery() = %v; expected ErrConsentRequired", err)
 	}
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
-	if text := strings.Join(DescribeRecovery(shardView, plan), "\n"); err != nil || !strings.Contains(text, "keep clients away") || !strings.Contains(text, "may be lost") {
-		t.Errorf("the recovery has error=%v and description=%q; expected both warnings", err, text)
+	plan, err := PlanRecovery(confirmedRequest, shardView, nil)
+	if text := strings.Join(DescribeRecovery(shardView, plan), "\n"); err != nil || !strings.Contains(text, "may be lost") || len(plan.Report.FencedQuorum) > 0 {
+		t.Errorf("the recovery has error=%v and description=%q; expected a warning, and no fenced quorum", err, text)
 	}
 	return plan.Report
 }
@@ -125,7 +128,7 @@ func TestRecoveryOfOldStoreContinuesFromRestartedNodeOfLaterGeneration(t *testin
 // startRecovery returns shardView with the record and the layout of a recovery that has no primary yet. The reachable nodes have booted from it.
 func startRecovery(t *testing.T, shardView Shard) Shard {
 	t.Helper()
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+	plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -175,7 +178,6 @@ func TestRepeatedRecoveryWarnsOfUnreachableNodesWithUnknownRoles(t *testing.T) {
 
 // The voters have moved to east, which is lost. Only v5, which has missed that, reports a membership.
 func TestObsoleteMembershipProvesNoRevocation(t *testing.T) {
-	const claim = "the other voters cannot elect another"
 	shardView := newShardWithOldStore()
 	shardView.Restored = false
 	for _, member := range shardView.Record.AckSet {
@@ -184,8 +186,8 @@ func TestObsoleteMembershipProvesNoRevocation(t *testing.T) {
 	withoutPrimary := setCondition(shardView, Down, "v1")
 	// A reader's later log cannot hold a change of the membership that no surviving voter has.
 	withoutPrimary = extendLog(withoutPrimary, "east-reader0", gtid.GTID{Epoch: 1, Sequence: 120})
-	if text := withoutPrimary.describeRevocation(planWithConsent(t, withoutPrimary)); !strings.Contains(text, claim) {
-		t.Errorf("with the present membership, the description is %q; expected %q", text, claim)
+	if report := planWithConsent(t, withoutPrimary); !slices.Equal(report.FencedQuorum, voterIDs[1:]) {
+		t.Errorf("with the present membership, fenced_quorum=%v; expected %v", report.FencedQuorum, voterIDs[1:])
 	}
 
 	for _, id := range voterIDs[:4] {

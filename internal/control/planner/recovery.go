@@ -24,6 +24,8 @@ const (
 // ErrConsentRequired reports a recovery that may lose acknowledged writes.
 var ErrConsentRequired = errors.New("bring the voters back with their latest disks, or pass --accept-data-loss")
 
+var errRuleUnmet = errors.New("cannot meet rule")
+
 // RecoveryPlan is the result of a store recovery or a forced failover (S3).
 type RecoveryPlan struct {
 	// Record lacks a StoreID, and has the Revision of the record that it replaces.
@@ -104,8 +106,11 @@ func (s Shard) hasEarlierOrigin(id string) bool {
 func KeepEvidence(fenced, before shard.Status) shard.Status {
 	fenced.CurrentAt, fenced.ReplicaStartedAt, fenced.Commit = before.CurrentAt, before.ReplicaStartedAt, max(fenced.Commit, before.Commit)
 	fenced.Membership, fenced.Durable.Election = before.Membership, before.Durable.Election
+	// Frames that arrived before the fence may change the membership, so such a node is part of no fenced quorum.
+	if fenced.Inherited = nil; fenced.History.Last() == before.History.Last() {
+		fenced.Inherited = append(slices.Clip(before.Inherited), before.Durable.Incarnation)
+	}
 	fenced.Role, fenced.Primary, fenced.Children = before.Role, before.Primary, before.Children
-	fenced.Inherited = append(slices.Clip(before.Inherited), before.Durable.Incarnation)
 	return fenced
 }
 
@@ -120,7 +125,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 	shardView.Layout = shardView.cloneCurrentLayout()
 	source, found := shardView.findMostAdvanced()
-	if err := cmp.Or(shardView.checkUnlistedLogs(source.ID), shardView.checkErrantLogs(source.ID)); err != nil {
+	if err := cmp.Or(shardView.CheckUnrecordedMembers(), shardView.checkUnlistedLogs(source.ID), shardView.checkErrantLogs(source.ID)); err != nil {
 		return RecoveryPlan{}, err
 	}
 	if !found {
@@ -128,6 +133,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 	status := shardView.Health[source.ID].Status
 	plan := RecoveryPlan{Report: shardView.assessLoss(source.ID, marks)}
+	plan.Report.Revocation = shardView.assessRevocation(plan.Report, request.ConfirmStopped)
 	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
 		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch, health.Status.Durable.GetSupersedingEpoch())
@@ -144,17 +150,16 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	}
 
 	shardView.restoreExclusions(shardView.Layout, source.ID)
-	if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {
-		trial := shardView
-		trial.Layout = shardView.Layout.Clone()
-		trial.Layout.Rule = rule
-		switch err := trial.replaceVoters(source, request.To); {
+	if request.Rule != "" {
+		shardView.Layout.Rule = request.Rule
+	} else if rule := shardView.getLoggedRule(source.ID); rule != "" && rule != shardView.Layout.Rule {
+		switch err := shardView.checkRuleIsMet(rule, source, request.To); {
 		case err == nil:
 			shardView.Layout.Rule = rule
 		case request.AcceptDataLoss || request.DryRun:
 			plan.AbandonedRule = rule
 		default:
-			return plan, fmt.Errorf("%w; to change to rule=%s, pass --accept-data-loss", err, shardView.Layout.Rule)
+			return plan, fmt.Errorf("%w; --accept-data-loss changes to rule=%s", err, shardView.Layout.Rule)
 		}
 	}
 	plan.Record = shard.Record{
@@ -167,6 +172,13 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 		if !shardView.Health[id].Reachable {
 			shardView.Layout.MarkUnfenced(node)
 		}
+	}
+	if err := shardView.checkRuleIsMet(shardView.Layout.Rule, source, request.To); err != nil {
+		return plan, err
+	}
+	// A preview without consent describes this refusal, beside the writes that may be lost.
+	if err := checkRevocation(plan.Report.Revocation); err != nil && request.AcceptDataLoss {
+		return plan, err
 	}
 	if err := shardView.replaceVoters(source, request.To); err != nil {
 		return plan, err
@@ -207,6 +219,25 @@ func (s Shard) findMostAdvanced() (best topology.NodeSpec, found bool) {
 	return best, found
 }
 
+// checkRuleIsMet returns the error of replaceVoters under rule, with the remedy for a rule that the survivors cannot meet.
+func (s Shard) checkRuleIsMet(rule durability.Rule, source topology.NodeSpec, target string) error {
+	tryRule := func(rule durability.Rule) error {
+		trial := s
+		trial.Layout = s.Layout.Clone()
+		trial.Layout.Rule = rule
+		return trial.replaceVoters(source, target)
+	}
+	switch err := tryRule(rule); {
+	case !errors.Is(err, errRuleUnmet):
+		return err
+	case tryRule(durability.Majority) == nil:
+		return fmt.Errorf("%w; to replace the rule, repeat with `--rule %s`", err, durability.Majority)
+	default:
+		return fmt.Errorf("%w; start an empty node in another zone, with `cascade add-node NODE --no-wait` if it is new, "+
+			"or with a new id in the controllers' cluster file if the store is lost or restored", err)
+	}
+}
+
 // replaceVoters makes readers of the unreachable voters and a voter of source.
 // If the voters then cannot commit, or target is not one of them, it promotes
 // the nodes nearest to target or source.
@@ -240,8 +271,7 @@ func (s *Shard) replaceVoters(source topology.NodeSpec, target string) error {
 		})
 		isSufficient := s.canMeetRule(voters)
 		if len(candidates) == 0 && !isSufficient {
-			return fmt.Errorf("the reachable nodes=%v cannot meet rule=%s; start an empty node in another zone, with `cascade add-node NODE --no-wait` if it is new, "+
-				"or with a new id in the controllers' cluster file if the store is lost or restored", listIDs(voters), s.Layout.Rule)
+			return fmt.Errorf("the reachable nodes=%v %w=%s", listIDs(voters), errRuleUnmet, s.Layout.Rule)
 		}
 		if isSufficient {
 			candidates = slices.DeleteFunc(candidates, func(node topology.NodeSpec) bool { return node.Region != anchor.Region })

@@ -85,7 +85,7 @@ func TestRecoveryClaimsSafetyOnlyWithProof(t *testing.T) {
 
 func TestForcedFailoverPromotesDistantRegion(t *testing.T) {
 	shardView := extendLog(setCondition(newShard(0), Down, voterIDs...), "east-relay2", gtid.GTID{Epoch: 1, Sequence: 120})
-	request := adminapi.Request{Kind: adminapi.KindForceFailover, AcceptDataLoss: true, To: "west-relay1"}
+	request := adminapi.Request{Kind: adminapi.KindForceFailover, AcceptDataLoss: true, ConfirmStopped: []string{"home"}, To: "west-relay1"}
 	plan, err := PlanRecovery(request, shardView, shard.Marks{{Node: "v2", Committed: gtid.GTID{Epoch: 1, Sequence: 150}}})
 	if err != nil {
 		t.Fatal(err)
@@ -144,7 +144,7 @@ func TestRecoveryTakesErrantLogOnlyIfForcedFailoverAbandonedIt(t *testing.T) {
 		shardView = changeHealth(shardView, errantID, func(health *Health) {
 			health.Status.Durable.Errant, health.Status.Durable.ErrantEpoch = true, errantEpoch
 		})
-		plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil)
+		plan, err := PlanRecovery(confirmedRequest, shardView, nil)
 		if err != nil || (plan.Report.Source == errantID) != isExpected {
 			t.Errorf("with errant_epoch=%d, PlanRecovery() has source=%s and error=%v", errantEpoch, plan.Report.Source, err)
 		}
@@ -163,7 +163,7 @@ func TestRecoveryWithoutStoreWarnsOfFailoverThatOnlySourceKnows(t *testing.T) {
 		health.Status.Durable.Election = nil
 	})
 	for name, shardView := range map[string]Shard{"errant": errant, "fenced": fenced} {
-		if plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, shardView, nil); err != nil || plan.Report.LostEpoch != later.Epoch {
+		if plan, err := PlanRecovery(confirmedRequest, shardView, nil); err != nil || plan.Report.LostEpoch != later.Epoch {
 			t.Errorf("with a source that is %s, PlanRecovery() = %+v, %v; expected lost_epoch=%d", name, plan.Report, err, later.Epoch)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -28,7 +27,7 @@ func newRestoredShard() Shard {
 }
 
 func TestRecoveryContinuesOnlyFromTheRestoredTarget(t *testing.T) {
-	request := adminapi.Request{AcceptDataLoss: true}
+	request := confirmedRequest
 	if plan, err := PlanRecovery(request, newRestoredShard(), nil); err != nil || plan.Report.History.Last().Sequence != 10 {
 		t.Fatalf("PlanRecovery() has report=%+v, %v; expected the restored history", plan.Report, err)
 	}

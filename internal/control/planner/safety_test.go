@@ -13,7 +13,7 @@ import (
 
 func TestOnlyCopiesAreNotReleased(t *testing.T) {
 	lost := extendLog(setCondition(newShard(0), Down, voterIDs...), "east-relay1", gtid.GTID{Epoch: 1, Sequence: 120})
-	plan, err := PlanRecovery(adminapi.Request{AcceptDataLoss: true}, lost, nil)
+	plan, err := PlanRecovery(confirmedRequest, lost, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -50,13 +50,14 @@ func (c *checker) findBranch(epoch gtid.Epoch) *branch {
 
 // recordRecovery takes a recovery to epoch, and what it tells the operator. The later primaries must
 // have each committed frame that a survivor holds, and each that the operator is told is kept (S3).
-func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position, report adminapi.Recovery, description []string) {
+// Unless the operator has given a confirmation, which may be false, the replaced voters must answer no later request (S5).
+func (c *checker) recordRecovery(epoch gtid.Epoch, survivorEnds []gtid.Position, report adminapi.Recovery, description []string, hasConfirmation bool) {
 	if slices.Contains(description, "no acknowledged write is lost") {
 		c.statistics["lossless_recovery"]++
 		c.cancelRecoveriesAfter(epoch, false)
 		return
 	}
-	if slices.ContainsFunc(description, func(line string) bool { return strings.HasSuffix(line, "the other voters cannot elect another") }) {
+	if !hasConfirmation || slices.ContainsFunc(description, func(line string) bool { return strings.HasSuffix(line, "the other voters cannot elect another") }) {
 		c.statistics["revoking_recovery"]++
 		c.revokedAt = c.now
 	}

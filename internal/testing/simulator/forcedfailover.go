@@ -20,8 +20,23 @@ var (
 	errSecondHistory = errors.New("the store and the survivors have missed a recovery")
 )
 
-// submitRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it.
+// confirmAllRegions returns request with the confirmation that every unreachable node is stopped. It is false for each that runs.
+func (s *simulation) confirmAllRegions(request adminapi.Request) adminapi.Request {
+	for _, n := range s.nodes {
+		if !slices.Contains(request.ConfirmStopped, n.region) {
+			request.ConfirmStopped = append(request.ConfirmStopped, n.region)
+		}
+	}
+	return request
+}
+
+// submitRecovery is startRecovery by an operator who confirms without checking.
 func (c *controller) submitRecovery(request adminapi.Request) {
+	c.startRecovery(c.confirmAllRegions(request))
+}
+
+// startRecovery starts `cascade force-failover` or `cascade recover-store`, unless the planner refuses it.
+func (c *controller) startRecovery(request adminapi.Request) {
 	view := c.observeShard()
 	plan, err := c.planRecovery(request, view)
 	if c.tracef("operator", "%v: error=%v", request, err); err != nil || request.Kind == adminapi.KindRecoverStore && !planner.NeedsRecovery(view) {
@@ -133,7 +148,7 @@ func (c *controller) storeRecovery(o *operation, fenced planner.Shard, survivorE
 	c.replaceShard(plan, func() {
 		c.tracef("operator", "%s", strings.Join(description, "; "))
 		c.generation = plan.Record.Epoch.Generation()
-		c.checker.recordRecovery(plan.Record.Epoch, survivorEnds, plan.Report, description)
+		c.checker.recordRecovery(plan.Record.Epoch, survivorEnds, plan.Report, description, len(o.request.ConfirmStopped) > 0)
 	})
 }
 

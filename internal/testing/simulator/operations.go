@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -81,7 +82,17 @@ func (c *controller) startSpare() *topology.NodeSpec {
 
 func (s *simulation) forceFailover() {
 	target := drawElement(s.random, "", "", drawElement(s.random, s.nodes...).id)
-	s.controller.submitRecovery(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), To: target, AcceptDataLoss: true})
+	s.controller.submitWithOptionalConfirmation(adminapi.Request{Kind: adminapi.KindForceFailover, Shard: new(0), To: target, AcceptDataLoss: true})
+}
+
+// submitWithOptionalConfirmation submits a recovery without a confirmation, and mostly repeats a refused one with an unchecked confirmation.
+func (c *controller) submitWithOptionalConfirmation(request adminapi.Request) {
+	if _, err := c.planRecovery(request, c.observeShard()); errors.Is(err, planner.ErrNotRevoked) {
+		if c.statistics["unrevoked_recovery"]++; c.drawChance(0.9) {
+			request = c.confirmAllRegions(request)
+		}
+	}
+	c.startRecovery(request)
 }
 
 // loseVoters switches off the region of n or a random half of the nodes, or separates them from the others and the store. It then forces a failover.
@@ -115,7 +126,7 @@ func (n *node) restoreStoreAndLayout(duration time.Duration) {
 		c.store.restore(backup)
 		c.layout, c.store.plan, c.operations = layout, layout.BuildPlan(), nil
 		c.schedule(duration/2, func() {
-			c.submitRecovery(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: c.drawChance(0.3)})
+			c.submitWithOptionalConfirmation(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: c.drawChance(0.3)})
 		})
 	})
 }
@@ -128,12 +139,12 @@ func (c *controller) checkRecovery() {
 		if c.store.isRestored {
 			c.generation = 0 // Every node answers, so a generation that none of them knows is unused.
 			c.listAllNodesInClusterFile()
-			request := adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true}
+			request := c.confirmAllRegions(adminapi.Request{Kind: adminapi.KindRecoverStore, AcceptDataLoss: true})
 			c.submitRecovery(request)
 			if c.runUntil(adoptTimeout, func() bool { return !c.store.isRestored }) {
 				continue
 			}
-			if _, err := c.planRecovery(request, c.observeShard()); err != nil && strings.Contains(err.Error(), "start an empty node in another zone") {
+			if _, err := c.planRecovery(request, c.observeShard()); err != nil && strings.Contains(err.Error(), "cannot meet rule") {
 				c.startAllNodes()
 			}
 		}
