@@ -14,3 +14,6 @@
   A recovery then took the intact store for an old copy, added that node and ended the drains.
 - **Cost:** That still happens if such a node is behind no reachable member. A later member that lags is dropped if commands have changed the copy, which loses no write.
   A removed node with the longest log must be added or stopped before a forced failover.
+
+**Ending.** The store cannot tell the two cases apart, so it no longer guesses: a recovery is refused beside such a node, and names `add-node`.
+`TestRecoveryIsRefusedBesideCurrentNodeThatStoreDoesNotKnow` replaces the expected failure.

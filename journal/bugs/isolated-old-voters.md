@@ -38,3 +38,7 @@ receive the same messages in both, so they act the same. In the first the rule i
 
 A cluster that prefers to stop when its region is isolated has the rule `cross_region`. For the others, the command's preview says whether the old voters can still acknowledge.
 `TestIsolatedVotersAcknowledgeNothingAfterForcedFailover` remains an expected failure.
+
+## Ending
+
+The third design above was dismissed too early: the refusal can yield to the operator's word. See [revocation before recovery](../revocation-before-recovery.md).

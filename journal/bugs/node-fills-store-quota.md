@@ -11,3 +11,5 @@ number of keys beside its marks.
 
 **Cost.** None: a primary writes up to 16 KB a second. An `external_store` has no such limit, and Cascade cannot add one: nodes connect to it
 directly, and a stolen key does not run a node's code.
+
+**Ending.** That is a limit, and docs/security.md states it: the quota belongs to another system, which nodes reach without any Cascade process in between.

@@ -9,3 +9,6 @@ Without it, removed voters that no controller reaches keep a primary, whose writ
 That would trade a loss of data for a disclosure that every client gets anyway.
 
 `TestRemovedNodeCannotReadRoute` is an expected failure.
+
+**Ending.** This is a limit, and docs/security.md states it. Every client learns the same epoch and primary, and a removed voter must be able to
+read the route, since that is how it learns of a forced failover.

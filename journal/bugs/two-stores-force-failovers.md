@@ -21,3 +21,5 @@ The second recovery is also refused if any of its survivors [reaches a node](sna
 
 **Cost.** Two more fields in a route. A gateway or Go client that has seen the higher of the two epochs may need a restart. While the two sides cannot reach each
 other, both acknowledge writes, for the reason given for [isolated voters](isolated-old-voters.md).
+
+**Ending.** The second recovery is now refused until the operator confirms that every unreachable node is stopped. See [revocation before recovery](../revocation-before-recovery.md).
