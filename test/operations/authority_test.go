@@ -252,7 +252,7 @@ func TestForcedFailoverCommitsWithVoterOfLostBranch(t *testing.T) {
 	h.check(h.Kill("s0-reader1", "s0-reader2", "s0-reader3"))
 	h.check(h.Heal())
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped east")
 	h.writeKey("later")
 	h.expectKey("kept")
 }

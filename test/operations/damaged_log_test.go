@@ -27,7 +27,7 @@ func TestInspectReportsLostWriteOfDamagedLog(t *testing.T) {
 	h.check(h.Stop(holder.ID)) // This syncs its log.
 	h.destroy(slices.DeleteFunc(slices.Clone(homeVoterIDs), func(id string) bool { return id == holder.ID })...)
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home,east")
 
 	paths, err := filepath.Glob(filepath.Join(holder.DataDirectory, "log", "*.log"))
 	h.check(err)

@@ -54,7 +54,7 @@ func startWithOnlyErrantLog(t *testing.T) (h *harness, errantID string) {
 func TestSecondForcedFailoverContinuesFromErrantLog(t *testing.T) {
 	t.Parallel()
 	h, errantID := startWithOnlyErrantLog(t)
-	h.expectRecoveryFromErrantLog("force-failover 0 --accept-data-loss --confirm-stopped home", errantID)
+	h.expectRecoveryFromErrantLog("force-failover 0 --accept-data-loss --confirm-stopped home,east", errantID)
 }
 
 func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T) {
@@ -71,8 +71,8 @@ func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T
 	h.check(h.StartProcesses(errantID))
 	h.waitForNode(errantID, "is errant", func(status nodeapi.NodeStatus) bool { return status.State == shard.StateErrant })
 
-	commandLine := "force-failover 0 --accept-data-loss --confirm-stopped home --to " + errantID
-	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home", commandLine)
+	commandLine := "force-failover 0 --accept-data-loss --confirm-stopped home,east --to " + errantID
+	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home,east", commandLine)
 	h.expectRecoveryFromErrantLog(commandLine, errantID)
 }
 

@@ -42,6 +42,6 @@ func TestSecondHistoryDoesNotOverwriteTheFirst(t *testing.T) {
 	h.expectRefusal("recover-store", "hold different histories")
 	h.destroy(homeVoterIDs...)
 	h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-	h.run("force-failover 0 --accept-data-loss --confirm-stopped home")
+	h.run("force-failover 0 --accept-data-loss --confirm-stopped home,east")
 	h.expectKey("first")
 }
