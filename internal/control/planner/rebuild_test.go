@@ -111,9 +111,9 @@ func TestRebuildsAreOrderedBeforeAnyNodeAdoptsThem(t *testing.T) {
 
 func TestForcedFailoverSaysWhetherTheOldPrimaryIsRevoked(t *testing.T) {
 	for expected, lostIDs := range map[string][]string{
-		"nodes=[v1 v2 v3] may still acknowledge":                        {"v1", "v2", "v3"},
+		"nodes=[v1 v2 v3] may still acknowledge": {"v1", "v2", "v3"},
 		"nodes=[v3 v4 v5] may still acknowledge": {"v3", "v4", "v5"},
-		"the other voters cannot elect another":        {"v1", "v2"},
+		"the other voters cannot elect another":  {"v1", "v2"},
 	} {
 		shardView := setCondition(newElectingShard(), Down, lostIDs...)
 		plan, err := PlanRecovery(adminapi.Request{DryRun: true}, shardView, nil)
