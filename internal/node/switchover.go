@@ -22,7 +22,7 @@ const (
 
 var errStopped = errors.New("the replica is stopping or restarting")
 
-// switchOver returns once a successor is published.
+// switchOver returns once a successor is known, or the switchover can no longer take effect.
 func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
 	var before shard.Progress
 	target, err := "", errStopped
@@ -43,15 +43,17 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	err = i.waitUntil(ctx, func() (isDone bool) {
 		i.step(func(replica *protocol.Replica) {
 			after = i.progress
-			isDone = after.PrimaryEpoch > before.PrimaryEpoch || after.LeaderEpoch != 0 && !replica.IsCoordinating()
+			// A cancellation counts once its epoch has committed.
+			isDone = after.PrimaryEpoch > before.PrimaryEpoch && (after.Primary != before.Primary || after.ConfirmedRound > 0) ||
+				after.LeaderEpoch == before.LeaderEpoch && !replica.IsCoordinating()
 		})
 		return isDone
 	})
 	switch {
 	case err != nil:
 		err = fmt.Errorf("switchover to target=%s has no known result yet: %w", target, err)
-	case after.PrimaryEpoch == before.PrimaryEpoch:
-		err = fmt.Errorf("switchover to target=%s did not start a new epoch; the primary keeps serving", target)
+	case after.Primary == before.Primary:
+		err = fmt.Errorf("target=%s did not take over; the primary has canceled the switchover, and keeps serving", target)
 	case request.Target != "" && after.Primary != target:
 		err = fmt.Errorf("target=%s failed during the switchover; primary=%s leads epoch=%d", target, after.Primary, after.PrimaryEpoch)
 	}

@@ -214,9 +214,12 @@ func (t *task) switchOver(ctx context.Context, shard topology.Shard, successor s
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
 	address := shard.Layout.Nodes[shard.Record.Primary].AdminAddress
+	epoch := shard.Record.PrimaryEpoch
 	requestSwitchover := func(target string) (nodeapi.SwitchoverResult, error) {
-		result, err := t.nodes.Switchover(ctx, address, nodeapi.SwitchoverRequest{Target: target, Epoch: shard.Record.PrimaryEpoch})
-		t.hasFailedSwitchover = t.hasFailedSwitchover || jsonhttp.IsRefusal(err) && !isSwitchoverUnstarted(err)
+		result, err := t.nodes.Switchover(ctx, address, nodeapi.SwitchoverRequest{Target: target, Epoch: epoch})
+		if jsonhttp.IsRefusal(err) && !isSwitchoverUnstarted(err) {
+			t.hasFailedSwitchover, epoch = true, 0 // The primary has canceled it by starting a new epoch.
+		}
 		return result, err
 	}
 	result, err := requestSwitchover(successor)

@@ -70,7 +70,11 @@ func (r *Replica) advanceCampaign() {
 	if r.copy != nil {
 		copiedCount = int(r.log.Last().Sequence)
 	}
-	if c.MeasureStall(r.now, copiedCount) >= r.elector.backoff.Scale(campaignTimeout, blockedTimeout) || r.needsSnapshot() {
+	if r.isCampaignAwaitingDisks() {
+		c.ResetStall(r.now)
+	}
+	timeout := r.elector.backoff.Scale(campaignTimeout, blockedTimeout) + r.elector.delays.GetLinkAllowance()
+	if c.MeasureStall(r.now, copiedCount) >= timeout || r.needsSnapshot() {
 		r.abandonCandidacy(fmt.Sprintf("no primary established with votes from %v", durability.ListIDs(c.Votes.ListMembers())))
 		return
 	}
@@ -92,6 +96,19 @@ func (r *Replica) advanceCampaign() {
 	if r.advanceCopy() {
 		r.becomePrimary()
 	}
+}
+
+// isCampaignAwaitingDisks reports whether a vote that the campaign lacks waits for a slow write (E16).
+// A candidate whose own disk is slow first gives the others a turn.
+func (r *Replica) isCampaignAwaitingDisks() bool {
+	e := &r.elector
+	if e.disk.IsInSlowWrite(r.now) {
+		return e.backoff > 1
+	}
+	return r.copy == nil && slices.ContainsFunc(r.listVoters(), func(id string) bool {
+		_, hasVoted := e.campaign.Votes.Find(id)
+		return !hasVoted && e.delays.IsInSlowWrite(id)
+	})
 }
 
 // requestVotes asks the voters of this log, and those that the logs of others name.

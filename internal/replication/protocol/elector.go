@@ -20,6 +20,11 @@ type elector struct {
 	health     election.Health
 	roundTrips election.RoundTrips
 	ping       pacer
+	disk       election.DiskMonitor
+	delays     election.Delays
+	// delayPing paces the pings of a voter that has lacked a leader's stream since followedAt.
+	delayPing  pacer
+	followedAt time.Duration
 	// readerReport and writerReport limit ReportUnreachable.
 	readerReport, writerReport pacer
 
@@ -75,6 +80,7 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 	r.skipSharedEpochs()
 	e.preVotes.Expire(r.now)
 	e.roundTrips.Expire(r.now, preVoteLifetime)
+	r.measureDelays()
 
 	stalled := max(elapsed-r.getHeartbeatInterval()-timerResolution, 0)
 	e.health.Tick(elapsed, stalled)

@@ -91,7 +91,7 @@ type Unreachable struct {
 	IsWriter bool `cbor:",omitempty"`
 }
 
-// Ping measures a round trip while the primary seems slow (E14).
+// Ping measures a round trip while the primary or an election seems slow (E14, E16).
 type Ping struct{ SentAt time.Duration }
 
 // Pong answers a Ping.
@@ -99,6 +99,8 @@ type Pong struct {
 	SentAt time.Duration
 	// Latency is what a payment would get from the sender if it led.
 	Latency time.Duration `cbor:"CommitRoundTrip"`
+	// IsInSlowWrite is true while the sender's vote or acknowledgement waits for a disk that is slow, but has not hung (E16).
+	IsInSlowWrite bool `cbor:",omitempty"`
 }
 
 // MarkQuery asks a mark store for its marks, on behalf of the sender's Incarnation (E12).

@@ -25,7 +25,7 @@ func (r *Replica) getTreeView() treeView {
 		self: r.self, peers: r.plan.Peers, primary: r.leader.id, hasHistory: r.leader.epoch > 0,
 		planned: r.getPlannedSource(), isVoter: r.isVoter(), isVerified: r.isVerified,
 		staleness: r.getStaleness(),
-		canChain:  r.savedState.FormatVersion >= shard.FormatVersion3,
+		canChain:  r.savedState.FormatVersion >= shard.FormatVersion3, linkAllowance: r.elector.delays.GetLinkAllowance(),
 	}
 }
 

@@ -26,10 +26,14 @@ type primaryState struct {
 	writerCutOffAt, writerCutOffUntil time.Duration
 	// These are when the last signs of a bulk load, and of a healthy follower, expire.
 	bulkLoadUntil, healthyFollowerUntil time.Duration
-	quorum                              election.QuorumMonitor
-	stepDown                            election.StepDown
-	ping                                pacer
-	transfer                            *leadershipTransfer
+	// slowWriteAt is the last time that commits waited only for slow disks.
+	slowWriteAt time.Duration
+	// isSwitchoverOpen is true once an operator's target has been asked to run. Only a new epoch revokes that request.
+	isSwitchoverOpen bool
+	quorum           election.QuorumMonitor
+	stepDown         election.StepDown
+	ping             pacer
+	transfer         *leadershipTransfer
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).

@@ -25,6 +25,8 @@ type treeView struct {
 	staleness time.Duration
 	// canChain is true if every node supports ModeChained.
 	canChain bool
+	// linkAllowance is what a timeout adds for the measured round trips to the voters (E16).
+	linkAllowance time.Duration
 }
 
 // The ranks of a substitute for the planned parent. Lower is better.

@@ -46,6 +46,9 @@ func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 	if epoch > r.leader.epoch {
 		r.leader = leader{id: id, epoch: epoch}
 		r.observeCandidate()
+		if r.isVoter() {
+			r.upstream.returnToPlan() // During a slow election the voter may have begun to search.
+		}
 	}
 }
 

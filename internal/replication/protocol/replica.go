@@ -284,7 +284,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.Ping != nil:
 		r.handlePing(from, *message.Ping)
 	case message.Pong != nil:
-		r.elector.roundTrips.RecordAnswer(from, message.Pong.SentAt, r.getExactTime(), message.Pong.Latency)
+		r.handlePong(from, *message.Pong)
 	case message.MarkQuery != nil:
 		r.handleMarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:

@@ -16,7 +16,8 @@ var ErrSwitchoverRefused = errors.New("switchover refused")
 // target is empty, and returns the voter chosen.
 //
 // The primary holds new requests and lets those in flight commit, so that no
-// write is left in doubt when target is elected.
+// write is left in doubt when target is elected. If target does not run, the primary
+// cancels the switchover by an election of its own, which no late request of target can undo.
 func (r *Replica) StartSwitchover(target string) (string, error) {
 	if !r.isPrimary() {
 		return "", fmt.Errorf("%w: node=%s is %w", ErrSwitchoverRefused, r.options.ID, shard.ErrNotPrimary)
@@ -37,14 +38,14 @@ func (r *Replica) StartSwitchover(target string) (string, error) {
 	if !r.canBeReplaced() {
 		return "", fmt.Errorf("%w: an election is missing ack set members %v", ErrSwitchoverRefused, r.listMissingMembers(r.selectConfiguration(r.isReachable).AckSet))
 	}
-	r.primary.transfer = &leadershipTransfer{target: target, drainedBy: r.now + drainTimeout}
+	r.primary.transfer = &leadershipTransfer{target: target, drainedBy: r.now + drainTimeout, isSwitchover: true}
 	r.advance()
 	return target, nil
 }
 
 // IsCoordinating reports whether this node is running a failover or switchover.
 func (r *Replica) IsCoordinating() bool {
-	return r.primary.transfer != nil || r.elector.campaign != nil
+	return r.primary.transfer != nil || r.primary.isSwitchoverOpen || r.elector.campaign != nil
 }
 
 func (r *Replica) checkSuccessor(id string) error {

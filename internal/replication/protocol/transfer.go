@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 )
 
 // leadershipTransfer is a primary's request that target take its role. While it
@@ -15,7 +16,9 @@ type leadershipTransfer struct {
 	minTenure time.Duration
 	// drainedBy is when the primary stops waiting for the writes in flight.
 	drainedBy time.Duration
-	resend    pacer
+	// isSwitchover is true if an operator awaits the result.
+	isSwitchover bool
+	resend       pacer
 }
 
 func (r *Replica) advanceTransfer() {
@@ -24,12 +27,24 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	t.drainedBy = min(t.drainedBy, r.now)
-	if r.now >= t.drainedBy+r.options.FailureTimeout {
+	if r.now >= t.drainedBy+r.options.FailureTimeout+r.getRoundTripAllowance() {
 		r.report(shard.EventAbandoned, r.leadership.epoch, "target=%s did not take over", t.target)
 		r.primary.transfer = nil
 	} else if t.resend.tryAcquire(r.now, requestInterval) {
-		r.send(t.target, Message{TakeOver: &TakeOver{Epoch: r.leadership.epoch, HighestEpoch: r.elector.highestEpoch, MinTenure: t.minTenure}})
+		request := TakeOver{Epoch: r.leadership.epoch, HighestEpoch: r.elector.highestEpoch, MinTenure: t.minTenure}
+		if t.target == r.options.ID && r.primary.isSwitchoverOpen {
+			// The new epoch exceeds any in which the target can run on the old request.
+			request.HighestEpoch = election.GetNextEpoch(max(request.HighestEpoch, request.Epoch), 0, 0)
+		}
+		r.primary.isSwitchoverOpen = r.primary.isSwitchoverOpen || t.isSwitchover
+		r.send(t.target, Message{TakeOver: &request})
 	}
+}
+
+// getRoundTripAllowance returns the time in which a request and its answer cross the shard's links.
+func (r *Replica) getRoundTripAllowance() time.Duration {
+	roundTrip, _ := r.primary.quorum.GetRoundTrip()
+	return min(minRoundTripsPerTimeout*roundTrip, blockedTimeout)
 }
 
 func (r *Replica) handleTakeOver(request TakeOver) {

@@ -93,7 +93,7 @@ func (u *upstream) advance(now time.Duration, tree treeView) (needsSnapshot bool
 	}
 	u.advanceSecondary(now, tree, isWorking)
 	for index := len(u.candidateStreams) - 1; index >= 0; index-- {
-		u.expireCandidateStream(now, u.candidateStreams[index], isWorking, tree.isVoter)
+		u.expireCandidateStream(now, u.candidateStreams[index], isWorking, tree)
 	}
 	if len(u.candidateStreams) > 0 {
 		return false
@@ -130,19 +130,26 @@ func (u *upstream) follow(now time.Duration, from source) {
 // retryNow ends the wait before the next attempt to reach the planned parent.
 func (u *upstream) retryNow() { u.retry = pacer{} }
 
+// returnToPlan makes the planned parent the next one to try, at once.
+func (u *upstream) returnToPlan() {
+	u.retry, u.search.isNext = pacer{}, false
+	u.closeStreams(func(s *stream) bool { return u.isCandidateStream(s) && s.source != u.planned })
+}
+
 // expireCandidateStream ends a candidate stream that is not needed or does not deliver. Beside a
 // working stream, a planned parent that is behind may take as long as it needs.
 //
 // Opening a stream takes up to three round trips, which on a congested link
 // exceed parentTimeout. Only a node's first search uses that short timeout, and only
 // a voter, for which writes may be waiting, lets it decide on a snapshot.
-func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking, isVoter bool) {
+func (u *upstream) expireCandidateStream(now time.Duration, s *stream, isWorking bool, tree treeView) {
 	timeout, progressTimeout := slowLinkTimeout, parentTimeout
-	if len(u.search.purged) > 0 && !isVoter {
+	if len(u.search.purged) > 0 && !tree.isVoter {
 		progressTimeout = slowLinkTimeout
 	} else if !isWorking && u.search.failedPassCount == 0 {
 		timeout = parentTimeout
 	}
+	timeout, progressTimeout = timeout+tree.linkAllowance, progressTimeout+tree.linkAllowance
 	switch {
 	case isWorking && s.isTrial && now-s.openedAt < slowLinkTimeout:
 	case isWorking && (s.isTrial || s.source != u.planned || u.current.source == u.planned):

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cascade/internal/base/knownissuetest"
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -49,44 +48,4 @@ func TestElectionAwaitsNoSnapshotAfterLateVotes(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownissuetest.ExpectFailure(t, !hasEarlyCommit, "has_commit=%t before the snapshot's end, expected true", hasEarlyCommit)
-}
-
-// The target stalls with the primary's request unread, until long after the primary has resumed.
-func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
-	const stallDuration = 10 * time.Second
-	isDeposedAfterStall := func(hasSwitchover bool) (isDeposed bool) {
-		err := runScenarioSeed(0, func(s *scenario) {
-			s.store.updatePlan(func(plan *shard.Plan) { plan.FailoverPaused = true })
-			s.runFor(time.Second)
-			target := s.others[0]
-			s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
-				if message.TakeOver != nil && !target.process.isPaused() {
-					target.pause(stallDuration)
-				}
-				return false
-			}
-			if hasSwitchover {
-				s.requestSwitchover(target.id)
-			} else {
-				target.pause(stallDuration)
-			}
-			s.waitUntil("the target stalls", target.process.isPaused)
-			s.network.interceptMessage = nil
-			s.runFor(stallDuration - 2*time.Second)
-			s.expectWriteWithin(time.Second)
-			s.expect(s.checker.commitEpoch == s.epoch, "the primary has resumed its epoch")
-			s.runFor(stallDuration)
-			s.expectWrites()
-			isDeposed = s.checker.commitEpoch > s.epoch
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return isDeposed
-	}
-	if isDeposedAfterStall(false) {
-		t.Fatal("the stall deposes the primary without a switchover")
-	}
-	isDeposed := isDeposedAfterStall(true)
-	knownissuetest.ExpectFailure(t, isDeposed, "the primary has is_deposed=%t once the target resumes, expected false", isDeposed)
 }

@@ -193,7 +193,7 @@ func TestVoteOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
 				// Only these two learn of the candidate's epoch.
 				s.separate(candidate, s.others[2:]...)
 				s.network.interceptMessage = func(_, to *node, _ protocol.Message) bool { return to != candidate && to != voter }
-				s.interruptAtEvent(shard.EventAbandoned, func() { s.requestSwitchover(candidate.id) }, func(*node) {})
+				s.interruptAtEvent(shard.EventAbandoned, func() { s.startCampaign(candidate) }, func(*node) {})
 				s.runFor(time.Second) // The candidate saves the mark of the vote.
 				candidate.powerOffIndefinitely()
 				loseDisk(voter)

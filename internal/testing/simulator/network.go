@@ -27,6 +27,8 @@ type network struct {
 	// These probabilities apply to each control message and store request.
 	// delayProbability also stalls streams.
 	lossProbability, duplicateProbability, delayProbability float64
+	// addedLatency delays every packet.
+	addedLatency time.Duration
 	// interceptMessage, if not nil, drops the messages for which it returns true.
 	interceptMessage func(from, to *node, message protocol.Message) bool
 }
@@ -66,7 +68,7 @@ func (n *network) drawLatency(from, to int) time.Duration {
 	if n.getRegion(from) != n.getRegion(to) {
 		latency = n.config.regionLatency
 	}
-	return n.drawDuration(latency/4, latency)
+	return n.addedLatency + n.drawDuration(latency/4, latency)
 }
 
 func (n *network) getRegion(index int) string {

@@ -26,6 +26,8 @@ type node struct {
 	// isDead keeps it from starting.
 	isPoweredOff, isDead bool
 	diskStalledUntil     time.Duration
+	// syncDelay is added to each fsync.
+	syncDelay time.Duration
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
 	// Until slowLinkUntil the node's feeds share a link that is next idle at linkIdleAt.
@@ -80,7 +82,7 @@ func newNode(s *simulation, index int, peer shard.Peer) *node {
 // waitForSync takes no time outside a worker, where a fault edits a stopped node's disk.
 func (n *node) waitForSync() {
 	if w := n.runningWorker; w != nil {
-		w.sleep(n.drawDuration(n.config.syncLatency/10, n.config.syncLatency))
+		w.sleep(n.syncDelay + n.drawDuration(n.config.syncLatency/10, n.config.syncLatency))
 		for n.now < n.diskStalledUntil {
 			w.sleep(min(n.diskStalledUntil-n.now, retransmitInterval))
 		}

@@ -1,0 +1,70 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/protocol"
+)
+
+// The target stalls with the primary's request unread, until long after the switchover has failed.
+func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
+	const stallDuration = 10 * time.Second
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("failover_paused=", isPaused), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.store.updatePlan(func(plan *shard.Plan) { plan.FailoverPaused = isPaused })
+				s.runFor(time.Second)
+				target := drawElement(s.random, s.others...)
+				s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
+					if message.TakeOver != nil && !target.process.isPaused() {
+						target.pause(stallDuration)
+					}
+					return false
+				}
+				s.requestSwitchover(target.id)
+				s.waitUntil("the target stalls", target.process.isPaused)
+				s.network.interceptMessage = nil
+				s.expect(s.runUntil(time.Second, func() bool { return !s.primary.process.replica.IsCoordinating() }), "the switchover ends")
+				s.expectNoEvent(shard.EventDeposed, func() {
+					s.expectWriteWithin(time.Second)
+					s.runFor(2 * stallDuration)
+					s.expectRecovery()
+				})
+				s.expect(s.getPrimary() == s.primary, "the primary has kept its role")
+			})
+		})
+	}
+}
+
+// Under cross_zone the primary and one voter can commit, but cannot elect.
+func TestSwitchoverStaysOpenUntilItCanBeCanceled(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		kept := s.findVoterInOtherZone(s.primary)
+		stalled := removeNodes(s.others, kept)
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
+			for _, n := range stalled {
+				if message.TakeOver != nil && !n.process.isPaused() {
+					n.pause(1500 * time.Millisecond)
+				}
+			}
+			return message.TakeOver != nil
+		}
+		s.requestSwitchover(stalled[0].id)
+		s.waitUntil("the target stalls", stalled[0].process.isPaused)
+		s.runFor(time.Second)
+		s.network.interceptMessage = nil
+		s.expectWriteWithin(300 * time.Millisecond)
+		s.expect(s.primary.process.replica.IsCoordinating(), "the switchover has no result yet")
+		s.waitUntil("the primary starts a new epoch", func() bool { return s.checker.commitEpoch > s.epoch })
+		s.expect(s.getPrimary() == s.primary, "the primary has kept its role")
+	}, useOnlyVoters, func(c *config) { c.rule = "cross_zone" })
+}
+
+// startCampaign makes candidate run without the primary's knowledge.
+func (s *scenario) startCampaign(candidate *node) {
+	record := s.store.record
+	candidate.deliverMessage(s.primary.id, protocol.Message{StoreID: record.StoreID, Origin: record.Origin, TakeOver: &protocol.TakeOver{Epoch: s.epoch}})
+}
