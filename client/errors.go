@@ -32,8 +32,12 @@ var (
 	// ErrUncertain means that a write may or may not have been committed.
 	// Repeating it with the same payment key or request id settles that.
 	ErrUncertain = errors.New("outcome of the write is unknown")
-	// ErrReplyNotKept means that an earlier attempt executed a write whose
-	// reply was too large to be stored for a retry.
+	// ErrConditionFailed means that a condition of an Atomic was false, so that nothing was changed.
+	ErrConditionFailed = errors.New("condition is false")
+	// ErrAtomicUnsupported means that a shard has not finished its upgrade to format version 5.
+	ErrAtomicUnsupported = errors.New("shard does not support ATOMIC yet")
+	// ErrReplyNotKept means that an earlier attempt executed a write whose reply cannot be
+	// repeated: another client got it in RESP2, or an earlier release could not store it.
 	ErrReplyNotKept = errors.New("write was executed, but its reply is lost")
 	// ErrNotFound means that the reply was null, as for GET of an absent key.
 	ErrNotFound error = valkey.Nil
@@ -41,18 +45,29 @@ var (
 	ErrClosed = errors.New("client is closed")
 )
 
-// LegError reports the payment whose failure made TransferAtomic move no money.
+// LegError reports the payment of TransferAtomic, or the command of ExecuteAtomic, that was invalid or has failed.
 type LegError struct {
 	Index int
 	Err   error
 }
 
-func (e *LegError) Error() string { return fmt.Sprintf("payment at index=%d: %v", e.Index, e.Err) }
+func (e *LegError) Error() string { return fmt.Sprintf("command at index=%d: %v", e.Index, e.Err) }
 
 func (e *LegError) Unwrap() error { return e.Err }
 
+// ConditionError reports the condition of an Atomic that was false. It is ErrConditionFailed.
+type ConditionError struct {
+	Index int
+	Err   error
+}
+
+func (e *ConditionError) Error() string { return e.Err.Error() }
+
+func (e *ConditionError) Unwrap() error { return e.Err }
+
 var errorsByCode = map[errorcode.Code]error{
 	errorcode.Insufficient: ErrInsufficientFunds,
+	errorcode.Condition:    ErrConditionFailed,
 	errorcode.Conflict:     ErrConflict,
 	errorcode.Executed:     ErrReplyNotKept,
 	errorcode.Expired:      fmt.Errorf("%w: %w", ErrUncertain, ErrExpired),
@@ -61,8 +76,9 @@ var errorsByCode = map[errorcode.Code]error{
 }
 
 var (
-	errNoKey     = errors.New("a command needs a name and a key as its first argument")
-	errNoPrimary = errors.New("no primary is known")
+	errNoKey      = errors.New("a command needs a name and a key as its first argument")
+	errReplyCount = errors.New("expected one reply for each command")
+	errNoPrimary  = errors.New("no primary is known")
 )
 
 func lacksKey(command []string) bool {
@@ -80,17 +96,22 @@ func wrapError(reply Reply) Reply {
 	if code == "" {
 		return reply
 	}
-	abort, isAbort := errorcode.ParseAbort(err.Error())
-	if isAbort {
+	message := err.Error()
+	if abort, isAbort := errorcode.ParseAbort(message); isAbort {
 		code = abort.Code
 	}
 	if exported := errorsByCode[code]; exported != nil {
 		err = fmt.Errorf("%w: %w", exported, err)
-	} else if strings.HasSuffix(err.Error(), errorcode.FinalSuffix) {
+	} else if strings.HasSuffix(message, errorcode.FinalSuffix) {
 		err = fmt.Errorf("%w: %w", ErrDeclined, err)
+	} else if errorcode.IsAtomicUnsupported(message) {
+		err = fmt.Errorf("%w: %w", ErrAtomicUnsupported, err)
 	}
-	if isAbort {
-		err = &LegError{Index: abort.Index, Err: err}
+	switch index, isCondition, hasIndex := errorcode.ParseIndex(message); {
+	case code == errorcode.Condition:
+		err = &ConditionError{Index: index, Err: err}
+	case hasIndex && !isCondition:
+		err = &LegError{Index: index, Err: err}
 	}
 	return valkey.NewErrorResult(err)
 }

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/valkey-io/valkey-go"
 
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -22,7 +25,8 @@ type Payment struct {
 	MinBalance int64
 }
 
-func (p Payment) buildCommand() []string {
+// Command returns the payment as one of the Commands of an Atomic.
+func (p Payment) Command() []string {
 	command := append(make([]string, 0, 9), "TRANSFER", p.Key, p.From, p.To, strconv.FormatInt(p.Amount, 10))
 	if p.Memo != "" {
 		command = append(command, "MEMO", p.Memo)
@@ -63,7 +67,7 @@ func (c *Client) Transfer(ctx context.Context, payment Payment) (Receipt, error)
 func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []TransferResult {
 	requests := make([]request, len(payments))
 	for index, payment := range payments {
-		requests[index].addCommand(c, payment.buildCommand())
+		requests[index].addCommand(c, payment.Command())
 	}
 	c.execute(ctx, requests)
 	results := make([]TransferResult, len(payments))
@@ -73,16 +77,40 @@ func (c *Client) TransferBatch(ctx context.Context, payments []Payment) []Transf
 	return results
 }
 
-// TransferAtomic executes all of legs in one transaction, or none, exactly once.
-// All their keys must share a hash tag. If a leg fails, the error is a *LegError.
+// TransferAtomic executes all of legs in one transaction, or none, exactly once. All their keys must
+// share a hash tag. If a leg is invalid or fails, the error is a *LegError. It is also ErrConflict if
+// other calls have made some of the payments, but not all.
 func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt, error) {
 	if len(legs) == 0 {
 		return nil, nil
 	}
+	transaction := Atomic{Commands: make([][]string, len(legs))}
+	for index, leg := range legs {
+		transaction.Commands[index] = leg.Command()
+	}
+	result, err := c.ExecuteAtomic(ctx, transaction)
+	if errors.Is(err, ErrAtomicUnsupported) {
+		receipts, multiErr := c.transferInMulti(ctx, transaction.Commands)
+		if getErrorCode(multiErr) != errorcode.NoPermission {
+			return receipts, multiErr
+		}
+		// The shard's upgrade may have finished in between.
+		if result, err = c.ExecuteAtomic(ctx, transaction); errors.Is(err, ErrAtomicUnsupported) {
+			return nil, multiErr
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.Repeat([]Receipt{result.Receipt}, len(legs)), nil
+}
+
+// transferInMulti is TransferAtomic for a shard at format version 4.
+func (c *Client) transferInMulti(ctx context.Context, legs [][]string) ([]Receipt, error) {
 	requests := make([]request, 1)
 	requests[0].AppendStrings("MULTI")
 	for _, leg := range legs {
-		requests[0].addCommand(c, leg.buildCommand())
+		requests[0].addCommand(c, leg)
 	}
 	requests[0].AppendStrings("EXEC")
 	c.execute(ctx, requests)
@@ -100,13 +128,23 @@ func (c *Client) TransferAtomic(ctx context.Context, legs ...Payment) ([]Receipt
 }
 
 func parseReceipt(reply Reply, isResent bool) (Receipt, error) {
-	status, token, err := splitTokenReply(reply)
-	if err != nil {
+	if err := reply.Error(); err != nil {
 		return Receipt{}, err
 	}
-	statusText, err := status.ToString()
-	if err != nil {
-		return Receipt{}, fmt.Errorf("%w: invalid status: %w", ErrUncertain, err)
+	var receipt Receipt
+	elements, err := routing.ParseArray(reply, 2)
+	if err == nil {
+		receipt, err = newReceipt(elements[0], elements[1], isResent)
 	}
-	return Receipt{Token: token, Duplicate: statusText == "duplicate", Resent: isResent}, nil
+	if err != nil {
+		return Receipt{}, fmt.Errorf("%w: invalid acknowledgement: %w", ErrUncertain, err)
+	}
+	return receipt, nil
+}
+
+func newReceipt(status, token valkey.ValkeyMessage, isResent bool) (Receipt, error) {
+	statusText, statusErr := status.ToString()
+	tokenText, _ := token.ToString() // ParseToken refuses the empty string.
+	parsed, err := ParseToken(tokenText)
+	return Receipt{Token: parsed, Duplicate: statusText == "duplicate", Resent: isResent}, errors.Join(statusErr, err)
 }

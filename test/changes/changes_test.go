@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os/exec"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,7 +117,7 @@ func TestFeedDescribesEachWrite(t *testing.T) {
 
 func TestFeedOmitsSessionRecords(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Options{})
+	f := startFixture(t, devcluster.Options{Role: config.RoleReadWrite})
 	relayed, err := redis.Dial("tcp", devtest.StartGateway(t, f.ListClientAddresses()))
 	requireNoError(t, err)
 	defer relayed.Close()
@@ -194,5 +195,22 @@ func TestTokenOfAnotherShardIsBadToken(t *testing.T) {
 	defer connection.Close()
 	if _, err := connection.Do("CASCADE.CHANGES", 0, "AFTER", "1:1:1"); err == nil || !strings.HasPrefix(err.Error(), "BADTOKEN") {
 		t.Errorf("error=%v, expected BADTOKEN", err)
+	}
+}
+
+func TestFeedListsDeclineOfOccupiedPaymentKey(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	payment := client.Payment{Key: fromKey + "occupied", From: fromKey, To: toKey, Amount: 7, Memo: "rent"}
+	start := f.write("SET", payment.Key, "text")
+	for range 2 {
+		if _, err := f.client.Transfer(t.Context(), payment); !errors.Is(err, client.ErrDeclined) {
+			t.Fatalf("error=%v, expected %v", err, client.ErrDeclined)
+		}
+	}
+	f.write("SET", "end", "1")
+	expected := []client.PaymentChange{{Key: payment.Key, From: fromKey, To: toKey, Amount: 7, Memo: "rent", Status: "wrongtype"}}
+	if changes, err := f.readChanges(&start); err != nil || len(changes) != 2 || !slices.Equal(changes[0].Payments, expected) {
+		t.Errorf("changes=%+v error=%v, expected payments=%+v and the last write", changes, err, expected)
 	}
 }

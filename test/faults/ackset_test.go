@@ -18,6 +18,7 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -77,7 +78,7 @@ func TestRolledBackVotersLoseNoWrite(t *testing.T) {
 		// removalDuration lets the primary remove a dead voter, and tell the store.
 		removalDuration = 3500 * time.Millisecond
 	)
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
 	r.Recover()
 	primary := r.WaitForPrimary()
 	intact, rolledBack := []string{primary.ID, primary.Followers[0]}, primary.Followers[1:]

@@ -10,6 +10,8 @@ import (
 
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/checker"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/test/faulttest"
 )
 
@@ -136,7 +138,7 @@ func TestScrubFindsADamagedLogOnEveryVoter(t *testing.T) {
 
 // Only three voters return, two of them damaged, so the shard has no primary while they fetch their snapshots.
 func TestVotersWithDamagedManifestsKeepTheirVotes(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
 	voters := listVoters(r)
 	damaged, donor, returning := voters[:2], voters[2], voters[:3]
 	checkIncarnations := expectSameIncarnations(t, r, voters...)

@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/checker"
 	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/test/faulttest"
@@ -158,7 +159,7 @@ func TestIncident08MembershipChangeInsidePartition(t *testing.T) {
 
 // etcd issues 20418 and 7331: a paused or new leader served stale reads.
 func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
 	primary := r.WaitForPrimary()
 	r.Require(r.Pause(primary.ID))
 	successor := r.WaitForSuccessor(primary)

@@ -23,6 +23,7 @@ import (
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
 	"example.com/cascade/internal/disk/datadir"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/testing/skiptest"
@@ -40,7 +41,9 @@ const (
 type smallDisk string
 
 func startWithSmallTables(t *testing.T) *faulttest.Run {
-	return faulttest.Start(t, configureCluster(shortenLog))
+	options := configureCluster(shortenLog)
+	options.Cluster.Role = config.RoleReadWrite // The tests overwrite strings, and delete payments.
+	return faulttest.Start(t, options)
 }
 
 // moveToSmallDisk restarts a node on an empty disk of smallDiskSize.

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -201,6 +202,10 @@ func (r *Run) Connect(id string) redis.Conn {
 // SendToPrimary sends a command that is safe to repeat until a primary gives a result.
 func (r *Run) SendToPrimary(command string, arguments ...any) (reply any) {
 	r.t.Helper()
+	if command == "SET" || command == "MSET" { // The payments role refuses their repetition.
+		pair := r.SendToPrimary("IDEMPOTENT", append([]any{arguments[0], time.Now().UnixMilli(), rand.Text(), command}, arguments...)...)
+		return pair.([]any)[0]
+	}
 	r.WaitUntil("the primary executes "+command, func() bool {
 		var err error
 		reply, err = r.Connect(r.WaitForPrimary().ID).Do(command, arguments...)

@@ -47,7 +47,7 @@ func startFixture(t *testing.T) *fixture { return startConfiguredFixture(t, devc
 
 func startConfiguredFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Parallel()
-	options.HasNoDelay = true
+	options.HasNoDelay, options.Role = true, config.RoleReadWrite
 	cluster := devtest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), scenarioTimeout)
 	t.Cleanup(cancel)

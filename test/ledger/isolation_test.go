@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/devtools/bench"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 )
 
 // repeatFormat joins count copies of format, each with its index.
@@ -56,7 +57,7 @@ func BenchmarkIsolation(b *testing.B) {
 
 func measureIsolation(b *testing.B, connectionCount int, pipeline string) {
 	const duration = 15 * time.Second
-	cluster := devtest.Start(b, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(b, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 	options := bench.NewDevOptions(cluster)
 	options.Operation, options.AccountCount = bench.OperationPayment, 100_000
 	payments, err := bench.Open(b.Context(), options)

@@ -54,7 +54,13 @@ func isFailover(err error) bool {
 // and in a transaction only if all of its payments are.
 func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 	t.Helper()
-	connection, lines := dialPrimary(t, cluster), strings.Split(strings.TrimSpace(script), "\n")
+	runScriptOn(t, func() redis.Conn { return dialPrimary(t, cluster) }, script)
+}
+
+// runScriptOn is runScript on the connections that dial returns.
+func runScriptOn(t *testing.T, dial func() redis.Conn, script string) {
+	t.Helper()
+	connection, lines := dial(), strings.Split(strings.TrimSpace(script), "\n")
 	uncertainIndex := -1
 	for index, retryIndex, retryCount := 0, 0, 0; index < len(lines); index++ {
 		request, expected, _ := strings.Cut(strings.TrimSpace(lines[index]), " -> ")
@@ -64,7 +70,7 @@ func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 			if strings.HasPrefix(err.Error(), "UNCERTAIN") {
 				uncertainIndex = index
 			}
-			connection, index, retryCount = dialPrimary(t, cluster), retryIndex-1, retryCount+1
+			connection, index, retryCount = dial(), retryIndex-1, retryCount+1
 			continue
 		}
 		if request != "MULTI" && reply != "QUEUED" {
@@ -77,8 +83,11 @@ func runScript(t *testing.T, cluster *devcluster.Cluster, script string) {
 		if index == uncertainIndex && !strings.Contains(expected, "duplicate") && !strings.Contains(actual, "[ok ") {
 			actual = strings.ReplaceAll(actual, "duplicate", "ok")
 		}
+		if index == uncertainIndex && strings.HasPrefix(actual, "NOPERM the key exists") && expected == "OK" {
+			continue
+		}
 		if !strings.Contains(actual, expected) {
-			t.Errorf("%s: reply=%q, expected %q", request, actual, expected)
+			t.Errorf("%.200s: reply=%.200q, expected %q", request, actual, expected)
 		}
 	}
 }
@@ -110,7 +119,7 @@ func killPrimary(t *testing.T, cluster *devcluster.Cluster) {
 }
 
 func TestPaymentRules(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 
 	t.Run("a declined leg discards its transaction, also on the next primary", func(t *testing.T) {
 		const transaction = `
@@ -159,6 +168,7 @@ func TestPaymentRules(t *testing.T) {
 		if timeMs, err := connected.Read(t.Context(), "HGET", fee.Key, "time").AsInt64(); timeMs < start || timeMs > time.Now().UnixMilli() {
 			t.Errorf("time=%d error=%v, expected a time since start=%d", timeMs, err, start)
 		}
+		runScript(t, cluster, "WATCH {c}from {c}to {c}from -> OK\nCLIENT INFO -> watch=2")
 		runScript(t, cluster, "DEL {c}fee\nMGET {c}from {c}to -> [-1 101]")
 		if _, err := connected.Transfer(t.Context(), fee); !errors.Is(err, client.ErrExpired) {
 			t.Errorf("Transfer of a deleted payment: error=%v, expected %v", err, client.ErrExpired)
@@ -179,6 +189,6 @@ func TestApplicationAccountCannotDamageBalances(t *testing.T) {
 		IDEMPOTENT {a} %d id HINCRBY {a}totals count 1
 		HGETALL {a}totals -> [count 1]
 		MGET {a}from {a}to -> [560 30]
-		WATCH {a}from {a}to {a}from -> OK
-		CLIENT INFO -> watch=2`, time.Now().UnixMilli()))
+		HSET {a}totals count 2 -> NOPERM
+		WATCH {a}from -> NOPERM`, time.Now().UnixMilli()))
 }

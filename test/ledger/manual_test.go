@@ -1,12 +1,12 @@
 package ledger_test
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/client"
 	"example.com/cascade/internal/devtools/devcluster"
@@ -19,10 +19,10 @@ func TestExamplesOfLedgerDesign(t *testing.T) {
 	page, err := os.ReadFile("../../docs/ledger-design.md")
 	requireNoError(t, err)
 	var lines []string
-	for _, example := range regexp.MustCompile(`(?m)^> (.*)\n([^>].*)?`).FindAllStringSubmatch(string(page), -1) {
-		lines = append(lines, example[1]+" -> "+cmp.Or(example[2], "QUEUED"))
+	for _, example := range regexp.MustCompile(`(?m)^> (.*)\n(.*)`).FindAllStringSubmatch(string(page), -1) {
+		lines = append(lines, example[1]+" -> "+example[2])
 	}
-	script := strings.Join(lines, "\n")
+	script := strings.ReplaceAll(strings.Join(lines, "\n"), "NOW", fmt.Sprint(time.Now().UnixMilli()))
 	for index := range 10 {
 		script = strings.ReplaceAll(script, fmt.Sprint("ID", index), client.NewPaymentID())
 	}

@@ -59,7 +59,7 @@ func TestPaymentsExpireOnceOldAndArchived(t *testing.T) {
 
 func TestTimeOrderedPaymentsExpireWithoutDigests(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Configure: func(cluster *config.Cluster) {
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite, Configure: func(cluster *config.Cluster) {
 		cluster.Settings.PaymentRetention, cluster.Settings.PaymentIDs = config.Retention(4*time.Second), config.PaymentIDsUUIDv7
 	}})
 	runScript(t, cluster, `

@@ -15,11 +15,12 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 )
 
 func TestLargeWritesBesidePaymentsSurviveAFailover(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 	runScript(t, cluster, "MSET {a}from 1000000 {a}to 0 -> OK")
 	payer, writer := connectClient(t, cluster), connectClient(t, cluster)
 	var goroutines sync.WaitGroup

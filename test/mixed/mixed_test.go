@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/client"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 )
 
@@ -193,7 +194,7 @@ func listCommittedIDs(t *testing.T, cluster *devcluster.Cluster) (ids []string) 
 }
 
 func TestMixedSizesBesidePaymentsAreLinearizable(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 	gatewayAddress := devtest.StartGateway(t, cluster.ListClientAddresses())
 	var workers []*worker
 	for index := range workerCount + 1 {

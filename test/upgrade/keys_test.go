@@ -5,6 +5,7 @@ package upgrade
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -37,6 +38,7 @@ func (c *mixedCluster) runOnPrimary(task func(*redis.Client) error) {
 // writeSampleData writes strings, hashes, sorted sets, payments and declines with the hash tag.
 func (c *mixedCluster) writeSampleData(tag string) {
 	c.t.Helper()
+	issuedAtMs := time.Now().UnixMilli()
 	c.runOnPrimary(func(connected *redis.Client) error {
 		pipeline := connected.Pipeline()
 		pipeline.SetNX(c.ctx, "{"+tag+"}large", strings.Repeat(tag, 1<<19), 0)
@@ -45,9 +47,13 @@ func (c *mixedCluster) writeSampleData(tag string) {
 			pipeline.SetNX(c.ctx, formatKey("payer"), 1000, 0)
 			pipeline.SetNX(c.ctx, formatKey("payee"), index, 0)
 			pipeline.Do(c.ctx, "TRANSFER", formatKey("payment"), formatKey("payer"), formatKey("payee"), 1+index*7, "MEMO", strings.Repeat("m", index))
-			pipeline.HSet(c.ctx, formatKey("hash"), "index", index, "deleted", "x")
-			pipeline.HDel(c.ctx, formatKey("hash"), "deleted")
-			pipeline.ZAdd(c.ctx, formatKey("set"), redis.Z{Score: float64(index), Member: "first"}, redis.Z{Score: 0.5, Member: "second"})
+			for step, write := range [][]any{
+				{"HSET", formatKey("hash"), "index", index, "deleted", "x"},
+				{"HDEL", formatKey("hash"), "deleted"},
+				{"ZADD", formatKey("set"), index, "first", 0.5, "second"},
+			} {
+				pipeline.Do(c.ctx, append([]any{"IDEMPOTENT", write[1], issuedAtMs, formatKey(fmt.Sprint("step", step))}, write...)...)
+			}
 		}
 		replies, _ := pipeline.Exec(c.ctx) // Each reply has its own error.
 		for _, reply := range replies {

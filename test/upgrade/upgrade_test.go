@@ -93,7 +93,7 @@ func TestCreateFixture(t *testing.T) {
 		t.Skip("-new-fixture is not set")
 	}
 	ctx := t.Context()
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Configure: setClusterID})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite, Configure: setClusterID})
 	connected := connect(ctx, t, cluster)
 	write := func(command ...string) client.Token {
 		reply, token := connected.Write(ctx, command...)

@@ -29,9 +29,9 @@ const (
 	PromiseRefusal Promise = "refusal"
 	// PromiseLedger says that a payment executes at most once, and exactly as sent.
 	PromiseLedger Promise = "ledger"
-	// PromiseIdempotence says that a write in IDEMPOTENT executes at most once, and keeps its reply.
+	// PromiseIdempotence says that a write with a request id executes at most once, and keeps its reply.
 	PromiseIdempotence Promise = "idempotence"
-	// PromiseTransaction says that a transaction is atomic, and aborts if a watched key changed.
+	// PromiseTransaction says that a transaction is atomic, and aborts exactly if its condition is false, or a watched key changed.
 	PromiseTransaction Promise = "transaction"
 	// PromiseFeed says that the change feed has exactly the committed transactions, in order.
 	PromiseFeed Promise = "feed"
@@ -192,14 +192,15 @@ func (r *Report) String() string {
 		return count
 	}
 	fmt.Fprintf(&text, "shard %d\n", r.Shard)
-	fmt.Fprintf(&text, "  writes: %d acknowledged, %d refused, %d unknown\n", countOutcome(OutcomeOK, KindTransfer, KindSetRegister),
+	fmt.Fprintf(&text, "  writes: %d acknowledged, %d with a false condition, %d refused, %d unknown\n",
+		countOutcome(OutcomeOK, KindTransfer, KindSetRegister), countOutcome(OutcomeAborted, KindSetRegister),
 		countOutcome(OutcomeRefused, KindTransfer, KindSetRegister), countOutcome(OutcomeUnknown, KindTransfer, KindSetRegister))
 	fmt.Fprintf(&text, "  payments: %d in the history; of those with an unknown outcome, %d committed and %d did not\n",
 		r.CommittedCount, r.UnknownCommittedCount, r.UnknownDiscardedCount)
 	fmt.Fprintf(&text, "  reads: %d linearizable, %d without a token, %d with a token (%d more refused)\n", countOutcome(OutcomeOK, readMix...),
 		countOutcome(OutcomeOK, KindReplicaRead), countOutcome(OutcomeOK, KindTokenRead), countOutcome(OutcomeRefused, KindTokenRead))
-	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
-		countOutcome(OutcomeAborted, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
+	fmt.Fprintf(&text, "  transactions: %d writing (%d more aborted by a condition or WATCH, %d unknown), %d reading\n", countOutcome(OutcomeOK, KindIncrement, KindWatchedIncrement),
+		countOutcome(OutcomeAborted, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeUnknown, KindIncrement, KindWatchedIncrement), countOutcome(OutcomeOK, KindReadCounters, KindReplicaCounters))
 	fmt.Fprintf(&text, "  attempts of payments: %d finally declined for a defect, %d expired\n", countOutcome(OutcomeDeclined, KindTransfer), r.ExpiredCount)
 	for _, route := range []Route{RouteForwarded, RouteGateway, RouteAbandoned, RouteLibrary} {
 		if counts := r.RouteCounts[route]; counts != nil {

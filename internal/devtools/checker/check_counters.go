@@ -28,6 +28,11 @@ func (c *checker) checkCounters() {
 			c.addViolation(PromiseIdempotence, "increment=%d returned value=%d in %s, and value=%d in %s", operation.Increment, answer.Value, answer, operation.Value, operation)
 		}
 	}
+	for _, operation := range c.operations {
+		if answer := answers[operation.Increment]; answer != nil && operation.isIncrement() && operation.Outcome == OutcomeAborted {
+			c.addViolation(PromiseIdempotence, "increment=%d executed in %s, but was aborted in %s", operation.Increment, answer, operation)
+		}
+	}
 	if highestValue > int64(len(firstAttempts)) {
 		c.addViolation(PromiseIdempotence, "the counters reached value=%d, but only increment_count=%d can have executed", highestValue, len(firstAttempts))
 	}

@@ -15,16 +15,26 @@ var registerModel = porcupine.Model{
 	Init: func() any { return int64(0) },
 	Step: func(state, input, _ any) (bool, any) {
 		operation := input.(*Operation)
-		return operation.Kind == KindSetRegister || operation.Value == state, operation.Value
+		switch holds := operation.Expected == nil || *operation.Expected == state; {
+		case operation.Kind == KindGetRegister:
+			return operation.Value == state, state
+		case holds:
+			return operation.Outcome != OutcomeAborted, operation.Value
+		default:
+			return operation.Outcome != OutcomeOK, state
+		}
 	},
 }
 
 // checkRegisters checks that each register is linearizable. It uses no GTID.
 func (c *checker) checkRegisters() {
-	isRead := map[int64]bool{}
+	isRead, hasCondition := map[int64]bool{}, map[int]bool{}
 	for _, operation := range c.operations {
 		if operation.Kind == KindGetRegister && operation.isAnswered() {
 			isRead[operation.Value] = true
+		}
+		if operation.Kind == KindSetRegister && operation.Expected != nil {
+			hasCondition[operation.Register] = true
 		}
 	}
 	histories := map[int][]porcupine.Operation{}
@@ -33,9 +43,10 @@ func (c *checker) checkRegisters() {
 		switch {
 		case operation.Kind != KindSetRegister && operation.Kind != KindGetRegister:
 			continue
-		case operation.isAnswered():
-		case operation.Kind == KindGetRegister || !isRead[operation.Value]:
-			// A write that nobody read can be ordered last, where it changes nothing.
+		case operation.isAnswered(), operation.Outcome == OutcomeAborted:
+		case operation.Kind == KindGetRegister,
+			!isRead[operation.Value] && (!hasCondition[operation.Register] || operation.Outcome == OutcomeRefused):
+			// A write that no read or condition can have seen can be ordered last, where it changes nothing.
 			continue
 		case operation.Outcome == OutcomeRefused:
 			c.addViolation(PromiseRefusal, "a read returned value=%d of %s", operation.Value, operation)

@@ -110,7 +110,8 @@ func (c *checker) checkGatewayErrors() {
 			return outage.intersect(Interval{operation.Start, operation.End}).Duration() > 0
 		}
 		switch {
-		case operation.Route != RouteGateway, operation.Error == "", operation.Error == expiredCode, operation.Error == "DISKFULL" && hadFullDisk:
+		case operation.Route != RouteGateway, operation.Error == "", operation.Error == expiredCode, operation.Error == issueTimeCode, operation.Error == formCode,
+			operation.Error == "DISKFULL" && hadFullDisk:
 		case slices.ContainsFunc(outages, isOverlapping):
 			timeouts[operation.Connection] = min(operation.End, operation.Start+maxBurstTime)
 		case operation.Start >= timeouts[operation.Connection]:

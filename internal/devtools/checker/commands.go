@@ -28,6 +28,9 @@ const registerField = "value"
 // refusalCodes are the errors that docs/commands.md defines as "not executed".
 var refusalCodes = []string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "LOADING", "STALE", "OOM", "IOERR", "DISKFULL", "EXECABORT", "UNAVAILABLE", "NOSESSION", expiredCode}
 
+// issueTimeCode is the Operation.Error of a request whose issued_at_ms is far from the primary's clock.
+const issueTimeCode = "ISSUED_AT"
+
 // request is one RESP command.
 type request struct {
 	name      string
@@ -40,10 +43,14 @@ func (w *workload) encodeRequests(operation *Operation) []request {
 		return w.encodeTransaction(operation)
 	}
 	if operation.Kind == KindTransfer {
-		return w.encodePayment(operation.Payment)
+		return w.encodePayment(operation)
 	}
 	if operation.Kind == KindPlainWrite {
-		return w.encodePlainWrite(operation.PlainWrite)
+		return w.encodePlainWrite(operation)
+	}
+	if operation.Kind == KindSetRegister && operation.isAtomic {
+		key := w.formatKey(registerSpace, operation.Register)
+		return w.encodeNewTransaction(operation, encodeCondition(key, registerField, operation.Expected), request{"HMSET", []any{key, registerField, operation.Value}})
 	}
 	name, arguments := w.encodeCommand(operation)
 	return []request{{name, arguments}}
@@ -92,7 +99,13 @@ func (w *workload) decodeReplies(operation *Operation, replies []any, err error)
 		operation.Outcome = OutcomeInsufficient
 	case operation.Kind == KindTransfer && slices.Contains(declineCodes[w.getDefect(operation.Payment)], code):
 		operation.Outcome = OutcomeDeclined
-	case operation.Kind == KindForeignRead, isIssueTimeError(errorReply), slices.Contains(refusalCodes, code):
+	case code == "CONDITION" && operation.Expected != nil:
+		operation.Outcome = OutcomeAborted
+	case w.isFormError(operation, errorReply):
+		operation.Outcome, operation.Error = OutcomeRefused, formCode
+	case isIssueTimeError(errorReply):
+		operation.Outcome, operation.Error = OutcomeRefused, issueTimeCode
+	case operation.Kind == KindForeignRead, slices.Contains(refusalCodes, code):
 		operation.Outcome, operation.Error = OutcomeRefused, code
 	default:
 		operation.Outcome, operation.Error = OutcomeInvalid, string(errorReply)
@@ -111,15 +124,22 @@ func parseErrorCode(errorReply redis.Error) string {
 	return code
 }
 
-func (w *workload) decodeResult(operation *Operation, replies []any) (err error) {
-	if operation.isCounterTransaction() {
-		return w.decodeTransaction(operation, replies)
-	}
-	reply := replies[len(replies)-1]
-	if operation.Kind == KindTransfer && w.getDefect(operation.Payment) != "" {
+func (w *workload) decodeResult(operation *Operation, replies []any) error {
+	switch reply := replies[len(replies)-1]; {
+	case operation.Kind == KindTransfer && w.getDefect(operation.Payment) != "":
 		return fmt.Errorf("expected a final decline with status=%s", w.getDefect(operation.Payment))
+	case operation.isAtomic:
+		return w.decodeAtomicResult(operation, reply)
+	case operation.isCounterTransaction():
+		return w.decodeTransaction(operation, replies)
+	default:
+		return w.decodePlainResult(operation, reply, len(replies) > 1)
 	}
-	if len(replies) > 1 {
+}
+
+// decodePlainResult decodes the reply of one command, or the results of a transaction that hasTwoLegs.
+func (w *workload) decodePlainResult(operation *Operation, reply any, hasTwoLegs bool) (err error) {
+	if hasTwoLegs {
 		if reply, err = mergeLegResults(reply); err != nil {
 			return err
 		}

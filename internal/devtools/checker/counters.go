@@ -17,25 +17,36 @@ const (
 	counterMember = "count"
 )
 
+// increment holds what all attempts of one increment share.
+type increment struct {
+	issuedAtMs int64
+	isAtomic   bool
+	expected   *int64
+}
+
 // chooseIncrement repeats a finished increment if one is queued, and otherwise creates one.
 func (w *workload) chooseIncrement(operation *Operation) {
 	if operation.Kind == KindIncrement && len(w.incrementRetries) > 0 {
 		operation.Increment = <-w.incrementRetries
-		return
+	} else {
+		created := increment{issuedAtMs: time.Now().UnixMilli(), isAtomic: w.chooseAtomic()}
+		if created.isAtomic && operation.Kind == KindWatchedIncrement {
+			created.expected = new(w.counterValue)
+		}
+		operation.Increment, w.increments = len(w.increments), append(w.increments, created)
 	}
-	operation.Increment = len(w.incrementTimes)
-	w.incrementTimes = append(w.incrementTimes, time.Now().UnixMilli())
+	operation.isAtomic, operation.Expected = w.increments[operation.Increment].isAtomic, w.increments[operation.Increment].expected
 }
 
 // observeIncrement queues an increment for a retry while its outcome is unknown, and sometimes once it is known.
 func (w *workload) observeIncrement(operation *Operation) {
-	switch operation.Outcome {
-	case OutcomeUnknown:
+	switch {
+	case operation.Outcome == OutcomeUnknown:
 		w.isIncrementUnknown[operation.Increment] = true
-	case OutcomeOK:
+	case operation.Outcome == OutcomeOK, operation.Outcome == OutcomeAborted, operation.Error == formCode:
 		delete(w.isIncrementUnknown, operation.Increment)
 	}
-	isRepeated := w.isIncrementUnknown[operation.Increment] || operation.Outcome == OutcomeOK && w.random.IntN(8) == 0
+	isRepeated := w.isIncrementUnknown[operation.Increment] || (operation.Outcome == OutcomeOK || operation.Outcome == OutcomeAborted && operation.isAtomic) && w.random.IntN(8) == 0
 	if isRepeated && len(w.incrementRetries) < cap(w.incrementRetries) {
 		w.incrementRetries <- operation.Increment
 	}
@@ -44,21 +55,26 @@ func (w *workload) observeIncrement(operation *Operation) {
 func (w *workload) getIncrementTime(increment int) int64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.incrementTimes[increment]
+	return w.increments[increment].issuedAtMs
 }
 
-// encodeTransaction returns the requests of an operation on the counters. The last one is EXEC.
+// encodeTransaction returns the requests of an operation on the counters.
 func (w *workload) encodeTransaction(operation *Operation) (requests []request) {
 	watched, hash, sortedSet := w.formatKey(counterSpace, 0), w.formatKey(counterSpace, 1), w.formatKey(counterSpace, 2)
+	writes := []request{{"HINCRBY", []any{watched, counterMember, 1}}, {"HINCRBY", []any{hash, counterMember, 1}}, {"ZINCRBY", []any{sortedSet, 1, counterMember}}}
+	if operation.isAtomic {
+		requestID := w.formatKey(counterSpace, operation.Increment*counterCount)
+		return w.encodeAtomic(w.getIncrementTime(operation.Increment), requestID, encodeCondition(watched, counterMember, operation.Expected), writes...)
+	}
 	if operation.Kind == KindWatchedIncrement {
 		requests = []request{{"WATCH", []any{watched}}, {"HGET", []any{watched, counterMember}}}
 	}
 	requests = append(requests, request{name: "MULTI"})
 	if operation.isIncrement() {
 		issuedAt := w.getIncrementTime(operation.Increment)
-		for index, write := range [][]any{{"HINCRBY", watched, counterMember, 1}, {"HINCRBY", hash, counterMember, 1}, {"ZINCRBY", sortedSet, 1, counterMember}} {
+		for index, write := range writes {
 			requestID := w.formatKey(counterSpace, operation.Increment*counterCount+index)
-			requests = append(requests, request{"IDEMPOTENT", append([]any{watched, issuedAt, requestID}, write...)})
+			requests = append(requests, request{"IDEMPOTENT", append([]any{watched, issuedAt, requestID, write.name}, write.arguments...)})
 		}
 	} else {
 		requests = append(requests, request{"HGET", []any{watched, counterMember}}, request{"HGET", []any{hash, counterMember}}, request{"ZSCORE", []any{sortedSet, counterMember}})
@@ -78,7 +94,7 @@ func (w *workload) decodeTransaction(operation *Operation, replies []any) error 
 		return fmt.Errorf("expected %d results of EXEC", counterCount)
 	}
 	if !slices.ContainsFunc(results, func(result any) bool { return !isIssueTimeError(result) }) {
-		operation.Outcome, operation.Error = OutcomeRefused, "EXPIRED"
+		operation.Outcome, operation.Error = OutcomeRefused, issueTimeCode
 		return nil
 	}
 	for index, result := range results {
@@ -100,7 +116,7 @@ func (w *workload) decodeTransaction(operation *Operation, replies []any) error 
 	return err
 }
 
-// isIssueTimeError reports whether IDEMPOTENT refused an issued_at_ms that is far from the primary's clock.
+// isIssueTimeError reports whether a node refused an issued_at_ms that is far from the primary's clock.
 func isIssueTimeError(result any) bool {
 	errorReply, _ := result.(redis.Error)
 	return strings.Contains(string(errorReply), "issued_at_ms=")

@@ -34,17 +34,19 @@ func (w *workload) getRecipientSpace(payment int) string {
 	return accountSpace
 }
 
-func (w *workload) encodeDefectivePayment(payment int, transfer request) []request {
+func (w *workload) encodeDefectivePayment(operation *Operation, transfer request) []request {
+	payment := operation.Payment
 	w.mutex.Lock()
 	isCorrected, recipient := w.isDeclined[payment], w.formatKey(w.getRecipientSpace(payment), w.payments[payment].To)
 	w.mutex.Unlock()
 	transfer.arguments = append(transfer.arguments, "MINBALANCE", -maxAmount) // Only the defect can decline it.
 	switch defect := w.getDefect(payment); {
 	case defect == defectNoAccount && isCorrected:
-		return wrapInTransaction(request{"SETNX", []any{recipient, 0}}, transfer)
+		return w.encodeNewTransaction(operation, nil, request{"SETNX", []any{recipient, 0}}, transfer)
 	case defect == defectAborted && !isCorrected:
-		return wrapInTransaction(transfer, request{"HGET", []any{recipient, registerField}})
+		return w.encodeNewTransaction(operation, nil, transfer, request{"HGET", []any{recipient, registerField}})
 	}
+	operation.isAtomic = false
 	return []request{transfer}
 }
 

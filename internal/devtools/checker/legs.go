@@ -16,7 +16,7 @@ const (
 	// feeInterval is the number of payments for each one that has a fee.
 	feeInterval = 8
 	feeAmount   = 7
-	// declinedLegPrefix starts the reply to EXEC if the second leg is declined.
+	// declinedLegPrefix starts the reply to the transaction if the second leg is declined.
 	declinedLegPrefix = "EXECABORT index=1 code=INSUFFICIENT"
 )
 
@@ -25,6 +25,8 @@ func (w *workload) selectPaymentForms(connection redis.Conn) error {
 	info, err := redis.String(connection.Do("INFO", "server"))
 	w.HasFees = strings.Contains(info, "\nformat_version:") && !strings.Contains(info, "\nformat_version:1\r")
 	w.HasDefects = w.HasFees && !strings.Contains(info, "\nformat_version:2\r")
+	w.hasAtomic = w.HasDefects && !strings.Contains(info, "\nformat_version:3\r") && !strings.Contains(info, "\nformat_version:4\r")
+	w.precedesUpgrade = !w.hasAtomic
 	return err
 }
 
@@ -37,7 +39,9 @@ func (w *workload) getFee(payment int) int64 {
 }
 
 // encodePayment returns the requests of a payment.
-func (w *workload) encodePayment(payment int) []request {
+// Each attempt of an ATOMIC has a new request id, so the payment keys alone must prevent a second execution.
+func (w *workload) encodePayment(operation *Operation) []request {
+	payment := operation.Payment
 	terms, fee := w.getTerms(payment), w.getFee(payment)
 	encodeLeg := func(space string, amount int64, options ...any) request {
 		return request{"TRANSFER", append([]any{w.formatPaymentKey(space, payment),
@@ -45,19 +49,16 @@ func (w *workload) encodePayment(payment int) []request {
 	}
 	principal := encodeLeg(paymentSpace, terms.Amount-fee, "MEMO", w.Memo)
 	if w.getDefect(payment) != "" {
-		return w.encodeDefectivePayment(payment, principal)
+		return w.encodeDefectivePayment(operation, principal)
 	}
 	if fee == 0 {
+		operation.isAtomic = false
 		return []request{principal}
 	}
-	return wrapInTransaction(encodeLeg(feeSpace, fee, "MINBALANCE", -fee), principal)
+	return w.encodeNewTransaction(operation, nil, encodeLeg(feeSpace, fee, "MINBALANCE", -fee), principal)
 }
 
-func wrapInTransaction(first, second request) []request {
-	return []request{{name: "MULTI"}, first, second, {name: "EXEC"}}
-}
-
-// mergeLegResults returns the result that both legs in the reply to EXEC must have.
+// mergeLegResults returns the result that both legs of a transaction must have.
 func mergeLegResults(reply any) (any, error) {
 	results, err := redis.Values(reply, nil)
 	if err != nil || len(results) != 2 || !reflect.DeepEqual(results[0], results[1]) {

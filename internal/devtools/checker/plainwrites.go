@@ -9,25 +9,31 @@ import (
 // A plain write is sent once, and increments a field of its own. Its reply
 // and that field both show whether anything has repeated it.
 
-// selectPlainCommand chooses HINCRBY, or HSETNX if the account's role forbids that.
-// A repetition of HSETNX shows only in its reply.
-func (w *workload) selectPlainCommand(connection redis.Conn) error {
-	w.plainCommand = "HINCRBY"
-	_, err := connection.Do(w.plainCommand, w.formatKey(plainSpace, 0), "probe", 1)
-	if errorReply, _ := errors.AsType[redis.Error](err); parseErrorCode(errorReply) == "NOPERM" {
-		w.plainCommand = "HSETNX"
+// probeRole finds whether the account has the payments role.
+func (w *workload) probeRole(connection redis.Conn) error {
+	_, err := connection.Do("HINCRBY", w.formatKey(plainSpace, 0), "probe", 1)
+	errorReply, _ := errors.AsType[redis.Error](err)
+	if w.isRestricted = parseErrorCode(errorReply) == "NOPERM"; w.isRestricted {
 		return nil
 	}
 	return err
 }
 
-// encodePlainWrite makes every second plain write a transaction on two keys.
-func (w *workload) encodePlainWrite(index int) []request {
-	encodeWrite := func(key int) request { return request{w.plainCommand, []any{w.formatKey(plainSpace, key), index, 1}} }
-	if index%2 == 0 {
-		return []request{encodeWrite(0)}
+// encodePlainWrite makes every second plain write a transaction on two keys. The payments role needs
+// ATOMIC, or before that exists HSETNX, whose repetition shows only in its reply.
+func (w *workload) encodePlainWrite(operation *Operation) []request {
+	name := "HINCRBY"
+	if w.isRestricted && !operation.isAtomic {
+		name = "HSETNX"
 	}
-	return wrapInTransaction(encodeWrite(0), encodeWrite(1))
+	var writes []request
+	for key := range 1 + operation.PlainWrite%2 {
+		writes = append(writes, request{name, []any{w.formatKey(plainSpace, key), operation.PlainWrite, 1}})
+	}
+	if len(writes) == 1 && !operation.isAtomic {
+		return writes
+	}
+	return w.encodeNewTransaction(operation, nil, writes...)
 }
 
 func (c *checker) checkPlainWrites() {

@@ -28,7 +28,7 @@ func (r *Recorder) createAccounts(ctx context.Context) error {
 			// Only the feed keeps expired payments, so it must start before the first one.
 			_, err = r.consumers[0].readBatch(connection)
 		}
-		return errors.Join(err, r.workload.selectPaymentForms(connection), r.workload.selectPlainCommand(connection))
+		return errors.Join(err, r.workload.selectPaymentForms(connection), r.workload.probeRole(connection))
 	})
 }
 

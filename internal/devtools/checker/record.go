@@ -43,20 +43,22 @@ const (
 	KindTransfer     Kind = "transfer"      // TRANSFER of Payment
 	KindReadPayment  Kind = "read_payment"  // HGETALL of Payment
 	KindReadBalances Kind = "read_balances" // MGET of all accounts
-	KindSetRegister  Kind = "set_register"  // WITHGTID HMSET of Register to Value
-	KindGetRegister  Kind = "get_register"  // HGET of Register
-	KindReplicaRead  Kind = "replica_read"  // MGET of all accounts after READONLY
-	KindTokenRead    Kind = "token_read"    // the same in READAFTER with GTID
+	KindSetRegister  Kind = "set_register"  // HMSET of Register to Value, if it has the value Expected
+	// kindSwapRegister is recorded as a KindSetRegister with Expected.
+	kindSwapRegister Kind = "swap_register"
+	KindGetRegister  Kind = "get_register" // HGET of Register
+	KindReplicaRead  Kind = "replica_read" // MGET of all accounts after READONLY
+	KindTokenRead    Kind = "token_read"   // the same in READAFTER with GTID
 	// KindForeignRead is a token read whose GTID is not in the history. Any error refuses it.
 	KindForeignRead Kind = "foreign_read"
 
-	KindIncrement        Kind = "increment"         // MULTI with Increment of all counters to Value, each in IDEMPOTENT
-	KindWatchedIncrement Kind = "watched_increment" // the same after WATCH and GET
+	KindIncrement        Kind = "increment"         // Increment of all counters to Value, in ATOMIC or in MULTI and IDEMPOTENT
+	KindWatchedIncrement Kind = "watched_increment" // the same if they have the value Expected, or after WATCH and HGET
 	KindRESP3Increment   Kind = "resp3_increment"   // KindIncrement, whose stored reply no client with RESP2 can get
 	KindReadCounters     Kind = "read_counters"     // MULTI that reads Value from all counters
 	KindReplicaCounters  Kind = "replica_counters"  // the same after READONLY
 
-	KindPlainWrite     Kind = "plain_write"      // adds 1 to the field PlainWrite, without IDEMPOTENT
+	KindPlainWrite     Kind = "plain_write"      // adds 1 to the field PlainWrite, and is sent once
 	KindReadPlainWrite Kind = "read_plain_write" // reads Value from that field
 )
 
@@ -86,7 +88,7 @@ const (
 	OutcomeAbsent Outcome = "absent"
 	// OutcomeRefused is an error that means "not executed".
 	OutcomeRefused Outcome = "refused"
-	// OutcomeAborted is a transaction that WATCH prevented.
+	// OutcomeAborted is a transaction that a condition or WATCH prevented.
 	OutcomeAborted Outcome = "aborted"
 	// OutcomeUnknown is -UNCERTAIN, a timeout or a lost connection.
 	OutcomeUnknown Outcome = "unknown"
@@ -117,11 +119,14 @@ type Operation struct {
 	PlainWrite int `json:"plain_write,omitempty"`
 	// Value is that of the register or the counters, and 0 if they are absent. Each write of a register has its own.
 	Value int64 `json:"value,omitempty"`
+	// Expected is the value that the condition of an ATOMIC names.
+	Expected *int64 `json:"expected,omitempty"`
 	// GTID is from the reply, or is the token that a token read sent.
 	GTID     gtid.GTID `json:"gtid,omitzero"`
 	Balances *Balances `json:"balances,omitempty"`
 
 	requestCount int
+	isAtomic     bool
 }
 
 func (o *Operation) String() string {
@@ -151,7 +156,7 @@ func (o *Operation) isAnswered() bool {
 }
 
 // IsAcknowledgement reports whether the node said that it executed and committed this write.
-// An increment does not count, because its reply may be a stored one, nor does a plain write, which has no token.
+// An increment does not count, because its reply may be a stored one, nor does a plain write, which may have no token.
 func (o *Operation) IsAcknowledgement() bool {
 	return (o.Kind == KindTransfer || o.Kind == KindSetRegister) && o.Outcome == OutcomeOK
 }

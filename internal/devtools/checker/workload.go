@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,20 +33,22 @@ var (
 	// tokenMix has reads without a token too, which must not go back on their connection.
 	tokenMix        = []Kind{KindTokenRead, KindTokenRead, KindTokenRead, KindForeignRead, KindReplicaRead}
 	counterMix      = []Kind{KindIncrement, KindIncrement, KindWatchedIncrement, KindReadCounters}
-	primaryMix      = append(append(writeMix, writeMix...), readMix...)
-	relayedWriteMix = append([]Kind{KindPlainWrite, KindPlainWrite, KindIncrement}, writeMix...)
+	primaryMix      = slices.Concat(writeMix, writeMix, readMix, []Kind{kindSwapRegister})
+	relayedWriteMix = append([]Kind{KindPlainWrite, KindPlainWrite, KindIncrement, kindSwapRegister}, writeMix...)
 )
 
 // workload chooses operations. All keys share one hash tag that is unique to the run.
 type workload struct {
-	// mutex guards Keys.PaymentTimes. The rest of Keys, and plainCommand, are set before the load starts.
+	// mutex guards Keys.PaymentTimes. The rest of Keys, isRestricted and precedesUpgrade are set before the load starts.
 	Keys
-	plainCommand string
-	shard        int
-	startedAt    time.Time
-	hasExpiry    bool
+	// isRestricted says that the account has the payments role, and precedesUpgrade that the shard had no ATOMIC at the start.
+	isRestricted, precedesUpgrade bool
+	shard                         int
+	startedAt                     time.Time
+	hasExpiry                     bool
 
 	mutex           sync.Mutex
+	hasAtomic       bool
 	random          *mathrand.Rand
 	payments        []Payment
 	isDeclined      map[int]bool
@@ -54,8 +57,9 @@ type workload struct {
 	retries            chan int
 	registerWriteCount int
 	lastAcknowledged   gtid.GTID
-	// incrementTimes holds the issued_at_ms of each increment.
-	incrementTimes     []int64
+	increments         []increment
+	// counterValue is the highest that a reply has shown.
+	counterValue       int64
 	incrementRetries   chan int
 	isIncrementUnknown map[int]bool
 }
@@ -109,21 +113,33 @@ func (w *workload) generateOperation(mix []Kind) Operation {
 		operation.GTID = gtid.GTID{Epoch: w.lastAcknowledged.Epoch + 1, Sequence: w.lastAcknowledged.Sequence}
 	case KindTransfer:
 		operation.Payment = w.choosePaymentToSend()
+		operation.isAtomic = w.chooseAtomic()
 	case KindReadPayment:
 		operation.Payment = w.chooseRecentPayment()
 	case KindPlainWrite:
-		operation.PlainWrite = w.plainWriteCount
+		operation.PlainWrite, operation.isAtomic = w.plainWriteCount, w.hasAtomic && w.isRestricted
 		w.plainWriteCount++
-	case KindSetRegister:
-		operation.Register = w.registerWriteCount / writesPerRegister
-		w.registerWriteCount++
-		operation.Value = int64(w.registerWriteCount)
+	case KindSetRegister, kindSwapRegister:
+		w.chooseRegisterWrite(&operation)
 	case KindGetRegister:
 		operation.Register = max(0, w.registerWriteCount/writesPerRegister-w.random.IntN(recentRegisterCount))
 	case KindTokenRead:
 		operation.GTID = w.lastAcknowledged
 	}
 	return operation
+}
+
+// chooseRegisterWrite makes a conditional write expect the value of the register's previous write.
+func (w *workload) chooseRegisterWrite(operation *Operation) {
+	operation.Register, operation.isAtomic = w.registerWriteCount/writesPerRegister, w.chooseAtomic()
+	if operation.Kind == kindSwapRegister && w.hasAtomic {
+		operation.Expected, operation.isAtomic = new(int64), true
+		if w.registerWriteCount%writesPerRegister > 0 {
+			*operation.Expected = int64(w.registerWriteCount)
+		}
+	}
+	w.registerWriteCount++
+	operation.Kind, operation.Value = KindSetRegister, int64(w.registerWriteCount)
 }
 
 // choosePaymentToSend mostly creates a payment, and otherwise repeats one. Many
@@ -154,6 +170,10 @@ func (w *workload) observeOutcome(operation *Operation) {
 	defer w.mutex.Unlock()
 	if operation.IsAcknowledgement() && operation.GTID.Sequence > w.lastAcknowledged.Sequence {
 		w.lastAcknowledged = operation.GTID
+	}
+	w.hasAtomic = w.hasAtomic || operation.Error == formCode
+	if operation.isCounterTransaction() && operation.isAnswered() {
+		w.counterValue = max(w.counterValue, operation.Value)
 	}
 	if operation.isIncrement() && operation.Kind != KindRESP3Increment {
 		w.observeIncrement(operation)

@@ -16,6 +16,7 @@ const (
 	Aborted       Code = "ABORTED"
 	BadToken      Code = "BADTOKEN"
 	ClusterDown   Code = "CLUSTERDOWN"
+	Condition     Code = "CONDITION"
 	Conflict      Code = "CONFLICT"
 	CrossSlot     Code = "CROSSSLOT"
 	DiskFull      Code = "DISKFULL"
@@ -62,7 +63,7 @@ const (
 	OutcomeRetryable
 	// OutcomeUnknown means that the request may have been executed.
 	OutcomeUnknown
-	// OutcomeFailed is the command's own error. It is stored only under IDEMPOTENT.
+	// OutcomeFailed is the command's own error. It is stored only under a request id.
 	OutcomeFailed
 	// OutcomeFinal follows from a stored result, so no attempt can execute any more.
 	OutcomeFinal
@@ -81,7 +82,7 @@ var outcomes = map[Code]Outcome{
 	CrossSlot: OutcomeFailed, ExecAbort: OutcomeFailed, Generic: OutcomeFailed, Immutable: OutcomeFailed,
 	NoAccount: OutcomeFailed, Overflow: OutcomeFailed, WrongType: OutcomeFailed,
 
-	Aborted: OutcomeFinal, Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
+	Aborted: OutcomeFinal, Condition: OutcomeFinal, Conflict: OutcomeFinal, Executed: OutcomeFinal, Expired: OutcomeFinal, Insufficient: OutcomeFinal,
 }
 
 // Parse returns the code of message, an error reply without its leading '-'.

@@ -25,19 +25,20 @@ type Call struct {
 	keys                [][]byte
 	slot                int
 	size, argumentCount int
-	flags               Flags // For EXEC, the union over the queued calls.
+	flags               Flags // For a transaction, the union over the queued calls.
 	// isRestricted is set by RestrictToPayments.
 	isRestricted bool
 	// account is set by SetAccount.
 	account uint64
 
-	transfer    transferOperands
-	token       gtid.Token     // READAFTER
-	idempotency idempotencyKey // IDEMPOTENT
-	number      requestNumber  // CASCADE.NUMBERED
-	fence       fencingToken   // The connection's last CASCADE.FENCE
-	queued      []*Call        // EXEC
-	watches     []*watchedKey  // WATCH and EXEC
+	transfer       transferOperands
+	token          gtid.Token     // READAFTER
+	idempotency    idempotencyKey // IDEMPOTENT and ATOMIC
+	number         requestNumber  // CASCADE.NUMBERED
+	fence          fencingToken   // The connection's last CASCADE.FENCE
+	queued         []*Call        // EXEC, and ATOMIC with its conditionCount conditions first
+	conditionCount int
+	watches        []*watchedKey // WATCH and EXEC
 	// earlierWatches describes the WATCH calls that precede this call.
 	earlierWatches WatchCalls
 	// detachable is that of the session.
@@ -82,8 +83,10 @@ func (c *Call) IsIdempotent() bool {
 	if c.spec == execSpec && c.IsWrite() {
 		return len(c.watches) == 0 && !slices.ContainsFunc(c.queued, func(call *Call) bool { return !call.IsIdempotent() })
 	}
-	return !c.IsWrite() || c.spec == transferSpec || c.wrapper == idempotentSpec
+	return !c.IsWrite() || c.spec == transferSpec || c.hasRequestID()
 }
+
+func (c *Call) isTransaction() bool { return c.spec == execSpec || c.spec == atomicSpec }
 
 // Operands returns the arguments that follow the name of the innermost command.
 func (c *Call) Operands() [][]byte { return c.operands }
@@ -100,8 +103,8 @@ func (c *Call) MayBeLarge() bool {
 // MayReturnValues reports whether the reply can contain stored values, and so can be of any size.
 func (c *Call) MayReturnValues() bool {
 	switch c.spec.Name {
-	case "exec":
-		return slices.ContainsFunc(c.queued, (*Call).MayReturnValues)
+	case "exec", "atomic":
+		return slices.ContainsFunc(c.queued[c.conditionCount:], (*Call).MayReturnValues)
 	case "set":
 		return slices.ContainsFunc(c.operands[2:], func(option []byte) bool { return isKeyword(option, "get") })
 	case "getset", "getdel":
@@ -118,6 +121,9 @@ func (c *Call) MayRemoveData() bool {
 
 // MayAddData reports whether the call has a write other than a removal.
 func (c *Call) MayAddData() bool {
+	if c.spec == atomicSpec { // Its record counts as data, unless it serves a removal.
+		return !c.MayRemoveData() || slices.ContainsFunc(c.queued, (*Call).MayAddData)
+	}
 	return c.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)
 }
 
@@ -148,9 +154,9 @@ func (c *Call) UsesWatch() bool { return len(c.watches) > 0 || c.spec == watchSp
 func (c *Call) VisitCommands(visit func(arguments [][]byte)) {
 	if c.spec == execSpec {
 		visit([][]byte{[]byte(multiSpec.Name)})
-	}
-	for _, queued := range c.queued {
-		visit(queued.Arguments)
+		for _, queued := range c.queued {
+			visit(queued.Arguments)
+		}
 	}
 	visit(c.Arguments)
 }
@@ -161,8 +167,19 @@ func (c *Call) ReadAfter() (token gtid.Token, ok bool) { return c.token, c.wrapp
 
 // parse derives the unexported fields from Arguments.
 func (c *Call) parse() error {
-	c.wrapper, c.queued, c.watches, c.isRestricted = nil, nil, nil, false
-	c.keys, c.slot, c.size, c.argumentCount = c.keys[:0], NoSlot, c.Request.Size(), len(c.Arguments)
+	if err := c.resolve(); err != nil {
+		return err
+	}
+	if err := c.parseOperands(); err != nil || c.spec != atomicSpec {
+		return err
+	}
+	return parseAtomic(c)
+}
+
+// resolve finds the innermost command and its operands.
+func (c *Call) resolve() error {
+	c.wrapper, c.queued, c.conditionCount, c.watches, c.isRestricted = nil, nil, 0, nil, false
+	c.keys, c.slot = c.keys[:0], NoSlot
 	c.number, c.foreignWatches, c.wasSentWithoutWatch = requestNumber{}, nil, false
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
@@ -178,10 +195,14 @@ func (c *Call) parse() error {
 		}
 	}
 	if isWrapper(c.spec) {
-		if err := c.unwrap(); err != nil {
-			return err
-		}
+		return c.unwrap()
 	}
+	return nil
+}
+
+// parseOperands follows resolve.
+func (c *Call) parseOperands() error {
+	c.size, c.argumentCount = c.Request.Size(), len(c.Arguments)
 	if c.flags = c.spec.Flags; c.isNumbered() {
 		c.flags |= FlagWrite
 	}
@@ -232,10 +253,16 @@ func (c *Call) addSlot(slot int) error {
 	return nil
 }
 
+// addQueued appends call to a transaction.
+func (c *Call) addQueued(call *Call) error {
+	c.queued, c.keys, c.flags = append(c.queued, call), append(c.keys, call.keys...), c.flags|call.flags
+	return c.addSlot(call.slot)
+}
+
 // resolveFunction replaces "FCALL name key_count operands..." by "name operands...".
 func (c *Call) resolveFunction() error {
 	function := findSpec(c.operands[0])
-	if function != transferSpec && !isWrapper(function) {
+	if function != transferSpec && function != atomicSpec && !isWrapper(function) {
 		return replyError("ERR Function not found")
 	}
 	if keyCount, ok := resp.ParseInteger(c.operands[1]); !ok || keyCount != int64(function.LastKey) {

@@ -73,7 +73,11 @@ func (c *Changes) Decode(writes []writeset.Write) (err error) {
 		case writeset.AdvanceTimeHorizon:
 			c.Writes = append(c.Writes, WriteChange{Operation: ChangeExpirePaymentIDs, Value: write.Key})
 		case writeset.PutElement, writeset.DeleteElement:
-			c.addElement(write, writes)
+			if len(write.Value) > 0 && write.Key[0] == prefixOccupiedKey { // Format version 4 wrote no value.
+				err = c.addOccupiedKey(write.Value)
+			} else {
+				c.addElement(write, writes)
+			}
 		case writeset.DeleteElementRange, writeset.EndTransaction: // The write of its key implies a collection's end.
 		}
 		if err != nil {
@@ -91,6 +95,18 @@ func (c *Changes) addValue(key, encoded []byte) error {
 	if value.kind != kindPayment {
 		return err
 	}
+	return c.addPayment(key, value)
+}
+
+func (c *Changes) addOccupiedKey(encoded []byte) error {
+	key, value, err := decodeOccupiedKey(encoded)
+	if err != nil {
+		return err
+	}
+	return c.addPayment(key, value)
+}
+
+func (c *Changes) addPayment(key []byte, value storedValue) error {
 	record, err := decodePaymentRecord(value)
 	if err != nil {
 		return err

@@ -104,10 +104,7 @@ func TestFastServerClockDoesNotExpireRequests(t *testing.T) {
 
 func TestIdempotentReplyThatCannotBeReplayed(t *testing.T) {
 	connection := newConnection()
-	large := strings.Repeat("x", 100_000)
-	execute(t, connection, "SET", "a", large)
-	expectReply(t, connection, "IDEMPOTENT a 1000 large GETSET a 1", "*2 "+large+" 0:1:3")
-	expectReply(t, connection, "IDEMPOTENT a 1000 large GETSET a 1", "-EXECUTED ...")
+	expectReply(t, connection, "SET a 1", "+OK")
 	expectReply(t, connection, "IDEMPOTENT a 1000 small INCR a", "*2 :2 ...")
 	connection.Version = resp.Version3
 	expectReply(t, connection, "IDEMPOTENT a 1000 small INCR a", "-EXECUTED ...")

@@ -70,7 +70,7 @@ func (s paymentStatus) getFormatVersion() shard.FormatVersion {
 func (e *execution) declinePayment(call *Call, state paymentKeyState, status paymentStatus) replyError {
 	switch key := call.operands[paymentKeyIndex]; {
 	case state.obstacle == paymentWrongType:
-		e.putOccupiedKey(key)
+		e.putOccupiedKey(key, e.newPaymentRecord(call, status))
 		return e.getOccupiedKeyReply(status)
 	case e.transaction.FormatVersion() < status.getFormatVersion():
 		// Every build refuses a key with a digest, although as EXPIRED and not with this reply.

@@ -43,7 +43,7 @@ func runExec(e *execution, exec *Call) error {
 			return err
 		}
 		// The reply decides, because IDEMPOTENT may have replayed a stored error.
-		if reply := e.reply.Buffer[offset:]; reply[0] == '-' && exec.HasPayment() && !isRecording {
+		if reply := e.reply.Buffer[offset:]; reply[0] == '-' && (exec.HasPayment() || e.hasOversizedReply) && !isRecording {
 			// The retry of an aborted transaction runs on, to report the original cause if that persists.
 			if failure = (commandFailure{index, replyError(bytes.TrimSpace(reply[1:]))}); failure.reply != paymentAborted.getReply() {
 				break
@@ -54,8 +54,7 @@ func runExec(e *execution, exec *Call) error {
 		e.updateEarlyTokens()
 		return nil
 	}
-	e.rollBack()
-	return e.abortPayments(exec.queued, failure)
+	return e.abortTransaction(exec.queued, failure)
 }
 
 // paymentLeg is the result of findPayment for the command of a transaction at index.

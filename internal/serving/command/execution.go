@@ -24,8 +24,11 @@ type execution struct {
 	// earlyTokens locates the tokens in reply.Buffer that precede the transaction's first write.
 	earlyTokens []byteRange
 
-	hasWritten          bool
-	isRestricted        bool   // See Call.RestrictToPayments.
+	hasWritten   bool
+	isRestricted bool // See Call.RestrictToPayments.
+	hasRequestID bool // Of the running command, or of its ATOMIC.
+	// hasOversizedReply says that an IDEMPOTENT has rolled back the transaction, because its reply cannot be stored.
+	hasOversizedReply   bool
 	mayCreateKeys       bool   // Of the running command.
 	collectionCount     uint32 // Collections that this transaction has created.
 	replyOffset         int    // Where this transaction's reply starts in reply.Buffer.
@@ -41,25 +44,39 @@ type execution struct {
 func (e *execution) begin(reader Reader, reply *resp.Writer) {
 	e.reader, e.reply, e.earlyTokens = reader, reply, e.earlyTokens[:0]
 	e.hasWritten, e.collectionCount, e.reservedSize, e.visitedCount = false, 0, 0, 0
-	e.remainingMatchSteps = maxMatchStepCount
+	e.remainingMatchSteps, e.hasOversizedReply = maxMatchStepCount, false
 	if reply != nil {
 		e.replyOffset = len(reply.Buffer)
 	}
 }
 
-func (e *execution) runCall(call *Call) error {
+// runRequest runs the outermost call of a request.
+func (e *execution) runRequest(call *Call) error {
 	if call.isNumbered() {
 		return e.runHandler(runNumbered, call)
 	}
-	return e.runWrapped(call)
+	return e.runHandler(runPermitted, call)
 }
 
-// runWrapped runs call inside its wrapper, if it has one.
-func (e *execution) runWrapped(call *Call) error {
-	if call.wrapper != nil && call.wrapper.run != nil {
-		return e.runHandler(call.wrapper.run, call)
+func runPermitted(e *execution, call *Call) error {
+	if err := e.checkLateIdentity(call); err != nil {
+		return err
 	}
-	return e.runHandler((*execution).runCommand, call)
+	return runWrapped(e, call)
+}
+
+// runCall runs a command of a transaction.
+func (e *execution) runCall(call *Call) error { return e.runHandler(runWrapped, call) }
+
+// runWrapped runs call inside its wrapper, if it has one.
+func runWrapped(e *execution, call *Call) error {
+	if call.wrapper != nil && call.wrapper.run != nil {
+		return call.wrapper.run(e, call)
+	}
+	if call.spec == atomicSpec {
+		return runAtomic(e, call)
+	}
+	return e.runCommand(call)
 }
 
 // runHandler replaces the output of a handler that returns a replyError by that error.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/command/commandtest"
@@ -67,9 +68,10 @@ func TestReplyLimitAtPaymentIsFinal(t *testing.T) {
 
 func TestAbortedPaymentIsNotReportedAsExecuted(t *testing.T) {
 	connection := newConnection()
-	expectReply(t, connection, "MSET {s}a 10 {s}b 0 {s}large "+strings.Repeat("x", 100_000), "+OK")
-	const removal = "IDEMPOTENT {s} 1 id GETDEL {s}large"
-	expectReply(t, connection, removal, "*2 xxx...")
+	expectReply(t, connection, "MSET {s}a 10 {s}b 0 {s}text x", "+OK")
+	const removal = "IDEMPOTENT {s} 1 id GETDEL {s}text"
+	expectReply(t, connection, removal, "*2 x ...")
+	connection.Version = resp.Version3 // The retry of removal gets EXECUTED.
 	for range 2 {
 		expectTransactionReply(t, connection, "-EXECABORT index=1 code=ERR ...", "TRANSFER {s}p {s}a {s}b 1", removal)
 	}

@@ -14,7 +14,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 )
 
-// IDEMPOTENT stores each request's reply in an element, in the same transaction
+// IDEMPOTENT and ATOMIC store each request's reply in an element, in the same transaction
 // as the write. Elements are ordered by the issue time that the client states,
 // so one range deletion reclaims all that are older than the horizon. The horizon
 // is stored too, and a request below it is refused: a wrong clock can cause a
@@ -72,47 +72,90 @@ func (k idempotencyKey) appendRecordKey(buffer []byte) []byte {
 	return append(buffer, k.requestID...)
 }
 
+// storedReply is the outcome of a request with an id: an encoded reply, and the transaction that stored it.
+type storedReply struct {
+	reply []byte
+	gtid  gtid.GTID
+}
+
+func (s storedReply) isError() bool { return s.reply[0] == '-' }
+
 // runIdempotent replies like WITHGTID. A repeated request gets the first reply, even if that was an error.
 func runIdempotent(e *execution, call *Call) error {
-	key := call.idempotency
-	if err := e.loadHorizon(); err != nil {
+	stored, err := e.findRequest(call.idempotency)
+	if err == nil && stored.reply == nil {
+		stored, err = e.runAndStore(call, (*execution).runCommand)
+	}
+	switch {
+	case err != nil:
 		return err
+	case stored.isError():
+		e.reply.Buffer = append(e.reply.Buffer, stored.reply...)
+	default:
+		e.reply.WriteArray(2)
+		e.reply.Buffer = append(e.reply.Buffer, stored.reply...)
+		e.writeToken(stored.gtid)
+	}
+	return nil
+}
+
+// findRequest returns the outcome of the request with key, which is valid until the next storage
+// call. Its reply is nil if the request may execute now.
+func (e *execution) findRequest(key idempotencyKey) (storedReply, error) {
+	if err := e.loadHorizon(); err != nil {
+		return storedReply{}, err
 	}
 	if horizon := e.primary.idempotencyHorizon; key.issuedAtMs < horizon {
-		return newReplyError("EXPIRED issued_at_ms=%d is before horizon_ms=%d; an earlier attempt may have been executed",
+		return storedReply{}, newReplyError("EXPIRED issued_at_ms=%d is before horizon_ms=%d; an earlier attempt may have been executed",
 			key.issuedAtMs, horizon)
 	}
 	record, found, err := e.reader.GetElement(key.appendRecordKey(e.elementKeyBuffer[:0]), e.readBuffer[:0])
 	if err != nil {
-		return err
+		return storedReply{}, err
 	}
 	if found {
-		return e.replayRequest(record, key)
+		return e.decodeRequest(record, key)
 	}
-	clock := e.transaction.Clock()
-	if nowMs := clock.Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
-		return newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, maxClockLead, nowMs)
+	if nowMs := e.transaction.Clock().Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
+		return storedReply{}, newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, maxClockLead, nowMs)
 	}
+	return storedReply{}, nil
+}
+
+// runAndStore runs a call that findRequest has admitted, and stores its reply instead of sending it.
+// If that reply is too large to store, it discards the transaction's writes and stores an error.
+func (e *execution) runAndStore(call *Call, run handler) (storedReply, error) {
 	const recordOverhead = 256
+	key, offset := call.idempotency, len(e.reply.Buffer)
 	if err := e.reserveWriteSize(recordOverhead + len(key.requestID)); err != nil {
-		return err
+		return storedReply{}, err
 	}
-	offset := len(e.reply.Buffer)
-	if err := e.runHandler((*execution).runCommand, call); err != nil {
-		return err
+	e.hasRequestID = true
+	err := e.runHandler(run, call)
+	if e.hasRequestID = false; err != nil {
+		return storedReply{}, err
 	}
-	reply := slices.Clone(e.reply.Buffer[offset:])
+	if reply := e.reply.Buffer[offset:]; !e.precomputation.isRecording() && reply[0] != '-' {
+		if err := e.reserveStoredReply(len(reply)); err != nil {
+			e.rollBack()
+			e.reply.Buffer, e.hasOversizedReply = e.reply.Buffer[:offset], true
+			e.reply.WriteError(err.Error())
+		}
+	}
+	stored := storedReply{slices.Clone(e.reply.Buffer[offset:]), e.gtid}
 	e.reply.Buffer = e.reply.Buffer[:offset]
-	e.putIdempotencyRecord(key, reply)
-	e.advanceHorizon(min(clock.Earliest.UnixMilli(), key.issuedAtMs) - IdempotencyRetention.Milliseconds())
-	e.writeReplyWithToken(reply, e.gtid)
-	return nil
+	e.putIdempotencyRecord(key, stored.reply)
+	return stored, e.advanceHorizon(min(e.transaction.Clock().Earliest.UnixMilli(), key.issuedAtMs) - IdempotencyRetention.Milliseconds())
+}
+
+func (e *execution) reserveStoredReply(size int) error {
+	if size > maxStoredReplySize {
+		return newOversizedReplyError(size)
+	}
+	return e.reserveWriteSize(size)
 }
 
 func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
-	if len(reply) > maxStoredReplySize || e.reserveWriteSize(len(reply)) != nil {
-		reply = nil
-	}
 	record := binary.AppendUvarint(e.writeBuffer[:0], key.fingerprint)
 	if version := uint64(max(e.reply.Version, resp.Version2)); e.transaction.FormatVersion() < shard.FormatVersion4 {
 		record = appendGTID(binary.AppendUvarint(record, version), e.gtid)
@@ -124,37 +167,25 @@ func (e *execution) putIdempotencyRecord(key idempotencyKey, reply []byte) {
 	e.transaction.PutElement(key.appendRecordKey(e.elementKeyBuffer[:0]), record)
 }
 
-func (e *execution) replayRequest(record []byte, key idempotencyKey) error {
+func (e *execution) decodeRequest(record []byte, key idempotencyKey) (storedReply, error) {
 	input := decoder{remaining: record}
 	storedFingerprint, version, id := input.readUvarint(), input.readUvarint(), input.readGTID()
 	hasSameDigest := true
 	if version&digestFlag != 0 {
 		input.remaining, hasSameDigest = bytes.CutPrefix(input.remaining, key.digest[:])
 	}
+	stored := storedReply{input.remaining, id}
 	switch {
 	case input.err != nil:
-		return input.err
+		return storedReply{}, input.err
 	case storedFingerprint != key.fingerprint || !hasSameDigest:
-		return replyError("CONFLICT request_id was already used for another command")
-	case len(input.remaining) == 0 || version&^digestFlag != uint64(max(e.reply.Version, resp.Version2)):
-		return newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store "+
-			"or is in another protocol version", id)
+		return storedReply{}, replyError("CONFLICT request_id was already used for another command")
+	case len(stored.reply) == 0: // Format version 4 executes a write whose reply it cannot store.
+		return storedReply{}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply was too large to store", id)
+	case !stored.isError() && version&^digestFlag != uint64(max(e.reply.Version, resp.Version2)):
+		return storedReply{}, newReplyError("EXECUTED the request was executed at gtid=%s, but its reply is in another protocol version", id)
 	}
-	if err := e.checkReplySize(); err != nil {
-		return err
-	}
-	e.writeReplyWithToken(input.remaining, id)
-	return nil
-}
-
-func (e *execution) writeReplyWithToken(reply []byte, id gtid.GTID) {
-	if reply[0] == '-' {
-		e.reply.Buffer = append(e.reply.Buffer, reply...)
-		return
-	}
-	e.reply.WriteArray(2)
-	e.reply.Buffer = append(e.reply.Buffer, reply...)
-	e.writeToken(id)
+	return stored, e.checkReplySize()
 }
 
 func (e *execution) loadHorizon() error {
@@ -170,14 +201,19 @@ func (e *execution) loadHorizon() error {
 	return input.err
 }
 
-func (e *execution) advanceHorizon(horizonMs int64) {
+func (e *execution) advanceHorizon(horizonMs int64) error {
+	// A rollback empties the cache, and the horizon must never move back.
+	if err := e.loadHorizon(); err != nil {
+		return err
+	}
 	previousMs := e.primary.idempotencyHorizon
 	if horizonMs < previousMs+horizonStep.Milliseconds() {
-		return
+		return nil
 	}
 	e.transaction.DeleteElementRange(
 		idempotencyKey{issuedAtMs: previousMs}.appendRecordKey(nil),
 		idempotencyKey{issuedAtMs: horizonMs}.appendRecordKey(nil))
 	e.transaction.PutElement(horizonKey, binary.AppendUvarint(nil, uint64(horizonMs)))
 	e.primary.idempotencyHorizon = horizonMs
+	return nil
 }

@@ -123,7 +123,7 @@ func (i *Interpreter) Execute(call *Call, precomputation *Precomputation, transa
 	}
 	err := e.checkFence(call)
 	if err == nil {
-		err = e.runCall(call)
+		err = e.runRequest(call)
 	}
 	if err == nil {
 		err = precomputation.checkUse()
@@ -146,7 +146,7 @@ var readExecutionPool = sync.Pool{New: func() any { return new(execution) }}
 func ExecuteRead(call *Call, reader Reader, reply *resp.Writer) error {
 	e := readExecutionPool.Get().(*execution)
 	e.begin(reader, reply)
-	err := e.runCall(call)
+	err := e.runRequest(call)
 	e.begin(nil, nil)
 	readExecutionPool.Put(e)
 	return err

@@ -150,7 +150,7 @@ func runNumbered(e *execution, call *Call) error {
 		return err
 	}
 	offset := len(e.reply.Buffer)
-	if err := e.runWrapped(call); err != nil {
+	if err := e.runHandler(runPermitted, call); err != nil {
 		return err
 	}
 	e.putReply(request, e.reply.Buffer[offset:], call.MayAddData())

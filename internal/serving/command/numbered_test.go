@@ -54,7 +54,7 @@ func TestNumberedRequestExecutesOnceAndInOrder(t *testing.T) {
 func TestNumberDoesNotPassThePaymentsGuard(t *testing.T) {
 	connection := newConnection()
 	connection.HasPaymentsRole = true
-	expectReply(t, connection, openSession(t, connection)+"1 1 HINCRBY h f 100", "-NOPERM 'hincrby' is unsafe to repeat...")
+	expectReply(t, connection, openSession(t, connection)+"1 1 HINCRBY h f 100", "-NOPERM 'hincrby' has no request id...")
 }
 
 func TestSessionsNeedFormatVersion3(t *testing.T) {

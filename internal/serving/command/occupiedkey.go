@@ -2,6 +2,7 @@ package command
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"math/big"
 
 	"github.com/zeebo/xxh3"
@@ -12,6 +13,7 @@ import (
 // which the primary caches, spares other payments the read.
 //
 //	decline key:  prefixOccupiedKey, SHA-256 of payment_key
+//	decline value: length of payment_key (uvarint), payment_key, paymentRecord. Only the change feed reads it.
 //	filter value: a big-endian integer that has the bit getOccupiedKeyBit of each such key
 
 const occupiedKeyFilterBitCount = 1 << 15
@@ -42,9 +44,20 @@ func (e *execution) wasDeclinedAsOccupied(key []byte) (bool, error) {
 }
 
 // putOccupiedKey must follow wasDeclinedAsOccupied. A bit that a rollback leaves in the filter only costs reads.
-func (e *execution) putOccupiedKey(key []byte) {
+func (e *execution) putOccupiedKey(key []byte, record paymentRecord) {
 	filter := e.primary.occupiedKeyFilter
+	value := record.append(append(binary.AppendUvarint(e.writeBuffer[:0], uint64(len(key))), key...))
 	e.hasWritten = true
 	e.transaction.PutElement(occupiedKeyFilterKey, filter.SetBit(filter, getOccupiedKeyBit(key), 1).Bytes())
-	e.transaction.PutElement(appendOccupiedKey(e.elementKeyBuffer[:0], key), nil)
+	e.transaction.PutElement(appendOccupiedKey(e.elementKeyBuffer[:0], key), value)
+}
+
+// decodeOccupiedKey splits a decline value into the payment's key and record.
+func decodeOccupiedKey(encoded []byte) (key []byte, record storedValue, err error) {
+	input := decoder{remaining: encoded}
+	size := input.readUvarint()
+	if input.err != nil || size > uint64(len(input.remaining)) {
+		return nil, storedValue{}, errMalformedRecord
+	}
+	return input.remaining[:size], storedValue{kind: kindPayment, encoding: kindPayment, payload: input.remaining[size:]}, nil
 }

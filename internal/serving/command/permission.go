@@ -1,31 +1,83 @@
 package command
 
-// The payments role prevents accidents: balances change only by TRANSFER, and no
-// write has a second effect when a client library re-sends it.
+import (
+	"slices"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+// The payments role prevents accidents. Balances change only by TRANSFER, and a write is one
+// command that carries its identity and its conditions, so that neither a library's retry nor
+// its reconnect can change the result.
+//
+// A shard below format version 5 has no ATOMIC. Until its upgrade is finished, the role
+// keeps MULTI, WATCH and the writes whose repetition has no further effect.
 
 const remedyTransfer = "change a balance with TRANSFER, or use an account with the read_write role"
 
 const (
-	errReplaceForbidden replyError = "NOPERM the payments role cannot replace an existing key; create a key with SET NX, " + remedyTransfer
-	errDeleteForbidden  replyError = "NOPERM the payments role cannot delete a string or a payment; use an account with the read_write role"
+	errReplaceForbidden  replyError = "NOPERM the payments role cannot replace an existing key; " + remedyTransfer
+	errRecreateForbidden replyError = "NOPERM the key exists, and an earlier attempt of this request may have created it; " +
+		"the payments role cannot replace it; create a key with SET NX or with ATOMIC and NX, " + remedyTransfer
+	errDeleteForbidden replyError = "NOPERM the payments role cannot delete a string or a payment; use an account with the read_write role"
+	errMultiForbidden  replyError = "NOPERM MULTI cannot write, because a reconnect can split it; send the commands in one ATOMIC"
+	errWatchForbidden  replyError = "NOPERM 'watch' is unsafe, because a reconnect drops it; use ATOMIC with IFEQ or MEMBEREQ"
+	errWatchRefused    replyError = "EXECABORT Transaction discarded because WATCH was refused; use ATOMIC with IFEQ or MEMBEREQ"
 )
 
-// RestrictToPayments limits a prepared call to what the payments role may do. If
-// that is already exceeded, it returns the error reply. Execution checks the
-// rest, which depends on the data.
-func (c *Call) RestrictToPayments() error {
+// RestrictToPayments limits call, which this session has prepared, to what the payments role may
+// do. If that is already exceeded, it returns the error reply. Execution checks the rest, which depends
+// on the data. getVersion returns the shard's format version, and is called only before a refusal.
+func (s *Session) RestrictToPayments(call *Call, getVersion func() shard.FormatVersion) error {
+	// The retry of a numbered request must get its stored reply, so only its execution checks it.
+	if err := call.checkIdentity(); err != nil && !call.isNumbered() && getVersion() >= shard.FormatVersion5 {
+		if call.spec == watchSpec {
+			s.unwatch()
+			s.hasRefusedWatch = true
+		}
+		return err
+	}
+	return call.restrict(false)
+}
+
+// checkIdentity refuses a call that a retry or a reconnect can change, unless restrict does so at every version.
+func (c *Call) checkIdentity() error {
+	switch {
+	case c.spec == watchSpec:
+		return errWatchForbidden
+	case c.spec == execSpec && c.hasQueuedWrite():
+		return errMultiForbidden
+	case c.spec.Flags&FlagWrite == 0, c.spec.Flags&(flagPayment|flagCreatesString|flagEditsString|flagSession) != 0, c.hasRequestID():
+		return nil
+	default:
+		return c.newIdentityError()
+	}
+}
+
+func (c *Call) hasQueuedWrite() bool { return slices.ContainsFunc(c.queued, (*Call).IsWrite) }
+
+func (c *Call) hasRequestID() bool { return c.wrapper == idempotentSpec || c.spec == atomicSpec }
+
+func (c *Call) newIdentityError() error {
+	return newReplyError(`NOPERM '%s' has no request id, so a retry could apply it twice; `+
+		`send ATOMIC key issued_at_ms request_id DO argument_count command args..., or run "cascade write"`, c.spec.Name)
+}
+
+// restrict applies the rules that hold at every format version.
+func (c *Call) restrict(isInAtomic bool) error {
 	c.isRestricted = true
-	for _, call := range c.queued {
-		if err := call.RestrictToPayments(); err != nil {
+	for index, call := range c.queued[c.conditionCount:] {
+		if err := call.restrict(c.spec == atomicSpec); err != nil && c.spec == atomicSpec {
+			return addIndex(err, index, "")
+		} else if err != nil {
 			return err
 		}
 	}
 	switch {
 	case c.spec.Flags&flagEditsString != 0:
-		return newReplyError("NOPERM the payments role cannot run '%s'; keep a counter in a hash, %s", c.spec.Name, remedyTransfer)
-	case c.isCumulative() && c.wrapper != idempotentSpec:
-		return newReplyError("NOPERM '%s' is unsafe to repeat, so the payments role must send it as "+
-			"IDEMPOTENT key issued_at_ms request_id command args...", c.spec.Name)
+		return newReplyError("NOPERM the payments role cannot run '%s'; keep a counter in a hash and update it in ATOMIC, %s", c.spec.Name, remedyTransfer)
+	case c.isCumulative() && !c.hasRequestID() && !isInAtomic:
+		return c.newIdentityError()
 	default:
 		return nil
 	}
@@ -38,6 +90,14 @@ func (c *Call) isCumulative() bool {
 	var options addOptions
 	options.parseOptions(c.operands[1:])
 	return options.increments
+}
+
+// checkLateIdentity refuses a request that RestrictToPayments has admitted before the node knew format version 5.
+func (e *execution) checkLateIdentity(call *Call) error {
+	if !e.isRestricted || call.spec == transferSpec || !call.IsWrite() || e.transaction.FormatVersion() < shard.FormatVersion5 {
+		return nil
+	}
+	return call.checkIdentity()
 }
 
 func (e *execution) checkDeletePermission(keys [][]byte) error {

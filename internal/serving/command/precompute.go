@@ -9,7 +9,7 @@ import (
 )
 
 // ErrStalePrecomputation reports that a call did not run the commands that were
-// precomputed for it, because an IDEMPOTENT record has changed since.
+// precomputed for it, because the record of a request id has changed since.
 var ErrStalePrecomputation = errors.New("precomputed results do not match the execution")
 
 // firstPrecomputedCollection separates the ids of precomputed collections from
@@ -58,7 +58,7 @@ func NewPrecomputation(call *Call) *Precomputation {
 		return nil
 	}
 	commands := call.queued
-	if call.spec != execSpec {
+	if !call.isTransaction() {
 		commands = []*Call{call}
 	}
 	p := &Precomputation{call: call, isWrite: call.IsWrite(), commands: map[*Call]struct{}{}, keys: map[string]struct{}{}}
@@ -118,7 +118,7 @@ func (p *Precomputation) Run(transaction RecordingTransaction, version resp.Vers
 	e := &execution{transaction: transaction, gtid: transaction.GTID(), primary: new(primaryState), isRestricted: p.call.isRestricted}
 	e.begin(transaction, &resp.Writer{Version: version})
 	e.precomputation, e.collectionCount = p, firstPrecomputedCollection
-	err := e.runCall(p.call)
+	err := e.runRequest(p.call)
 	p.recording = nil
 	return err
 }

@@ -33,8 +33,8 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 			elementKeys = append(elementKeys, c.detachable.appendBucketKey(nil, keyHash))
 		}
 	}
-	if c.spec != execSpec {
-		return c.appendElementKeys(elementKeys, getValue, 0)
+	if elementKeys = c.appendElementKeys(elementKeys, getValue, 0); !c.isTransaction() {
+		return elementKeys
 	}
 	keyIndex := 0
 	for _, call := range c.queued {
@@ -45,7 +45,7 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 }
 
 func (c *Call) appendElementKeys(elementKeys [][]byte, getValue func(keyIndex int) []byte, keyIndex int) [][]byte {
-	if c.wrapper == idempotentSpec && len(elementKeys) < maxPrefetchedElementCount {
+	if c.hasRequestID() && len(elementKeys) < maxPrefetchedElementCount {
 		elementKeys = append(elementKeys, c.idempotency.appendRecordKey(nil))
 	}
 	if c.spec.locateMembers == nil {

@@ -36,7 +36,7 @@ func expectReply(t testing.TB, connection *commandtest.Connection, request, expe
 	actual := execute(t, connection, strings.Fields(request)...)
 	prefix, isPrefix := strings.CutSuffix(expected, "...")
 	if actual != expected && (!isPrefix || !strings.HasPrefix(actual, prefix)) {
-		t.Errorf("%.200s\n  actual:   %.200s\n  expected: %s", request, actual, expected)
+		t.Errorf("%.200s\n  actual:   %.200s\n  expected: %.200s", request, actual, expected)
 	}
 }
 

@@ -24,6 +24,8 @@ type Session struct {
 	// hasDroppedWatch lasts from DropRefusedWatches to the next WATCH, UNWATCH or transaction. The
 	// library may have repeated that WATCH on another node, and may still send its transaction here.
 	hasDroppedWatch bool
+	// hasRefusedWatch makes the next EXEC fail. Its client may have sent it before it saw the refusal.
+	hasRefusedWatch bool
 	fence           fencingToken
 	// detachable is nil until GuardDetachedWatches.
 	detachable *detachableWatch
@@ -133,7 +135,7 @@ func (s *Session) queueCall(call *Call) error {
 	switch {
 	case call.isNumbered():
 		return newReplyError("ERR Command '%s' not allowed inside a transaction, except around EXEC", numberedSpec.Name)
-	case call.spec == multiSpec || call.spec == watchSpec || call.spec.Flags&flagSession != 0:
+	case call.spec == multiSpec || call.spec == watchSpec || call.spec == atomicSpec || call.spec.Flags&flagSession != 0:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
 	case call.wrapper == readAfterSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)
@@ -155,20 +157,22 @@ func (s *Session) queueCall(call *Call) error {
 
 // finishTransaction moves the session's state into the EXEC call.
 func (s *Session) finishTransaction(exec *Call) error {
-	isAborted := s.isAborted
-	exec.queued, exec.watches, exec.size = s.queued, slices.Collect(maps.Values(s.watches)), s.queuedSize
+	isAborted, hasRefusedWatch, queued := s.isAborted, s.hasRefusedWatch, s.queued
+	exec.watches, exec.size = slices.Collect(maps.Values(s.watches)), s.queuedSize
 	exec.argumentCount = s.queuedArgumentCount
 	watchedSlot, hasDroppedWatch := s.watchedSlot, s.hasDroppedWatch
 	*s = Session{fence: s.fence, detachable: s.detachable}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	}
-	for _, call := range exec.queued {
-		if err := exec.addSlot(call.slot); err != nil {
+	if hasRefusedWatch {
+		return errWatchRefused
+	}
+	exec.queued = queued[:0]
+	for _, call := range queued {
+		if err := exec.addQueued(call); err != nil {
 			return err
 		}
-		exec.keys = append(exec.keys, call.keys...)
-		exec.flags |= call.flags
 	}
 	if exec.slot == NoSlot && len(exec.watches) > 0 {
 		exec.slot = watchedSlot
@@ -201,7 +205,9 @@ func (s *Session) addWatches(call *Call) error {
 	return newReplyError("ERR watched_key_count=%d exceeds the limit of %d", count, MaxWatchedKeyCount)
 }
 
-func (s *Session) unwatch() { s.watches, s.watchCalls, s.hasDroppedWatch = nil, WatchCalls{}, false }
+func (s *Session) unwatch() {
+	s.watches, s.watchCalls, s.hasDroppedWatch, s.hasRefusedWatch = nil, WatchCalls{}, false, false
+}
 
 // DropRefusedWatches ends the watch if every WATCH was refused. Call it before a request that the
 // client may have sent after it saw those refusals. An EXEC that it sent earlier must still abort.

@@ -26,6 +26,8 @@ const (
 	flagEditsString
 	// flagCumulative marks a command that has a further effect each time it is repeated.
 	flagCumulative
+	// flagCreatesString marks a command that can create a string. Under the payments role it can do nothing else.
+	flagCreatesString
 )
 
 // Spec describes a command. Positions count from the command name, which is 0.

@@ -111,10 +111,12 @@ func (e *execution) checkReplaceable(previous storedValue) error {
 	switch {
 	case previous.kind == kindPayment:
 		return errImmutable
-	case previous.kind != kindAbsent && e.isRestricted:
+	case previous.kind == kindAbsent || !e.isRestricted:
+		return nil
+	case e.hasRequestID:
 		return errReplaceForbidden
 	default:
-		return nil
+		return errRecreateForbidden
 	}
 }
 

@@ -14,6 +14,7 @@ var (
 		Name: "transfer", Arity: -5, Flags: FlagWrite | flagPayment, FirstKey: 1, LastKey: 3, KeyStep: 1,
 		parse: parseTransfer, run: runTransfer,
 	}
+	atomicSpec     = newSingleKeySpec("atomic", -4, FlagWrite, nil)
 	withGTIDSpec   = newSingleKeySpec("withgtid", -3, FlagWrite, runWithGTID)
 	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
 	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
@@ -30,7 +31,7 @@ var (
 
 // specs lists every data command. docs/commands.md must list the same.
 var specs = []*Spec{
-	transferSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
+	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
 	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec, fenceSpec,
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
 	{Name: "cascade.deadline", Arity: 2, Flags: flagStateless | flagSession, parse: parseDeadline, run: runDeadline},
@@ -45,13 +46,13 @@ var specs = []*Spec{
 	newSingleKeySpec("get", 2, FlagReadOnly, runGet),
 	newSingleKeySpec("strlen", 2, FlagReadOnly, runStringLength),
 	newMultiKeySpec("mget", -2, FlagReadOnly, 1, runMultiGet),
-	newSingleKeySpec("set", -3, FlagWrite, runSet),
-	newSingleKeySpec("setnx", 3, FlagWrite, runSetIfAbsent),
-	newSingleKeySpec("getset", 3, FlagWrite, runGetSet),
+	newSingleKeySpec("set", -3, FlagWrite|flagCreatesString, runSet),
+	newSingleKeySpec("setnx", 3, FlagWrite|flagCreatesString, runSetIfAbsent),
+	newSingleKeySpec("getset", 3, FlagWrite|flagCreatesString, runGetSet),
 	newSingleKeySpec("getdel", 2, FlagWrite|flagRemoves|flagEditsString, runGetDelete),
 	newSingleKeySpec("append", 3, FlagWrite|flagCumulative|flagEditsString, runAppend),
-	newMultiKeySpec("mset", -3, FlagWrite, 2, runMultiSet),
-	newMultiKeySpec("msetnx", -3, FlagWrite, 2, runMultiSetIfAbsent),
+	newMultiKeySpec("mset", -3, FlagWrite|flagCreatesString, 2, runMultiSet),
+	newMultiKeySpec("msetnx", -3, FlagWrite|flagCreatesString, 2, runMultiSetIfAbsent),
 	newSingleKeySpec("incr", 2, FlagWrite|flagCumulative|flagEditsString, runIncrement),
 	newSingleKeySpec("decr", 2, FlagWrite|flagCumulative|flagEditsString, runDecrement),
 	newSingleKeySpec("incrby", 3, FlagWrite|flagCumulative|flagEditsString, runIncrementBy),
@@ -124,7 +125,7 @@ const reasonNoExpiry = "keys do not expire"
 var unsupportedCommands = []struct{ names, reason string }{
 	{"expire expireat pexpire pexpireat expiretime pexpiretime persist ttl pttl setex psetex getex " +
 		"hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist hsetex hgetex", reasonNoExpiry},
-	{"eval evalsha eval_ro evalsha_ro script function", "there are no scripts; use MULTI and WATCH"},
+	{"eval evalsha eval_ro evalsha_ro script function", "there are no scripts; use ATOMIC with conditions"},
 	{"keys", "use SCAN"},
 	{"flushall flushdb", "delete keys with SCAN and DEL"},
 }

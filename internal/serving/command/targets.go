@@ -18,7 +18,7 @@ func (c *Call) MayOverwrite() (mayOverwrite bool) {
 func (c *Call) VisitTargets(visit func(Target)) {
 	isAdditive := c.isCumulative() && c.spec.Flags&flagRemoves == 0
 	switch {
-	case c.spec == execSpec:
+	case c.isTransaction():
 		for _, queued := range c.queued {
 			queued.VisitTargets(visit)
 		}

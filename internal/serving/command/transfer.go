@@ -171,10 +171,14 @@ func (e *execution) getBalance(key []byte, statusIfAbsent paymentStatus) (int64,
 	return 0, paymentNotInteger, nil
 }
 
+func (e *execution) newPaymentRecord(call *Call, status paymentStatus) paymentRecord {
+	return paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
+}
+
 // putPayment takes the state that findPayment has returned. A timed record of the future would pin its file until then.
 func (e *execution) putPayment(call *Call, state paymentKeyState, status paymentStatus) {
 	key := call.operands[paymentKeyIndex]
-	record := paymentRecord{status: status, gtid: e.gtid, timeMs: e.transaction.Clock().Latest.UnixMilli(), terms: call.transfer.terms}
+	record := e.newPaymentRecord(call, status)
 	e.markModified(key)
 	if e.writesTimedRecords() && call.transfer.hasKeyTime && state.obstacle != paymentFutureID {
 		e.transaction.PutTimedRecord(key, record.append(e.startValue(kindTimedPayment)))

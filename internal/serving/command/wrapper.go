@@ -27,7 +27,7 @@ func (c *Call) unwrap() error {
 	if err := c.resolveCommand(wrapped); err != nil {
 		return err
 	}
-	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&(flagCountedKeys|flagSession) != 0 || isWrapper(c.spec) {
+	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&(flagCountedKeys|flagSession) != 0 || isWrapper(c.spec) || c.spec == atomicSpec {
 		expectedKind := "write"
 		if c.wrapper.Flags == FlagReadOnly {
 			expectedKind = "read"

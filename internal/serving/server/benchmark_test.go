@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -66,7 +67,7 @@ func startNullServer(b *testing.B, value string) string {
 	const kindString = "\x01" // The first byte of a stored value is its type.
 	node, routes := &nullNode{value: []byte(kindString + value)}, newTestRoutes()
 	node.executor = executor.New(executor.Options{Shard: 1, Engine: node, Replicator: node})
-	server := New(Options{Shard: 1, Executor: node.executor, Engine: node, Routes: func() *topology.Routes { return routes }})
+	server := New(Options{Shard: 1, AnonymousRole: config.RoleReadWrite, Executor: node.executor, Engine: node, Routes: func() *topology.Routes { return routes }})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil || node.Propose(1, 1, 1, nil) != nil {
 		b.Fatal(err)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/eventloop/eventlooptest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -69,6 +71,7 @@ func startFixtureWithRole(t *testing.T, options Options, listener net.Listener, 
 	f := &fixture{Node: new(executortest.Node), t: t}
 	f.routes.Store(newTestRoutes())
 	options.NodeID, options.Shard, options.Engine, options.Routes = executortest.NodeID, 1, &f.Engine, f.routes.Load
+	options.AnonymousRole = cmp.Or(options.AnonymousRole, config.RoleReadWrite)
 	options.Executor = executor.New(executor.Options{Shard: 1, Engine: &f.Engine, Replicator: f.Node, CheckSpace: f.checkSpace})
 	f.Observer, f.server = options.Executor, New(options)
 	if _, isInMemory := listener.(pipeListener); isInMemory {

@@ -143,14 +143,14 @@ func (r *router) checkWatchSize(call *command.Call) bool {
 
 // checkPermission reports whether the connection's role may run call, and otherwise replies.
 func (r *router) checkPermission(call *command.Call) bool {
-	if !call.IsWrite() || r.session.role == config.RoleReadWrite {
+	switch role := r.session.role; {
+	case !call.RequiresPrimary(), role == config.RoleReadWrite, role == config.RoleReadOnly && !call.IsWrite():
 		return true
-	}
-	if r.session.role != config.RolePayments {
+	case role != config.RolePayments:
 		r.refuse("permission", errorcode.NoPermission, "this user has no permissions to run the '%s' command", call.Name())
 		return false
 	}
-	err := call.RestrictToPayments()
+	err := r.session.RestrictToPayments(call, func() shard.FormatVersion { return r.getProgress().FormatVersion })
 	if err != nil {
 		r.server.executor.WriteRefusal(r.replies, "permission", err.Error())
 	}

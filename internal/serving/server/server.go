@@ -65,7 +65,7 @@ type Options struct {
 	Dial network.DialFunc
 	// Users must authenticate, if there are any.
 	Users config.Accounts
-	// AnonymousRole is the role of every client if there are no Users.
+	// AnonymousRole is the role of every client if there are no Users. The default is config.RolePayments.
 	AnonymousRole  config.AccountRole
 	MaxConnections int
 	// BufferSize is the budget in bytes for the requests and replies of all connections.
@@ -101,7 +101,7 @@ type Server struct {
 // New returns a Server. Options that are zero take their defaults.
 func New(options Options) *Server {
 	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
-	options.AnonymousRole = cmp.Or(options.AnonymousRole, config.RoleReadWrite)
+	options.AnonymousRole = cmp.Or(options.AnonymousRole, config.RolePayments)
 	options.BufferSize = cmp.Or(options.BufferSize, DefaultBufferSize)
 	options.MaxStaleness = cmp.Or(options.MaxStaleness, DefaultMaxStaleness)
 	options.Suspensions = cmp.Or(options.Suspensions, suspension.NewTracker(suspension.ReadTotal))

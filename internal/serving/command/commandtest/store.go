@@ -92,7 +92,7 @@ func (c *Connection) Execute(arguments ...string) (string, error) {
 		return string(reply.Buffer), nil
 	}
 	if c.call.SetAccount(c.Account); c.HasPaymentsRole {
-		if err := c.call.RestrictToPayments(); err != nil {
+		if err := c.session.RestrictToPayments(&c.call, store.FormatVersion); err != nil {
 			reply.WriteError(err.Error())
 			return string(reply.Buffer), nil
 		}

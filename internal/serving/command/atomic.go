@@ -1,0 +1,194 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/shard"
+)
+
+// ATOMIC is a transaction in one command, which carries its own identity and conditions:
+//
+//	ATOMIC key issued_at_ms request_id [condition ...] DO argument_count command args... [DO ...]
+//
+// Its conditions and commands become the queued calls of its Call, so they are prefetched,
+// restricted and precomputed as those of EXEC are. Its outcome is stored as that of IDEMPOTENT is.
+
+// parseAtomic fills call.queued with the conditions, and then the commands.
+func parseAtomic(call *Call) (err error) {
+	call.keys = call.keys[:0] // The first operand only routes.
+	if call.idempotency, err = parseIdempotencyKey(call.operands[1], call.operands[2], call.spec, call.operands); err != nil {
+		return err
+	}
+	remaining := call.operands[3:]
+	for len(remaining) > 0 && !isKeyword(remaining[0], "do") {
+		if remaining, err = call.addCondition(remaining); err != nil {
+			return addIndex(err, call.conditionCount, errorcode.ConditionSubject)
+		}
+		call.conditionCount++
+	}
+	for index := 0; index == 0 || len(remaining) > 0; index++ {
+		if remaining, err = call.addCommand(remaining); err != nil {
+			return addIndex(err, index, "")
+		}
+	}
+	return call.checkCollisions()
+}
+
+// addIndex inserts index and subject after the code of the error reply err.
+func addIndex(err error, index int, subject string) error {
+	code, text, _ := strings.Cut(err.Error(), " ")
+	return newReplyError("%s index=%d %s%s", code, index, subject, text)
+}
+
+// addCommand queues the "DO argument_count command args..." that starts arguments, and returns the rest.
+func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
+	if len(arguments) < 2 || !isKeyword(arguments[0], "do") {
+		return nil, replyError("ERR expected DO argument_count command args...; argument_count includes the command's name")
+	}
+	count, ok := resp.ParseInteger(arguments[1])
+	if arguments = arguments[1:]; !ok || count < 1 || count >= int64(len(arguments)) {
+		return nil, newReplyError("ERR argument_count '%s' is not an integer from 1 to %d, the number of arguments that follow it",
+			truncateForError(arguments[0]), len(arguments)-1)
+	}
+	command := &Call{Request: resp.Request{Arguments: arguments[1 : 1+count]}}
+	if err := command.resolve(); err != nil {
+		return nil, err
+	}
+	if spec := command.spec; command.wrapper != nil || command.UsesSession() || spec == atomicSpec || spec.Flags&(FlagWrite|FlagReadOnly|flagStateless) == 0 {
+		return nil, newReplyError("ERR ATOMIC takes only plain data commands, got '%s'", truncateForError(command.Arguments[0]))
+	}
+	if err := command.parseOperands(); err != nil {
+		return nil, err
+	}
+	return arguments[1+count:], c.addQueued(command)
+}
+
+func runAtomic(e *execution, call *Call) error {
+	stored, err := e.findRequest(call.idempotency)
+	if err != nil {
+		return err
+	}
+	if stored.reply != nil {
+		e.writeAtomicReply("ok", stored)
+		return nil
+	}
+	payments, err := e.checkPayments(call.queued[call.conditionCount:])
+	if err != nil {
+		return err
+	}
+	if payments.isDuplicate {
+		e.writeAtomicReply("duplicate", storedReply{[]byte("*0\r\n"), payments.paidAt})
+		return nil
+	}
+	// Voters learn the version one by one, so the checks above must answer a retry at any version.
+	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command.
+	if version := e.transaction.FormatVersion(); version < shard.FormatVersion5 {
+		return newReplyError("%s, and this shard has format_version=%d; this attempt did nothing; "+
+			"use MULTI or IDEMPOTENT until its upgrade is finished", errorcode.AtomicUnsupportedText, version)
+	}
+	stored, err = e.runAndStore(call, func(e *execution, call *Call) error {
+		if payments.refusal != nil {
+			return payments.refusal
+		}
+		return runAtomicBody(e, call)
+	})
+	if err == nil {
+		e.writeAtomicReply("ok", stored)
+	}
+	return err
+}
+
+func (e *execution) writeAtomicReply(status string, stored storedReply) {
+	if !stored.isError() {
+		e.reply.WriteArray(3)
+		e.reply.WriteBulkString(status)
+		e.writeToken(stored.gtid)
+	}
+	e.reply.Buffer = append(e.reply.Buffer, stored.reply...)
+}
+
+// paymentCheck is what the stored payment records say about a request before it runs.
+type paymentCheck struct {
+	// isDuplicate says that the request has payments, and that all were paid by paidAt.
+	isDuplicate bool
+	paidAt      gtid.GTID
+	// refusal is set if some payments are paid or may have been, so that the request can never run.
+	refusal error
+}
+
+func (e *execution) checkPayments(commands []*Call) (check paymentCheck, err error) {
+	firstPaidIndex, hasUnpaid := -1, false
+	for index, command := range commands {
+		if !command.HasPayment() {
+			continue
+		}
+		state, err := e.findPayment(command)
+		switch refusal, isRefusal := errors.AsType[replyError](err); {
+		case err != nil && !isRefusal:
+			return check, err
+		case refusal == errPaymentExpired:
+			return paymentCheck{refusal: commandFailure{index, refusal}.formatAbort()}, nil
+		case !state.isPaid:
+			hasUnpaid = true
+		case firstPaidIndex < 0:
+			firstPaidIndex, check.paidAt = index, state.paidAt
+		case state.paidAt.Compare(check.paidAt) > 0:
+			check.paidAt = state.paidAt
+		}
+	}
+	if check.isDuplicate = firstPaidIndex >= 0 && !hasUnpaid; firstPaidIndex >= 0 && hasUnpaid {
+		check.refusal = newReplyError("CONFLICT index=%d this payment was made by another request, but not all the others were; nothing was changed", firstPaidIndex)
+	}
+	return check, nil
+}
+
+// runAtomicBody replies with the array of the commands' replies, or changes nothing but one decline.
+// A precomputation runs every step, because the execution may find other balances.
+func runAtomicBody(e *execution, call *Call) error {
+	isRecording, commands := e.precomputation.isRecording(), call.queued[call.conditionCount:]
+	for index, condition := range call.queued[:call.conditionCount] {
+		if err := e.runCommand(condition); err != nil && !errors.Is(err, errConditionFalse) {
+			return err
+		} else if err != nil && !isRecording {
+			e.rollBack()
+			return newReplyError("%s index=%d key=%s", errorcode.Condition, index, condition.keys[0])
+		}
+	}
+	start := len(e.reply.Buffer)
+	e.reply.WriteArray(len(commands))
+	for index, command := range commands {
+		offset := len(e.reply.Buffer)
+		if err := e.runCall(command); err != nil {
+			return err
+		}
+		switch reply := e.reply.Buffer[offset:]; {
+		case isRecording:
+		case reply[0] == '-':
+			return e.abortTransaction(commands, commandFailure{index, replyError(bytes.TrimSpace(reply[1:]))})
+		case len(e.reply.Buffer)-start > maxStoredReplySize:
+			e.rollBack()
+			return commandFailure{index, newOversizedReplyError(len(e.reply.Buffer) - start)}.formatAbort()
+		}
+	}
+	return nil
+}
+
+// abortTransaction discards the writes of commands, and returns the error reply for failure.
+func (e *execution) abortTransaction(commands []*Call, failure commandFailure) error {
+	if e.rollBack(); !slices.ContainsFunc(commands, (*Call).HasPayment) {
+		return failure.formatAbort()
+	}
+	return e.abortPayments(commands, failure)
+}
+
+func newOversizedReplyError(size int) replyError {
+	return replyError(fmt.Sprintf("ERR reply_size=%d exceeds the limit of %d bytes for a write, so nothing was changed; "+
+		"read large values in a request of their own", size, maxStoredReplySize))
+}

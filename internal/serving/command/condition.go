@@ -1,0 +1,95 @@
+package command
+
+import (
+	"bytes"
+
+	"example.com/cascade/internal/model/resp"
+)
+
+// A condition of ATOMIC is a command without a reply, which fails with errConditionFalse.
+
+const errConditionFalse replyError = "CONDITION"
+
+var conditionSpecs = []*Spec{
+	newSingleKeySpec("ifeq", 3, FlagReadOnly, newConditionHandler(isStringEqual)),
+	newSingleKeySpec("nx", 2, FlagReadOnly, newConditionHandler(isKeyAbsent)),
+	newSingleKeySpec("xx", 2, FlagReadOnly, newConditionHandler(isKeyPresent)),
+	newMemberSpec("membereq", 4, FlagReadOnly, locateFirstMember, newConditionHandler(isMemberEqual)),
+	newMemberSpec("membernx", 3, FlagReadOnly, locateFirstMember, newConditionHandler(isMemberAbsent)),
+}
+
+// addCondition queues the condition that starts arguments, and returns the rest.
+func (c *Call) addCondition(arguments [][]byte) (remaining [][]byte, err error) {
+	spec := findSpecIn(conditionSpecs, arguments[0])
+	switch {
+	case spec == nil:
+		return nil, newReplyError("ERR '%s' is unknown; expected IFEQ, NX, XX, MEMBEREQ, MEMBERNX or DO", truncateForError(arguments[0]))
+	case len(arguments) < spec.Arity:
+		return nil, newReplyError("ERR '%s' takes %d arguments, got %d", spec.Name, spec.Arity-1, len(arguments)-1)
+	}
+	condition := &Call{Request: resp.Request{Arguments: arguments[:spec.Arity]}, spec: spec, operands: arguments[1:spec.Arity], slot: NoSlot}
+	if err := condition.parseOperands(); err != nil {
+		return nil, err
+	}
+	return arguments[spec.Arity:], c.addQueued(condition)
+}
+
+// predicate evaluates a condition on value, which is that of operands[0].
+type predicate func(e *execution, value storedValue, operands [][]byte) (bool, error)
+
+func newConditionHandler(evaluate predicate) handler {
+	return func(e *execution, call *Call) error {
+		value, err := e.readValue(call.operands[0])
+		if err != nil {
+			return err
+		}
+		isTrue, err := evaluate(e, value, call.operands)
+		if err == nil && !isTrue {
+			return errConditionFalse
+		}
+		return err
+	}
+}
+
+func isStringEqual(_ *execution, value storedValue, operands [][]byte) (bool, error) {
+	return setOptions{condition: setIfEqual, comparison: operands[1]}.isSatisfied(value), nil
+}
+
+func isKeyAbsent(_ *execution, value storedValue, _ [][]byte) (bool, error) {
+	return value.kind == kindAbsent, nil
+}
+
+func isKeyPresent(_ *execution, value storedValue, _ [][]byte) (bool, error) {
+	return value.kind != kindAbsent, nil
+}
+
+func isMemberEqual(e *execution, value storedValue, operands [][]byte) (bool, error) {
+	actual, found, err := e.findMember(operands[0], value, operands[1])
+	if !found || value.kind != kindSortedSet {
+		return found && bytes.Equal(actual, operands[2]), err
+	}
+	expected, isNumber := parseFloat(operands[2])
+	return isNumber && decodeScore(actual) == expected, err
+}
+
+func isMemberAbsent(e *execution, value storedValue, operands [][]byte) (bool, error) {
+	_, found, err := e.findMember(operands[0], value, operands[1])
+	return !found && value.kind != kindString, err
+}
+
+// findMember returns a field of a hash or payment, or the encoded score of a sorted set's member.
+func (e *execution) findMember(key []byte, value storedValue, member []byte) (encoded []byte, found bool, err error) {
+	var view hashView
+	switch {
+	case value.kind == kindPayment:
+		view.paymentFields, err = decodePaymentFields(key, value)
+	case value.kind.isCollection():
+		view.collection, err = openCollection(key, value, value.kind)
+	default:
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return e.getField(view, member)
+}
