@@ -119,7 +119,7 @@ func (n *node) listPeers(view *topology.ShardView, memberIDs []string) map[strin
 	peers := make(map[string]peer.Peer, len(view.Nodes))
 	for id, spec := range view.Nodes {
 		peers[id] = peer.Peer{
-			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, MinIssueTime: view.MinIssueTimes[id],
+			Address: spec.PeerAddress, Zone: spec.Zone, Region: spec.Region, Admission: view.GetAdmission(id),
 			MayVote: metadata.MayVote(spec, view.Record) || slices.Contains(memberIDs, id),
 			IsWarm:  spec.Role == shard.RoleVoter && view.Nodes[n.NodeID].Role == shard.RoleVoter,
 		}

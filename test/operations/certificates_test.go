@@ -238,7 +238,6 @@ func TestCertificateStaysRevokedWhenItsIDIsAddedAgain(t *testing.T) {
 	h.check(os.CopyFS(leakedDirectory, os.DirFS(tlsDirectory)))
 	h.run("remove-node " + id)
 	h.check(h.Stop(id))
-	time.Sleep(time.Second) // A certificate's times have whole seconds.
 	h.check(os.Remove(network.NewFiles(tlsDirectory, id).Certificate))
 	_, err := provision.IssueCertificates(h.Config, false)
 	h.check(err)

@@ -67,7 +67,7 @@ func (t *Transport) checkRole(c *caller) error {
 	switch s := c.subscription; {
 	case !isMember:
 		return fmt.Errorf("node=%.128q is not a member of shard=%d", c.id, t.options.Shard)
-	case c.certificate.NotBefore < peer.MinIssueTime:
+	case !peer.Admission.Accepts(c.certificate):
 		return fmt.Errorf("node=%s has a certificate that its removal has revoked", c.id)
 	case s == nil:
 	case s.Child.ID != c.id:

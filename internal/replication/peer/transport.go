@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,8 +66,8 @@ type Peer struct {
 	MayVote bool
 	// IsWarm keeps a control connection open, so that a failover dials nothing.
 	IsWarm bool
-	// MinIssueTime is the Unix time before which the node's certificates are revoked.
-	MinIssueTime int64
+	// Admission says which of the node's certificates are valid.
+	Admission network.Admission
 }
 
 // Transport connects one replica to the other nodes of its shard.
@@ -117,7 +118,7 @@ func (t *Transport) SetPeers(peers map[string]Peer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id, link := range t.controlLinks {
-		if peers[id] != t.peers[id] {
+		if !reflect.DeepEqual(peers[id], t.peers[id]) {
 			link.cancel()
 			delete(t.controlLinks, id)
 		}
