@@ -22,10 +22,10 @@ func (r *Replica) buildAckSetView() ackSetView {
 	}
 	for _, f := range l.followers {
 		view.followers = append(view.followers, followerHealth{
-			member:     r.getAckSetName(f),
+			member:     f.Member,
 			isPlanned:  r.belongsInAckSet(f.Member.ID),
 			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
-			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member) && r.canVote(f),
+			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
 			isAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
 			silence:    r.now - f.heardAt,
 			stall:      r.now - f.syncedAt,

@@ -30,7 +30,7 @@ func (b *bootstrapper) listMembers(revision int64) (members []durability.Member)
 }
 
 func (r *Replica) advanceBootstrap() {
-	if r.boot.phase != bootDone || r.state.Errant || r.getOrigin() != nil || !r.isVoter() {
+	if r.boot.phase != bootDone || r.state.Errant || r.getOrigin() != nil || !r.isVoter() || r.awaitsAddress() {
 		return
 	}
 	if r.bootstrapper.introduce.tryAcquire(r.now, resendInterval) {

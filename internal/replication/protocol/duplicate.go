@@ -1,55 +1,41 @@
 package protocol
 
-import (
-	"slices"
+// This file keeps two processes with one node's ID from counting as one member (D3). Any process can
+// open streams and send messages, but control messages arrive only at the node's address.
 
-	"example.com/cascade/internal/model/durability"
-)
+// unconfirmedAddressDetail is the status of a voter that awaitsAddress.
+const unconfirmedAddressDetail = "no message has reached this process at its node's address; check that address, and that no other process runs with this node's id"
 
-// This file tells apart two processes with one voter's ID (D3). Any process can subscribe,
-// but only the one at the voter's address receives control messages, and so can vote.
+// awaitsAddress reports whether this voter may be a clone that runs beside its original. It then neither
+// acknowledges, pre-votes nor introduces itself. A vote needs a request, which confirms the address.
+func (r *Replica) awaitsAddress() bool { return !r.hasAddress && r.isVoter() }
 
-// refuseDuplicate refuses the feed, and returns true, if another process with its child's ID is acknowledging to this
-// leader. A pause of that process ends no refusal. The child's answer at the voter's address does.
-func (r *Replica) refuseDuplicate(requested *feed) bool {
-	child := requested.Child
-	owner, hasAnswered := r.addressOwners[child.ID]
-	if r.leadership == nil || owner == child.Incarnation {
-		return false
+// advanceAddressProbe asks the other voters for a message. Every node answers one that has no origin (E13).
+func (r *Replica) advanceAddressProbe() {
+	if r.boot.phase != bootDone || !r.awaitsAddress() || !r.addressProbe.tryAcquire(r.now, resendInterval) {
+		return
 	}
-	f := r.leadership.followers.findNode(child.ID)
-	if f == nil || f.Member.Incarnation == child.Incarnation || !r.hasTailFeed(f.Member) {
-		return false
-	}
-	if isEarlierRelease := hasAnswered && owner == ""; !r.isReachable(f) && (f.refusedIncarnation != child.Incarnation || isEarlierRelease) {
-		return false
-	}
-	f.refusedIncarnation = child.Incarnation
-	r.refuseFeed(requested, Refusal{Reason: RefusalDuplicate})
-	r.sendMarkQuery(child.ID)
-	return true
-}
-
-// canVote reports whether the ack set names f's process, or that has answered at its node's address.
-func (r *Replica) canVote(f *follower) bool {
-	owner, hasAnswered := r.addressOwners[f.Member.ID]
-	return containsIncarnation(r.membership.Current.AckSet, f.Member) || hasAnswered && (owner == "" || owner == f.Member.Incarnation)
-}
-
-// queryAddressOwners asks which process has the address of each follower that may be unable to vote.
-func (r *Replica) queryAddressOwners() {
-	for _, f := range r.leadership.followers {
-		if r.isReachable(f) && !r.canVote(f) {
-			r.sendMarkQuery(f.Member.ID)
+	for _, id := range r.listVoters() {
+		if id != r.options.ID {
+			r.effects.Send(id, Message{StoreID: r.state.StoreID})
 		}
 	}
 }
 
-// getAckSetName returns the member that f is in the ack set. A process that may be
-// unable to vote keeps the name that it has inherited, which the one that can may inherit too.
-func (r *Replica) getAckSetName(f *follower) durability.Member {
-	if index := slices.IndexFunc(r.membership.Current.AckSet, f.AnswersFor); index >= 0 && !r.canVote(f) {
-		return r.membership.Current.AckSet[index]
+// refuseDuplicate refuses the feed, and returns true, if another process with its child's ID is acknowledging to this
+// leader. Both have had the address, so the leader asks which has it now. The refused one must confirm it again.
+func (r *Replica) refuseDuplicate(requested *feed) bool {
+	child := requested.Child
+	owner := r.addressOwners[child.ID]
+	delete(r.addressOwners, child.ID)
+	if r.leadership == nil || owner == child.Incarnation {
+		return false
 	}
-	return f.Member
+	f := r.leadership.followers.findNode(child.ID)
+	if f == nil || f.Member.Incarnation == child.Incarnation || !r.hasTailFeed(f.Member) || !r.isReachable(f) {
+		return false
+	}
+	r.refuseFeed(requested, Refusal{Reason: RefusalDuplicate})
+	r.sendMarkQuery(child.ID)
+	return true
 }

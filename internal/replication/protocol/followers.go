@@ -24,8 +24,6 @@ type follower struct {
 	currentAt      time.Duration
 	isCurrentKnown bool
 	target         roundSample
-	// refusedIncarnation is the last other process with its ID that has tried to subscribe (D3).
-	refusedIncarnation string
 }
 
 // recordAck takes an acknowledgement on a stream whose subscription listed predecessors.

@@ -210,7 +210,6 @@ func (r *Replica) tickLeadership() {
 	}
 	l.followers.updateLags(r.takeRoundSample(), r.options.FailureTimeout)
 	if l.announce.tryAcquire(r.now, resendInterval) {
-		r.queryAddressOwners()
 		r.announce(func(id string) bool {
 			f := l.followers.findNode(id)
 			return f == nil || r.now-f.heardAt > 2*resendInterval

@@ -34,6 +34,8 @@ func (r *Replica) getTreeView() treeView {
 func (r *Replica) getPlannedSource() source {
 	planned := source{parent: cmp.Or(r.self.Parent, r.leader.id)}
 	switch {
+	case r.awaitsAddress():
+		return source{}
 	case r.fork.isRunning():
 		planned = source{parent: r.fork.leader, testedSequence: r.fork.getMiddle()}
 		// A former voter may be one only by its own log and saved plan, and the leader then permits it only committed frames.

@@ -23,7 +23,7 @@ func (r *Replica) handleSuspicion(from string, suspicion Suspicion) {
 func (r *Replica) isSuspecting() bool {
 	ballots := r.elector.preVotes.ListBallots()
 	switch {
-	case r.elector.campaign != nil || r.truncation != nil || r.isSecondProcess || r.state.IsSuperseded():
+	case r.elector.campaign != nil || r.truncation != nil || r.awaitsAddress() || r.state.IsSuperseded():
 		return false
 	case r.hasUnsealedStorage():
 		// It could not vote (D6), but its promise may keep it from rejoining (F6).

@@ -130,8 +130,9 @@ type Replica struct {
 	inherited []string
 	// addressOwners holds the last MarkReport.Responder of each node (D3).
 	addressOwners map[string]string
-	// isSecondProcess is true from a RefusalDuplicate until the leader admits this process, or a message shows that it has the node's address.
-	isSecondProcess bool
+	// hasAddress is true from a control message, which shows that this process has the node's address, until a RefusalDuplicate.
+	hasAddress   bool
+	addressProbe pacer
 
 	leader     leader      // whom this node follows
 	copy       *logCopy    // non-nil while a candidate adopts the chosen log
@@ -220,7 +221,7 @@ func (r *Replica) HandleMessage(from string, message Message) {
 	if r.boot.phase != bootDone || r.state.Errant && message.MarkQuery == nil {
 		return
 	}
-	r.isSecondProcess = false
+	r.hasAddress = true
 	if r.reconcileOrigin(from, message) {
 		r.dispatch(from, message)
 	}
@@ -238,6 +239,7 @@ func (r *Replica) HandleSynced() { r.advance() }
 
 func (r *Replica) advance() {
 	r.advanceBoot()
+	r.advanceAddressProbe()
 	r.advanceBootstrap()
 	if r.isActive() {
 		r.advanceElection()

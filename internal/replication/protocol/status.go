@@ -93,8 +93,8 @@ func (r *Replica) describeState() (shard.State, string) {
 			r.membership.Current.Rule, r.log.Synced(), r.log.Last().Sequence, r.listMissingMembers(holders.AckSet))
 	case r.isPrimary():
 		return shard.StateLeading, ""
-	case r.isSecondProcess:
-		return shard.StateConnecting, string(RefusalDuplicate)
+	case r.awaitsAddress():
+		return shard.StateConnecting, unconfirmedAddressDetail
 	case failover != "":
 		return shard.StateConnecting, failover
 	case current == nil || current.isSilent(r.now):

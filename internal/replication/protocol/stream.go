@@ -121,7 +121,7 @@ func (r *Replica) acceptShipment(s *stream, shipment Shipment) error {
 		s.progressAt, s.stamp = r.now, shipment.Stamp
 	}
 	if s.mode == ModeTail {
-		s.heartbeat, s.progressAt, r.isSecondProcess = shipment.FeedState, r.now, false
+		s.heartbeat, s.progressAt = shipment.FeedState, r.now
 		r.followLeader(s.parent, s.epoch)
 		r.observeHeartbeat(s.heartbeat)
 	}
@@ -201,7 +201,7 @@ func (r *Replica) HandleRefusal(id StreamID, refusal Refusal) {
 	case refusal.Reason == RefusalConflict:
 		r.handleConflict(s, refusal)
 	case refusal.Reason == RefusalDuplicate:
-		r.isSecondProcess = true
+		r.hasAddress = false
 	case s.mode == ModeTail && refusal.Reason != RefusalPurged:
 		r.observeLeaderLost()
 	}

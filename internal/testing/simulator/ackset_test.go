@@ -8,7 +8,6 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 // expectThroughout runs the simulation for duration, and expects isTrue to hold all the time.
@@ -58,23 +57,6 @@ func TestDrainLeavesThreeMembers(t *testing.T) {
 		s.waitUntilAckSetHas(3)
 		s.expectWrites()
 	})
-}
-
-func TestSecondProcessOfVoterChangesNoAckSet(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		voter := s.others[0]
-		s.captureImage(voter)
-		s.runFor(time.Second)
-		duplicate := newNode(s.simulation, voter.index, s.store.plan.Peers[voter.index])
-		duplicate.disk.replaceContents(voter.image.root)
-		duplicate.hasLostData = true
-		defer duplicate.kill()
-		s.expectNoEvent(shard.EventAckSetChanged, func() {
-			duplicate.start()
-			s.runFor(3 * time.Second)
-		})
-		s.expect(duplicate.getStatus().ParentError == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
-	}, useOnlyVoters)
 }
 
 func TestZoneLossIsSurvivedWhileThirdZoneCatchesUp(t *testing.T) {

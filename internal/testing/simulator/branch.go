@@ -111,7 +111,7 @@ func (c *checker) cancelRecoveriesAfter(epoch gtid.Epoch, allowsDiskFault bool) 
 // checkReadableBranch checks that a node in the clients' routes serves no frame that a recovery has lost (P3).
 func (c *checker) checkReadableBranch(p *process, progress *shard.Progress) {
 	applied := p.storage.applied.Position()
-	if progress.Readable && c.commitEpoch != 0 && !c.contains(applied) && c.controller.isRouted(p.id) {
+	if progress.Readable && c.commitEpoch != 0 && !c.contains(applied) && c.controller.isRouted(p.id) && !p.isClone {
 		c.failf("P3", "node=%s is in the routes, and serves lost frame=%s", p.id, applied)
 	}
 }

@@ -244,6 +244,7 @@ func (c *checker) checkReply(p *process, r request) {
 
 func (c *checker) checkEvent(p *process, event shard.Event) {
 	switch {
+	case p.isClone: // No vote can come from its disk, so that holds nothing for any member (D3).
 	case event.Kind == shard.EventBooted:
 		c.logs[incarnationKey{p.id, p.incarnation}] = p.log
 		c.checkConfiguration(p)

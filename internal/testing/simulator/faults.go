@@ -54,6 +54,7 @@ var faults = []fault{
 	{"empty_disk", guardDataLoss((*node).emptyDisk)},
 	{"old_disk", guardDataLoss((*node).restoreOldDisk)},
 	{"cloned_disk", guardDataLoss((*node).cloneDisk)},
+	{"running_clone", (*node).runClone},
 	{"bit_flip", guardDataLoss((*node).flipBit)},
 	{"zeroed_log_tail", guardDataLoss((*node).zeroLogTail)},
 	{"errant_frames", guardDataLoss(func(n *node, duration time.Duration) bool { return n.forgeFrames(duration, false) })},

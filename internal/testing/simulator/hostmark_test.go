@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -105,6 +106,21 @@ func TestErrantReplicaBlocksNoElectionOfRestartedVoters(t *testing.T) {
 	})
 }
 
+// losePrimaryAfterLastWrite powers the primary off as soon as every running node has synced one more write, and knows that it is committed.
+func (s *scenario) losePrimaryAfterLastWrite() {
+	s.clients.isStopped = true
+	s.extendLog(s.primary, 1)
+	last := s.primary.process.log.Last().Sequence
+	s.waitUntil("every running node has the write", func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *node) bool {
+			return n.process != nil && min(n.process.progress.Commit, n.process.progress.Synced) < last
+		})
+	})
+	s.primary.powerOffIndefinitely()
+	s.clients.isStopped = false
+	s.clients.sendRequests()
+}
+
 // testRollbackBesideReplicas calls restartReplica for each relay and reader once the voters have been down for restartDelay.
 func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restartReplica func(*node)) {
 	runScenario(t, func(s *scenario) {
@@ -113,9 +129,7 @@ func testRollbackBesideReplicas(t *testing.T, restartDelay time.Duration, restar
 			n.powerOffIndefinitely()
 		}
 		s.captureImage(rolledBack)
-		s.extendLog(s.primary, 1)
-		s.runFor(50 * time.Millisecond)
-		s.primary.powerOffIndefinitely()
+		s.losePrimaryAfterLastWrite()
 		holder.powerOffIndefinitely()
 		if restartDelay > 0 {
 			rolledBack.pause(forever)
@@ -147,9 +161,7 @@ func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T
 		s.runFor(time.Second)
 		lagging.powerOffIndefinitely()
 		s.captureImage(rolledBack)
-		s.extendLog(s.primary, 1)
-		s.runFor(50 * time.Millisecond)
-		s.primary.powerOffIndefinitely()
+		s.losePrimaryAfterLastWrite()
 		for _, n := range drained {
 			n.kill()
 			n.start()

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 func TestVoterWithOldPlanKeepsCommittedRule(t *testing.T) {
@@ -37,24 +36,6 @@ func TestVoterWithFrozenDiskLeavesAckSet(t *testing.T) {
 		}
 		s.primary.powerOffIndefinitely()
 		s.expectWriteWithin(2 * time.Second)
-	}, useOnlyVoters)
-}
-
-func TestSecondProcessDoesNotReplacePausedVoter(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		voter := s.others[0]
-		s.captureImage(voter)
-		s.runFor(time.Second)
-		duplicate := newNode(s.simulation, voter.index, s.store.plan.Peers[voter.index])
-		duplicate.disk.replaceContents(voter.image.root)
-		duplicate.hasLostData = true
-		defer duplicate.kill()
-		duplicate.start()
-		s.runFor(time.Second)
-		voter.pause(time.Second)
-		s.expectThroughout(5*time.Second, "the voter stays a member", func() bool { return slices.Contains(s.store.record.AckSet, voter.getMember()) })
-		s.expect(voter.getStatus().Parent == s.primary.id, "the voter follows the primary")
-		s.expect(duplicate.getStatus().Detail == string(protocol.RefusalDuplicate), "the second process shows why it is refused")
 	}, useOnlyVoters)
 }
 
@@ -89,21 +70,4 @@ func TestStallOfAllVotersDuringElectionDelaysNoLaterFailover(t *testing.T) {
 		s.getPrimary().powerOffIndefinitely()
 		s.expectWriteWithin(100 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)
-}
-
-// The leader's query can overtake its refusal.
-func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		voter := s.others[0]
-		s.network.interceptMessage = func(_, to *node, _ protocol.Message) bool { return to == voter }
-		for _, c := range s.primary.process.feeds {
-			if c.child.node == voter {
-				voter.process.step(func() {
-					voter.process.replica.HandleRefusal(c.streamID, protocol.Refusal{Reason: protocol.RefusalDuplicate})
-				})
-			}
-		}
-		s.runFor(time.Second)
-		s.expect(voter.getStatus().Detail != string(protocol.RefusalDuplicate), "the voter no longer counts as a second process")
-	}, useOnlyVoters)
 }

@@ -20,6 +20,9 @@ type node struct {
 	machineID  string
 	disk       *fileSystem
 
+	// isClone is true for a result of startClone, whose index is that of its neighbor.
+	isClone bool
+
 	// process is nil while the node is down.
 	process *process
 	// isPoweredOff makes the node silent, where a dead process refuses connections.

@@ -277,7 +277,7 @@ func (p *process) Report(event shard.Event) {
 		p.destroyIncarnation() // It answers no more fences (T4).
 	}
 	p.checker.checkEvent(p, event)
-	if p.observeEvent != nil {
+	if p.observeEvent != nil && !p.isClone {
 		p.observeEvent(p.node, event)
 	}
 }

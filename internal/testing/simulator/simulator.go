@@ -73,6 +73,7 @@ type simulation struct {
 	runningWorker *worker
 
 	nodes   []*node
+	clones  []*node
 	network network
 	store   store
 	clients clients
@@ -113,7 +114,7 @@ func (s *simulation) run(script func()) (err error) {
 		if err != nil {
 			s.tracef("checker", "%v", err)
 		}
-		for _, n := range s.nodes {
+		for _, n := range s.listMachines() {
 			if n.process != nil {
 				n.process.stopWorkers()
 			}
