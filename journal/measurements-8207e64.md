@@ -38,7 +38,7 @@ Every run's check passed. Other tenants delayed the host most in the first run o
 | The gateway's processor time for an unpipelined payment | 16 µs | no |
 | [Cores](#capacity-and-cost) of five voters; unpipelined capacity; p99 at 40,000/s | 1.5; 300,000/s; 3.5 ms | no |
 | p99 [beside the largest request](#payments-beside-large-requests) | 10 ms | no |
-| [Growth](storage.md#large-shards) over ten retention periods; capacity at 2 TB | 5%; 80% | in a scale model of the engine |
+| [Growth](../docs/storage.md#large-shards) over ten retention periods; capacity at 2 TB | 5%; 80% | in a scale model of the engine |
 | An hour on [cold data](#cold-data) at 100,000/s | 0.05% late | no |
 | Capacity over that of [the best peer](#other-systems-and-the-baseline) | 2 times | yes |
 | 64 shards through the loss of a zone | 0.1% late; 100 ms | not measured |
@@ -151,7 +151,7 @@ The command is the production run's, with `--shards 1 --gateway false -- direct`
 | Kills: longest wait (s) | 2.5, 2.7, **2.8** | 2.7, 3.9, **4.3** |
 
 Any delay makes the pools open thousands of TLS connections, which can still cause an election on a starved machine. After a kill, go-redis also dials the dead
-address for half a second. Use the [gateway](clients.md#gateway).
+address for half a second. Use the [gateway](../docs/clients.md#gateway).
 
 ## Capacity and cost
 

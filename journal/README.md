@@ -1,0 +1,104 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and the failures and wrong guesses on the way.
+An entry describes the code at the time of its writing. The [manual](../README.md#documentation) describes the present product, and the
+[changelog](../CHANGELOG.md) gives the release of each commit that an entry names as one. [bugs/](bugs) has a file for each bug whose cause or fix taught something.
+
+## Replication and elections
+
+- [How the protocol is structured](protocol-structure.md)
+- [Elections among the voters](voter-election.md)
+- [Fixed or adaptive failure detection](failure-detection.md)
+- [The write gap of a failover](failover-gap.md)
+- [A smaller liveness policy](liveness-policy.md)
+- [Which members a primary may remove](ack-set-policy.md)
+- [Moving a voter without weakening the shard](moved-voters.md)
+- [Re-parents that always complete](reparents.md)
+- [Staleness without wall clocks](staleness.md)
+- [A time that irreversible steps can trust](shard-clock.md)
+- [A primary that clients cannot use](client-health.md)
+- [Heartbeats and capacity at saturation](overload.md)
+
+## Speed of a commit
+
+- [When to cut a frame](batch-pacing.md)
+- [The processor time of replication](replication-io.md)
+- [An event loop for client connections](event-loop.md)
+- [The primary's serving pipeline](serving-pipeline.md)
+- [Thousands of connections with one payment each](unpipelined-requests.md)
+- [Large requests beside payments](large-requests.md)
+- [Keeping bursts away from payments and heartbeats](client-isolation.md)
+- [Bounding the memory of clients](client-memory.md)
+
+## Distant regions
+
+- [Reader lag on long, lossy links, and catch-up beside commits](long-links.md)
+- [A transport for long links that lose packets](datagram-transport.md)
+- [Relays that stayed behind](relay-lag.md)
+
+## Payments and commands
+
+- [Executing commands](command-execution.md)
+- [Final declines, and tokens that name their history](final-declines.md)
+- [Time-ordered payment ids above storage](time-ordered-ids.md)
+- [The change feed](change-feed.md)
+
+## Clients and the gateway
+
+- [Stock clients and the gateway](stock-clients.md)
+- [The streaming gateway](streaming-gateway.md)
+- [Stock clients at a change of primary](forwarding.md)
+- [Numbered sessions](numbered-sessions.md)
+- [How the Go client finds a new primary](client-discovery.md)
+
+## Storage and backups
+
+- [The replication log's format](log-format.md)
+- [The storage layout](storage-layout.md)
+- [Storing payments with time-ordered ids](time-ordered-storage.md)
+- [Digests, expiry and the repair of storage](expiry-and-repair.md)
+- [Stalls on the disk side, and cold accounts](storage-stalls.md)
+- [Balances that are read from the disk](cold-reads.md)
+- [A budget for the whole process](memory-budget.md)
+- [Snapshots and backups](snapshots-and-backups.md)
+- [Backups that cost what changed, and notice damage](backup-audits.md)
+
+## Operations, recovery and security
+
+- [Operations as pure stages](operations.md)
+- [One verdict on health](health.md)
+- [What status may claim](unknown-status.md)
+- [Keeping etcd off the failover's critical path](store-client.md)
+- [What a recovery can prove](recovery-evidence.md)
+- [Upgrading a running cluster](format-versions.md)
+- [TLS, accounts and the cluster file](security.md)
+- [Roles for certificates](certificate-roles.md)
+
+## Testing
+
+- [The simulator's design, and what it found](simulator.md)
+- [Simulating changes of members and forced failovers](simulated-operations.md)
+- [An oracle that does not trust the product](independent-oracle.md)
+- [Links and power loss in the dev cluster](link-emulation.md)
+- [Fault tests with a 20 ms election timeout](fault-tests.md)
+- [Measuring without flattering the result](load-generator.md)
+
+## Checks and reviews, all by models
+
+- [Independent audit](audit.md)
+- [Reading the election against its logs](election-review.md)
+- [Checking the promises from outside](fault-findings.md)
+- [Following the manual](following-the-manual.md)
+- [Independent check](independent-check.md)
+- [Review of the simulator's changes](oracle-review.md)
+- [Review of the changed tests](test-review.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Comparing with PostgreSQL, MySQL, Valkey and etcd](peer-comparison.md)
+- [The production run](production-run.md)
+- [64 shards at 40,000 payments/s each](fleet-under-load.md)
+- [Earlier measurements](earlier-measurements.md)
+- [Measurements of release 7024824](measurements-7024824.md)
+- [Measurements of releases 8207e64 and 9663aa7](measurements-8207e64.md)
