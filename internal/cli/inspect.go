@@ -41,13 +41,16 @@ func newInspectCommand() *cobra.Command {
 		Long: `Print the transactions in a node's data directory. The node may be running.
 
 The sources are the log, whose last transactions on a voter may be uncommitted;
-discarded transactions, which a failover has finally excluded; and errant ones,
-which the node had applied outside the shard's history. The output contains
+discarded transactions, which a failover has finally excluded; errant ones,
+which the node had applied outside the shard's history; and undecided ones,
+which are in the history or were never acknowledged. The output contains
 payment data.
 
 With --shard, ask every node of a running shard for its discarded and errant
 transactions, and print each once. That is the list to reconcile after a forced
-failover. The command fails, after printing the list, if it may be incomplete.`,
+failover. A payment in it still exists if a client's retry has paid it under
+another GTID. The command fails, after printing the list, if it may be
+incomplete.`,
 		Example: `  cascade inspect /var/lib/cascade/s0-voter1 --tail 10
   cascade inspect --dir demo s0-voter1 --source discarded,errant --json
   cascade inspect --dir demo s0-voter1 --key '{acct}:alice'
@@ -67,7 +70,7 @@ failover. The command fails, after printing the list, if it may be incomplete.`,
 	flags := command.Flags()
 	flags.StringVar(&f.directory, "dir", "", "`directory` with the cluster file that locates NODE")
 	flags.IntVar(&f.shardID, "shard", 0, "merge the discarded and errant transactions of all nodes of this `shard`")
-	flags.StringSliceVar(&f.sources, "source", nil, "print only these `sources`: log, discarded, errant")
+	flags.StringSliceVar(&f.sources, "source", nil, "print only these `sources`: log, discarded, errant, undecided")
 	flags.Uint64Var(&f.first, "first", 0, "first `sequence` to print")
 	flags.Uint64Var(&f.last, "last", 0, "last `sequence` to print")
 	flags.Uint64Var(&f.tailCount, "tail", 0, "start this `count` of sequences before the end of the log")

@@ -26,7 +26,7 @@ func TestUnverifiedNodeReportsIncompleteListOfExcludedFrames(t *testing.T) {
 	i.commit.Store(2)
 
 	excludedCount := 0
-	countFrame := func(frame.Frame) error { excludedCount++; return nil }
+	countFrame := func(frame.Frame, bool) error { excludedCount++; return nil }
 	if err := i.visitExcluded(countFrame); !errors.Is(err, wal.ErrUnverified) || excludedCount != 0 {
 		t.Fatalf("excluded_count=%d and error=%v, expected 0 and wal.ErrUnverified", excludedCount, err)
 	}
@@ -39,7 +39,7 @@ func TestUnverifiedNodeReportsIncompleteListOfExcludedFrames(t *testing.T) {
 func TestCurrentVotersReportCompleteListsOfExcludedFrames(t *testing.T) {
 	runShardTest(t, func(s *testShard, _ *testVoter, _ []*testVoter) {
 		for _, voter := range s.voters {
-			requireNoError(s.t, voter.visitExcluded(func(frame.Frame) error { return nil }))
+			requireNoError(s.t, voter.visitExcluded(func(frame.Frame, bool) error { return nil }))
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/base/knownissuetest"
-	"example.com/cascade/internal/model/gtid"
 )
 
 // The tests in this file show the README's known issues, and are expected to fail.
@@ -14,11 +13,4 @@ func TestRefillAcceptsDonorWhoseSavedCommitPrecedesItsLog(t *testing.T) {
 	r := newUnflushedRefill(t, 1)
 	hasTransfer := r.runFirstSession(t)
 	knownissuetest.ExpectFailure(t, !hasTransfer && r.receiver.directory.IsStorageRemoved(), "has_transfer=%t, expected a refill from the only donor", hasTransfer)
-}
-
-func TestRefillKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
-	f := newOldFork(t, 5, 2*gtid.RecentEpochCount)
-	refuseLogBefore(f.donor, f.donor.Log.Last().Sequence)
-	excludedCount := len(f.listExcluded(t))
-	knownissuetest.ExpectFailure(t, excludedCount == 0, "excluded_frame_count=%d, expected the %d replaced ones", excludedCount, len(f.replaced))
 }

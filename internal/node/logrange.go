@@ -1,16 +1,11 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 
 	"example.com/cascade/internal/disk/audit"
-	"example.com/cascade/internal/disk/datadir"
-	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/snapshot"
@@ -128,51 +123,4 @@ func (n *node) validateRefillCheckpoint(checkpoint gtid.Checkpoint) error {
 		return fmt.Errorf("position=%s is on another branch than the log with last=%s", position, last)
 	}
 	return nil
-}
-
-// prepareRefill returns the function that installs the staged storage, with the staged log if that supersedes the kept one.
-// A kept log that is damaged or unreadable stays, so that the next instance handles its damage.
-func (n *node) prepareRefill(ctx context.Context) (install func() error, err error) {
-	log, err := wal.OpenReadOnly(wal.Options{
-		FS: n.FS, Directory: n.directory.LogPath(), DiscardDirectory: n.directory.DiscardPath(), VerifyAfter: math.MaxUint64, MustExist: true,
-	})
-	if err != nil {
-		return n.directory.InstallStagedStorage, nil //nolint:nilerr // The next instance handles a damaged log.
-	}
-	install, err = n.prepareInstallation(ctx, log)
-	return install, errors.Join(err, log.Close())
-}
-
-// prepareInstallation compares the staged snapshot with the kept log, and returns the function that installs it.
-func (n *node) prepareInstallation(ctx context.Context, log *wal.Log) (install func() error, err error) {
-	staging := datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}
-	staged, err := audit.OpenLog(staging, staging.LogPath())
-	if err != nil {
-		return n.directory.InstallStagedStorage, nil //nolint:nilerr // The staged storage is complete without its log.
-	}
-	defer func() { _ = staged.Close() }() // The log is read-only.
-	last, history := log.Last(), staged.History()
-	if history.MayContain(last.GTID) || isSuffixUncommitted(log.History(), history) {
-		if err := n.saveSummarizedFork(ctx, log, staged); err != nil {
-			return nil, err
-		}
-	}
-	switch commonSequence := history.MaxCommonPrefix(log.History()); {
-	case log.Damaged() || history.Last().Compare(last.GTID) <= 0:
-	case history.MayContain(last.GTID):
-		return n.directory.InstallStagedSuccessor, nil // Every other node may have purged the spooled frames.
-	case commonSequence >= log.Base() && isSuffixUncommitted(log.History(), history):
-		return n.directory.InstallStagedSuccessor, log.SaveDiscard(commonSequence)
-	case commonSequence < staged.Base(): // The log cannot continue the storage, and may hold writes that a recovery has lost (T4).
-		return func() error { return n.directory.InstallStaging(true) }, nil
-	}
-	return n.directory.InstallStagedStorage, nil
-}
-
-// isSuffixUncommitted reports whether the frames of kept that committed lacks were never committed, and never
-// will be: a later epoch has committed without them, and neither history has a recovery after their fork (F6).
-func isSuffixUncommitted(kept, committed gtid.Set) bool {
-	commonEpoch, lastEpoch := kept.EpochAt(kept.CommonPrefix(committed)), kept.Last().Epoch
-	hasRecovery := kept.HasRecoveryAfter(commonEpoch) || committed.HasRecoveryAfter(commonEpoch) || committed.HasRecoveryAfter(lastEpoch)
-	return committed.Last().Epoch > lastEpoch && !hasRecovery
 }

@@ -71,7 +71,7 @@ func TestRefillKeepsLogOfLostBranchForAudit(t *testing.T) {
 			t.Errorf("incarnation=%q with epochs=%v, expected none", incarnation, epochs)
 		}
 		requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
-			return audit.VisitErrant(n.directory.Layout, refilled.log, visit)
+			return audit.VisitErrant(n.directory.Layout, audit.NewHistory(refilled.log, nil), visit)
 		})
 	}
 }
@@ -140,12 +140,12 @@ func TestAuditListsLostFramesOfAbandonedRefill(t *testing.T) {
 	createQuarantinedStorage(t, n, 1)
 	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), errAbandonRefill.Change(n.directory)))
 	for _, current := range []*wal.Log{old.Log, survivor.Log} {
-		requireNoError(t, audit.VisitErrant(n.directory.Layout, current, func(next frame.Frame) error {
+		requireNoError(t, audit.VisitErrant(n.directory.Layout, audit.NewHistory(current, nil), func(next frame.Frame) error {
 			return fmt.Errorf("position=%s is listed before any recovery", next.Position())
 		}))
 	}
 	survivor.Commit(gtid.Epoch(1).NextGeneration(), 1)
 	requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
-		return audit.VisitErrant(n.directory.Layout, survivor.Log, visit)
+		return audit.VisitErrant(n.directory.Layout, audit.NewHistory(survivor.Log, nil), visit)
 	})
 }

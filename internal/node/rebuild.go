@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/replication/snapshot"
 )
 
@@ -36,11 +37,11 @@ var (
 	}}
 )
 
-// fetchSnapshot fills the staging directory. While checkRoom returns errNoRoom,
+// fetchSnapshot fills the staging directory, and returns the epochs of its storage. While checkRoom returns errNoRoom,
 // it says so in the status and waits.
 func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonors func() []string, checkRoom func(missingSize int64) error,
 	validateCheckpoint func(gtid.Checkpoint) error,
-) error {
+) ([]gtid.EpochRange, error) {
 	n.isFetchingSnapshot.Store(true)
 	defer n.isFetchingSnapshot.Store(false)
 	listDonorURLs := func() []string { return n.listAdminURLs(listDonors()) }
@@ -57,7 +58,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 	for {
 		usage, err := n.FS.GetDiskUsage(n.directory.Path)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		err = snapshot.Fetch(ctx, snapshot.FetchOptions{
 			FS: n.FS, Directory: n.directory.StagingPath(), HTTPClient: client, DonorURLs: listDonorURLs, IsDistant: isDistant,
@@ -70,10 +71,10 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 		})
 		if err == nil {
 			n.snapshotCount.Add(1)
-			return nil
+			return storage.ReadEpochRanges(n.FS, datadir.Layout{FS: n.FS, Path: n.directory.StagingPath()}.StoragePath())
 		}
 		if !errors.Is(err, errNoRoom) || !wakeup.Sleep(ctx, rebuildRetryDelay) {
-			return fmt.Errorf("fetch a snapshot: %w", err)
+			return nil, fmt.Errorf("fetch a snapshot: %w", err)
 		}
 	}
 }
@@ -137,8 +138,8 @@ func (i *instance) checkRoomBeside(missingSize int64) error {
 func (i *instance) rebuild(ctx context.Context, donors []string) error {
 	i.stagingMutex.Lock()
 	defer i.stagingMutex.Unlock()
-	err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside, i.validateRebuildCheckpoint)
-	i.stop(cmp.Or(err, lifecycle.RestartWithSnapshot(i.log.Last().GTID)))
+	epochs, err := i.fetchSnapshot(ctx, i.newDonorClient(), func() []string { return donors }, i.checkRoomBeside, i.validateRebuildCheckpoint)
+	i.stop(cmp.Or(err, rebuild.RestartWithSnapshot(i.log.Last().GTID, i.engine.AppliedSequence(), epochs)))
 	return nil
 }
 
@@ -175,7 +176,7 @@ func (i *instance) replaceStorage(ctx context.Context) {
 
 // stageStorage fetches a snapshot from which the node's own log continues.
 func (i *instance) stageStorage(ctx context.Context) error {
-	err := i.fetchSnapshot(ctx, i.newDonorClient(), i.listDonors, func(missingSize int64) error {
+	_, err := i.fetchSnapshot(ctx, i.newDonorClient(), i.listDonors, func(missingSize int64) error {
 		err := i.checkRoomBeside(missingSize)
 		if err == nil {
 			i.heldSequence.Store(new(i.log.Base()))
@@ -223,7 +224,7 @@ func (n *node) refillStorage(ctx context.Context) error {
 	if err := n.directory.RemoveStorage(); err != nil { // A crash may have interrupted it.
 		return err
 	}
-	install, err := n.stageRefill(ctx)
+	epochs, err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRefillRoom, n.validateRefillCheckpoint)
 	switch {
 	case errors.Is(context.Cause(ctx), errAbandonRefill):
 		return errAbandonRefill
@@ -232,21 +233,7 @@ func (n *node) refillStorage(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	if err := lifecycle.SaveEndBeforeRefill(n.directory, n.mustReplaceLog()); err != nil {
-		return err
-	}
-	return install()
-}
-
-// stageRefill fetches a snapshot, and returns the function that installs it.
-func (n *node) stageRefill(ctx context.Context) (install func() error, err error) {
-	if err := n.fetchSnapshot(ctx, n.newRefillClient(), n.listDonors, n.checkRefillRoom, n.validateRefillCheckpoint); err != nil {
-		return nil, err
-	}
-	if n.mustReplaceLog() {
-		return func() error { return n.directory.InstallStaging(n.directory.State().Errant) }, nil
-	}
-	return n.prepareRefill(ctx)
+	return rebuild.InstallSnapshot(n.directory, epochs)
 }
 
 // checkRefillRoom is checkRoom, but keeps the storage in quarantine only if the reserve stays available too.
@@ -262,10 +249,7 @@ func (n *node) checkRefillRoom(missingSize int64) error {
 	return n.checkRoom(missingSize + getBallastSize(usage))
 }
 
-func (n *node) mustReplaceLog() bool {
-	state := n.directory.State()
-	return state.Errant || state.SnapshotFrom != 0
-}
+func (n *node) mustReplaceLog() bool { return rebuild.MustReplaceLog(n.directory.State()) }
 
 // runStagingCleanup removes the files of an abandoned snapshot. They stay while the node may want to resume it.
 // If the disk is full, it also removes the corrupt storage in quarantine, which current storage has replaced.

@@ -127,7 +127,7 @@ func TestRefillResumesAfterAdvancingStagedStorage(t *testing.T) {
 	r := newUnflushedRefill(t, 4)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := r.receiver.stageRefill(ctx)
+	_, err := r.receiver.fetchSnapshot(ctx, r.receiver.newRefillClient(), r.receiver.listDonors, r.receiver.checkRefillRoom, r.receiver.validateRefillCheckpoint)
 	requireNoError(t, err)
 	r.requireRefill(t)
 }

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -42,5 +43,42 @@ func TestNodesRejoinAndTokensWorkAfterManyEpochs(t *testing.T) {
 			t.Errorf("node=%s accepted token=%s of another generation", id, foreign)
 		}
 	}
+	r.Finish()
+}
+
+// A deposed primary returns once every log has purged its fork, and every GTID set has summarized it.
+func TestInspectListsReplacedWritesOfPurgedFork(t *testing.T) {
+	options := configureCluster(shortenLog)
+	options.MemoSize = 3000
+	r := faulttest.Start(t, options)
+	write := r.WriteUnreplicatedTail()
+	r.WaitForTailOnDisk(write)
+	r.Require(r.Kill(write.Primary.ID))
+	r.WaitForSuccessor(write.Primary)
+	r.Require(r.Heal())
+	for range gtid.RecentEpochCount + 4 {
+		r.Require(r.ExecuteUntilDone(r.NewContext(faulttest.RecoveryTimeout), adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}))
+	}
+	last := r.GetStatus(r.WaitForPrimary().ID).History.Last().Sequence
+	for _, node := range r.ListNodes() {
+		r.WaitUntil(node.ID+" has purged the fork", func() bool { return node.ID == write.Primary.ID || r.GetStatus(node.ID).LogBase > last })
+	}
+	r.Recover()
+
+	output := r.RunCommand("inspect", "--dir", r.Directory, "--shard", "0")
+	if !strings.Contains(output, write.Key) || strings.Contains(output, "undecided ") {
+		t.Errorf("inspect printed %.2000q, expected key=%s and nothing undecided", output, write.Key)
+	}
+	// A client's retry pays an excluded payment under another GTID.
+	payments, retriedCount := regexp.MustCompile(`put_record "([^"]*)".* gtid="([^"]*)"`).FindAllStringSubmatch(output, -1), 0
+	for _, payment := range payments {
+		stored, _ := r.SendToPrimary("HGET", payment[1], "gtid").([]byte)
+		if string(stored) == payment[2] {
+			t.Errorf("payment=%s is listed as excluded, but exists with gtid=%s", payment[1], stored)
+		} else if stored != nil {
+			retriedCount++
+		}
+	}
+	t.Logf("excluded payment_count=%d, of which retried_count=%d exist under another GTID", len(payments), retriedCount)
 	r.Finish()
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// ExcludedPath serves a node's discarded and errant frames, as they are in a log.
 	ExcludedPath = "/v1/excluded"
+	// UndecidedParameter asks for the frames that the history may or may not have instead. An earlier build ignores it.
+	UndecidedParameter = "undecided"
 	// ResultTrailer follows those frames. It holds ResultComplete, or an error message.
 	ResultTrailer = "Cascade-Result"
 	// ResultComplete says that no frame is missing.
@@ -23,7 +25,16 @@ const (
 // VisitExcluded calls visit with each frame that a node keeps although the
 // shard's history excludes it. After an error, some may be missing.
 func (c *Client) VisitExcluded(ctx context.Context, address string, visit func(frame.Frame)) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.formatURL(address)+ExcludedPath, nil)
+	return c.visitFrames(ctx, c.formatURL(address)+ExcludedPath, visit)
+}
+
+// VisitUndecided is VisitExcluded for the frames that the node cannot compare with the history.
+func (c *Client) VisitUndecided(ctx context.Context, address string, visit func(frame.Frame)) error {
+	return c.visitFrames(ctx, c.formatURL(address)+ExcludedPath+"?"+UndecidedParameter, visit)
+}
+
+func (c *Client) visitFrames(ctx context.Context, url string, visit func(frame.Frame)) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}

@@ -46,28 +46,60 @@ func VisitLog(log *wal.Log, after, last gtid.Sequence, visit func(frame.Frame) e
 	return nil
 }
 
-// VisitExcluded visits the final discards and the errant frames, apart from those that are back in the
-// history of current, the node's present log. A recovery from a node that had missed an earlier one brings them back.
-func VisitExcluded(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
-	visitIfExcluded := func(f frame.Frame) error {
-		if history := current.History(); history.MayContain(f.Position().GTID) && history.HasRecoveryAfter(f.Epoch()) {
-			isContained, err := current.Contains(f.Position())
-			if isContained || errors.Is(err, wal.ErrPurged) && history.Contains(f.Position().GTID) {
-				return nil
-			}
-		}
-		return visit(f)
-	}
-	return errors.Join(wal.ReadFinalDiscards(layout.FS, layout.DiscardPath(), visitIfExcluded), VisitErrant(layout, current, visitIfExcluded))
+// History is a node's present log.
+type History struct {
+	log *wal.Log
+	// expanded is the log's GTID set, with the epochs that the epoch table knows.
+	expanded gtid.Set
 }
 
-// VisitErrant visits the frames of the kept errant logs that current, the node's
-// present log, does not have (T4), and those of other quarantined logs that a recovery has lost.
+// NewHistory returns the history of log. epochs are those of the node's storage, and may be nil.
+func NewHistory(log *wal.Log, epochs []gtid.EpochRange) History {
+	return History{log, log.History().Expand(epochs)}
+}
+
+// contains reports whether the history has the frame that ends at position. It returns wal.ErrPurged
+// if only the hash could tell. A GTID identifies a frame, except for one of another program.
+func (h History) contains(position gtid.Position) (bool, error) {
+	if !h.expanded.MayContain(position.GTID) {
+		return false, nil
+	}
+	isContained, err := h.log.Contains(position)
+	if errors.Is(err, wal.ErrPurged) && h.expanded.Contains(position.GTID) {
+		return true, nil
+	}
+	return isContained, err
+}
+
+// VisitExcluded visits the discards and the errant frames that current does not have. isUndecided
+// is true for one that current may have. Such a frame is either committed, or was never acknowledged.
+func VisitExcluded(layout datadir.Layout, current History, visit func(f frame.Frame, isUndecided bool) error) error {
+	visitUnlessContained := func(f frame.Frame) error {
+		if isContained, err := current.contains(f.Position()); !isContained {
+			return visit(f, err != nil)
+		}
+		return nil
+	}
+	// A recovery from a node that had missed an earlier one brings excluded frames back.
+	visitFinal := func(f frame.Frame) error {
+		if current.expanded.HasRecoveryAfter(f.Epoch()) {
+			return visitUnlessContained(f)
+		}
+		return visit(f, false)
+	}
+	return errors.Join(
+		wal.ReadFinalDiscards(layout.FS, layout.DiscardPath(), visitFinal),
+		VisitErrant(layout, current, visitFinal),
+		wal.ReadUndecidedDiscards(layout.FS, layout.DiscardPath(), visitUnlessContained))
+}
+
+// VisitErrant visits the frames of the kept errant logs that current
+// does not have (T4), and those of other quarantined logs that a recovery has lost.
 // It then returns an error if damage or a purge may have removed some.
-func VisitErrant(layout datadir.Layout, current *wal.Log, visit func(frame.Frame) error) error {
+func VisitErrant(layout datadir.Layout, current History, visit func(frame.Frame) error) error {
 	paths, err := layout.ListErrantLogs()
-	lostPaths, lostErr := listLostLogs(layout, current.History())
-	err = errors.Join(err, lostErr, wal.CheckGaps(layout.FS, layout.DiscardPath(), current.History()))
+	lostPaths, lostErr := listLostLogs(layout, current.expanded)
+	err = errors.Join(err, lostErr, wal.CheckGaps(layout.FS, layout.DiscardPath(), current.expanded))
 	for _, path := range append(paths, lostPaths...) {
 		if visitErr := visitErrantLog(layout, path, current, visit); visitErr != nil {
 			err = errors.Join(err, fmt.Errorf("read errant log in directory=%s: %w", path, visitErr))
@@ -97,7 +129,7 @@ func listLostLogs(layout datadir.Layout, history gtid.Set) (lostPaths []string, 
 // visitErrantLog visits the frames of a kept log from the first that provably
 // differs from the current log. If both logs have the same GTIDs and the
 // current one no longer has the hashes, only the last frame is known to differ.
-func visitErrantLog(layout datadir.Layout, path string, current *wal.Log, visit func(frame.Frame) error) error {
+func visitErrantLog(layout datadir.Layout, path string, current History, visit func(frame.Frame) error) error {
 	errant, err := OpenLog(layout, path)
 	if err != nil {
 		return err
@@ -117,7 +149,7 @@ func visitErrantLog(layout datadir.Layout, path string, current *wal.Log, visit 
 		return err
 	case errant.Damaged():
 		return fmt.Errorf("the frames after sequence=%d are damaged", last)
-	case current.History().MaxCommonPrefix(errant.History()) < base:
+	case current.expanded.MaxCommonPrefix(errant.History()) < base:
 		return errPurged
 	}
 	return nil
@@ -125,13 +157,13 @@ func visitErrantLog(layout datadir.Layout, path string, current *wal.Log, visit 
 
 // contradicts reports whether current excludes the last frame of errant that
 // ends at or before sequence.
-func contradicts(current, errant *wal.Log, sequence gtid.Sequence) (bool, error) {
+func contradicts(current History, errant *wal.Log, sequence gtid.Sequence) (bool, error) {
 	cursor, err := errant.NewCursorNear(sequence)
 	if err != nil {
 		return false, err
 	}
 	defer cursor.Close()
-	isContained, err := current.Contains(cursor.Position())
+	isContained, err := current.contains(cursor.Position())
 	if errors.Is(err, wal.ErrPurged) {
 		return false, nil
 	}

@@ -105,7 +105,7 @@ func TestAuditFailsOnlyIfDamageMayHideLostFrames(t *testing.T) {
 				requireNoError(t, errors.Join(staging.FS.MkdirAll(staging.LogPath(), 0o700), staging.FS.MkdirAll(staging.StoragePath(), 0o700), directory.InstallStaging(true)))
 			}
 			frameCount := 0
-			err = VisitExcluded(directory.Layout, current, func(frame.Frame) error { frameCount++; return nil })
+			err = VisitExcluded(directory.Layout, NewHistory(current, nil), func(frame.Frame, bool) error { frameCount++; return nil })
 			if frameCount != test.expectedCount || (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Fatalf("frame_count=%d and error=%v, expected %d and %q", frameCount, err, test.expectedCount, test.expectedError)
 			}
@@ -118,7 +118,7 @@ func TestAuditFailsForCorruptDiscardAfterRecovery(t *testing.T) {
 	requireNoError(t, fsutil.CreateDirectory(layout.FS, layout.DiscardPath()))
 	requireNoError(t, fsutil.WriteFile(layout.FS, layout.FS.PathJoin(layout.DiscardPath(), "5-0.provisional.corrupt"), nil))
 	for _, epoch := range []gtid.Epoch{2, recoveryEpoch} {
-		if err := VisitExcluded(layout, createCurrentLog(t, 4, epoch), nil); (err != nil) != (epoch == recoveryEpoch) {
+		if err := VisitExcluded(layout, NewHistory(createCurrentLog(t, 4, epoch), nil), nil); (err != nil) != (epoch == recoveryEpoch) {
 			t.Errorf("error=%v with epoch=%d, expected one only after a recovery", err, epoch)
 		}
 	}
@@ -144,7 +144,7 @@ func TestAuditFailsForMissingLogOfNodeWithoutIncarnation(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, errors.Join(log.Close(), directory.Close()))
 		frameCount := 0
-		err = VisitExcluded(directory.Layout, createCurrentLog(t, 4, recoveryEpoch), func(frame.Frame) error { frameCount++; return nil })
+		err = VisitExcluded(directory.Layout, NewHistory(createCurrentLog(t, 4, recoveryEpoch), nil), func(frame.Frame, bool) error { frameCount++; return nil })
 		if frameCount != expectedCount || (err == nil) != isQuarantined {
 			t.Errorf("frame_count=%d and error=%v with is_quarantined=%t, expected %d, and an error only for the deleted log", frameCount, err, isQuarantined, expectedCount)
 		}

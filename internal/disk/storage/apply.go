@@ -62,7 +62,11 @@ func (e *Engine) applyFrame(source frame.Frame) error {
 		return err
 	}
 	next := *e.current.Load()
+	previous := next.checkpoint.History
 	next.checkpoint, next.sequence = source.Extend(next.checkpoint), source.Position().Sequence
+	if source.Kind() == frame.KindConfiguration {
+		e.active.recordEpochs(previous, &next)
+	}
 	if err := e.active.applyPayload(payload, source.Time(), &next); err != nil {
 		e.fail(err) // The tables hold part of the frame, which no view shows.
 		return err

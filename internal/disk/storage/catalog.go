@@ -24,6 +24,7 @@ const (
 	horizonKey       = "c/horizon"
 	timeHorizonKey   = "c/time-horizon"
 	separationKey    = "c/separation"
+	epochPrefix      = "c/epoch/"
 	markPrefix       = "c/flush/"
 	garbagePrefix    = "c/garbage/"
 	recordFilePrefix = "c/records/"
@@ -146,7 +147,7 @@ func (c *catalog) checkVersion(ctx context.Context) (shard.FormatVersion, error)
 }
 
 // visitRecords visits the records within bounds until visit returns false.
-func visitRecords[Record any](reader pebbleReader, bounds elementRange, reverse bool, visit func(Record) bool) (decodeErr error) {
+func visitRecords[Record any](reader elementReader, bounds elementRange, reverse bool, visit func(Record) bool) (decodeErr error) {
 	_, err := reader.iterateElements(bounds, &elementScan{isReverse: reverse}, func(key, value []byte) bool {
 		var record Record
 		if err := json.Unmarshal(value, &record); err != nil {

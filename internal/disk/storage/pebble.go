@@ -156,7 +156,7 @@ func addOverlay(batch *pebble.Batch, overlay *elementOverlay) (err error) {
 	for _, deleted := range overlay.findDeletedRanges(allElements) {
 		err = errors.Join(err, batch.DeleteRange([]byte(deleted.start), []byte(deleted.end), nil))
 	}
-	for point := range overlay.iteratePoints(allElements, false) {
+	for point := range overlay.iteratePoints(elementRange{allEpochRanges.start, allElements.end}, false) {
 		if point.value == nil {
 			err = errors.Join(err, batch.Delete([]byte(point.key), nil))
 		} else {

@@ -24,7 +24,7 @@ const (
 	// none of its writes was ever acknowledged.
 	unacknowledgedSuffix = ".unacknowledged" + finalSuffix
 	// undecidedSuffix marks frames that the log can no longer be compared with.
-	// Each is either in the history or was never acknowledged.
+	// Each is either in the history or was never acknowledged, because no summary spans a recovery.
 	undecidedSuffix = ".undecided"
 	// maxRoutineDiscardCount limits the files with each of the last two suffixes.
 	// No other file is deleted, because it may be the only record of a lost write.
@@ -159,7 +159,7 @@ func (l *Log) classifyDiscard(f frame.Frame, committed gtid.Set) string {
 	isIncluded := committed.Contains(id)
 	if !isIncluded && committed.MayContain(id) {
 		var err error
-		if isIncluded, err = l.Contains(f.Position()); err != nil && !l.History().HasRecoveryAfter(id.Epoch) {
+		if isIncluded, err = l.Contains(f.Position()); err != nil {
 			return undecidedSuffix
 		}
 	}
@@ -192,7 +192,16 @@ func (l *Log) setHasProvisionalDiscards(value bool) (oldValue bool) {
 // ReadFinalDiscards calls visit once for each frame in directory that a
 // committed history has excluded.
 func ReadFinalDiscards(fileSystem vfs.FS, directory string, visit func(frame.Frame) error) error {
-	paths, err := listDiscards(fileSystem, directory, finalSuffix)
+	return readDiscards(fileSystem, directory, finalSuffix, visit)
+}
+
+// ReadUndecidedDiscards is ReadFinalDiscards for the frames that the log could not compare with its history.
+func ReadUndecidedDiscards(fileSystem vfs.FS, directory string, visit func(frame.Frame) error) error {
+	return readDiscards(fileSystem, directory, undecidedSuffix, visit)
+}
+
+func readDiscards(fileSystem vfs.FS, directory, nameSuffix string, visit func(frame.Frame) error) error {
+	paths, err := listDiscards(fileSystem, directory, nameSuffix)
 	if err != nil {
 		return err
 	}

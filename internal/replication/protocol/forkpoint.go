@@ -9,8 +9,7 @@ import "example.com/cascade/internal/model/gtid"
 type forkSearch struct {
 	leader string
 	epoch  gtid.Epoch
-	// The leader has every frame that ends at or before low, and none that ends after high.
-	low, high gtid.Sequence
+	gtid.ForkRange
 	// isAdmittedAsVoter is true if the leader's last refusal came on a stream that only a voter may open.
 	isAdmittedAsVoter bool
 }
@@ -19,19 +18,12 @@ type forkSearch struct {
 // refused. own is the node's whole log, which is committed up to commit.
 func (f *forkSearch) recordConflict(leader string, refusal Refusal, refused gtid.Sequence, own gtid.Set, commit gtid.Sequence) {
 	if f.epoch != refusal.Epoch {
-		*f = forkSearch{leader: leader, epoch: refusal.Epoch, high: refused}
+		*f = forkSearch{leader: leader, epoch: refusal.Epoch, ForkRange: gtid.ForkRange{High: refused}}
 	}
-	f.low = max(f.low, own.CommonPrefix(refusal.History), commit)
-	f.high = min(f.high, own.MaxCommonPrefix(refusal.History), refused-1)
+	f.Narrow(own, refusal.History, commit)
+	f.RecordConflict(refused)
 }
 
-// getMiddle returns the sequence to test next.
-func (f *forkSearch) getMiddle() gtid.Sequence { return f.high - (f.high-f.low)/2 }
+func (f *forkSearch) getMiddle() gtid.Sequence { return f.GetMiddle() }
 
-// recordMatch reports that the leader has accepted the log up to sequence.
-func (f *forkSearch) recordMatch(sequence gtid.Sequence) { f.low = max(f.low, sequence) }
-
-func (f *forkSearch) isRunning() bool { return f.low < f.high }
-
-// isErrant reports a conflict that no failover explains: in the hashes of equal GTIDs, or in a committed frame (T4).
-func (f *forkSearch) isErrant() bool { return f.low > f.high }
+func (f *forkSearch) isRunning() bool { return f.IsOpen() }

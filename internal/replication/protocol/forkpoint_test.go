@@ -30,14 +30,14 @@ func TestForkSearch(t *testing.T) {
 		}
 		var search forkSearch
 		refusal, stepCount := Refusal{Epoch: 48, History: history}, 0
-		for search.recordConflict("leader", refusal, own.Last().Sequence, own, testCase.commit); search.isRunning(); stepCount++ {
-			if middle := search.getMiddle(); middle <= testCase.forkPoint {
-				search.recordMatch(middle)
+		for search.recordConflict("leader", refusal, own.Last().Sequence, own, testCase.commit); search.IsOpen(); stepCount++ {
+			if middle := search.GetMiddle(); middle <= testCase.forkPoint {
+				search.RecordMatch(middle)
 			} else {
 				search.recordConflict("leader", refusal, middle, own, testCase.commit)
 			}
 		}
-		if search.isErrant() != testCase.isErrant || !testCase.isErrant && search.high != testCase.forkPoint || stepCount > testCase.maxStepCount {
+		if search.IsContradictory() != testCase.isErrant || !testCase.isErrant && search.High != testCase.forkPoint || stepCount > testCase.maxStepCount {
 			t.Errorf("%s: search=%+v after step_count=%d, expected %+v", testCase.name, search, stepCount, testCase)
 		}
 	}

@@ -130,14 +130,14 @@ func (r *Replica) declareErrant(s *stream, refusal Refusal) {
 // handleForkMatch ends s, a step of the fork search in which the leader found no conflict.
 func (r *Replica) handleForkMatch(s *stream) {
 	r.upstream.closeStream(s)
-	r.fork.recordMatch(s.testedSequence)
+	r.fork.RecordMatch(s.testedSequence)
 	r.continueForkSearch()
 	r.advance()
 }
 
 // continueForkSearch schedules the discard once the fork point is known. It returns false if none can repair the log.
 func (r *Replica) continueForkSearch() bool {
-	return r.fork.isRunning() || !r.fork.isErrant() && r.discardAfter(r.fork.epoch, r.fork.high)
+	return r.fork.IsOpen() || !r.fork.IsContradictory() && r.discardAfter(r.fork.epoch, r.fork.High)
 }
 
 // needsSnapshot reports whether the node has fallen behind every retained log

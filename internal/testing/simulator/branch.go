@@ -130,13 +130,13 @@ func (c *checker) recordSyncedFrames(p *process, synced gtid.Sequence) {
 func (c *checker) checkExcludedFrames(nodes []*node) {
 	isListed, isComplete := map[gtid.Position]bool{}, true
 	for _, n := range nodes {
-		visit := func(f frame.Frame) error {
-			if isListed[f.Position()] = true; c.contains(f.Position()) && f.Kind() == frame.KindTransactions {
+		visit := func(f frame.Frame, isUndecided bool) error {
+			if isListed[f.Position()] = isListed[f.Position()] || !isUndecided; !isUndecided && c.contains(f.Position()) && f.Kind() == frame.KindTransactions {
 				c.failf("F6", "node=%s lists committed frame=%s as excluded", n.id, f.Position())
 			}
 			return nil
 		}
-		isComplete = audit.VisitExcluded(n.getLayout(), n.process.log, visit) == nil && isComplete
+		isComplete = audit.VisitExcluded(n.getLayout(), audit.NewHistory(n.process.log, nil), visit) == nil && isComplete
 	}
 	if !isComplete {
 		c.statistics["incomplete_audit"]++

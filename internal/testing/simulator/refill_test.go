@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/rebuild"
 )
 
 // startWithRefill starts a stopped node that first replaces its log and its storage with a snapshot of donor.
@@ -18,7 +19,7 @@ func (n *node) startWithRefill(donor *node) {
 	n.process = startProcess(n, &lifecycle.RestartError{Change: func(directory *datadir.Directory) error {
 		staging := datadir.Layout{FS: n.disk, Path: directory.StagingPath()}
 		return errors.Join(writeStorage(n.disk, staging.StoragePath(), snapshot), wal.Create(n.disk, staging.LogPath(), snapshot),
-			lifecycle.SaveEndBeforeRefill(directory, false), directory.InstallStagedSuccessor())
+			rebuild.InstallSnapshot(directory, nil))
 	}})
 }
 

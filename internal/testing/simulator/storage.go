@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/rebuild"
 )
 
 const (
@@ -76,7 +77,7 @@ func (p *process) Rebuild(donors []string) {
 		for _, id := range donors {
 			donor := p.findNode(id).getRunningProcess()
 			if !p.isSnapshotStalled && donor != nil && !donor.isPaused() && donor.progress.CanDonate && p.network.isConnected(p.index, donor.index) {
-				p.stageSnapshot(donor, lifecycle.RestartWithSnapshot(p.log.Last().GTID))
+				p.stageSnapshot(donor, rebuild.RestartWithSnapshot(p.log.Last().GTID, p.storage.getApplied(), donor.storage.applied.History.ListEpochRanges()))
 				return
 			}
 		}

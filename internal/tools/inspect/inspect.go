@@ -77,7 +77,9 @@ func (d *Directory) Visit(source Source, filter Filter, visit func(Transaction) 
 	case SourceDiscarded:
 		return wal.ReadFinalDiscards(d.layout.FS, d.layout.DiscardPath(), visitFrame)
 	case SourceErrant:
-		return audit.VisitErrant(d.layout, d.log, visitFrame)
+		return audit.VisitErrant(d.layout, audit.NewHistory(d.log, nil), visitFrame)
+	case SourceUndecided:
+		return wal.ReadUndecidedDiscards(d.layout.FS, d.layout.DiscardPath(), visitFrame)
 	}
 	return fmt.Errorf("unknown source=%q, expected one of %v", source, Sources)
 }

@@ -18,16 +18,18 @@ import (
 
 // VisitExcluded calls visit once with each transaction that matches filter, that
 // any node of a running shard holds, and that the shard's history excludes, in
-// the order of their GTIDs. It then returns an error unless every node has
+// the order of their GTIDs. One that no node can decide has SourceUndecided. It then returns an error unless every node has
 // answered and follows that history.
 func VisitExcluded(ctx context.Context, nodes *nodeapi.Client, status adminapi.ShardStatus, filter Filter, visit func(Transaction) error) error {
 	primary, _ := status.FindNode(status.Primary)
-	frames := make(map[gtid.Position]frame.Frame)
+	frames, isExcluded := make(map[gtid.Position]frame.Frame), make(map[gtid.Position]bool)
 	var gaps []error
 	for _, node := range status.Nodes {
 		err := checkRejoined(node, primary)
 		if err == nil {
-			err = nodes.VisitExcluded(ctx, node.AdminAddress, func(f frame.Frame) { frames[f.Position()] = f })
+			// The second list only grows, and has the whole first one if the node runs an earlier build.
+			undecidedErr := nodes.VisitUndecided(ctx, node.AdminAddress, func(f frame.Frame) { frames[f.Position()] = f })
+			err = cmp.Or(nodes.VisitExcluded(ctx, node.AdminAddress, func(f frame.Frame) { frames[f.Position()], isExcluded[f.Position()] = f, true }), undecidedErr)
 		}
 		if err != nil {
 			gaps = append(gaps, fmt.Errorf("node=%s: %w", node.ID, err))
@@ -36,8 +38,12 @@ func VisitExcluded(ctx context.Context, nodes *nodeapi.Client, status adminapi.S
 	var assembler writeset.Assembler
 	comparePositions := func(a, b gtid.Position) int { return cmp.Or(a.Compare(b.GTID), cmp.Compare(a.Hash, b.Hash)) }
 	for _, position := range slices.SortedFunc(maps.Keys(frames), comparePositions) {
+		source := SourceUndecided
+		if isExcluded[position] {
+			source = SourceExcluded
+		}
 		if f := frames[position]; f.Kind() == frame.KindTransactions {
-			if err := visitTransactions(&assembler, f, SourceExcluded, filter, visit); err != nil {
+			if err := visitTransactions(&assembler, f, source, filter, visit); err != nil {
 				return err
 			}
 		}

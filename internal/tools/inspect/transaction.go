@@ -25,12 +25,15 @@ const (
 	// SourceErrant holds transactions that the node had applied, but that are
 	// not in the shard's history.
 	SourceErrant Source = "errant"
+	// SourceUndecided holds transactions that the node has dropped, and can no longer compare
+	// with the history. Each is either in the history, or was never acknowledged.
+	SourceUndecided Source = "undecided"
 	// SourceExcluded is the union of the discarded and errant transactions of a shard's nodes.
 	SourceExcluded Source = "excluded"
 )
 
 // Sources lists the sources in a data directory.
-var Sources = []Source{SourceLog, SourceDiscarded, SourceErrant}
+var Sources = []Source{SourceLog, SourceDiscarded, SourceErrant, SourceUndecided}
 
 var kindNames = map[frame.Kind]string{
 	frame.KindTransactions:  "transaction",
