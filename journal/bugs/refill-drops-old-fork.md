@@ -14,3 +14,5 @@
 - **Cost:** Only after more than 32 missed epochs: two requests without a fork, at most about 30 with one, and 4 s for each silent donor that comes first.
 - **No fix possible:** If every reachable node has purged the frames too, no hash is left to compare. Each such frame is either committed or was never acknowledged, since no summary spans a recovery.
   The node logs their range and lists none, like a node that rejoins with its storage.
+
+**Ending.** "No fix possible" was wrong: a GTID identifies a frame, so exact epochs decide without hashes. The [epoch table](../epoch-table.md) replaced the bisection against donors and its two tests.
