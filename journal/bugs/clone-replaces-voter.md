@@ -8,3 +8,7 @@ A tester, which is a model, showed this on real processes. After a pause of 1 s 
 - **Cost:** A new incarnation joins the ack set up to 50 ms and a round trip later. Voters of earlier releases name no incarnation, and keep the old behaviour.
 
 The first version cleared that status only on a control message, which can overtake the refusal. Seed 2388 showed it; see `TestAdmittedVoterForgetsRefusalAsDuplicate`.
+
+## That fix lost payments
+
+It let a clone keep the name that it had inherited, so the clone acknowledged in a name in which the original later voted. [One process for each member](../one-process-per-member.md) replaced it.

@@ -154,20 +154,22 @@ func (d *Directory) load(options Options) error {
 		}
 		return d.writeIdentity(expected)
 	}
-	isOwn := isOriginal && recorded == expected
-	if err := d.loadRecord(); err != nil || isOwn && stored.isRedundant {
+	if err := d.loadRecord(); err != nil || isOriginal && recorded == expected && stored.isRedundant {
 		return err
 	}
-	if isOwn {
-		return d.writeIdentity(expected)
-	}
-	d.logger.Warn("data directory is a copy or belongs to another node or machine; taking a new incarnation",
-		"data_directory", d.Path, "is_copy", !isOriginal, "recorded_node", recorded.NodeID,
-		"is_same_machine", recorded.MachineID == expected.MachineID)
-	record := d.record
-	record.State.Incarnation = ""
-	if err := d.saveRecord(record); err != nil {
-		return err
+	switch {
+	case !isOriginal || recorded.NodeID != expected.NodeID:
+		d.logger.Warn("data directory is a copy or belongs to another node; taking a new incarnation",
+			"data_directory", d.Path, "is_copy", !isOriginal, "recorded_node", recorded.NodeID)
+		record := d.record
+		record.State.Incarnation = ""
+		if err := d.saveRecord(record); err != nil {
+			return err
+		}
+	case recorded.MachineID != expected.MachineID:
+		// It may be a snapshot, as after any restart of a machine. The marks check that (E12).
+		d.logger.Warn("the disk has moved from another machine, which must no longer run this node",
+			"data_directory", d.Path, "recorded_machine_id", recorded.MachineID)
 	}
 	return d.writeIdentity(expected)
 }

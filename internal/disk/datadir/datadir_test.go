@@ -80,7 +80,7 @@ func TestOpenChecksIdentity(t *testing.T) {
 			o.Path += "-copy"
 		}, withoutIncarnation, "old,old"},
 		{"other node", func(o *Options) { o.NodeID = "other" }, withoutIncarnation, "old,old"},
-		{"other machine", func(o *Options) { o.MachineID = "other" }, withoutIncarnation, "old,old"},
+		{"other machine", func(o *Options) { o.MachineID = "other" }, savedState, "old,old"},
 		{"other shard", func(o *Options) { o.Shard = 2 }, shard.DurableState{}, ","},
 		{"other cluster", func(o *Options) { o.ClusterID = "other" }, shard.DurableState{}, ","},
 		{"no identity", func(o *Options) { requireNoError(t, os.Remove(o.Path+"/identity")) }, shard.DurableState{}, ","},

@@ -21,7 +21,7 @@ func TestCloneOfSilentVoterAcknowledgesNothing(t *testing.T) {
 		s.separate(original, s.nodes...)
 		s.runFor(3 * time.Second)
 		s.captureImage(original)
-		original.startClone(s.primary)
+		original.startClone(s.primary).machineID = "another machine"
 		s.runFor(12 * time.Second)
 		s.network.heal()
 		s.separate(s.primary, original, other)
@@ -113,4 +113,30 @@ func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
 		s.runFor(time.Second)
 		s.expect(voter.getStatus().State == shard.StateStreaming, "the voter follows the primary again")
 	}, useOnlyVoters)
+}
+
+func TestVotersKeepVotesOnOtherMachines(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.primary.powerOffIndefinitely()
+		s.others[0].powerOffIndefinitely()
+		for _, voter := range s.others[1:] {
+			voter.moveDisk(0)
+		}
+		s.expectNoEvent(shard.EventNewIncarnation, func() { s.expectWriteWithin(resumeTimeout) })
+	})
+}
+
+func TestOldSnapshotOnAnotherMachineHasNoVote(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		moved, lagging := s.others[0], s.others[1]
+		lagging.powerOffIndefinitely()
+		s.captureImage(moved)
+		s.runFor(markTimeout)
+		s.primary.powerOffIndefinitely()
+		moved.replaceDisk(moved.image.root, 0)
+		moved.machineID = "another machine"
+		lagging.restorePower()
+		s.expectNoWriteFor(resumeTimeout)
+		s.expectRecovery()
+	}, useThreeVoters, useOnlyVoters)
 }

@@ -32,9 +32,9 @@ func TestOldDiskTakesNewIncarnation(t *testing.T) {
 			s.expectRecovery()
 			s.runFor(time.Second)
 		},
-		"copy_from_another_machine": func(s *scenario, voter *node) {
+		"copy_of_files": func(s *scenario, voter *node) {
 			s.captureImage(voter)
-			voter.machineID = "another machine"
+			voter.markAsCopy(voter.image.root)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -59,15 +60,31 @@ func (n *node) restoreOldDisk(duration time.Duration) bool {
 	return n.image != nil && n.store.record.Origin != nil && n.rollBack(duration)
 }
 
-// cloneDisk moves the node to another machine with a copy of any node's disk.
-func (n *node) cloneDisk(duration time.Duration) bool {
+// copyDisk gives the node a copy of the files of any node's disk.
+func (n *node) copyDisk(duration time.Duration) bool {
 	image := drawElement(n.random, n, n.drawNode()).image
 	if image == nil {
 		return false
 	}
 	n.replaceDisk(image.root, duration)
-	n.machineID = fmt.Sprint("machine-", n.now)
+	n.markAsCopy(n.disk.root)
 	return true
+}
+
+// markAsCopy makes the identity file below root that of another node, since simulated files have no fingerprint.
+func (n *node) markAsCopy(root *inode) {
+	source := &fileSystem{root: newDirectory(), waitForSync: func() {}}
+	path := n.getLayout().Path
+	if _, err := datadir.Open(datadir.Options{FS: source, Path: path, ClusterID: clusterID, NodeID: "source"}); err != nil {
+		panic(err)
+	}
+	(&fileSystem{root: root}).find(path).entries["identity"] = source.find(path + "/identity")
+}
+
+// moveDisk starts the node's disk on another machine, which takes over the address.
+func (n *node) moveDisk(duration time.Duration) {
+	n.losePower(duration)
+	n.machineID = fmt.Sprint("machine-", n.now)
 }
 
 // drawLogFile returns one of the newest files of the log that have synced

@@ -24,7 +24,7 @@ func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
 			request := protocol.VoteRequest{Epoch: candidate.getStatus().Durable.PromisedEpoch, ReplacedEpoch: s.epoch}
 			source.kill()
 			source.replaceDisk(source.image.root, 0)
-			source.machineID = "another machine"
+			source.markAsCopy(source.disk.root)
 			s.schedule(50*time.Millisecond, func() {
 				source.deliverMessage(candidate.id, protocol.Message{Origin: s.store.record.Origin, VoteRequest: &request})
 			})
