@@ -21,3 +21,8 @@ It now adds one, and keeps the lost primary if the undrained members need it for
 
 **What remains.** If a second undrained voter fails for good, and the substitute is then switched off, two of four members are lost and the shard waits. Dropping the failed member would
 only trade that for the case in which it returns and the primary fails. Under `all`, a primary whose only working follower is drained needs that follower. Status shows both as an unfinished drain.
+
+**Ending.** A substitute now brings back the removed undrained voters too, under their last incarnations, if the working members remain a quorum. The shard then has its five members
+again, and any three suffice (`TestDrainedSubstituteCanBeSwitchedOffAfterTwoFailures`). A new primary finds those incarnations in the marks.
+The price: while both failed voters are down, the loss of the primary blocks the shard, where the other two of four members could elect before. That is three of five voters lost, which no ack set promises to survive.
+Switching off a drained voter is routine, so it must be the case that works.

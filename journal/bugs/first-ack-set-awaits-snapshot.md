@@ -10,7 +10,7 @@
 - **Rejected:** Never adding such a voter. It may be the only one that can meet the rule, and may need a leader to learn that it must fetch a snapshot.
 - **Cost:** If a lagging voter is needed, and another planned voter besides the lost primary is silent, the election takes 2 s longer.
 
-A current voter that answers later than that still leaves the shard waiting for the snapshot. `TestElectionAwaitsNoSnapshotAfterLateVotes` is expected to fail.
+A current voter that answers later than that still leaves the shard waiting for the snapshot. That remained open until the change under "Ending".
 
 ## The same in an ordinary failover
 
@@ -21,3 +21,8 @@ A current voter that answers later than that still leaves the shard waiting for 
   that have voted can add it later, and otherwise only one if that leaves such a quorum. The first version always added one, which failed beside a member that was fetching a snapshot too.
 - **Test:** `TestReturnedPrimaryAwaitsNoSnapshot`, which fails without each part. In the tester's script writes resume 0.1 to 0.3 s after the primary's return.
 - **Cost:** Under `all`, a lost primary that never returns must then be removed before the first commit, once the snapshot has ended.
+
+## Ending
+
+A winner now adds no lagging voter at all, and the wait of 2 s is gone. The objection above, that such a voter may need a leader, is met by starting the epoch with an ack set that
+cannot commit yet. [The policy's entry](../ack-set-policy.md#one-choice-for-every-caller) has the options. `TestElectionAwaitsNoSnapshotAfterLateVotes` passes with votes that are 3 and 10 s late.

@@ -76,9 +76,9 @@ func settle(shardView Shard) Shard {
 		shardView.Health[id] = health
 	}
 	shardView.Record.Rule = shardView.Layout.Rule
-	shardView.Record.AckSet = convertToMembers(shardView.selectNodes(func(node topology.NodeSpec) bool {
+	shardView.Record.AckSet = shardView.buildConfiguration("", shardView.selectNodes(func(node topology.NodeSpec) bool {
 		return belongsInAckSet(node) && shardView.Health[node.ID].Reachable
-	}))
+	})).AckSet
 	return shardView
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
 
@@ -153,27 +152,7 @@ func simulate(shard Shard, stages []Stage) (Shard, error) {
 				shard.Record.Primary = successor
 			}
 		}
-		shard = shard.assumeCompliance(before)
+		shard = shard.predictOutcome(before)
 	}
 	return shard, nil
-}
-
-// assumeCompliance returns the shard once its nodes have followed the changes since before.
-func (s Shard) assumeCompliance(before Shard) Shard {
-	s.Health = maps.Clone(s.Health)
-	for id := range s.Layout.Nodes {
-		if _, wasMember := before.Layout.Nodes[id]; !wasMember {
-			s.Health[id] = Health{Reachable: true, Condition: Recovering}
-		}
-	}
-	if s.Record.Primary != before.Record.Primary {
-		primary := Health{Reachable: true, Condition: Recovering}
-		primary.Status.State, primary.Status.PrimaryEpoch = shard.StateLeading, s.Record.PrimaryEpoch
-		s.Health[s.Record.Primary] = primary
-	}
-	s.Record.AckSet = convertToMembers(s.selectNodes(func(node topology.NodeSpec) bool {
-		isJoining := !belongsInAckSet(before.Layout.Nodes[node.ID]) && s.isUsable(node.ID)
-		return belongsInAckSet(node) && (isJoining || before.isAcknowledging(node.ID))
-	}))
-	return s
 }

@@ -12,19 +12,9 @@ import (
 // canMeetRule reports whether voters, with one of them as the primary, form an
 // ack set that the layout's rule and A1 allow.
 func (s Shard) canMeetRule(voters []topology.NodeSpec) bool {
-	configuration := durability.Configuration{AckSet: convertToMembers(voters), Rule: s.Layout.Rule}
-	return len(voters) >= s.MinAckSetSize && slices.ContainsFunc(voters, func(primary topology.NodeSpec) bool {
-		configuration.Primary = primary.ID
-		return primary.Promotable && configuration.IsSatisfiable()
+	return slices.ContainsFunc(voters, func(primary topology.NodeSpec) bool {
+		return primary.Promotable && s.getRequirements().IsViable(s.buildConfiguration(primary.ID, voters))
 	})
-}
-
-func convertToMembers(voters []topology.NodeSpec) []durability.Member {
-	members := make([]durability.Member, len(voters))
-	for index, voter := range voters {
-		members[index] = durability.Member{ID: voter.ID, Zone: voter.Zone, Region: voter.Region}
-	}
-	return members
 }
 
 // listAvailableVoters returns the working members of the ack set that the layout keeps in it.

@@ -78,8 +78,8 @@ func (s Shard) measureTolerance(membership durability.Membership) adminapi.Toler
 		if !slices.ContainsFunc(survivors, matchNode(s.Record.Primary)) {
 			return !s.Layout.Paused && membership.IsWonBy(isPresent) && s.canMeetRule(survivors)
 		}
-		next := durability.Configuration{Primary: s.Record.Primary, AckSet: convertToMembers(survivors), Rule: s.Layout.Rule}
-		return membership.IsSatisfied(isPresent) || len(survivors) >= s.MinAckSetSize && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
+		next := s.buildConfiguration(s.Record.Primary, survivors)
+		return membership.IsSatisfied(isPresent) || s.getRequirements().IsViable(next) && membership.Change(membership.Epoch, next).IsSatisfied(isPresent)
 	})
 }
 

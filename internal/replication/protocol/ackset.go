@@ -6,33 +6,8 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/ackset"
 )
-
-func (r *Replica) buildAckSetView() ackSetView {
-	l := r.leadership
-	view := ackSetView{
-		now: r.now, blockedDuration: r.getBlockedDuration(), primary: r.getMember(),
-		isViable: func(members []durability.Member) bool { return r.isViable(r.newConfiguration(r.options.ID, members)) },
-		plannedMembers: slices.DeleteFunc(slices.Clone(r.membership.Current.AckSet), func(member durability.Member) bool {
-			return !r.belongsInAckSet(member.ID)
-		}),
-		buildConfiguration: func(members []durability.Member) durability.Configuration {
-			return r.newConfiguration(r.options.ID, members)
-		},
-	}
-	for _, f := range l.followers {
-		view.followers = append(view.followers, followerHealth{
-			member:     f.Member,
-			isPlanned:  r.belongsInAckSet(f.Member.ID),
-			isMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
-			isCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
-			isAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
-			silence:    r.now - f.heardAt,
-			stall:      r.now - f.syncedAt,
-		})
-	}
-	return view
-}
 
 // belongsInAckSet reports whether the plan has node id acknowledge. Its parent does not matter (T1).
 func (r *Replica) belongsInAckSet(id string) bool {
@@ -51,14 +26,14 @@ func (r *Replica) selectConfiguration(isSelected func(*follower) bool) durabilit
 	return r.newConfiguration(r.options.ID, members)
 }
 
-// newConfiguration applies the planned rule to members, keeping the first
-// incarnation given for each ID.
+// newConfiguration applies the planned rule to members.
 func (r *Replica) newConfiguration(primary string, members []durability.Member) durability.Configuration {
-	ackSet := slices.Clone(members)
-	slices.SortStableFunc(ackSet, func(a, b durability.Member) int { return cmp.Compare(a.ID, b.ID) })
-	ackSet = slices.CompactFunc(ackSet, func(a, b durability.Member) bool { return a.ID == b.ID })
+	return r.getRequirements().BuildConfiguration(primary, members)
+}
+
+func (r *Replica) getRequirements() ackset.Requirements {
 	rule, _ := r.chooseRule()
-	return durability.Configuration{Primary: primary, AckSet: ackSet, Rule: rule, IsPrimaryOptional: rule == durability.Majority}
+	return ackset.Requirements{Rule: rule, MinSize: r.options.MinAckSetSize}
 }
 
 // chooseRule returns the planned rule, unless the log's may come from a later plan (A2).
@@ -83,9 +58,9 @@ func (r *Replica) changeMembership(next durability.Configuration) durability.Mem
 	return changed
 }
 
-// isViable reports whether configuration may be published (A1).
+// isViable reports whether frames may commit under configuration (A1).
 func (r *Replica) isViable(configuration durability.Configuration) bool {
-	return len(configuration.AckSet) >= r.options.MinAckSetSize && configuration.IsSatisfiable()
+	return r.getRequirements().IsViable(configuration)
 }
 
 // canLead reports whether the plan allows id to be promoted, and voters could

@@ -130,10 +130,6 @@ func (r *Replica) chooseLog() (election.Ballot, bool) {
 	if verdict == election.VerdictNeedsComparison {
 		r.requestLogComparison(c, best)
 	}
-	if verdict == election.VerdictWon && r.awaitsCurrentVoters(best) {
-		c.ResetStall(r.now)
-		return best, false
-	}
 	return best, verdict == election.VerdictWon
 }
 

@@ -34,9 +34,6 @@ type elector struct {
 	resend      pacer
 	// campaignAt is when this node will run unless another does, or 0.
 	campaignAt time.Duration
-	// voteWaitUntil ends awaitsCurrentVoters for the campaigns that replace the leader of voteWaitEpoch.
-	voteWaitUntil time.Duration
-	voteWaitEpoch gtid.Epoch
 
 	vote     vote
 	campaign *campaign // non-nil while this node is a candidate

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/ackset"
 	"example.com/cascade/internal/replication/election"
 )
 
@@ -188,7 +189,7 @@ func (r *Replica) shouldRedirect(f *feed) bool {
 		return false
 	}
 	known := l.followers.findNode(f.Child.ID)
-	isReturning := known == nil || r.now-known.heardAt >= removalTimeout || !r.mayCount(f)
+	isReturning := known == nil || r.now-known.heardAt >= ackset.RemovalTimeout || !r.mayCount(f)
 	return isReturning && f.Log.Position().Sequence+r.options.MaxTailBacklog < r.commit
 }
 

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/ackset"
 )
 
 // leadership is the state of an epoch's leader, from its first frame until it is
@@ -17,7 +18,7 @@ type leadership struct {
 	epochStart gtid.Sequence
 	// isEpochCommitted is true once the frame at epochStart is committed.
 	isEpochCommitted bool
-	policy           ackSetPolicy
+	monitor          ackset.Monitor
 	followers        followers
 
 	round, confirmedRound uint64
@@ -106,7 +107,7 @@ func (r *Replica) startEpoch(first durability.Membership) {
 	r.appendMembership(first)
 	r.leadership = &leadership{
 		epoch: epoch, epochStart: r.log.Last().Sequence,
-		policy: ackSetPolicy{failureTimeout: r.options.FailureTimeout},
+		monitor: ackset.Monitor{FailureTimeout: r.options.FailureTimeout},
 	}
 	r.leadership.roundSample = r.takeRoundSample()
 	r.isChosen = true

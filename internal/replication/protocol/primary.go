@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cascade/internal/model/durability"
@@ -39,8 +38,7 @@ type primaryState struct {
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
-	first := r.elector.campaign.Votes.KeepIncarnations(r.chooseConfiguration(r.membership.Current), r.membership.ListMembers())
-	next := r.changeMembership(first)
+	next := r.changeMembership(r.chooseFirstConfiguration())
 	r.primary = primaryState{previous: previous, timeout: r.getLongTimeout()}
 	if takeOver := r.elector.campaign.takeOver; takeOver != nil {
 		r.primary.isSwitchover = true
@@ -57,8 +55,10 @@ func (r *Replica) becomePrimary() {
 // advancePrimary advances the commit sequence and the confirmed round (E3).
 func (r *Replica) advancePrimary() {
 	l := r.leadership
+	// An epoch may start with too few members, while the others catch up (A1).
+	hasMinSize := len(r.membership.Current.AckSet) >= r.options.MinAckSetSize
 	// Holders of an older epoch's frame do not commit it: a later leader could still discard it.
-	if commit := durability.FindJointWatermark(r.membership, r.getSynced); commit >= l.epochStart {
+	if commit := durability.FindJointWatermark(r.membership, r.getSynced); hasMinSize && commit >= l.epochStart {
 		r.advanceCommit(commit)
 		r.saveHostMark()
 		if !l.isEpochCommitted {
@@ -94,28 +94,6 @@ func (r *Replica) selectFollowers(isSelected func(*follower) bool) func(durabili
 		f := r.leadership.followers.find(member)
 		return f != nil && isSelected(f) || r.getVoter().AnswersFor(member)
 	}
-}
-
-// planChange returns the change to the best configuration that the followers
-// allow (A1), or nil. Its quorums must be caught up, since commits wait for them.
-func (r *Replica) planChange() *durability.Membership {
-	members, isCaughtUp := r.leadership.policy.selectMembers(r.buildAckSetView()), r.selectFollowers(r.isCaughtUp)
-	preferred := r.newConfiguration(r.options.ID, members)
-	for _, member := range r.membership.Current.AckSet {
-		if preferred.NeedsTieBreaker() && r.belongsInAckSet(member.ID) {
-			if larger := r.newConfiguration(r.options.ID, append(slices.Clip(preferred.AckSet), member)); larger.IsSatisfied(isCaughtUp) {
-				preferred = larger
-			}
-		}
-	}
-	_, source := r.chooseRule()
-	if preferred.Equal(r.membership.Current) && source.StoreID == r.membership.RuleSource.StoreID || !r.isViable(preferred) {
-		return nil
-	}
-	if next := r.changeMembership(preferred); next.IsSatisfied(isCaughtUp) {
-		return &next
-	}
-	return nil
 }
 
 func (r *Replica) canFinalize() bool {

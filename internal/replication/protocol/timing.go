@@ -49,8 +49,6 @@ const (
 	campaignTimeout = 150 * time.Millisecond
 	// firstElectionWait lets every voter of a new shard join its first ack set.
 	firstElectionWait = 2 * time.Second
-	// currentVoterWait is how long a winner waits for other votes before it adds a voter that is far behind.
-	currentVoterWait = 2 * time.Second
 	// penaltyDuration is how long a failed candidate or a slow primary keeps its penalty.
 	penaltyDuration = 10 * time.Second
 	// drainTimeout bounds how long a switchover holds requests before the election.
@@ -62,10 +60,6 @@ const (
 	// have left to apply and still be a preferred candidate.
 	maxApplyBacklog = 100_000
 
-	// removalTimeout removes an unreachable member that does not block commits.
-	removalTimeout = 2 * time.Second
-	// slowMemberTimeout removes a reachable member that blocks commits.
-	slowMemberTimeout = time.Second
 	// blockedTimeout makes a primary or a candidate give up, whatever blocks it.
 	blockedTimeout = 4 * time.Second
 

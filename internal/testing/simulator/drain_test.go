@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,5 +67,31 @@ func TestDrainedVotersCanBeSwitchedOffAfterFailover(t *testing.T) {
 				s.expectWriteWithin(10 * time.Second)
 			}, useOnlyVoters, func(c *config) { c.rule = testCase.rule })
 		})
+	}
+}
+
+// Three undrained voters in two zones run at the end. The primary had removed one of them before the substitute joined.
+func TestDrainedSubstituteCanBeSwitchedOffAfterTwoFailures(t *testing.T) {
+	for _, rule := range []durability.Rule{durability.Majority, durability.CrossZone} {
+		for _, hasSwitchover := range []bool{false, true} {
+			t.Run(fmt.Sprintf("rule=%s,has_switchover=%t", rule, hasSwitchover), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					voters := s.listVoters() // Their zones are a, b, c, a, b.
+					drained, returning, lost := voters[2], voters[1], voters[4]
+					s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[drained.index].Drained = true })
+					for _, voter := range []*node{returning, lost, drained} {
+						s.runFor(6 * time.Second)
+						if voter == lost && hasSwitchover {
+							s.switchOverTo(voters[3]) // Only the marks tell this primary the removed incarnation.
+						}
+						voter.powerOffIndefinitely()
+					}
+					s.runFor(6 * time.Second)
+					returning.restorePower()
+					s.expectWriteWithin(resumeTimeout)
+					s.waitUntil("the substitute leaves", func() bool { return !drained.isMember() })
+				}, useOnlyVoters, func(c *config) { c.rule = rule })
+			})
+		}
 	}
 }

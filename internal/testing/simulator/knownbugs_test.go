@@ -44,33 +44,6 @@ func TestRollbackIsNoticedWithoutOtherHolders(t *testing.T) {
 	}, useOnlyVoters)
 }
 
-// The dead voter of the third zone stays a member, so the two survivors are a minority.
-func TestTwoVotersElectLongAfterLossOfThirdZone(t *testing.T) {
-	runFailingScenario(t, "scenario", func(s *scenario) {
-		s.findNode("voter3").powerOffIndefinitely()
-		s.runFor(10 * time.Second)
-		s.findNode("voter1").powerOffIndefinitely()
-		s.findNode("voter2").powerOffIndefinitely()
-		s.expectWriteWithin(resumeTimeout)
-	}, useOnlyVoters)
-}
-
-// Three undrained voters in two zones run at the end, but only two of them are among the four members.
-func TestDrainedSubstituteCanBeSwitchedOffAfterTwoFailures(t *testing.T) {
-	runFailingScenario(t, "scenario", func(s *scenario) {
-		voters := s.listVoters() // Their zones are a, b, c, a, b.
-		drained, returning, lost := voters[2], voters[1], voters[4]
-		s.store.updatePlan(func(plan *shard.Plan) { plan.Peers[drained.index].Drained = true })
-		for _, voter := range []*node{returning, lost, drained} {
-			s.runFor(6 * time.Second)
-			voter.powerOffIndefinitely()
-		}
-		s.runFor(6 * time.Second)
-		returning.restorePower()
-		s.expectWriteWithin(resumeTimeout)
-	}, useOnlyVoters)
-}
-
 func TestSchedulingDelayDeposesNoPrimary(t *testing.T) {
 	runFailingScenario(t, "scenario", func(s *scenario) {
 		s.runFor(time.Second)
