@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // The tests in test/upgrade serve this directory after a forced recovery, which replaces what is read here.
@@ -24,7 +25,7 @@ func TestReadsStateViewAndRoutesOfVersion2(t *testing.T) {
 
 	n := new(node)
 	n.FS, n.NodeID, n.Cluster, n.spec.DataDirectory = vfs.Default, "s0-voter1", &config.Cluster{ID: "upgrade-fixture"}, directory
-	view, err := newCacheFile[savedView](n, viewFileName).read()
+	view, err := newCacheFile[lineage.ViewFilter](n, viewFileName).read()
 	if err != nil || view.RecordRevision == 0 || !state.Election.Origin.IsSame(view.Record.Origin) || view.Nodes[n.NodeID].PeerAddress == "" ||
 		view.Plan.FormatVersion != shard.FormatVersion2 {
 		t.Errorf("view=%+v with error %v, expected a record, a plan and the nodes", view, err)

@@ -2,42 +2,52 @@ package node
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
-	"time"
+	"strconv"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// This file lets a voter that has missed a change of members learn it from the other voters, without the store (S2).
+// This file lets a voter that has missed a change of members learn it from the other members, without the store (G6).
 
-const peerViewInterval = time.Second
-
-func (n *node) serveView(*http.Request) (topology.ShardView, error) {
-	if view := n.view.Load(); view != nil {
-		return *view, nil
+func (n *node) serveView(request *http.Request) (topology.ShardView, error) {
+	view := n.view.Load()
+	if view == nil {
+		return topology.ShardView{}, errOpening
 	}
-	return topology.ShardView{}, errOpening
+	if revision, err := strconv.ParseInt(request.URL.Query().Get(nodeapi.AfterRevisionParameter), 10, 64); err == nil && view.Plan.LayoutRevision <= revision {
+		return topology.ShardView{}, nil
+	}
+	return *view, nil
 }
 
-// watchPeerViews sends the other voters' views to views while this node's may be outdated, until ctx ends.
-// It asks no relay or reader, whose key must not be able to name a member.
-func (n *node) watchPeerViews(ctx context.Context, views chan<- *topology.ShardView) {
-	for wakeup.Sleep(ctx, peerViewInterval) {
+// watchPeerViews asks every other voter, and a sample of the other members, for a later view while this node's may be outdated, until ctx ends.
+func (n *node) watchPeerViews(ctx context.Context) {
+	for sampleIndex := 0; wakeup.Sleep(ctx, lineage.PollInterval); {
 		if !n.mayLackMembers() {
 			continue
 		}
-		queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) error {
-			view, err := n.newMemberClient().GetView(ctx, voter.AdminAddress)
-			if _, isMember := view.Nodes[n.NodeID]; err == nil && isMember {
-				select {
-				case views <- &view:
-				case <-ctx.Done():
-				}
+		var voters, replicas []topology.NodeSpec
+		view := n.view.Load()
+		for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
+			if member := view.Nodes[id]; member.Role != shard.RoleVoter {
+				replicas = append(replicas, member)
+			} else if id != n.NodeID {
+				voters = append(voters, member)
 			}
-			return err
+		}
+		queryMembers(ctx, append(voters, lineage.TakeSample(replicas, &sampleIndex)...), func(ctx context.Context, member topology.NodeSpec) bool {
+			later, err := n.newMemberClient().GetLaterView(ctx, member.AdminAddress, view.Plan.LayoutRevision)
+			return err == nil && n.offerView(func(filter *lineage.ViewFilter) bool {
+				return filter.OfferPeerView(n.NodeID, member.ID, later, n.newVerifier())
+			})
 		})
 	}
 }

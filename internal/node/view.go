@@ -1,15 +1,16 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/cascade/internal/control/metadata"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/peer"
 )
 
@@ -19,34 +20,57 @@ const (
 	routesFileName = "routes.json.gz"
 )
 
-// savedView keeps the revision, which a record's own JSON omits.
-type savedView struct {
-	topology.ShardView
-	RecordRevision int64
-	// RestoredStoreID is that of viewFilter.
-	RestoredStoreID string `json:",omitempty"`
-	// PeerView is that of viewFilter. An earlier release ignores it.
-	PeerView *topology.ShardView `json:",omitempty"`
+// adoptionCheckInterval is how often a view is offered again while the node has not adopted its store.
+const adoptionCheckInterval = 20 * time.Millisecond
+
+// viewFilter is a lineage.ViewFilter that is safe for concurrent use.
+type viewFilter struct {
+	mutex  sync.Mutex
+	filter lineage.ViewFilter
+	file   *cacheFile[lineage.ViewFilter]
 }
 
-// getView returns the latest layout, with the record that the node itself has read from the store.
-func (s *savedView) getView() *topology.ShardView {
-	view := *cmp.Or(s.PeerView, &s.ShardView)
-	view.Record = s.Record
-	return &view
+// describeViews reports the layout that the node follows, so that the controllers build on no earlier one.
+func (f *viewFilter) describeViews(status *nodeapi.NodeStatus) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	view := f.filter.GetView()
+	status.LayoutStoreID, status.LayoutRevision, status.RestoredStoreID = view.Record.StoreID, view.Plan.LayoutRevision, f.filter.RestoredStoreID
+	status.Unfenced, status.MinIssueTimes, status.AdmittedKeys = view.Unfenced, view.MinIssueTimes, view.AdmittedKeys
+}
+
+// offerView publishes and saves the node's view if offer returns true, and returns that result.
+func (n *node) offerView(offer func(*lineage.ViewFilter) bool) bool {
+	f := &n.viewFilter
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !offer(&f.filter) {
+		return false
+	}
+	n.view.Store(f.filter.GetView())
+	n.notifyViewChange()
+	f.file.save(new(f.filter))
+	return true
+}
+
+// newVerifier returns a verifier of what the controllers in the node's cluster file have signed.
+func (n *node) newVerifier() lineage.Verifier {
+	return lineage.Verifier{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Verify: func(signed []byte) ([]byte, error) {
+		return n.Network.Verify(signed, n.Cluster.ListControllerIDs())
+	}}
 }
 
 // followStore keeps n.view and n.routes current until ctx ends. Until the store
 // answers they are those of the last run, so that a restart needs no controller.
 func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
-	routesFile, viewFile := newCacheFile[topology.Routes](n, routesFileName), newCacheFile[savedView](n, viewFileName)
+	routesFile, viewFile := newCacheFile[topology.Routes](n, routesFileName), newCacheFile[lineage.ViewFilter](n, viewFileName)
 	if routes := routesFile.load(); routes != nil {
 		n.setRoutes(routes)
 	}
+	n.viewFilter.file = viewFile
 	if saved := viewFile.load(); saved != nil {
-		saved.Record.Revision = saved.RecordRevision
-		n.view.Store(saved.getView())
-		n.viewFilter.accepted, n.viewFilter.restoredStoreID, n.viewFilter.peerView = &saved.ShardView, saved.RestoredStoreID, saved.PeerView
+		n.viewFilter.filter = *saved
+		n.view.Store(saved.GetView())
 	}
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
@@ -56,46 +80,33 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 			routesFile.save(routes)
 		})
 	})
-	views, peerViews := make(chan *topology.ShardView), make(chan *topology.ShardView)
-	goroutines.Go(func() { n.filterViews(views, peerViews, viewFile) })
-	goroutines.Go(func() { n.watchPeerViews(ctx, peerViews) })
+	views := make(chan topology.ShardView)
+	goroutines.Go(func() { n.offerStoreViews(views) })
+	goroutines.Go(func() { n.watchPeerViews(ctx) })
 	goroutines.Go(func() {
 		defer close(views)
 		n.store.WatchShard(ctx, n.spec.Shard, func(view topology.ShardView) {
 			n.readCheck.ObserveRecord(view.Record)
-			views <- &view
+			views <- view
 		})
 	})
 }
 
-// filterViews publishes and saves what n.viewFilter accepts, until views is closed.
-func (n *node) filterViews(views, peerViews <-chan *topology.ShardView, file *cacheFile[savedView]) {
-	var view *topology.ShardView
+// offerStoreViews offers the latest of views until the node has adopted its store, and returns once views is closed.
+func (n *node) offerStoreViews(views <-chan topology.ShardView) {
+	var view topology.ShardView
 	var retry <-chan time.Time
-	offerStoreView := func() *savedView {
-		saved := n.viewFilter.offerView(view, n.directory.State())
-		if retry = nil; saved == nil {
-			retry = time.After(adoptionCheckInterval)
-		}
-		return saved
-	}
 	for {
-		var saved *savedView
 		select {
-		case view = <-views:
-			if view == nil {
+		case next, isOpen := <-views:
+			if !isOpen {
 				return
 			}
-			saved = offerStoreView()
+			view = next
 		case <-retry:
-			saved = offerStoreView()
-		case peerView := <-peerViews:
-			saved = n.viewFilter.offerPeerView(peerView)
 		}
-		if saved != nil {
-			n.view.Store(saved.getView())
-			n.notifyViewChange()
-			file.save(saved)
+		if retry = nil; !n.offerView(func(filter *lineage.ViewFilter) bool { return filter.OfferStoreView(view, n.directory.State()) }) {
+			retry = time.After(adoptionCheckInterval)
 		}
 	}
 }

@@ -26,3 +26,5 @@ In the tester's scripts the outages fell from over 35 s to at most 0.4 s. The si
 A store that trails the peer's view is not marked as restored, because its watch may only be late. Operations then wait and name `recover-store`, but `status` has no warning of its own.
 
 **Cost.** While the store is down, each voter fetches every other voter's view once a second.
+
+**Ending.** Controllers now sign each layout, and a voter also asks four relays or readers a second. See [history identity](../history-identity.md).

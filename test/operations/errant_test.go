@@ -71,9 +71,9 @@ func TestSecondForcedFailoverContinuesFromErrantLogOfEarlierRelease(t *testing.T
 	h.check(h.StartProcesses(errantID))
 	h.waitForNode(errantID, "is errant", func(status nodeapi.NodeStatus) bool { return status.State == shard.StateErrant })
 
-	commandLine := "force-failover 0 --accept-data-loss --confirm-stopped home,east --to " + errantID
-	h.expectRefusal("force-failover 0 --accept-data-loss --confirm-stopped home,east", commandLine)
-	h.expectRecoveryFromErrantLog(commandLine, errantID)
+	const commandLine = "force-failover 0 --accept-data-loss --confirm-stopped home,east"
+	h.expectRefusal(commandLine, "force-failover 0 --to "+errantID)
+	h.expectRecoveryFromErrantLog(commandLine+" --to "+errantID, errantID)
 }
 
 func (h *harness) expectRecoveryFromErrantLog(commandLine, errantID string) {

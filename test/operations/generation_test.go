@@ -68,7 +68,7 @@ func TestForcedFailoversFromTwoStoresLeaveOnePrimary(t *testing.T) {
 			h.destroy(discardedIDs...)
 			if keptKey == "earlier" {
 				h.waitForShard(0, func(status adminapi.ShardStatus) bool { return !status.Writable })
-				h.run("force-failover 0 --accept-data-loss --confirm-stopped east")
+				h.run("force-failover 0 --accept-data-loss --confirm-stopped home,east")
 			}
 			h.expectKey(keptKey)
 		})

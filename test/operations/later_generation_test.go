@@ -52,7 +52,7 @@ func TestRecoveryOfOldStoreKeepsLaterGenerationOfAddedVoter(t *testing.T) {
 // The first command stores its record, in which the old voters are readers. Its new voters cannot reach each other.
 func TestRepeatedRecoveryWarnsOfOldVoters(t *testing.T) {
 	t.Parallel()
-	const warning = "keep clients away"
+	const warning = "these nodes are stopped: s0-voter1, s0-voter2, s0-voter3"
 	h := startTwoRegions(t, false)
 	h.killHome()
 	h.destroy(controllerIDs...)
@@ -67,6 +67,7 @@ func TestRepeatedRecoveryWarnsOfOldVoters(t *testing.T) {
 	}
 	h.run("operations cancel first")
 	h.expectRefusal("recover-store", "--accept-data-loss")
+	h.expectRefusal("recover-store --accept-data-loss", unrevokedHomeRefusal)
 	h.run("recover-store --accept-data-loss --confirm-stopped home,east --no-wait --id second", warning)
 	for _, id := range eastNodeIDs {
 		h.waitForNode(id, "has booted from the second record", func(status nodeapi.NodeStatus) bool { return status.Durable.PromisedEpoch.Generation() > 1 })

@@ -33,7 +33,7 @@ func startAfterMissedAddition(t *testing.T, addedID, returningID string) *harnes
 	h.run("set-role " + addedID + " voter")
 	h.pauseFailover("0")
 	h.run("switchover 0 --to " + addedID)
-	h.waitForLayout("s0-voter1", "s0-voter2", addedID)
+	h.waitForLayout("s0-voter1", "s0-voter2", "s0-relay1", addedID)
 	h.check(h.Kill(controllerIDs...))
 	return h
 }
@@ -47,6 +47,16 @@ func TestReturningVoterFollowsAddedVoterWithoutStore(t *testing.T) {
 		member, _ := status.Membership.Current.FindMember(returningID)
 		return status.State == shard.StateStreaming && status.Parent == addedID && member.Incarnation == status.Durable.Incarnation
 	})
+}
+
+// Of the members that the voter knows, only the relay and the readers run. They pass on the layout that a controller has signed.
+func TestReturningVoterFindsAddedVoterWithoutKnownOnes(t *testing.T) {
+	t.Parallel()
+	const addedID, returningID = "s0-reader3", "s0-voter3"
+	h := startAfterMissedAddition(t, addedID, returningID)
+	h.check(h.Kill("s0-voter1", "s0-voter2"))
+	h.check(h.StartProcesses(returningID))
+	h.waitForNode(returningID, "streams from the added voter", func(status nodeapi.NodeStatus) bool { return status.Parent == addedID })
 }
 
 // The primary has read the store since its start, and knows every ID.

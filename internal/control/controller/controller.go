@@ -90,6 +90,7 @@ func Run(ctx context.Context, options Options) error {
 	store, err := metadata.Connect(ctx, metadata.Options{
 		Endpoints: options.Cluster.ListStoreAddresses(), ClusterID: options.Cluster.ID,
 		Dial: options.Network.DialWithoutTLS, TLS: options.Network.NewClientTLS(options.Cluster.ListStoreIdentities()...), Logger: options.Logger,
+		Sign: options.Network.Sign,
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,8 @@
 //	shards/N/identity       the store identity of the shard (S3)
 //	shards/N/record         shard.Record
 //	shards/N/layout         topology.Layout
+//	shards/N/signed_layout    a controller's statement of the layout, written with it
+//	shards/N/signed_recovery  a controller's statement of the last recovery, written with its record
 //	routes/cluster          the shard count
 //	routes/N/primary        the published primary, written with the record
 //	routes/N/nodes          the members in S2 compression, written with the layout

@@ -10,12 +10,10 @@ import (
 )
 
 // SwapLayoutIfUnchanged is SwapLayout that also returns ErrConflict if guard has
-// changed since it was read. layout must have the stored members.
+// changed since it was read.
 func (s *Store) SwapLayoutIfUnchanged(ctx context.Context, shard int, layout topology.Layout, guard Document) error {
-	value := encode(layout)
-	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value)
-	swap.conditions = append(swap.conditions, clientv3.Compare(clientv3.ModRevision(s.formatDocumentKey(guard.Key)), "=", guard.Revision))
-	if _, err := s.commitSwap(ctx, swap, value); err != nil {
+	isUnchanged := clientv3.Compare(clientv3.ModRevision(s.formatDocumentKey(guard.Key)), "=", guard.Revision)
+	if err := s.swapLayout(ctx, shard, layout, isUnchanged); err != nil {
 		return fmt.Errorf("swap layout of shard=%d at revision=%d with key=%s unchanged: %w", shard, layout.Revision, guard.Key, err)
 	}
 	return nil

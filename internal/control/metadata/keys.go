@@ -14,13 +14,15 @@ const (
 	watermarksPrefix = "watermarks/"
 	controlPrefix    = "control/"
 
-	clusterKey      = routesPrefix + "cluster"
-	identityName    = "identity"
-	recordName      = "record"
-	layoutName      = "layout"
-	primaryName     = "primary"
-	nodesName       = "nodes"
-	unavailableName = "unavailable"
+	clusterKey         = routesPrefix + "cluster"
+	identityName       = "identity"
+	recordName         = "record"
+	layoutName         = "layout"
+	signedLayoutName   = "signed_layout"
+	signedRecoveryName = "signed_recovery"
+	primaryName        = "primary"
+	nodesName          = "nodes"
+	unavailableName    = "unavailable"
 )
 
 // keySpace is the part of the store that belongs to one cluster.

@@ -65,8 +65,14 @@ func updateShard(s *topology.Shard, name string, entry *mvccpb.KeyValue, header 
 		}
 		return nil
 	case layoutName:
-		s.Layout = topology.Layout{Revision: entry.ModRevision}
+		s.Layout = topology.Layout{Revision: entry.ModRevision, StoreID: s.Layout.StoreID}
 		err = decode(entry, &s.Layout)
+	case identityName:
+		s.Layout.StoreID = string(entry.Value)
+	case signedLayoutName:
+		s.SignedLayout = entry.Value
+	case signedRecoveryName:
+		s.SignedRecovery = entry.Value
 	}
 	return err
 }
@@ -74,12 +80,36 @@ func updateShard(s *topology.Shard, name string, entry *mvccpb.KeyValue, header 
 // SwapLayout writes layout if the stored one is at layout.Revision, and
 // otherwise returns ErrConflict.
 func (s *Store) SwapLayout(ctx context.Context, shard int, layout topology.Layout) error {
-	value := encode(layout)
-	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, s.buildNodesRoute(shard, layout))
-	if _, err := s.commitSwap(ctx, swap, value); err != nil {
+	if err := s.swapLayout(ctx, shard, layout); err != nil {
 		return fmt.Errorf("swap layout of shard=%d at revision=%d: %w", shard, layout.Revision, err)
 	}
 	return nil
+}
+
+func (s *Store) swapLayout(ctx context.Context, shard int, layout topology.Layout, conditions ...clientv3.Cmp) error {
+	writes, err := s.buildSignatures(shard, layout, nil)
+	if err != nil {
+		return err
+	}
+	value := encode(layout)
+	swap := buildSwap(s.formatKey(shardsPrefix, shard, layoutName), layout.Revision, value, append(writes, s.buildNodesRoute(shard, layout))...)
+	swap.conditions = append(swap.conditions, conditions...)
+	_, err = s.commitSwap(ctx, swap, value)
+	return err
+}
+
+// buildSignatures returns the writes of the statements of layout and, unless that is nil, of the history of record.
+func (s *Store) buildSignatures(shardID int, layout topology.Layout, record *shard.Record) ([]clientv3.Op, error) {
+	if s.signer.Sign == nil {
+		return nil, nil
+	}
+	signed, err := s.signer.SignLayout(shardID, layout)
+	writes := []clientv3.Op{clientv3.OpPut(s.formatKey(shardsPrefix, shardID, signedLayoutName), string(signed))}
+	if err == nil && record != nil {
+		signed, err = s.signer.SignRecovery(shardID, *record)
+		writes = append(writes, clientv3.OpPut(s.formatKey(shardsPrefix, shardID, signedRecoveryName), string(signed)))
+	}
+	return writes, err
 }
 
 // commitSwap returns the revision of value, or ErrConflict if the key has
@@ -121,14 +151,19 @@ func (s *Store) InitializeCluster(ctx context.Context, shardCount int, nonce str
 // primary, its voters must have adopted record.StoreID first (S3), unless
 // record has their origin (E13).
 func (s *Store) ReplaceShard(ctx context.Context, shard int, record shard.Record, layout topology.Layout) error {
+	layout.StoreID = record.StoreID
+	writes, err := s.buildSignatures(shard, layout, &record)
+	if err != nil {
+		return fmt.Errorf("replace shard=%d: %w", shard, err)
+	}
 	value := encodeShardRecord(record)
-	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value,
+	swap := buildSwap(s.formatKey(shardsPrefix, shard, recordName), record.Revision, value, append(writes,
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, identityName), record.StoreID),
 		clientv3.OpPut(s.formatKey(shardsPrefix, shard, layoutName), encode(layout)),
 		clientv3.OpDelete(s.formatKey(bootPrefix, shard, ""), clientv3.WithPrefix()),
 		clientv3.OpDelete(s.formatKey(watermarksPrefix, shard, ""), clientv3.WithPrefix()),
 		s.buildPrimaryRoute(shard, record),
-		s.buildNodesRoute(shard, layout))
+		s.buildNodesRoute(shard, layout))...)
 	if _, err := s.commitSwap(ctx, swap, value); err != nil {
 		return fmt.Errorf("replace shard=%d: %w", shard, err)
 	}

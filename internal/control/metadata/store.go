@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"example.com/cascade/internal/base/hedge"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // schedule says how long after one attempt the next starts, and how many do.
@@ -65,6 +66,8 @@ type Options struct {
 	TLS       *tls.Config
 	ClusterID string
 	Logger    *slog.Logger
+	// Sign, unless nil, signs each layout and recovery that the Store writes. Only a controller writes those.
+	Sign func(message []byte) (signed []byte, err error)
 }
 
 // Store is a client of one cluster's records. It is safe for concurrent use.
@@ -78,6 +81,7 @@ type Store struct {
 	preferred    atomic.Int32
 	logger       *slog.Logger
 	bootThrottle throttle
+	signer       lineage.Signer
 	// shardCount is the cluster's, once WatchRoutes has read it.
 	shardCount atomic.Int32
 	// watchErrors maps each watched prefix to the error of its last read, or to nil.
@@ -93,7 +97,7 @@ func Connect(ctx context.Context, options Options) (*Store, error) {
 	if len(options.Endpoints) == 0 || options.ClusterID == "" {
 		return nil, fmt.Errorf("connect to store: endpoints=%v and cluster_id=%q must not be empty", options.Endpoints, options.ClusterID)
 	}
-	store := &Store{keySpace: newKeySpace(options.ClusterID), logger: options.Logger}
+	store := &Store{keySpace: newKeySpace(options.ClusterID), logger: options.Logger, signer: lineage.Signer{ClusterID: options.ClusterID, Sign: options.Sign}}
 	if store.logger == nil {
 		store.logger = slog.New(slog.DiscardHandler)
 	}

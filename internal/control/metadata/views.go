@@ -28,9 +28,7 @@ func (s *Store) WatchShard(ctx context.Context, shard int, onChange func(topolog
 		}
 		if current.CheckRecord() == nil {
 			s.bootThrottle.allowRetry()
-			plan := current.Layout.BuildPlan()
-			plan.StoreID = current.Record.StoreID
-			onChange(topology.ShardView{Record: current.Record, Plan: plan, Nodes: current.Layout.Nodes, Unfenced: current.Layout.Unfenced, MinIssueTimes: current.Layout.MinIssueTimes, AdmittedKeys: current.Layout.AdmittedKeys})
+			onChange(current.BuildView())
 		}
 		return nil
 	})

@@ -41,5 +41,5 @@ func (s Shard) checkErrantLogs(sourceID string) error {
 		return nil
 	}
 	return fmt.Errorf("node=%s has the latest log, with gtid=%s, but an earlier release declared it errant; if a forced failover caused that, "+
-		"keep its log with `cascade force-failover %d --accept-data-loss --to %[1]s`, or else stop it", latestID, s.Health[latestID].Status.History.Last(), s.ID)
+		"keep its log with `cascade force-failover %d --to %[1]s` and the same other flags, or else stop it", latestID, s.Health[latestID].Status.History.Last(), s.ID)
 }

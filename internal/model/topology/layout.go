@@ -41,8 +41,10 @@ func (n NodeSpec) ListAddresses() []string {
 // Layout is the membership and the tree of one shard. It changes only by
 // compare-and-swap on Revision, which keeps the tree acyclic (T1).
 type Layout struct {
-	Revision int64               `json:"-"`
-	Nodes    map[string]NodeSpec `json:"nodes"`
+	Revision int64 `json:"-"`
+	// StoreID is the identity that the shard has in the store from which the layout was read.
+	StoreID string              `json:"-"`
+	Nodes   map[string]NodeSpec `json:"nodes"`
 	// Parents maps a node to its parent. A node without an entry streams from
 	// the current primary.
 	Parents map[string]string `json:"parents"`
@@ -168,4 +170,7 @@ type ShardView struct {
 	Unfenced      map[string]NodeSpec `json:",omitempty"`
 	MinIssueTimes map[string]int64    `json:",omitempty"`
 	AdmittedKeys  map[string][]string `json:",omitempty"`
+	// SignedLayout and SignedRecovery are those of the Shard.
+	SignedLayout   []byte `json:",omitempty"`
+	SignedRecovery []byte `json:"-"`
 }

@@ -24,6 +24,19 @@ type Shard struct {
 	Restored bool
 	// IsDamaged is true if the stored record does not decode. Record then has only its Revision.
 	IsDamaged bool
+	// SignedLayout and SignedRecovery are a controller's statements of Layout, and of the recovery that started
+	// the history of Record. Either may be absent or outdated, since release 0.4.0 writes none.
+	SignedLayout, SignedRecovery []byte
+}
+
+// BuildView returns what a node needs of the shard.
+func (s Shard) BuildView() ShardView {
+	plan := s.Layout.BuildPlan()
+	plan.StoreID = s.Record.StoreID
+	return ShardView{
+		Record: s.Record, Plan: plan, Nodes: s.Layout.Nodes, Unfenced: s.Layout.Unfenced, MinIssueTimes: s.Layout.MinIssueTimes,
+		AdmittedKeys: s.Layout.AdmittedKeys, SignedLayout: s.SignedLayout, SignedRecovery: s.SignedRecovery,
+	}
 }
 
 // Exists reports whether an operator has created the shard.

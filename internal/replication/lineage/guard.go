@@ -1,0 +1,224 @@
+package lineage
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cascade/internal/model/shard"
+)
+
+const (
+	// PollInterval separates the end of a node's poll of the other members from the start of its next.
+	PollInterval = time.Second
+	// SampleSize is how many members a poll asks, unless it must ask all.
+	SampleSize = 4
+	// QueryTimeout is the silence after which a member counts as knowing nothing.
+	QueryTimeout = 2 * time.Second
+)
+
+// State is a Guard's verdict on the history of its node's origin.
+type State uint8
+
+// The states of a Guard.
+const (
+	// Unchecked lasts from a start until the node has asked all members, or has been current with a primary.
+	Unchecked State = iota
+	// Current means that the node knows of no recovery that has replaced its history.
+	Current
+	// Superseded lasts until the node has the later origin.
+	Superseded
+)
+
+// PollID identifies a set of queries that started together.
+type PollID uint64
+
+// Effects carries out a Guard's decisions. No method may block or call back.
+type Effects interface {
+	// QueryHistory asks a member in a way that it answers even after this node's removal.
+	// It leads to exactly one HandleReport, within QueryTimeout.
+	QueryHistory(poll PollID, memberID string)
+	// Fence restarts the replica with storeID, an identity that no store has.
+	// It then takes part in nothing until a controller makes it adopt one.
+	Fence(storeID string)
+}
+
+// View is what a Guard reads of its replica, which has booted and has an origin.
+type View struct {
+	// Now is the time for which the replica has run.
+	Now     time.Duration
+	Durable *shard.DurableState
+	SelfID  string
+	Peers   []shard.Peer
+	IsVoter bool
+	// HasBeenCurrent is true once a primary with a quorum has confirmed the log since the replica's start.
+	HasBeenCurrent bool
+}
+
+// Guard keeps a replica whose history a forced failover has replaced from voting, acknowledging and serving reads.
+// It learns of that failover from the store, or by polling the other members. The zero value is ready for use.
+type Guard struct {
+	state    State
+	evidence Evidence
+	// unsignedReport is the last that claimed a later history.
+	unsignedReport Report
+	// isFenced is true once Effects.Fence has been called.
+	isFenced bool
+
+	polls      []poll
+	lastPollID PollID
+	// idleSince is the end of the last periodic poll, and sampleIndex the member at which the next sample starts.
+	idleSince   time.Duration
+	sampleIndex int
+
+	// isNeeded is true once an election has needed this node's check. isCheckDue is true until that check starts.
+	isNeeded, isCheckDue bool
+	// hasCheckedAll is true once a poll of all members has ended.
+	hasCheckedAll bool
+	// contactIDs lists the voters in the order of their first contact. A check has followed that of the first checkedContactCount.
+	contactIDs          []string
+	checkedContactCount int
+	// hasCheckedReads is true once the process has read its own store, or has waited for that and then asked all members.
+	hasCheckedReads, hasReadStore bool
+}
+
+type poll struct {
+	id                     PollID
+	pendingCount           int
+	isPeriodic, isComplete bool
+	// contactCount is the length of Guard.contactIDs at the start.
+	contactCount int
+}
+
+// GetState returns the verdict of the last Advance.
+func (g *Guard) GetState() State { return g.state }
+
+// RequestCheck reports whether a restarted voter may inherit its vote, and otherwise starts the check (G4).
+func (g *Guard) RequestCheck() bool {
+	if !g.isNeeded {
+		g.isNeeded, g.isCheckDue = true, true
+	}
+	return g.state == Current
+}
+
+// RequestContactCheck reports whether a restarted voter may elect together with voterID. That needs a
+// check that started after the first call with voterID, since an earlier one may have run without a network (G4).
+func (g *Guard) RequestContactCheck(voterID string) bool {
+	index := slices.Index(g.contactIDs, voterID)
+	if index < 0 {
+		index, g.contactIDs = len(g.contactIDs), append(g.contactIDs, voterID)
+		g.isNeeded, g.isCheckDue = true, true
+	}
+	return g.state == Current && index < g.checkedContactCount
+}
+
+// PermitsReads reports whether the replica may serve reads (G5). Its disk may be a copy from before its fence, while the
+// routes list it. hasLed is true once it has been elected, which needs a stronger check.
+func (g *Guard) PermitsReads(hasLed bool) bool {
+	return g.state != Superseded && (g.hasCheckedReads || hasLed)
+}
+
+// HandleEvidence takes what the process has learned from the store, a controller or its disk.
+func (g *Guard) HandleEvidence(evidence Evidence) {
+	g.evidence.Record = evidence.Record
+	g.evidence.AddProof(evidence.Proof)
+}
+
+// HandleReport takes the result of Effects.QueryHistory. Advance must follow before any other call.
+func (g *Guard) HandleReport(view View, id PollID, report Report) {
+	g.evidence.AddProof(report.Proof)
+	if report.chooseUnsignedFence(&view.Durable.Election.Origin) != "" {
+		g.unsignedReport = report
+	}
+	if index := slices.IndexFunc(g.polls, func(p poll) bool { return p.id == id }); index >= 0 {
+		g.polls[index].pendingCount--
+	}
+}
+
+// Advance re-evaluates the state, and starts the polls that are due.
+func (g *Guard) Advance(view View, effects Effects) {
+	if g.isCheckDue && !view.HasBeenCurrent {
+		g.startPoll(view, effects, poll{isComplete: true}) // It does not queue behind a poll that waits for a silent member.
+	}
+	g.isCheckDue = false
+	g.hasReadStore = g.hasReadStore || g.evidence.HasReadStore(view.Durable)
+	g.hasCheckedReads = g.hasCheckedReads || g.hasReadStore
+	if view.Now-g.idleSince >= PollInterval && (view.IsVoter || !g.hasReadStore) && !slices.ContainsFunc(g.polls, func(p poll) bool { return p.isPeriodic }) {
+		g.startPoll(view, effects, poll{isPeriodic: true, isComplete: !g.hasCheckedReads || view.IsVoter && !view.HasBeenCurrent})
+	}
+	g.polls = slices.DeleteFunc(g.polls, func(p poll) bool { return g.finishPoll(view, p) })
+	if view.HasBeenCurrent { // Its history has a working primary, so an election changes nothing that a poll could prevent.
+		g.checkedContactCount = len(g.contactIDs)
+	}
+
+	storeID := g.chooseFence(view.Durable)
+	switch {
+	case storeID != "":
+		g.state = Superseded
+	case g.hasCheckedAll || view.HasBeenCurrent:
+		g.state = Current
+	default:
+		g.state = Unchecked
+	}
+	if storeID != "" && (view.IsVoter || g.isNeeded) && !g.isFenced {
+		g.isFenced = true
+		effects.Fence(storeID)
+	}
+}
+
+// chooseFence returns the argument for Effects.Fence if the history of state is replaced, or else "" (G2, G3).
+func (g *Guard) chooseFence(state *shard.DurableState) string {
+	origin, record := &state.Election.Origin, &g.evidence.Record
+	if state.IsSuperseded() { // It has promised an epoch in which it cannot vote.
+		return shard.FormatSupersededStoreID(state.PromisedEpoch)
+	}
+	if storeID := chooseFencedStoreID(origin, g.evidence.Proof.history); storeID != "" || state.FormatVersion >= shard.FormatVersion5 {
+		return storeID
+	}
+	if record.StoreID != state.StoreID && record.Primary != "" && record.PrimaryEpoch.Generation() > origin.Epoch.Generation() {
+		return shard.FormatSupersededStoreID(record.PrimaryEpoch)
+	}
+	return g.unsignedReport.chooseUnsignedFence(origin)
+}
+
+func (g *Guard) startPoll(view View, effects Effects, started poll) {
+	var memberIDs []string
+	for _, peer := range view.Peers {
+		if peer.ID == view.SelfID && g.lastPollID == 0 {
+			g.sampleIndex = len(memberIDs) * SampleSize // The nodes of a shard start with different samples.
+		} else if peer.ID != view.SelfID {
+			memberIDs = append(memberIDs, peer.ID)
+		}
+	}
+	if !started.isComplete {
+		memberIDs = TakeSample(memberIDs, &g.sampleIndex)
+	}
+	g.lastPollID++
+	started.id, started.pendingCount, started.contactCount = g.lastPollID, len(memberIDs), len(g.contactIDs)
+	g.polls = append(g.polls, started)
+	for _, id := range memberIDs {
+		effects.QueryHistory(started.id, id)
+	}
+}
+
+// finishPoll records the result of p if it has all its reports, and reports whether it has.
+func (g *Guard) finishPoll(view View, p poll) bool {
+	if p.pendingCount > 0 {
+		return false
+	}
+	if p.isComplete {
+		g.hasCheckedAll, g.checkedContactCount = true, max(g.checkedContactCount, p.contactCount)
+	}
+	if p.isPeriodic {
+		g.idleSince, g.hasCheckedReads = view.Now, g.hasCheckedReads || p.isComplete
+	}
+	return true
+}
+
+// TakeSample returns up to SampleSize of members, from *nextIndex on, and advances that. Repeated calls return each in turn.
+func TakeSample[Member any](members []Member, nextIndex *int) (sample []Member) {
+	for range min(len(members), SampleSize) {
+		sample = append(sample, members[*nextIndex%len(members)])
+		*nextIndex++
+	}
+	return sample
+}

@@ -1,0 +1,85 @@
+// Package lineage decides which history of a shard is current (G1 to G6 in docs/protocol.md).
+//
+// A forced failover starts a new history. HistoryID names one, and Compare orders two. A controller's
+// Signer certifies the recoveries and layouts that it stores, so that any node can pass them on.
+// Guard keeps a node of a replaced history from voting and serving, and ViewFilter chooses the layout that it follows.
+//
+// The package has no I/O, clock or goroutine. The simulator runs the same code as a node.
+package lineage
+
+import (
+	"cmp"
+	"strings"
+
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/shard"
+)
+
+// HistoryID identifies the history that a bootstrap or a recovery has started.
+type HistoryID struct {
+	OriginEpoch gtid.Epoch `json:"origin_epoch,omitempty"`
+	// StoreID names the store that started the history. A rebuild of the store does not change it.
+	StoreID string `json:"origin_store_id,omitempty"`
+}
+
+// IdentifyOrigin returns the history that origin starts.
+func IdentifyOrigin(origin shard.Origin) HistoryID { return HistoryID{origin.Epoch, origin.StoreID} }
+
+// IdentifyRecord returns the history of record, even before the voters have set its origin.
+func IdentifyRecord(record shard.Record) HistoryID {
+	if record.Origin != nil {
+		return IdentifyOrigin(*record.Origin)
+	}
+	return HistoryID{record.Epoch, record.StoreID}
+}
+
+// Generation counts the recoveries that precede the history.
+func (h HistoryID) Generation() uint64 { return h.OriginEpoch.Generation() }
+
+// Order is the result of Compare.
+type Order uint8
+
+// The relations of a local history to a remote one.
+const (
+	Same  Order = iota
+	Older       // A recovery has replaced the local history by the remote one.
+	Newer
+	Conflicting // Separate stores have started two histories of one generation.
+)
+
+// Compare orders histories by generation alone, because the epochs within one are drawn at random (G1).
+func Compare(local, remote HistoryID) Order {
+	switch {
+	case local == remote:
+		return Same
+	case local.Generation() < remote.Generation():
+		return Older
+	case local.Generation() > remote.Generation():
+		return Newer
+	}
+	return Conflicting
+}
+
+// CompareOrigins is Compare for the histories of two origins.
+func CompareOrigins(local, remote shard.Origin) Order {
+	return Compare(IdentifyOrigin(local), IdentifyOrigin(remote))
+}
+
+// Replaces reports whether the nodes of other must stop for h. Of two conflicting recoveries the one that started
+// later continues. The controllers' clocks decide only that: both histories stay on disk. Bootstraps have no order.
+func (h HistoryID) Replaces(other HistoryID) bool {
+	switch Compare(h, other) {
+	case Newer:
+		return true
+	case Conflicting:
+		return h.Generation() > 0 && cmp.Or(cmp.Compare(h.getStartTime(), other.getStartTime()), cmp.Compare(h.OriginEpoch, other.OriginEpoch)) > 0
+	default:
+		return false
+	}
+}
+
+// getStartTime returns the part of a store identity that follows the etcd cluster ID: its operation's start in 16 hexadecimal digits.
+func (h HistoryID) getStartTime() string {
+	_, startTime, _ := strings.Cut(h.StoreID, "-")
+	return startTime
+}
