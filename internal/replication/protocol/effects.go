@@ -70,7 +70,7 @@ type Effects interface {
 
 	// StartFeed starts shipping the log to a child, as a Shipper decides. If
 	// the log does not contain after, it calls HandleFeedFailure instead.
-	// An urgent feed bypasses the catch-up budget (T5).
+	// An urgent feed bypasses the catch-up budget (T5). It may ship at once: the last Publish shows the state that admitted it (T8).
 	StartFeed(id FeedID, mode Mode, after gtid.Position, isUrgent bool)
 	SendRefusal(FeedID, Refusal)
 	// CloseFeed closes the child's stream, after any refusal sent before.

@@ -16,6 +16,8 @@ type feed struct {
 	id FeedID
 	Subscription
 	isStarted bool
+	// start is the StartFeed that waits for the end of the step that has admitted the child.
+	start *feedStart
 	// isConflicting is true if the log lacks the child's. A primary says so
 	// once conflictRound is confirmed (T4).
 	isConflicting bool
@@ -25,6 +27,8 @@ type feed struct {
 	// chained is that of the last Ack.
 	chained gtid.Position
 }
+
+type feedStart struct{ isUrgent bool }
 
 // HandleSubscription takes a child's request for a stream.
 func (r *Replica) HandleSubscription(id FeedID, subscription Subscription) {
@@ -157,8 +161,17 @@ func (r *Replica) admitFeed(f *feed) {
 			r.recordProgress()
 			l.followers.reset(f.Child, r.takeRoundSample())
 		}
-		f.isStarted = true
-		r.effects.StartFeed(f.id, f.Mode, child, isUrgent)
+		f.isStarted, f.start = true, &feedStart{isUrgent}
+	}
+}
+
+// startAdmittedFeeds must follow publish, because a started feed may ship the published state at once (T8).
+func (r *Replica) startAdmittedFeeds() {
+	for _, f := range r.feeds {
+		if f.start != nil {
+			r.effects.StartFeed(f.id, f.Mode, f.Log.Position(), f.start.isUrgent)
+			f.start = nil
+		}
 	}
 }
 

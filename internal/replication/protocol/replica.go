@@ -253,6 +253,7 @@ func (r *Replica) advance() {
 		r.effects.SaveState(r.state)
 	}
 	r.publish()
+	r.startAdmittedFeeds()
 }
 
 func (r *Replica) dispatch(from string, message Message) {

@@ -22,6 +22,7 @@ type connection struct {
 	child, parent socket
 	subscriber    durability.Member
 	mode          protocol.Mode
+	epoch         gtid.Epoch
 	streamID      protocol.StreamID
 	feedID        protocol.FeedID
 
@@ -103,7 +104,7 @@ func (s *socket) receivePacket() {
 func (p *process) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
 	p.tracef(p.id, "  open stream=%d parent=%s mode=%d epoch=%d after=%s", id, parent, subscription.Mode, subscription.Epoch, subscription.Log.Position())
 	p.openedStreamCount++
-	c := &connection{streamID: id, subscriber: subscription.Child, mode: subscription.Mode}
+	c := &connection{streamID: id, subscriber: subscription.Child, mode: subscription.Mode, epoch: subscription.Epoch}
 	c.child = socket{node: p.node, process: p, peer: &c.parent, receive: c.child.receivePacket, reportClosed: func() {
 		p.tracef(p.id, "  stream=%d closed by parent=%s", id, parent)
 		p.replica.HandleStreamClosed(id)
@@ -155,6 +156,10 @@ func (p *process) CloseStream(id protocol.StreamID) {
 // StartFeed implements protocol.Effects.
 func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, _ bool) {
 	c := p.feeds[p.findFeed(id)]
+	// A real feed runs on its own goroutine, and may ship the published state at once.
+	if state := p.feedState; mode == protocol.ModeTail && state.LeaderEpoch != c.epoch || after.Sequence > state.Last {
+		p.failf("T8", "node=%s starts a feed with mode=%d epoch=%d after=%s, but has published leader_epoch=%d last=%d", p.id, mode, c.epoch, after, state.LeaderEpoch, state.Last)
+	}
 	cursor, err := peer.OpenFeedCursor(p.log, after)
 	if err != nil {
 		p.failFeed(c, err)
