@@ -14,6 +14,9 @@ type ChangeOptions struct {
 	// After is the last transaction that the caller has. If it is nil, the feed
 	// starts at the oldest transaction that a replica retains.
 	After *Token
+	// ClusterID, unless empty, is the cluster that issued After; another one refuses the feed. It is needed
+	// for a token that a cluster from before format version 3 issued before its upgrade to version 4.
+	ClusterID string
 	// Follow waits for new transactions. Otherwise the feed ends once it has all
 	// that were committed when it started.
 	Follow bool

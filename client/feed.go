@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
@@ -65,6 +66,8 @@ func (c *Client) ChangeLines(ctx context.Context, shard int, options ChangeOptio
 type feed struct {
 	ChangeOptions
 	shard *shard
+	// hasIssuedAfter says that After is from a reply of this cluster, and not from the caller.
+	hasIssuedAfter bool
 	// address is the replica that answered last.
 	address string
 	// connection is the feed's own, because BLOCK would delay other requests on it.
@@ -95,7 +98,7 @@ func (f *feed) run(ctx context.Context, batches chan<- []string) error {
 	} else if batch, err = f.fetchOldest(ctx); err != nil {
 		return err
 	}
-	for {
+	for f.hasIssuedAfter = f.After == nil; ; f.hasIssuedAfter = true {
 		if f.After = new(batch.next); len(batch.lines) > 0 {
 			select {
 			case batches <- batch.lines:
@@ -162,7 +165,15 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 	if f.After != nil {
 		command = append(command, "AFTER", f.After.String())
 	}
+	if f.ClusterID != "" {
+		command = append(command, "CLUSTER", f.ClusterID)
+	}
 	fields, err := routing.ParseArray(f.send(ctx, address, append(command, arguments...))[0], 3)
+	if f.hasIssuedAfter && f.ClusterID == "" && err != nil && strings.Contains(err.Error(), errorcode.AmbiguousTokenText) {
+		if f.ClusterID, err = f.readClusterID(ctx, address); err == nil {
+			return f.request(ctx, address, arguments...)
+		}
+	}
 	if err != nil {
 		return changeBatch{}, err
 	}
@@ -174,6 +185,16 @@ func (f *feed) request(ctx context.Context, address string, arguments ...string)
 	}
 	batch.lines, err = fields[2].AsStrSlice()
 	return batch, err
+}
+
+func (f *feed) readClusterID(ctx context.Context, address string) (string, error) {
+	info, err := f.send(ctx, address, []string{"INFO", "cluster"})[0].ToString()
+	_, rest, _ := strings.Cut(info, "cluster_id:")
+	id, _, _ := strings.Cut(rest, "\r")
+	if err == nil && id == "" {
+		err = fmt.Errorf("address=%s reports no cluster_id", address)
+	}
+	return id, err
 }
 
 func (f *feed) send(ctx context.Context, address string, commands ...[]string) []Reply {

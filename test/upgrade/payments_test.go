@@ -107,8 +107,17 @@ func (l *paymentLoad) verifyCluster(cluster *devcluster.Cluster) {
 	for index, token := range l.tokens {
 		group.Go(func() error {
 			receipt, err := connected.Transfer(l.ctx, buildPayment(index))
-			if err == nil && (!receipt.Duplicate || receipt.Token != token) {
+			// A token that other clusters have issued too is replaced by one that covers it.
+			isReplaced := token.Epoch.IsShared() && !receipt.Token.Epoch.IsShared() && receipt.Token.Sequence > token.Sequence
+			if err == nil && (!receipt.Duplicate || receipt.Token != token && !isReplaced) {
 				return fmt.Errorf("repeating payment index=%d gave receipt=%+v, expected a duplicate with token=%v", index, receipt, token)
+			}
+			if !isReplaced {
+				return err
+			}
+			stored, err := connected.Read(l.ctx, "HGET", buildPayment(index).Key, "gtid").ToString()
+			if err == nil && stored != token.GTID.String() {
+				return fmt.Errorf("payment index=%d has gtid=%s, expected token=%v", index, stored, token)
 			}
 			return err
 		})

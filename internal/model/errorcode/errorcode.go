@@ -52,6 +52,9 @@ const FinalSuffix = "; the decline is final for this payment_key"
 // FencedText follows TryAgain if a working primary refuses a write for its fence or deadline.
 const FencedText = "The write's fence was raised, or its deadline has passed; the request was not executed"
 
+// AmbiguousTokenText follows the token in the BadToken of one that other clusters have issued too.
+const AmbiguousTokenText = "names no cluster; read from the primary, or resume the feed with CLUSTER cluster_id"
+
 // Outcome is what an error reply says about its request.
 type Outcome int
 

@@ -22,3 +22,29 @@ func (e Epoch) ComputeOwnEpoch(historyID string) Epoch {
 func skipsSharedEpochs(previous, next Epoch) bool {
 	return previous.Generation() == next.Generation() && previous.IsShared() && next.getOffset() >= firstOwnOffset
 }
+
+// FindOwnSuccessor returns the set's first GTID after id that no other cluster has issued, if
+// id is of a shared epoch that the set has left. As a token, it covers id and names the cluster.
+func (s Set) FindOwnSuccessor(id GTID) (successor GTID, isFound bool) {
+	if id.Sequence == 0 || !id.Epoch.IsShared() {
+		return GTID{}, false
+	}
+	var previous GTID
+	for index := range len(s.earlier) + 1 {
+		switch next := s.getInterval(index); {
+		case next.end.Epoch <= id.Epoch || next.end.Epoch.IsShared():
+			previous = next.end
+		case next.firstEpoch.IsShared():
+			return next.end, true
+		default:
+			return GTID{Epoch: next.firstEpoch, Sequence: previous.Sequence + 1}, true
+		}
+	}
+	return GTID{}, false
+}
+
+// IsAmbiguous reports whether other clusters may have issued id too, and the set has unambiguous GTIDs since.
+func (s Set) IsAmbiguous(id GTID) bool {
+	_, isFound := s.FindOwnSuccessor(id)
+	return isFound
+}

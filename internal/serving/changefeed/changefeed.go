@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/writeset"
@@ -24,6 +25,8 @@ var (
 	ErrPurged = errors.New("is older than the retained log")
 	// ErrForeignToken means that the shard's history excludes a token.
 	ErrForeignToken = errors.New("is not in this shard's history")
+	// ErrAmbiguousToken means that other clusters have issued the same token.
+	ErrAmbiguousToken = errors.New(errorcode.AmbiguousTokenText)
 	// ErrBehind means that this replica does not know a token to be committed.
 	ErrBehind = errors.New("is ahead of this replica")
 )
@@ -33,6 +36,8 @@ type Request struct {
 	Shard int
 	// After is the last transaction to skip, or nil to start at the oldest one retained.
 	After *gtid.GTID
+	// IsClusterNamed says that the consumer has named this cluster as the issuer of After.
+	IsClusterNamed bool
 	// MaxCount bounds the transactions. The last one may exceed MaxSize, in bytes.
 	MaxCount, MaxSize int
 }
@@ -94,6 +99,9 @@ type reader struct {
 }
 
 func (r *reader) checkStart(history gtid.Set) error {
+	if !r.request.IsClusterNamed && history.IsAmbiguous(r.batch.Last) {
+		return ErrAmbiguousToken
+	}
 	if history.MayReach(r.batch.Last) {
 		return ErrBehind
 	}

@@ -161,7 +161,14 @@ func (e *execution) getLatestGTID() gtid.GTID {
 	return gtid.GTID{Epoch: e.gtid.Epoch, Sequence: e.gtid.Sequence - 1}
 }
 
+// writeToken replaces the id of an old transaction by a later one if it would be refused as ambiguous.
 func (e *execution) writeToken(id gtid.GTID) {
+	if id.Epoch.IsShared() && !e.gtid.Epoch.IsShared() && e.primary.GetHistory != nil {
+		var isFound bool
+		if id, isFound = e.primary.GetHistory().FindOwnSuccessor(id); !isFound {
+			id = e.getLatestGTID() // The first frame of this epoch is not applied yet.
+		}
+	}
 	e.reply.WriteBulk(gtid.Token{Shard: e.primary.Shard, GTID: id}.Append(e.shortStringBuffer[:0]))
 }
 

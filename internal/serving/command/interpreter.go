@@ -80,6 +80,8 @@ type Settings struct {
 	Shard int
 	// RequiresTimedKeys refuses a new payment unless its key ends in a UUIDv7.
 	RequiresTimedKeys bool
+	// GetHistory, if set, returns a recent committed history.
+	GetHistory func() gtid.Set
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
 	CheckSpace func() error
 	// PromotedAt is when the node became the primary, and PromotionFormatVersion the version that was active then.

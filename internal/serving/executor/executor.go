@@ -183,7 +183,10 @@ func New(options Options) *Executor {
 	limits := defaultLimits
 	limits.batchInterval = cmp.Or(options.BatchInterval, limits.batchInterval)
 	return &Executor{
-		settings:         command.Settings{Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace},
+		settings: command.Settings{
+			Shard: options.Shard, RequiresTimedKeys: options.RequiresTimedKeys, CheckSpace: options.CheckSpace,
+			GetHistory: func() gtid.Set { return options.Engine.Applied().History },
+		},
 		engine:           options.Engine,
 		createdAt:        time.Now(),
 		replicator:       options.Replicator,

@@ -24,8 +24,8 @@ const (
 	maxChangesTimeout   = time.Minute
 )
 
-// parseChanges parses: shard [AFTER token] [COUNT count] [BLOCK milliseconds].
-func parseChanges(operands [][]byte, ownShard int) (request changefeed.Request, timeout time.Duration, err error) {
+// parseChanges parses: shard [AFTER token] [CLUSTER cluster_id] [COUNT count] [BLOCK milliseconds].
+func parseChanges(operands [][]byte, ownShard int, clusterID string) (request changefeed.Request, timeout time.Duration, err error) {
 	request = changefeed.Request{Shard: ownShard, MaxCount: math.MaxInt}
 	if shard, ok := resp.ParseInteger(operands[0]); !ok || shard != int64(ownShard) {
 		return request, 0, fmt.Errorf("shard=%.32q is not this node's shard=%d", operands[0], ownShard)
@@ -43,12 +43,16 @@ func parseChanges(operands [][]byte, ownShard int) (request changefeed.Request, 
 				return request, 0, fmt.Errorf("token=%s %w: it is not from shard=%d", token, changefeed.ErrForeignToken, ownShard)
 			}
 			request.After = &token.GTID
+		case isKeyword(name, "cluster") && len(option) == 2:
+			if request.IsClusterNamed = string(value) == clusterID; !request.IsClusterNamed {
+				return request, 0, fmt.Errorf("a token of cluster_id=%.64q %w: this is cluster_id=%q", value, changefeed.ErrForeignToken, clusterID)
+			}
 		case isKeyword(name, "count") && isNumber:
 			request.MaxCount = int(number)
 		case isKeyword(name, "block") && isNumber:
 			timeout = time.Duration(min(number, maxChangesTimeout.Milliseconds())) * time.Millisecond
 		default:
-			return request, 0, fmt.Errorf("syntax error at option=%.32q: expected AFTER token, or COUNT or BLOCK with a non-negative integer", name)
+			return request, 0, fmt.Errorf("syntax error at option=%.32q: expected AFTER token, CLUSTER cluster_id, or COUNT or BLOCK with a non-negative integer", name)
 		}
 	}
 	return request, timeout, nil
@@ -57,7 +61,7 @@ func parseChanges(operands [][]byte, ownShard int) (request changefeed.Request, 
 // runChanges replies [next token, last committed token, [JSON, ...]].
 func runChanges(c *connection, operands [][]byte) {
 	options := &c.server.options
-	request, timeout, err := parseChanges(operands, options.Shard)
+	request, timeout, err := parseChanges(operands, options.Shard, options.ClusterID)
 	if errors.Is(err, changefeed.ErrForeignToken) {
 		c.router.refuse("token", errorcode.BadToken, "%v", err)
 		return
@@ -84,7 +88,7 @@ func runChanges(c *connection, operands [][]byte) {
 	switch {
 	case errors.Is(err, changefeed.ErrPurged):
 		c.router.refuse("token", errorcode.Purged, "%v", err)
-	case errors.Is(err, changefeed.ErrForeignToken):
+	case errors.Is(err, changefeed.ErrForeignToken), errors.Is(err, changefeed.ErrAmbiguousToken):
 		c.router.refuse("token", errorcode.BadToken, "%v", err)
 	case errors.Is(err, changefeed.ErrBehind):
 		c.router.refuse("stale", errorcode.Stale, "%v", err)

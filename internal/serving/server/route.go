@@ -197,7 +197,7 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return false
 	}
 	history := r.getView().history
-	if history.MayContain(token.GTID) {
+	if history.MayContain(token.GTID) && !history.IsAmbiguous(token.GTID) {
 		return true
 	}
 	isDecided := func() bool {
@@ -213,6 +213,10 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		}
 	}
 	r.getView().history = history
+	if history.IsAmbiguous(token.GTID) {
+		r.refuse("token", errorcode.BadToken, "token=%s %s", token, errorcode.AmbiguousTokenText)
+		return false
+	}
 	if !history.MayContain(token.GTID) {
 		r.refuse("token", errorcode.Generic, "token=%s is not in this shard's history", token)
 		return false
