@@ -11,18 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cascade/client"
-	"example.com/cascade/internal/control/adminapi"
-	"example.com/cascade/internal/model/config"
 )
 
 const changesBufferSize = 256 << 10
 
 // changesCommand holds the flags of `cascade changes`.
 type changesCommand struct {
-	admin                   *adminFlags
-	client                  client.Options
-	afterText, passwordFile string
-	isFollowing             bool
+	*clientFlags
+	afterText, clusterID string
+	isFollowing          bool
 }
 
 func newChangesCommand() *cobra.Command {
@@ -33,21 +30,18 @@ func newChangesCommand() *cobra.Command {
 		Long: `Print one JSON line for each committed transaction, in order, starting at the
 oldest one that the shard retains. To resume, pass the last line's token as
 --after. The command reads from a replica, and continues on another one without
-a gap or a repeat if that fails.`,
+a gap or a repeat if that fails. A read-only account suffices.`,
 		Example: `  cascade changes 0 --dir demo
   cascade changes 7 --address 10.0.0.1:7000 --ca-file ca.crt --user-password-file app.password --after 7:3:81234 --follow`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return c.run(command, arguments[0]) },
 	}
-	c.admin = addAdminFlags(command)
+	c.clientFlags = addClientFlags(command, 5*time.Minute)
 	flags := command.Flags()
 	flags.StringVar(&c.afterText, "after", "", "start after this `token` (default: at the oldest retained transaction)")
+	flags.StringVar(&c.clusterID, "cluster-id", "", "`id` of the cluster that issued --after, if that token is too old to show it")
 	flags.BoolVar(&c.isFollowing, "follow", false, "wait for new transactions until interrupted")
-	flags.StringSliceVar(&c.client.Addresses, "address", nil, "client `addresses` of some nodes, in place of --dir or --controller")
 	flags.StringVar(&c.client.Region, "region", "", "`region` whose replicas to prefer (default: the voters')")
-	flags.StringVar(&c.client.Username, "user", config.DefaultUser, "client account `name`; a read-only one suffices")
-	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with that account's password (default: the one in --dir)")
-	flags.DurationVar(&c.client.RetryTimeout, "retry-timeout", 5*time.Minute, "how long no replica may answer before the command fails")
 	return command
 }
 
@@ -56,7 +50,7 @@ func (c *changesCommand) run(command *cobra.Command, shardText string) error {
 	if err != nil {
 		return fmt.Errorf("shard=%q: expected a number", shardText)
 	}
-	options := client.ChangeOptions{Follow: c.isFollowing}
+	options := client.ChangeOptions{Follow: c.isFollowing, ClusterID: c.clusterID}
 	if command.Flags().Changed("after") {
 		token, err := client.ParseToken(c.afterText)
 		if err != nil {
@@ -82,37 +76,4 @@ func (c *changesCommand) run(command *cobra.Command, shardText string) error {
 		}
 	}
 	return nil
-}
-
-func (c *changesCommand) connect(ctx context.Context) (_ *client.Client, err error) {
-	if len(c.client.Addresses) == 0 {
-		c.client.Addresses, err = c.listAddresses(ctx)
-	}
-	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.client, c.passwordFile)); err != nil {
-		return nil, err
-	}
-	return client.Connect(ctx, c.client)
-}
-
-// listAddresses prefers the cluster file, which needs no controller and no operator account.
-func (c *changesCommand) listAddresses(ctx context.Context) (addresses []string, err error) {
-	if c.admin.directory != "" {
-		cluster, err := c.admin.loadCluster()
-		if err != nil {
-			return nil, err
-		}
-		for _, node := range cluster.Nodes {
-			addresses = append(addresses, node.Client.Address)
-		}
-		return addresses, nil
-	}
-	urls, httpClient, err := c.admin.resolveControllers()
-	if err != nil {
-		return nil, err
-	}
-	status, err := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}).GetShardStatus(ctx, 0)
-	for _, node := range status.Nodes {
-		addresses = append(addresses, node.Address)
-	}
-	return addresses, err
 }

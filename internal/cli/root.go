@@ -57,6 +57,7 @@ func NewRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newEventsCommand(),
 		newChangesCommand(),
+		newWriteCommand(),
 		newVerifyCommand(),
 		newReparentCommand(),
 		newSwitchoverCommand(),

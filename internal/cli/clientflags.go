@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cascade/client"
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/model/config"
+)
+
+// clientFlags are those of a command that connects to the nodes as a client.
+type clientFlags struct {
+	admin        *adminFlags
+	client       client.Options
+	passwordFile string
+}
+
+func addClientFlags(command *cobra.Command, retryTimeout time.Duration) *clientFlags {
+	c, flags := &clientFlags{admin: addAdminFlags(command)}, command.Flags()
+	flags.StringSliceVar(&c.client.Addresses, "address", nil, "client `addresses` of some nodes, in place of --dir or --controller")
+	flags.StringVar(&c.client.Username, "user", config.DefaultUser, "client account `name`")
+	flags.StringVar(&c.passwordFile, "user-password-file", "", "`file` with that account's password (default: the one in --dir)")
+	flags.DurationVar(&c.client.RetryTimeout, "retry-timeout", retryTimeout, "how long no node may answer before the command fails")
+	return c
+}
+
+func (c *clientFlags) connect(ctx context.Context) (_ *client.Client, err error) {
+	if len(c.client.Addresses) == 0 {
+		c.client.Addresses, err = c.listAddresses(ctx)
+	}
+	if err := errors.Join(err, c.admin.resolveClientCredentials(&c.client, c.passwordFile)); err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, c.client)
+}
+
+// listAddresses prefers the cluster file, which needs no controller and no operator account.
+func (c *clientFlags) listAddresses(ctx context.Context) (addresses []string, err error) {
+	if c.admin.directory != "" {
+		cluster, err := c.admin.loadCluster()
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range cluster.Nodes {
+			addresses = append(addresses, node.Client.Address)
+		}
+		return addresses, nil
+	}
+	urls, httpClient, err := c.admin.resolveControllers()
+	if err != nil {
+		return nil, err
+	}
+	status, err := adminapi.NewClient(adminapi.Options{URLs: urls, HTTPClient: httpClient}).GetShardStatus(ctx, 0)
+	for _, node := range status.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses, err
+}
