@@ -41,8 +41,9 @@ machine, adding --host: it starts that machine's processes and injects their fau
 
 const benchExamples = `  cascade bench --dir D --rate 40000
   cascade bench churn --dir D --report churn.json
+  cascade bench churn --dir D --atomic-rate 1000 --large-write-rate 1
   cascade bench gray --dir D --seed 1 --start 2030-01-01T12:00:00Z --host db1
-  cascade bench capacity --dir D --operation set --value-size 100000 --accounts 1000
+  cascade bench capacity --dir D --operation set --value-size 100000 --accounts 1000 --user maintenance
   cascade bench --dir D --connections 10000 --batch-size 1 --rate 40000`
 
 // benchCommand holds the flags of `cascade bench`.
@@ -80,7 +81,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&c.zone, "zone", "", "connect through the emulated links of this dev cluster `zone` (default: directly)")
 	flags.StringVar(&c.options.Client.Region, "region", "", "`region` for --operation token-read (default: the voters')")
 	flags.IntSliceVar(&c.options.Shards, "shards", nil, "`indexes` of the shards to load (default: all)")
-	flags.StringVar((*string)(&c.options.Operation), "operation", "payment", "payment, get, set or token-read")
+	flags.StringVar((*string)(&c.options.Operation), "operation", "payment", "payment, get, token-read, or set, which needs the role read_write")
 	flags.IntVar(&c.options.AccountCount, "accounts", 1_000_000, "accounts or keys per shard; cold has its own default")
 	flags.IntVar(&c.options.ValueSize, "value-size", 100, "`bytes` per value for get, set and token-read")
 	flags.Uint64Var(&c.options.Seed, "seed", 0, "seed of the payments and faults; use each once per cluster (default: random)")
@@ -91,6 +92,8 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&c.schedule.Duration, "duration", 0, "measured time (default 10s; churn: 600s)")
 	flags.DurationVar(&c.schedule.Warmup, "warmup", 2*time.Second, "unmeasured time before each run")
 	flags.Float64Var(&c.schedule.TokenReadRate, "token-reads", 1000, "token reads per second over all readers")
+	flags.Float64Var(&c.schedule.AtomicRate, "atomic-rate", 0, "further ATOMIC transactions per second and shard, each with a condition and two payments")
+	flags.Float64Var(&c.schedule.LargeWriteRate, "large-write-rate", 0, "further such transactions per second and shard that also write 768 KiB")
 	flags.DurationVar(&c.churn.ReparentInterval, "reparent-interval", time.Second, "churn: time between re-parents, or 0 for none")
 	flags.IntVar(&c.churn.SwitchoverCount, "switchovers", 0, "churn: number of switchovers (default: one per 60 s)")
 	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn, gray: number of faults (default: one per 30 s)")

@@ -103,6 +103,7 @@ type stream struct {
 	shard     int
 	source    source
 	generator *load.Generator
+	chains    map[TransactionKind][]*chain
 }
 
 // Bench sends load to a cluster and remembers what was acknowledged. Its
@@ -112,7 +113,7 @@ type Bench struct {
 	client      *client.Client
 	stockClient paymentSender // Nil with LibraryCascade.
 	streams     []stream
-	mismatches  mismatchLog // Of token reads.
+	mismatches  mismatchLog // Of token reads and transactions.
 
 	logMutex sync.Mutex
 }
@@ -195,11 +196,17 @@ func (b *Bench) prepareStreams(ctx context.Context) error {
 		if shard < 0 || shard >= shardCount || b.findStream(shard) != nil {
 			return fmt.Errorf("shard=%d is repeated or not below shard_count=%d", shard, shardCount)
 		}
-		source, err := b.newSource(ctx, shard)
+		// One slot per shard, because any two accounts may meet in a payment.
+		hashTag, err := b.findUnusedHashTag(ctx, shard)
+		if err != nil {
+			return fmt.Errorf("choose a hash tag on shard=%d: %w", shard, err)
+		}
+		seed := load.Hash(b.options.Seed, uint64(shard))
+		source, err := b.newSource(hashTag, seed)
 		if err != nil {
 			return err
 		}
-		b.streams = append(b.streams, stream{shard: shard, source: source, generator: &load.Generator{
+		b.streams = append(b.streams, stream{shard: shard, source: source, chains: b.newChains(hashTag, seed), generator: &load.Generator{
 			Stream:       shard,
 			MaxBatchSize: b.options.MaxBatchSize,
 			// Many shards at the default tick would spend the cores on wake-ups.
@@ -230,13 +237,7 @@ func (b *Bench) findUnusedHashTag(ctx context.Context, shard int) (string, error
 	}
 }
 
-func (b *Bench) newSource(ctx context.Context, shard int) (source, error) {
-	// One slot per shard, because any two accounts may meet in a payment.
-	hashTag, err := b.findUnusedHashTag(ctx, shard)
-	if err != nil {
-		return nil, fmt.Errorf("choose a hash tag on shard=%d: %w", shard, err)
-	}
-	seed := load.Hash(b.options.Seed, uint64(shard))
+func (b *Bench) newSource(hashTag string, seed uint64) (source, error) {
 	switch b.options.Operation {
 	case OperationPayment:
 		payments := newLedger(b.client, hashTag, seed, &b.options)

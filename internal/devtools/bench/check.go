@@ -24,6 +24,8 @@ type Check struct {
 	PaymentCount int `json:"payments"`
 	RecordCount  int `json:"records"`
 	KeyCount     int `json:"keys"`
+	// TransactionCount ATOMIC requests have each had their effect once.
+	TransactionCount int `json:"transactions"`
 	// ReplicaCount nodes have their primary's checksum. It is 0 without Admin.
 	ReplicaCount int     `json:"replicas"`
 	Seconds      float64 `json:"seconds"`
@@ -31,8 +33,8 @@ type Check struct {
 
 // String returns a one-line summary.
 func (c Check) String() string {
-	return fmt.Sprintf("%d payments (%d read back), %d keys and %d replicas verified in %.1f s",
-		c.PaymentCount, c.RecordCount, c.KeyCount, c.ReplicaCount, c.Seconds)
+	return fmt.Sprintf("%d payments (%d read back), %d transactions, %d keys and %d replicas verified in %.1f s",
+		c.PaymentCount, c.RecordCount, c.TransactionCount, c.KeyCount, c.ReplicaCount, c.Seconds)
 }
 
 // Check verifies the record and token of every acknowledged payment, every
@@ -47,6 +49,9 @@ func (b *Bench) Check(ctx context.Context) (Check, error) {
 	var mutex sync.Mutex
 	err := b.forEachStream(ctx, func(ctx context.Context, stream stream) error {
 		check, err := stream.source.check(ctx, stream.generator.SentCount())
+		if err == nil {
+			check.TransactionCount, err = stream.checkChains(ctx)
+		}
 		if err == nil && b.options.Admin != nil {
 			check.ReplicaCount, err = b.compareReplicas(ctx, stream.shard)
 		}
@@ -54,6 +59,7 @@ func (b *Bench) Check(ctx context.Context) (Check, error) {
 		defer mutex.Unlock()
 		total.PaymentCount += check.PaymentCount
 		total.RecordCount += check.RecordCount
+		total.TransactionCount += check.TransactionCount
 		total.KeyCount += check.KeyCount
 		total.ReplicaCount += check.ReplicaCount
 		return err

@@ -22,7 +22,7 @@ func TestCheckOnRealCluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(bench.Close)
-		result, err := bench.Run(t.Context(), Schedule{Rate: 1000, Duration: 300 * time.Millisecond, TokenReadRate: 100})
+		result, err := bench.Run(t.Context(), Schedule{Rate: 1000, Duration: 300 * time.Millisecond, TokenReadRate: 100, AtomicRate: 100, LargeWriteRate: 5})
 		if err != nil || result.FailedCount != 0 || result.Latency.Count == 0 {
 			t.Fatalf("Run = %v, %v; last_error=%s", result.Result, err, result.LastError)
 		}
@@ -34,7 +34,7 @@ func TestCheckOnRealCluster(t *testing.T) {
 	} {
 		t.Run("accepts "+string(operation), func(t *testing.T) {
 			check, err := runBench(t, operation, user).Check(t.Context())
-			if err != nil || check.KeyCount != 1000 || check.ReplicaCount != len(cluster.Config.Nodes) {
+			if err != nil || check.KeyCount != 1000 || check.TransactionCount == 0 || check.ReplicaCount != len(cluster.Config.Nodes) {
 				t.Errorf("Check = %v, %v; expected every key and replica", check, err)
 			}
 		})
@@ -46,8 +46,10 @@ func TestCheckOnRealCluster(t *testing.T) {
 		}
 	}
 	corruptions := map[string]func(*testing.T, *ledger){
-		"a lost payment":  func(t *testing.T, l *ledger) { write(t, l, "DEL", l.buildPayment(7).Key) },
-		"a wrong balance": func(t *testing.T, l *ledger) { write(t, l, "INCRBY", l.formatAccountKey(999), "1") },
+		"a lost payment":     func(t *testing.T, l *ledger) { write(t, l, "DEL", l.buildPayment(7).Key) },
+		"a wrong balance":    func(t *testing.T, l *ledger) { write(t, l, "INCRBY", l.formatAccountKey(999), "1") },
+		"a lost transaction": func(t *testing.T, l *ledger) { write(t, l, "HINCRBY", "t:"+l.hashTag+":atomic0:state", "count", "-1") },
+		"a lost large write": func(t *testing.T, l *ledger) { write(t, l, "DEL", "t:"+l.hashTag+":large0:data") },
 		// A payment cannot execute again, so the acknowledged token is changed instead.
 		"a payment that moved in the history": func(t *testing.T, l *ledger) {
 			receipt, err := l.client.Transfer(t.Context(), l.buildPayment(7))

@@ -60,6 +60,11 @@ func (r *Result) WriteText(output io.Writer) error {
 	if r.LastError != "" {
 		printf("last error: %s", r.LastError)
 	}
+	for _, transactions := range r.Transactions {
+		if printf("%s transactions: %s", transactions.Kind, transactions.Result); transactions.LastError != "" {
+			printf("last error: %s", transactions.LastError)
+		}
+	}
 	r.printEvents(printf)
 	if len(r.LateCauses) > 0 {
 		printf("\nCAUSE\tPERIODS\tLATE\tLONGEST WAIT MS")

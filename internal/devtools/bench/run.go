@@ -40,6 +40,8 @@ type Schedule struct {
 	Start time.Time
 	// TokenReadRate is the total rate of token reads on the readers.
 	TokenReadRate float64
+	// AtomicRate and LargeWriteRate are the rates of each TransactionKind per shard, beside Rate.
+	AtomicRate, LargeWriteRate float64
 	// EchoHosts are machines that run RunMachine, and get a plain echo beside the load.
 	EchoHosts []string
 	// Churn, unless nil, rearranges and disrupts the cluster during the run.
@@ -49,7 +51,8 @@ type Schedule struct {
 // Result describes one run.
 type Result struct {
 	load.Result
-	TokenReads []RegionReads `json:"token_reads,omitempty"`
+	Transactions []Transactions `json:"transactions,omitempty"`
+	TokenReads   []RegionReads  `json:"token_reads,omitempty"`
 	// Events holds the planned disruptions and every other change of primary.
 	Events     []Event     `json:"events,omitempty"`
 	LateCauses []LateCause `json:"late_causes,omitempty"`
@@ -67,11 +70,12 @@ type Run struct {
 	recorder *load.Recorder
 	monitor  *monitor // Nil without Options.Admin.
 	// churner and reparenter are nil without Schedule.Churn.
-	churner    *churner
-	reparenter *reparenter
-	churnErr   error
-	regions    []regionRun
-	echoes     []*load.Recorder // Parallel to Schedule.EchoHosts.
+	churner      *churner
+	reparenter   *reparenter
+	churnErr     error
+	regions      []regionRun
+	transactions []transactionRun
+	echoes       []*load.Recorder // Parallel to Schedule.EchoHosts.
 
 	stop      context.CancelFunc
 	stopTime  chan time.Time
@@ -100,9 +104,9 @@ func (b *Bench) Run(ctx context.Context, schedule Schedule) (Result, error) {
 
 // Start sends load in the background. The caller must call Stop.
 func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
-	if min(schedule.Rate, schedule.TokenReadRate) < 0 || min(schedule.Warmup, schedule.Duration) < 0 || schedule.PipelineDepth < 0 {
-		return nil, fmt.Errorf("rate=%g, token_read_rate=%g, warmup=%s, duration=%s and pipeline_depth=%d must not be negative",
-			schedule.Rate, schedule.TokenReadRate, schedule.Warmup, schedule.Duration, schedule.PipelineDepth)
+	if min(schedule.Rate, schedule.TokenReadRate, schedule.AtomicRate, schedule.LargeWriteRate) < 0 || min(schedule.Warmup, schedule.Duration) < 0 || schedule.PipelineDepth < 0 {
+		return nil, fmt.Errorf("rate=%g, token_read_rate=%g, atomic_rate=%g, large_write_rate=%g, warmup=%s, duration=%s and pipeline_depth=%d must not be negative",
+			schedule.Rate, schedule.TokenReadRate, schedule.AtomicRate, schedule.LargeWriteRate, schedule.Warmup, schedule.Duration, schedule.PipelineDepth)
 	}
 	schedule.Duration = cmp.Or(schedule.Duration, unlimitedDuration)
 	r := &Run{bench: b, schedule: schedule, stopTime: make(chan time.Time, 1)}
@@ -126,6 +130,8 @@ func (b *Bench) Start(ctx context.Context, schedule Schedule) (*Run, error) {
 		r.senders.Go(func() { r.sendLoad(ctx, scheduleCtx, stream) })
 	}
 	r.observers.Go(func() { r.logProgress(scheduleCtx) })
+	r.startTransactions(ctx, scheduleCtx, TransactionSmall, schedule.AtomicRate)
+	r.startTransactions(ctx, scheduleCtx, TransactionLarge, schedule.LargeWriteRate)
 	r.startEchoes(scheduleCtx)
 	if r.monitor != nil {
 		r.observers.Go(func() { r.monitor.poll(scheduleCtx, r.recorder.Start()) })
@@ -247,6 +253,10 @@ func (r *Run) Stop() Result {
 	for _, region := range r.regions {
 		region.recorder.Truncate(stopTime)
 		result.TokenReads = append(result.TokenReads, summarizeRegionReads(region.name, region.readerCount, region.recorder.Summarize(0)))
+	}
+	for _, run := range r.transactions {
+		run.recorder.Truncate(stopTime)
+		result.Transactions = append(result.Transactions, Transactions{run.kind, run.recorder.Summarize(run.rate * float64(len(r.bench.streams)))})
 	}
 	var planned []Event
 	if r.churner != nil {
