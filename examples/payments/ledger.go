@@ -34,8 +34,7 @@ var (
 
 // database is the part of *client.Client that the ledger uses.
 type database interface {
-	Transfer(ctx context.Context, payment client.Payment) (client.Receipt, error)
-	Write(ctx context.Context, command ...string) (client.Reply, client.Token)
+	ExecuteAtomic(ctx context.Context, transaction client.Atomic) (client.AtomicResult, error)
 	Read(ctx context.Context, command ...string) client.Reply
 	ReadAfter(ctx context.Context, token client.Token, command ...string) client.Reply
 }
@@ -73,9 +72,10 @@ type ledger struct {
 	books    []string
 }
 
-func (l *ledger) write(ctx context.Context, command ...string) (client.Token, error) {
-	reply, token := l.database.Write(ctx, command...)
-	return token, reply.Error()
+// execute runs commands as one transaction, and returns its token. If its payment has been made before, none of them runs.
+func (l *ledger) execute(ctx context.Context, commands ...[]string) (token string, err error) {
+	result, err := l.database.ExecuteAtomic(ctx, client.Atomic{Commands: commands})
+	return result.Token.String(), err
 }
 
 func (l *ledger) checkAccountName(target account) error {
@@ -101,15 +101,14 @@ func (l *ledger) openAccount(ctx context.Context, target account, balance int64)
 	if err := l.checkAccountName(target); err != nil {
 		return err
 	}
-	if _, err := l.write(ctx, "SETNX", formatKey(target.Book, "clearing"), "0"); err != nil {
-		return err
-	}
-	_, err := l.write(ctx, "SETNX", target.formatBalanceKey(), strconv.FormatInt(balance, 10))
+	_, err := l.execute(ctx,
+		[]string{"SETNX", formatKey(target.Book, "clearing"), "0"},
+		[]string{"SETNX", target.formatBalanceKey(), strconv.FormatInt(balance, 10)})
 	return err
 }
 
-// submitPayment first records the payment as pending. From then on it is
-// completed even if this process crashes. Repeating the call is safe.
+// submitPayment is one transaction within a book. Between books, the debit also records the payment
+// as pending, so that it is completed even if this process crashes. Repeating the call is safe.
 func (l *ledger) submitPayment(ctx context.Context, p payment) (receipt, error) {
 	if p.Amount <= 0 || p.From == p.To {
 		return receipt{}, fmt.Errorf("%w: amount=%d must be positive and the accounts must differ", errInvalid, p.Amount)
@@ -126,59 +125,41 @@ func (l *ledger) submitPayment(ctx context.Context, p payment) (receipt, error) 
 			return receipt{}, wrapNotFound(err, party)
 		}
 	}
-	if _, err := l.addEntry(ctx, formatKey(p.From.Book, "pending"), p); err != nil {
-		return receipt{}, err
-	}
-	return l.completePayment(ctx, p)
-}
-
-// completePayment runs every step of a pending payment. Each is idempotent.
-func (l *ledger) completePayment(ctx context.Context, p payment) (result receipt, err error) {
-	err = l.moveMoney(ctx, p)
-	if err == nil {
-		result.FromToken, err = l.addEntry(ctx, p.From.formatStatementKey(), p)
-	}
-	if err == nil {
-		result.ToToken, err = l.addEntry(ctx, p.To.formatStatementKey(), p)
-	}
-	if err != nil && !isDeclined(err) {
-		return receipt{}, err
-	}
-	if _, err := l.write(ctx, "ZREM", formatKey(p.From.Book, "pending"), encodePayment(p)); err != nil {
-		return receipt{}, err
-	}
-	return result, err
-}
-
-// moveMoney is one transfer within a book, and two between books.
-func (l *ledger) moveMoney(ctx context.Context, p payment) error {
 	// The memo makes a reused ID with another recipient a conflict.
 	debit := client.Payment{
 		Key: formatKey(p.From.Book, "payment", p.ID), From: p.From.formatBalanceKey(), To: p.To.formatBalanceKey(),
 		Amount: p.Amount, Memo: encodePayment(p),
 	}
 	if p.From.Book == p.To.Book {
-		_, err := l.database.Transfer(ctx, debit)
-		return err
+		token, err := l.execute(ctx, debit.Command(), p.buildEntry(p.From.formatStatementKey()), p.buildEntry(p.To.formatStatementKey()))
+		return receipt{token, token}, err
 	}
-	// A clearing balance is the book's net position, which may be negative.
-	credit := debit
-	credit.MinBalance = math.MinInt64
 	debit.To = formatKey(p.From.Book, "clearing")
-	credit.Key, credit.From = formatKey(p.To.Book, "credit", p.From.Book, p.ID), formatKey(p.To.Book, "clearing")
-	if _, err := l.database.Transfer(ctx, debit); err != nil {
-		return err
+	if _, err := l.execute(ctx, debit.Command(), p.buildEntry(formatKey(p.From.Book, "pending"))); err != nil {
+		return receipt{}, err
 	}
-	_, creditErr := l.database.Transfer(ctx, credit)
-	err := creditErr
-	if errors.Is(creditErr, client.ErrDeclined) {
-		err = l.refundPayment(ctx, p)
+	return l.completePayment(ctx, p)
+}
+
+// completePayment credits or refunds a payment whose debit is made. Each step is safe to repeat.
+func (l *ledger) completePayment(ctx context.Context, p payment) (result receipt, err error) {
+	// A clearing balance is the book's net position, which may be negative.
+	credit := client.Payment{
+		Key: formatKey(p.To.Book, "credit", p.From.Book, p.ID), From: formatKey(p.To.Book, "clearing"), To: p.To.formatBalanceKey(),
+		Amount: p.Amount, Memo: encodePayment(p), MinBalance: math.MinInt64,
 	}
-	if err != nil {
-		// The cause is not wrapped: while the money is in the clearing account, the payment must stay pending.
-		return fmt.Errorf("credit or refund payment id=%s to book=%s: %s", p.ID, p.To.Book, err.Error())
+	result.ToToken, err = l.execute(ctx, credit.Command(), p.buildEntry(p.To.formatStatementKey()))
+	if err == nil {
+		result.FromToken, err = l.execute(ctx, p.buildEntry(p.From.formatStatementKey()), p.buildCompletion())
+		return result, err
 	}
-	return creditErr
+	if decline := err; errors.Is(decline, client.ErrDeclined) {
+		if err = l.refundPayment(ctx, p); err == nil {
+			return receipt{}, decline
+		}
+	}
+	// The cause is not wrapped: while the money is in the clearing account, the payment is not declined.
+	return receipt{}, fmt.Errorf("credit or refund payment id=%s to book=%s: %s", p.ID, p.To.Book, err.Error())
 }
 
 // refundPayment returns the debit. A decline is final, so only then is it safe to try the next key.
@@ -186,7 +167,7 @@ func (l *ledger) refundPayment(ctx context.Context, p payment) error {
 	refund := client.Payment{From: formatKey(p.From.Book, "clearing"), To: p.From.formatBalanceKey(), Amount: p.Amount, MinBalance: math.MinInt64}
 	for attempt := 1; ; attempt++ {
 		refund.Key = formatKey(p.From.Book, "refund", strconv.Itoa(attempt), p.ID)
-		_, err := l.database.Transfer(ctx, refund)
+		_, err := l.execute(ctx, refund.Command(), p.buildCompletion())
 		if !errors.Is(err, client.ErrDeclined) || attempt == maxRefundCount {
 			return err
 		}
@@ -206,7 +187,7 @@ func (l *ledger) recoverPayments(ctx context.Context, submittedBefore time.Time)
 				"-inf", formatScore(submittedBefore), "BYSCORE", "LIMIT", strconv.Itoa(skippedCount), strconv.Itoa(pageSize)))
 			failures, hasMore = append(failures, err), len(pending) == pageSize
 			for _, p := range pending {
-				if _, err := l.completePayment(ctx, p); err != nil && !isDeclined(err) {
+				if _, err := l.completePayment(ctx, p); err != nil && !errors.Is(err, client.ErrDeclined) {
 					failures, skippedCount = append(failures, err), skippedCount+1
 				}
 			}
@@ -226,15 +207,14 @@ func (l *ledger) getStatement(ctx context.Context, target account, token client.
 	return decodePayments(l.database.ReadAfter(ctx, token, "ZRANGE", target.formatStatementKey(), "0", strconv.Itoa(pageSize-1), "REV"))
 }
 
-// addEntry adds p to a sorted set that is ordered by time. A repeated call keeps the first time.
-func (l *ledger) addEntry(ctx context.Context, key string, p payment) (token string, err error) {
-	written, err := l.write(ctx, "ZADD", key, "NX", formatScore(time.Now()), encodePayment(p))
-	return written.String(), err
+// buildEntry returns the command that adds p to a sorted set that is ordered by time. A repetition keeps the first time.
+func (p payment) buildEntry(key string) []string {
+	return []string{"ZADD", key, "NX", formatScore(time.Now()), encodePayment(p)}
 }
 
-// isDeclined excludes client.ErrExpired: that debit may have been made, so its payment stays pending.
-func isDeclined(err error) bool {
-	return errors.Is(err, client.ErrDeclined) || errors.Is(err, client.ErrConflict)
+// buildCompletion returns the command after which p is no longer pending.
+func (p payment) buildCompletion() []string {
+	return []string{"ZREM", formatKey(p.From.Book, "pending"), encodePayment(p)}
 }
 
 func wrapNotFound(err error, target account) error {

@@ -14,8 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/valkey-io/valkey-go"
-
 	"example.com/cascade/client"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
@@ -32,18 +30,11 @@ type crashingDatabase struct {
 
 var errCrashed = errors.New("the service has crashed")
 
-func (d *crashingDatabase) Transfer(ctx context.Context, p client.Payment) (client.Receipt, error) {
+func (d *crashingDatabase) ExecuteAtomic(ctx context.Context, transaction client.Atomic) (client.AtomicResult, error) {
 	if d.remainingCount--; d.remainingCount < 0 {
-		return client.Receipt{}, errCrashed
+		return client.AtomicResult{}, errCrashed
 	}
-	return d.Client.Transfer(ctx, p)
-}
-
-func (d *crashingDatabase) Write(ctx context.Context, command ...string) (client.Reply, client.Token) {
-	if d.remainingCount--; d.remainingCount < 0 {
-		return valkey.NewErrorResult(errCrashed), client.Token{}
-	}
-	return d.Client.Write(ctx, command...)
+	return d.Client.ExecuteAtomic(ctx, transaction)
 }
 
 type service struct{ http.Handler }
@@ -150,7 +141,7 @@ func TestPaymentsService(t *testing.T) {
 		expectBalance(100)
 
 		interrupted := payment{client.NewPaymentID(), sender, full, 10}
-		newService(&crashingDatabase{cascade, 2}).sendPayment(t, interrupted, http.StatusServiceUnavailable)
+		newService(&crashingDatabase{cascade, 1}).sendPayment(t, interrupted, http.StatusServiceUnavailable)
 		filler := client.Payment{Key: "{eu}:fill:" + client.NewPaymentID(), From: api.openAccount(t, "eu", "bank").formatBalanceKey(),
 			To: sender.formatBalanceKey(), Amount: math.MaxInt64 - 90, MinBalance: math.MinInt64}
 		_, fillErr := cascade.Transfer(t.Context(), filler)
@@ -166,15 +157,15 @@ func TestPaymentsService(t *testing.T) {
 	})
 
 	t.Run("payments that stay pending hide no later one", func(t *testing.T) {
-		l := &ledger{database: cascade, books: []string{"stuck"}}
-		from, to := account{"stuck", "from"}, account{"stuck", "to"}
+		l := &ledger{database: cascade, books: []string{"stuck", "unstuck"}}
+		from, to := account{"stuck", "from"}, account{"unstuck", "to"}
 		err := errors.Join(l.openAccount(t.Context(), from, 100), l.openAccount(t.Context(), to, 0))
 		for index := range pageSize + 1 {
 			p := payment{fmt.Sprint("invalid", index), from, to, 1}
 			if index == pageSize {
 				p.ID = client.NewPaymentID()
 			}
-			_, addErr := l.addEntry(t.Context(), formatKey("stuck", "pending"), p)
+			_, addErr := l.execute(t.Context(), p.buildEntry(formatKey("stuck", "pending")))
 			err = errors.Join(err, addErr)
 		}
 		if err != nil || l.recoverPayments(t.Context(), time.Now()) == nil {
@@ -186,7 +177,7 @@ func TestPaymentsService(t *testing.T) {
 	})
 
 	t.Run("payments between shards complete after the service and a primary crash", func(t *testing.T) {
-		const writesPerPayment = 6
+		const writesPerPayment = 3
 		var interrupted []payment
 		for writeCount := 1; writeCount < writesPerPayment; writeCount++ {
 			name := fmt.Sprint("crash", writeCount)
