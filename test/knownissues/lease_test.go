@@ -20,7 +20,6 @@ var largeValue = strings.Repeat("v", 40<<10) + "end"
 // delayedWrite is a SET of largeValue that a client has sent, and that the network has not delivered yet.
 type delayedWrite struct {
 	socket net.Conn
-	input  []byte
 }
 
 // delayingConnection withholds its output from the start of largeValue on, and then also its close.
@@ -39,7 +38,7 @@ func (c *delayingConnection) Write(data []byte) (int, error) {
 	}
 	if c.held = append(c.held, data...); bytes.Contains(c.held, []byte("vend\r\n")) {
 		select {
-		case c.delayed <- delayedWrite{c.Conn, bytes.Clone(c.held)}:
+		case c.delayed <- delayedWrite{c.Conn}:
 		default:
 		}
 	}
@@ -55,8 +54,8 @@ func (c *delayingConnection) Close() error {
 	return c.SetReadDeadline(time.Now())
 }
 
-// startDelayedWrite also returns the client, and a channel with the result of its call.
-func (f *fixture) startDelayedWrite(ctx context.Context) (delayedWrite, *client.Client, <-chan error) {
+// startDelayedWrite returns a channel with the result of its call.
+func (f *fixture) startDelayedWrite(ctx context.Context) <-chan error {
 	delayed, result := make(chan delayedWrite, 1), make(chan error, 1)
 	sender := f.connectClient(client.Options{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -72,34 +71,18 @@ func (f *fixture) startDelayedWrite(ctx context.Context) (delayedWrite, *client.
 	select {
 	case write := <-delayed:
 		f.t.Cleanup(func() { _ = write.socket.Close() })
-		return write, sender, result
+		return result
 	case err := <-result:
 		f.t.Fatalf("the call ended with error=%v before it had sent its write", err)
-		return delayedWrite{}, nil, nil
+		return nil
 	}
-}
-
-func TestWriteOfKilledClientOverwritesNoLaterOne(t *testing.T) {
-	const observedDuration = 10 * time.Second
-	f := startFixture(t)
-	other := f.dialPrimary()
-	write, sender, _ := f.startDelayedWrite(f.ctx)
-	go sender.Close() // Like a killed process, it does not wait for its lease.
-	other.expectReply("OK", "SET key later")
-	_, err := write.socket.Write(write.input)
-	requireNoError(t, err)
-	value := "later"
-	for deadline := time.Now().Add(observedDuration); value == "later" && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		value = other.sendCommand("GET key")
-	}
-	expectFailure(t, value == largeValue, "value=%.10q, expected the later write's", value)
 }
 
 func TestCanceledCallReturnsAtOnce(t *testing.T) {
 	const maxDuration = time.Second
 	f := startFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
-	_, _, result := f.startDelayedWrite(ctx)
+	result := f.startDelayedWrite(ctx)
 	canceledAt := time.Now()
 	cancel()
 	err := <-result

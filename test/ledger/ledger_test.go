@@ -192,3 +192,16 @@ func TestApplicationAccountCannotDamageBalances(t *testing.T) {
 		HSET {a}totals count 2 -> NOPERM
 		WATCH {a}from -> NOPERM`, time.Now().UnixMilli()))
 }
+
+func TestKeyBeyondCollisionLimitIsRefusedAndMovesNoMoney(t *testing.T) {
+	t.Parallel()
+	const keyCount = 64
+	// These have one XXH3 hash: the first word cancels that of the default secret.
+	const keyFormat = "\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe%08d{tag}payment:key"
+	// A range is read from storage, so HGETALL waits until the primary has applied the keys.
+	runScript(t, devtest.Start(t, devcluster.Options{HasNoDelay: true}), "MSET {tag}from 2 {tag}to 0"+repeatFormat(keyCount, " "+keyFormat+" 1")+` -> OK
+		HGETALL {tag}absent -> []
+		TRANSFER {tag}control {tag}from {tag}to 1 -> ok
+		TRANSFER `+fmt.Sprintf(keyFormat, keyCount)+` {tag}from {tag}to 1 -> hash
+		MGET {tag}from {tag}to -> [1 1]`)
+}

@@ -63,3 +63,13 @@ func (c *checker) checkRegisters() {
 		}
 	}
 }
+
+// CheckRegisters returns the violations of a history that has only reads and writes of registers.
+func CheckRegisters(operations []Operation) []Violation {
+	c := &checker{Report: &Report{ViolationCounts: map[Promise]int{}}}
+	for index := range operations {
+		c.operations = append(c.operations, &operations[index])
+	}
+	c.checkRegisters()
+	return c.Violations
+}

@@ -53,6 +53,7 @@ func TestDoctoredCountersAreRejected(t *testing.T) {
 		{"retry gets another value", PromiseIdempotence, func(o []Operation) { o[repeatedIncrement].Value = 2 }},
 		{"retry gets another token", PromiseIdempotence, func(o []Operation) { o[repeatedIncrement].GTID = newGTID(2, 13) }},
 		{"unknown, refused or aborted attempt also executes", PromiseIdempotence, func(o []Operation) { o[counterRead].Value = 3 }},
+		{"retry is aborted", PromiseIdempotence, func(o []Operation) { o[repeatedIncrement].Outcome = OutcomeAborted }},
 		{"increment is lost", PromiseDurability, func(o []Operation) { o[retriedIncrement].Value = 1 }},
 		{"increment precedes an earlier write", PromiseDurability, func(o []Operation) { o[firstIncrement].GTID = newGTID(2, 8) }},
 		{"increment shares a GTID", PromiseOnePrimary, func(o []Operation) { o[retriedIncrement].GTID = newGTID(2, 11) }},
