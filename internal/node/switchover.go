@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"example.com/cascade/internal/control/nodeapi"
@@ -24,15 +23,9 @@ var errStopped = errors.New("the replica is stopping or restarting")
 
 // switchOver returns once a successor is known, or the switchover can no longer take effect.
 func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverRequest) (nodeapi.SwitchoverResult, error) {
-	var before shard.Progress
-	target, err := "", errStopped
-	i.step(func(replica *protocol.Replica) {
-		if before = i.progress; request.Epoch != 0 && request.Epoch != before.PrimaryEpoch {
-			err = fmt.Errorf("%w: epoch=%d was to be ended, but the primary's is epoch=%d", protocol.ErrSwitchoverRefused, request.Epoch, before.PrimaryEpoch)
-			return
-		}
-		target, err = replica.StartSwitchover(request.Target)
-	})
+	var started nodeapi.Switchover
+	err := errStopped
+	i.step(func(replica *protocol.Replica) { started, err = nodeapi.StartSwitchover(replica, i.progress, request) })
 	if err != nil {
 		return nodeapi.SwitchoverResult{}, err
 	}
@@ -41,23 +34,10 @@ func (i *instance) switchOver(ctx context.Context, request nodeapi.SwitchoverReq
 	defer cancel()
 	var after shard.Progress
 	err = i.waitUntil(ctx, func() (isDone bool) {
-		i.step(func(replica *protocol.Replica) {
-			after = i.progress
-			// A cancellation counts once its epoch has committed.
-			isDone = after.PrimaryEpoch > before.PrimaryEpoch && (after.Primary != before.Primary || after.ConfirmedRound > 0) ||
-				after.LeaderEpoch == before.LeaderEpoch && !replica.IsCoordinating()
-		})
+		i.step(func(replica *protocol.Replica) { after, isDone = i.progress, started.IsDone(replica, i.progress) })
 		return isDone
 	})
-	switch {
-	case err != nil:
-		err = fmt.Errorf("switchover to target=%s has no known result yet: %w", target, err)
-	case after.Primary == before.Primary:
-		err = fmt.Errorf("target=%s did not take over; the primary has canceled the switchover, and keeps serving", target)
-	case request.Target != "" && after.Primary != target:
-		err = fmt.Errorf("target=%s failed during the switchover; primary=%s leads epoch=%d", target, after.Primary, after.PrimaryEpoch)
-	}
-	return nodeapi.SwitchoverResult{Primary: after.Primary, Epoch: after.PrimaryEpoch}, err
+	return started.GetResult(after, err)
 }
 
 // transferLeadership gives the primary role, if this node has it, to another voter, and waits for the clients to follow.

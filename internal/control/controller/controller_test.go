@@ -13,6 +13,7 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/protocol"
@@ -84,7 +85,7 @@ func TestDrainOutlastsRefusalsOfDeposedPrimary(t *testing.T) {
 	primary, failing := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0].Primary, s.Shards[0]
 	getFirstRefusalTime := sync.OnceValue(time.Now)
 	s.setSwitchoverHook(func(context.Context) error {
-		isPublished := time.Since(getFirstRefusalTime()) > refusalTimeout+time.Second
+		isPublished := time.Since(getFirstRefusalTime()) > planner.RefusalTimeout+time.Second
 		failing.Change(s.ctx, func() { failing.DeposedID, failing.IsDown[primary] = primary, isPublished })
 		if isPublished {
 			failing.Change(s.ctx, func() { failing.DeposedID, failing.IsDown[primary] = "", false })
@@ -99,7 +100,7 @@ func TestDrainOutlastsRefusalsOfWorkingPrimary(t *testing.T) {
 	primary := s.waitForShards(func(shard adminapi.ShardStatus) bool { return shard.Writable }).Shards[0].Primary
 	getFirstRefusalTime := sync.OnceValue(time.Now)
 	s.setSwitchoverHook(func(context.Context) error {
-		if time.Since(getFirstRefusalTime()) > refusalTimeout+time.Second {
+		if time.Since(getFirstRefusalTime()) > planner.RefusalTimeout+time.Second {
 			return nil
 		}
 		return fmt.Errorf("%w: every voter lags", protocol.ErrSwitchoverRefused)
@@ -243,7 +244,7 @@ func TestDrainWaitsForPrimary(t *testing.T) {
 	shard := s.Shards[0]
 	shard.Change(s.ctx, func() { shard.IsSilent["s0-v1"] = true })
 	s.waitForShards(func(shard adminapi.ShardStatus) bool { return !shard.Writable })
-	failover := time.AfterFunc(refusalTimeout/3, func() { shard.Change(s.ctx, func() { shard.IsDown["s0-v1"] = true }) })
+	failover := time.AfterFunc(planner.RefusalTimeout/3, func() { shard.Change(s.ctx, func() { shard.IsDown["s0-v1"] = true }) })
 	defer failover.Stop()
 	s.execute(adminapi.Request{Kind: adminapi.KindDrain, Target: "s0-v1"})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func isRecovery(request adminapi.Request) bool {
-	return request.Kind == adminapi.KindRecoverStore || request.Kind == adminapi.KindForceFailover
+	return planner.GetOperation(request).Procedure == planner.ProcedureRecovery
 }
 
 // listAcceptedAfter returns the operations, finished or not, that were accepted after the one with sequence.

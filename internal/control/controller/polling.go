@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/planner"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 )
@@ -32,7 +33,7 @@ func limitHealthAge(request adminapi.Request, current phase, shards fleet) func(
 		isVoter := func(id string) bool { return shards[node.Shard].Layout.Nodes[id].Role == shard.RoleVoter }
 		isMoved := slices.Contains(request.Nodes, node.ID)
 		switch {
-		case request.Kind != adminapi.KindReparent,
+		case !planner.GetOperation(request).MovesOnlyNamedNodes,
 			current == phasePlanning && (isMoved || node.ID == request.To),
 			current != phaseChecking && isVoter(node.ID) && slices.ContainsFunc(request.Nodes, isVoter):
 			return maxHealthAge

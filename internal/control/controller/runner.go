@@ -91,7 +91,7 @@ func (c *controller) runOperation(ctx context.Context, id string) {
 		}
 	}
 	var failure error
-	if e.request.Kind == adminapi.KindDrain { // A controller may have failed meanwhile, or a finished step been undone.
+	if planner.GetOperation(e.request).PreparesShutdown { // A controller may have failed meanwhile, or a finished step been undone.
 		failure = c.checkStoreQuorum(ctx, e.request.Target)
 		for _, step := range e.steps {
 			failure = cmp.Or(failure, e.checkSuperseded(step.Shard, c.fleet.getLatest()[step.Shard].Layout))
@@ -115,7 +115,7 @@ func (e *execution) runSteps(ctx context.Context) {
 	stepContext, cancel := context.WithDeadline(ctx, e.startedAt.Add(e.request.GetTimeout()))
 	defer cancel()
 	var group errgroup.Group
-	if e.request.Kind != adminapi.KindReaddress { // Its shards may all be down until their steps start.
+	if !planner.GetOperation(e.request).StartsAllSteps {
 		group.SetLimit(maxConcurrentSteps)
 	}
 	for index, step := range slices.Clone(e.steps) {
@@ -178,15 +178,15 @@ func (e *execution) finish(operation *adminapi.Operation, failure error) {
 		}
 	}
 	operation.Steps, operation.State = e.steps, adminapi.StateSucceeded
-	switch {
+	switch describeResult := getProcedure(e.request).describeResult; {
 	case len(failures) > 0:
 		operation.State, operation.Result = adminapi.StateFailed, planner.JoinErrors(failures).Error()
 	case failure != nil:
 		operation.State, operation.Result = adminapi.StateFailed, failure.Error()
-	case e.request.Kind == adminapi.KindDrain:
+	case planner.GetOperation(e.request).PreparesShutdown:
 		operation.Result = e.describeDrained(e.request.Target, e.steps)
-	case e.request.Kind == adminapi.KindVerify:
-		operation.Result = describeVerified(e.steps)
+	case describeResult != nil:
+		operation.Result = describeResult(e.steps)
 	case len(changed) == 0:
 		operation.Result = "nothing to change"
 	case len(changed) == 1:

@@ -39,7 +39,7 @@ func (c *controller) submit(ctx context.Context, request adminapi.Request, actor
 			operation.Steps, err = c.planSteps(ctx, request, shards, stored)
 		}
 		isTransient := err != nil && slices.ContainsFunc(shards, planner.Shard.IsInTransition)
-		if !isTransient || time.Since(operation.StartedAt) > refusalTimeout || !wakeup.Sleep(ctx, maxHealthAge) {
+		if !isTransient || time.Since(operation.StartedAt) > planner.RefusalTimeout || !wakeup.Sleep(ctx, maxHealthAge) {
 			break
 		}
 	}
@@ -88,7 +88,7 @@ func (c *controller) observeRequestedShards(ctx context.Context, request adminap
 	if err != nil {
 		return nil, err
 	}
-	if isRecovery(request) || request.Kind == adminapi.KindBootstrap { // A node that has just returned may hold the only copy.
+	if getProcedure(request).pollsUnreachable {
 		c.observer.pollUnreachable(ctx, selectShards(stored, ids...))
 	}
 	shards := c.observer.observeEach(ctx, selectShards(stored, ids...), limitHealthAge(request, phasePlanning, stored))
@@ -109,17 +109,10 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 		return steps, fmt.Errorf("running_count=%d operations are unfinished; wait, or cancel some", len(running))
 	}
 
-	var planStep func(step *adminapi.Step, shard planner.Shard) error
-	switch request.Kind {
-	case adminapi.KindBootstrap:
-		planStep = planBootstrap
-	case adminapi.KindVerify:
-		planStep = planVerification
-	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
-		planStep = func(step *adminapi.Step, shard planner.Shard) error { return c.planRecovery(ctx, request, step, shard) }
-	default:
+	planStep := getProcedure(request).planStep
+	if planStep == nil {
 		planned, err := planner.PlanSteps(request, shards, stored)
-		if err == nil && request.Kind == adminapi.KindDrain {
+		if err == nil && planner.GetOperation(request).PreparesShutdown {
 			err = c.checkStoreQuorum(ctx, request.Target)
 		}
 		if err != nil {
@@ -130,7 +123,7 @@ func (c *controller) planSteps(ctx context.Context, request adminapi.Request, sh
 	var refusals []error
 	var shardsToFence []planner.Shard
 	for index, shard := range shards {
-		if err := planStep(&steps[index], shard); err != nil {
+		if err := planStep(c, ctx, request, &steps[index], shard); err != nil {
 			refusals = append(refusals, fmt.Errorf("shard=%d: %w", shard.ID, err))
 		} else if steps[index].Recovery != nil {
 			shardsToFence = append(shardsToFence, shard)

@@ -2,31 +2,20 @@ package controller
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
 	"time"
 
-	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/control/planner"
-	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/topology"
-	"example.com/cascade/internal/replication/protocol"
 )
 
 const (
 	// firstCheckDelay lets a node act on a change. A poll that arrives with it costs another round trip.
 	firstCheckDelay = 15 * time.Millisecond
 	// A stage is checked at intervals that grow from the first to the second.
-	minCheckInterval = 4 * time.Millisecond
-	maxCheckInterval = 250 * time.Millisecond
-	// refusalTimeout is how long a request or a running step may stay unsafe before it fails.
-	// It outlasts a failover or a poll that timed out.
-	refusalTimeout    = 3 * time.Second
+	minCheckInterval  = 4 * time.Millisecond
+	maxCheckInterval  = 250 * time.Millisecond
 	switchoverTimeout = 15 * time.Second
 )
 
@@ -37,27 +26,28 @@ type task struct {
 	// step is the task's own copy, which publish shares.
 	step  adminapi.Step
 	phase phase
-	// hasFailedSwitchover is true once a switchover has started and failed. Each one holds requests, so the step repeats it only for refusalTimeout.
-	hasFailedSwitchover bool
 }
 
 func (t *task) run(ctx context.Context) error {
 	t.waitForSuperseded(ctx)
-	var err error
-	switch t.request.Kind {
-	case adminapi.KindBootstrap:
-		err = t.repeat(ctx, t.createShard)
-	case adminapi.KindVerify:
-		err = t.verifyShard(ctx)
-	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
-		err = t.repeat(ctx, t.recoverShard)
-	}
-	for _, stage := range planner.BuildStages(t.request, t.step) {
-		if err == nil {
-			err = t.runStage(ctx, stage)
+	if run := getProcedure(t.request).run; run != nil {
+		if err := run(t, ctx); err != nil {
+			return err
 		}
 	}
-	return err
+	runner := planner.NewStageRunner(t.request, &t.step, planner.BuildStages(t.request, t.step))
+	for ; !runner.IsDone(); runner.CompletePhase() {
+		if t.phase = phaseApplying; runner.IsChecking() {
+			t.phase = phaseChecking
+			wakeup.Sleep(ctx, firstCheckDelay)
+		}
+		if err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
+			return t.advanceStage(ctx, runner, shard)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *task) publish() {
@@ -78,7 +68,7 @@ func (t *task) setDetail(detail string) {
 type attempt func(ctx context.Context, shard planner.Shard) (pending string, refusal error)
 
 // repeat calls try with the shard's current state until it is done, or has
-// refused for refusalTimeout, or ctx ends.
+// refused for planner.RefusalTimeout, or ctx ends.
 func (t *task) repeat(ctx context.Context, try attempt) error {
 	acceptedAt := time.Now()
 	for interval := minCheckInterval; ; interval = min(interval*5/4, maxCheckInterval) {
@@ -96,7 +86,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 		case refusal == nil:
 			acceptedAt = time.Now()
 			t.setDetail(pending)
-		case errors.Is(refusal, planner.ErrSuperseded) || time.Since(acceptedAt) > refusalTimeout:
+		case planner.IsFinalRefusal(refusal, time.Since(acceptedAt)):
 			return refusal
 		default:
 			t.setDetail(refusal.Error())
@@ -107,12 +97,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 	}
 }
 
-func describeError(err error) string {
-	if err == nil {
-		return ""
-	}
-	return "retrying: " + err.Error()
-}
+func describeError(err error) string { return planner.DescribeRetry(err) }
 
 func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
 	// A layout seems outdated if it changed during the poll. It is so only if a second read returns it again.
@@ -129,110 +114,29 @@ func (t *task) observeShard(ctx context.Context) (planner.Shard, error) {
 	}
 }
 
-func (t *task) runStage(ctx context.Context, stage planner.Stage) error {
-	t.phase = phaseApplying
-	err := t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
-		if err := shard.CheckRecord(); err != nil {
-			return "", err
-		}
-		if shard.IsLayoutOutdated() {
-			return "the nodes follow a later layout than the store's; if this lasts, run `cascade recover-store`", nil
-		}
-		layout, err := stage.Apply(shard)
-		if err != nil || layout.Equal(shard.Layout) {
-			return "", err
-		}
-		if t.step.StoreID != "" && t.step.StoreID != shard.Record.StoreID {
-			return "", fmt.Errorf("%w: a recovery; repeat the command if it is still needed", planner.ErrSuperseded)
-		}
-		return describeError(t.store.SwapLayout(ctx, shard.ID, layout)), nil
-	})
-	if err != nil {
-		return err
+// advanceStage is an attempt that carries out the actions of runner.
+func (t *task) advanceStage(ctx context.Context, runner *planner.StageRunner, shard planner.Shard) (string, error) {
+	action, err := runner.Advance(shard)
+	for action.Switchover != nil {
+		t.setDetail(action.Pending)
+		action, err = runner.HandleSwitchover(shard, action, t.switchOver(ctx, shard, *action.Switchover))
 	}
-	t.phase = phaseChecking
-	wakeup.Sleep(ctx, firstCheckDelay)
-	// switched is the result of the last switchover. The record learns of it later.
-	var switched nodeapi.SwitchoverResult
-	return t.repeat(ctx, func(ctx context.Context, shard planner.Shard) (string, error) {
-		progress, err := stage.Check(shard)
-		if err == nil && progress == (planner.Progress{}) && t.request.Kind == adminapi.KindSwitchover && t.step.Successor != "" {
-			t.adoptSuccessor(shard.Record.Primary) // A failover may have preceded the switchover.
-		}
-		if err != nil || progress.Successor == "" {
-			return progress.Pending, err
-		}
-		if shard.Record.PrimaryEpoch < switched.Epoch {
-			return progress.Pending, nil
-		}
-		if switched.Primary == progress.Successor && t.isSuccessorFixed() {
-			return "", fmt.Errorf("%s was the primary, and %s has replaced it: %w", progress.Successor, shard.Record.Primary, planner.ErrSuperseded)
-		}
-		t.setDetail(progress.Pending)
-		result, err := t.switchOver(ctx, shard.Shard, progress.Successor)
-		switch {
-		case t.isRefusalOutdated(ctx, shard.Shard, err):
-			return shard.Record.Primary + " is no longer the primary; waiting for the store to name its successor", nil
-		case isSwitchoverUnstarted(err) && !t.isSuccessorFixed() && !t.hasFailedSwitchover:
-			// The primary has held no request, and accepts once a voter has caught up.
-			return fmt.Sprintf("waiting for primary=%s: %v", shard.Record.Primary, err), nil
-		case jsonhttp.IsRefusal(err):
-			return "", fmt.Errorf("primary=%s refused the switchover: %w", shard.Record.Primary, err)
-		case err != nil:
-			return describeError(err), nil
-		}
-		switched = result
-		t.adoptSuccessor(result.Primary)
-		return progress.Pending, nil
-	})
-}
-
-func isSwitchoverUnstarted(err error) bool {
-	return jsonhttp.IsRefusal(err) && strings.HasPrefix(err.Error(), protocol.ErrSwitchoverRefused.Error())
-}
-
-// isRefusalOutdated reports whether the primary of stored has started no switchover, and no longer leads that epoch.
-// Its refusal then says nothing of the present primary, which a slow store may name only after refusalTimeout.
-func (t *task) isRefusalOutdated(ctx context.Context, stored topology.Shard, refusal error) bool {
-	if !isSwitchoverUnstarted(refusal) {
-		return false
+	if action.Layout != nil {
+		return describeError(t.store.SwapLayout(ctx, shard.ID, *action.Layout)), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	status, err := t.nodes.PollStatus(ctx, stored.Layout.Nodes[stored.Record.Primary].AdminAddress, time.Now())
-	return err == nil && (status.Role != shard.RolePrimary || status.PrimaryEpoch != stored.Record.PrimaryEpoch)
+	return action.Pending, err
 }
 
-// isSuccessorFixed reports whether only the planned successor serves the request's purpose.
-func (t *task) isSuccessorFixed() bool {
-	return t.request.To != "" || t.request.Kind == adminapi.KindRebalance
-}
-
-// switchOver hands over to successor or, if the primary refuses it and any
-// voter will do, to the one that the primary finds best.
-func (t *task) switchOver(ctx context.Context, shard topology.Shard, successor string) (nodeapi.SwitchoverResult, error) {
+func (t *task) switchOver(ctx context.Context, shard planner.Shard, request nodeapi.SwitchoverRequest) (outcome planner.SwitchoverOutcome) {
 	ctx, cancel := context.WithTimeout(ctx, switchoverTimeout)
 	defer cancel()
 	address := shard.Layout.Nodes[shard.Record.Primary].AdminAddress
-	epoch := shard.Record.PrimaryEpoch
-	requestSwitchover := func(target string) (nodeapi.SwitchoverResult, error) {
-		result, err := t.nodes.Switchover(ctx, address, nodeapi.SwitchoverRequest{Target: target, Epoch: epoch})
-		if jsonhttp.IsRefusal(err) && !isSwitchoverUnstarted(err) {
-			t.hasFailedSwitchover, epoch = true, 0 // The primary has canceled it by starting a new epoch.
+	if outcome.Result, outcome.Err = t.nodes.Switchover(ctx, address, request); nodeapi.IsSwitchoverUnstarted(outcome.Err) {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		if status, err := t.nodes.PollStatus(ctx, address, time.Now()); err == nil {
+			outcome.Status = &status.Status
 		}
-		return result, err
 	}
-	result, err := requestSwitchover(successor)
-	if jsonhttp.IsRefusal(err) && !t.isSuccessorFixed() {
-		return requestSwitchover("")
-	}
-	return result, err
-}
-
-// adoptSuccessor corrects the step if another voter than the planned one took over.
-func (t *task) adoptSuccessor(primary string) {
-	if t.step.Successor != primary {
-		t.step.Successor = primary
-		t.step.Changes = append(slices.Clip(t.step.Changes), primary+" became the primary instead")
-	}
+	return outcome
 }

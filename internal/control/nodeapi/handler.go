@@ -28,7 +28,7 @@ func Register(mux *http.ServeMux, node Node) {
 		if err != nil {
 			return SwitchoverResult{}, err
 		}
-		return markRefusal(node.Switchover(request.Context(), body))
+		return EncodeSwitchoverResult(node.Switchover(request.Context(), body))
 	}))
 	mux.Handle("POST /v1/checksum", jsonhttp.Handle(func(request *http.Request) (ChecksumFrame, error) {
 		position, err := node.ProposeChecksum(request.Context())

@@ -20,44 +20,37 @@ func IsConflicting(a, b adminapi.Request, shardID int, layout topology.Layout) b
 // intentSubject is a property of a node or, without nodeID, of the shard.
 type intentSubject struct{ property, nodeID string }
 
+// intents collects the values that a request gives to the properties of the shard with layout.
+type intents struct {
+	layout topology.Layout
+	values map[intentSubject]any
+}
+
+func (i *intents) setOnShard(property string, value any) {
+	i.values[intentSubject{property: property}] = value
+}
+
+func (i *intents) setOnNodes(isSelected selector, property string, value any) {
+	for _, node := range i.layout.Nodes {
+		if isSelected(node) {
+			i.values[intentSubject{property, node.ID}] = value
+		}
+	}
+}
+
 // listIntents returns the value that request gives to each property of a shard that it sets.
 func listIntents(request adminapi.Request, shardID int, layout topology.Layout) map[intentSubject]any {
 	if request.Shard != nil && *request.Shard != shardID {
 		return nil
 	}
-	intents, isNamed := make(map[intentSubject]any), matchNamed(request)
-	setOnNodes := func(isSelected selector, property string, value any) {
-		for _, node := range layout.Nodes {
-			if isSelected(node) {
-				intents[intentSubject{property, node.ID}] = value
-			}
-		}
-	}
+	collected := intents{layout, make(map[intentSubject]any)}
 	for _, member := range request.ListMembers() {
 		if member.Shard == shardID {
-			intents[intentSubject{"member", member.ID}] = member
+			collected.values[intentSubject{"member", member.ID}] = member
 		}
 	}
-	switch request.Kind {
-	case adminapi.KindDrain, adminapi.KindUndrain:
-		setOnNodes(matchTarget(request.Target), "drained", request.Kind == adminapi.KindDrain)
-	case adminapi.KindRemoveNode, adminapi.KindRemoveHost, adminapi.KindReplaceNode, adminapi.KindReplaceHost:
-		setOnNodes(isNamed, "drained", true)
-		setOnNodes(isNamed, "member", nil)
-	case adminapi.KindReparent:
-		setOnNodes(isNamed, "parent", request.To)
-	case adminapi.KindSetRole:
-		setOnNodes(isNamed, "role", request.Role)
-	case adminapi.KindSetRule:
-		intents[intentSubject{property: "rule"}] = request.Rule
-	case adminapi.KindPause, adminapi.KindResume:
-		intents[intentSubject{property: "paused"}] = request.Kind == adminapi.KindPause
-	case adminapi.KindSwitchover:
-		if request.To != "" {
-			intents[intentSubject{property: "primary"}] = request.To
-		}
-	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
-		intents[intentSubject{property: "store"}] = request.ID
+	if addIntents := GetOperation(request).addIntents; addIntents != nil {
+		addIntents(request, &collected)
 	}
-	return intents
+	return collected.values
 }

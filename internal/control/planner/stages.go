@@ -23,41 +23,8 @@ func BuildStages(request adminapi.Request, step adminapi.Step) []Stage {
 }
 
 func buildStages(request adminapi.Request, step adminapi.Step, getCost successorCost) []Stage {
-	isNamed := matchNamed(request)
-	switch request.Kind {
-	case adminapi.KindReparent:
-		return []Stage{buildReparent(isNamed, request.To)}
-	case adminapi.KindSwitchover:
-		return []Stage{buildSwitchover(request.To, step.Epoch, getCost)}
-	case adminapi.KindDrain:
-		return []Stage{buildDrain(matchTarget(request.Target), getCost)}
-	case adminapi.KindUndrain:
-		return []Stage{buildUndrain(matchTarget(request.Target))}
-	case adminapi.KindRebalance:
-		if step.Successor == "" {
-			return []Stage{buildRebalance()}
-		}
-		return []Stage{buildSwitchover(step.Successor, step.Epoch, getCost), buildRebalance()}
-	case adminapi.KindAddNode, adminapi.KindAddHost:
-		return []Stage{buildAddition(request.ListMembers())}
-	case adminapi.KindRemoveNode, adminapi.KindRemoveHost:
-		return []Stage{buildDrain(isNamed, getCost), buildRemoval(isNamed)}
-	case adminapi.KindReplaceNode, adminapi.KindReplaceHost:
-		return []Stage{buildReplacement(request.ListMembers()), buildDrain(isNamed, getCost), buildRemoval(isNamed)}
-	case adminapi.KindReaddress:
-		return buildReaddress(request.Members)
-	case adminapi.KindSetRole:
-		leaving := func(node topology.NodeSpec) bool { return isNamed(node) && request.Role != shard.RoleVoter }
-		return []Stage{{chooseSuccessor: replacePrimary(leaving, getCost)}, buildRoleChange(isNamed, request.Role)}
-	case adminapi.KindSetRule:
-		return []Stage{buildRuleChange(request.Rule)}
-	case adminapi.KindPause, adminapi.KindResume:
-		return []Stage{{edit: func(shard *Shard) error {
-			shard.Layout.Paused = request.Kind == adminapi.KindPause
-			return nil
-		}}}
-	case adminapi.KindRecoverStore, adminapi.KindForceFailover:
-		return buildRecoveryStages(request.To, getCost)
+	if build := GetOperation(request).buildStages; build != nil {
+		return build(stageInput{request, step, getCost, matchNamed(request)})
 	}
 	return nil
 }

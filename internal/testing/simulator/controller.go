@@ -15,9 +15,8 @@ import (
 
 const (
 	monitorInterval = 250 * time.Millisecond
-	// refusalTimeout is how long an operation repeats a refused step.
-	refusalTimeout = 3 * time.Second
-	adoptTimeout   = 10 * time.Second
+	refusalTimeout  = planner.RefusalTimeout
+	adoptTimeout    = 10 * time.Second
 )
 
 // controller does the I/O of package controller, beside the store, and leaves the decisions to package planner.
@@ -243,7 +242,7 @@ func (c *controller) endOperation(ended *operation, err error) {
 	c.operations = slices.DeleteFunc(c.operations, func(o *operation) bool { return o == ended })
 }
 
-// repeatAttempt calls attempt with the shard's present state until it is done, and then next. It ends o after refusalTimeout of errors.
+// repeatAttempt calls attempt with the shard's present state until it is done, and then next. It ends o after a final refusal.
 func (c *controller) repeatAttempt(o *operation, attempt func(planner.Shard) (isDone bool, err error), next func()) {
 	acceptedAt := c.now
 	var run func()
@@ -258,34 +257,11 @@ func (c *controller) repeatAttempt(o *operation, attempt func(planner.Shard) (is
 		switch {
 		case err == nil && isDone:
 			next()
-		case c.now-acceptedAt > refusalTimeout:
+		case planner.IsFinalRefusal(err, c.now-acceptedAt):
 			c.endOperation(o, err)
 		default:
 			c.schedule(c.drawDuration(monitorInterval/50, monitorInterval), run)
 		}
 	}
 	run()
-}
-
-func (c *controller) runStages(o *operation, stages []planner.Stage) {
-	if len(stages) == 0 {
-		c.endOperation(o, nil)
-		return
-	}
-	applyStage := func(view planner.Shard) (bool, error) {
-		if view.CheckRecord() != nil || o.storeID == "" && o.step.StoreID != view.Record.StoreID {
-			return false, planner.ErrSuperseded
-		}
-		layout, err := stages[0].Apply(view)
-		c.swapLayout(layout)
-		return layout.Equal(view.Layout), err
-	}
-	checkStage := func(view planner.Shard) (bool, error) {
-		progress, err := stages[0].Check(view)
-		if progress.Successor != "" && view.Health[view.Record.Primary].Reachable {
-			c.requestSwitchover(progress.Successor)
-		}
-		return progress == planner.Progress{}, err
-	}
-	c.repeatAttempt(o, applyStage, func() { c.repeatAttempt(o, checkStage, func() { c.runStages(o, stages[1:]) }) })
 }

@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"context"
+
+	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/planner"
+)
+
+// procedure carries out a planner.Procedure. Its functions are nil for planner.ProcedureNone.
+type procedure struct {
+	planStep func(c *controller, ctx context.Context, request adminapi.Request, step *adminapi.Step, shard planner.Shard) error
+	run      func(*task, context.Context) error
+	// describeResult, unless nil, replaces the list of changes as the operation's result.
+	describeResult func([]adminapi.Step) string
+	// pollsUnreachable is true if a node that has just returned may hold the only copy of the shard.
+	pollsUnreachable bool
+}
+
+func getProcedure(request adminapi.Request) procedure {
+	switch planner.GetOperation(request).Procedure {
+	case planner.ProcedureBootstrap:
+		return procedure{
+			planStep: func(_ *controller, _ context.Context, _ adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
+				return planBootstrap(step, shard)
+			},
+			run:              func(t *task, ctx context.Context) error { return t.repeat(ctx, t.createShard) },
+			pollsUnreachable: true,
+		}
+	case planner.ProcedureVerify:
+		return procedure{
+			planStep: func(_ *controller, _ context.Context, _ adminapi.Request, step *adminapi.Step, shard planner.Shard) error {
+				return planVerification(step, shard)
+			},
+			run:            (*task).verifyShard,
+			describeResult: describeVerified,
+		}
+	case planner.ProcedureRecovery:
+		return procedure{
+			planStep:         (*controller).planRecovery,
+			run:              func(t *task, ctx context.Context) error { return t.repeat(ctx, t.recoverShard) },
+			pollsUnreachable: true,
+		}
+	}
+	return procedure{}
+}
