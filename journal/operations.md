@@ -58,3 +58,19 @@ choose or establish a primary. In the end-to-end test the slowest payment across
 Two hazards shaped it. A lost store may come back with its controllers, which must not fence the recovered nodes back: a controller
 fences only a node whose epochs are all below its own store's recovery epoch. And a node restored from a backup takes its incarnation only
 after the record exists, so the controller rebinds the record to it if its log is unchanged.
+
+## One definition, and one runner
+
+**Problem.** Eleven places in the planner and the controller branched on an operation's kind, so a new operation meant finding them all. The simulator had its
+own loop over stages, which sent a switchover and never saw its result. No seed ran the rules for a refused or failed switchover, and the controller told them apart by the error's text.
+
+| part | options | choice |
+|---|---|---|
+| What a kind does | An interface with a type for each kind; one table of functions and flags. | The table, `planner.operations`. Twenty kinds share thirteen definitions, and most have one function. |
+| Validation | Move it into that table; leave it in `adminapi`. | Leave it. The command line validates a request before it sends it, and `adminapi` cannot import the planner. It is one table there already. |
+| Selecting shards | A function for each kind; one function. | One. It depends on the request's fields and not on its kind. |
+| Running a step | A pure function of the stored step; a state machine with a little memory. | `StageRunner`. The last switchover's result and whether one has failed are not stored, and storing them would change the store's format for no gain: a new leader runs the stages again. |
+| Bootstrap, verify and recovery | Make them stages; keep them as procedures. | Procedures. They are sequences of requests to many nodes. The simulator still has its own I/O for a recovery, around the planner's decisions. |
+
+An unstarted switchover now has status 412. The comparison of text stays for the nodes of 0.4.0, whose primaries a rolling upgrade must drain.
+The change is not a pure move: the simulator's switchovers now wait for their results, so traces of operation seeds differ. 600 seeds passed before it landed.
