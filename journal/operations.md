@@ -61,12 +61,12 @@ after the record exists, so the controller rebinds the record to it if its log i
 
 ## One definition, and one runner
 
-**Problem.** Eleven places in the planner and the controller branched on an operation's kind, so a new operation meant finding them all. The simulator had its
+**Problem.** Eight files of the planner and the controller branched on an operation's kind, so a new operation meant finding them all. The simulator had its
 own loop over stages, which sent a switchover and never saw its result. No seed ran the rules for a refused or failed switchover, and the controller told them apart by the error's text.
 
 | part | options | choice |
 |---|---|---|
-| What a kind does | An interface with a type for each kind; one table of functions and flags. | The table, `planner.operations`. Twenty kinds share thirteen definitions, and most have one function. |
+| What a kind does | An interface with a type for each kind; one table of functions and flags. | The table, `planner.operations`. Twenty kinds share fifteen definitions, and most have one function. |
 | Validation | Move it into that table; leave it in `adminapi`. | Leave it. The command line validates a request before it sends it, and `adminapi` cannot import the planner. It is one table there already. |
 | Selecting shards | A function for each kind; one function. | One. It depends on the request's fields and not on its kind. |
 | Running a step | A pure function of the stored step; a state machine with a little memory. | `StageRunner`. The last switchover's result and whether one has failed are not stored, and storing them would change the store's format for no gain: a new leader runs the stages again. |

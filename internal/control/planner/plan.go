@@ -77,7 +77,7 @@ func SelectShards(request adminapi.Request, fleet map[int]topology.Shard) ([]int
 // refuses the whole request if any stage is unsafe on any shard.
 func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.Shard) ([]adminapi.Step, error) {
 	var successors map[int]string
-	if request.Kind == adminapi.KindRebalance {
+	if GetOperation(request).balancesPrimaries {
 		if request.Shard == nil {
 			shards = slices.DeleteFunc(slices.Clone(shards), func(shard Shard) bool { return shard.Layout.Paused })
 		}
@@ -101,7 +101,7 @@ func PlanSteps(request adminapi.Request, shards []Shard, fleet map[int]topology.
 		}
 		step.Changes = DescribeChanges(shard, result)
 		if tolerance := result.predictTolerance(); tolerance.NodeCount == 0 && len(tolerance.CriticalNodes) > 0 &&
-			(request.Kind == adminapi.KindDrain && len(step.Changes) > 0 || shard.predictTolerance().NodeCount > 0) {
+			(GetOperation(request).PreparesShutdown && len(step.Changes) > 0 || shard.predictTolerance().NodeCount > 0) {
 			step.Changes = append(step.Changes, NoToleranceWarning+strings.Join(tolerance.CriticalNodes, " or "))
 		}
 		if count := len(result.listAvailableVoters()); count < min(len(shard.listAvailableVoters()), fullCopyVoterCount) {
