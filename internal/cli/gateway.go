@@ -1,18 +1,13 @@
 package cli
 
 import (
-	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +17,6 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/serving/gateway"
-	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -39,20 +33,12 @@ const gatewayExamples = `  cascade gateway --address 10.0.0.1:7000,10.0.1.1:7000
   cascade gateway --address 10.0.0.1:7000 --ca-file ca.crt --user-password-file app.password \
     --listen :6379 --cert-file gateway.crt --key-file gateway.key`
 
-const (
-	// defaultGatewayStateDirectory is in memory, so no disk can stall the gateway.
-	defaultGatewayStateDirectory = "/dev/shm"
-	// gatewayExitTimeout, with the request timeout, exceeds the time that a gateway takes to exit after SIGTERM.
-	gatewayExitTimeout = 5 * time.Second
-)
-
 // gatewayCommand holds the flags of `cascade gateway`.
 type gatewayCommand struct {
 	client                           client.Options
 	listenAddress, advertisedAddress string
 	passwordFile, authorityFile      string
 	certificateFile, keyFile         string
-	stateDirectory                   string
 	maxConnectionCount               int
 	requestTimeout                   time.Duration
 }
@@ -78,7 +64,6 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&c.authorityFile, "ca-file", "", "`file` with the cluster's ca.crt; turns on TLS to the nodes")
 	flags.IntVar(&c.maxConnectionCount, "max-connections", gateway.DefaultMaxConnections, "`count` of client connections; further ones wait")
 	flags.DurationVar(&c.requestTimeout, "request-timeout", gateway.DefaultRequestTimeout, "`time` after which a request fails in an outage; keep it below every client's own timeout")
-	flags.StringVar(&c.stateDirectory, "state-dir", "", "`directory` in which a restarted gateway finds the writes that libraries may re-send (default "+defaultGatewayStateDirectory+")")
 	_ = command.MarkFlagRequired("address")
 	command.MarkFlagsRequiredTogether("cert-file", "key-file")
 	return command
@@ -124,29 +109,10 @@ func (c *gatewayCommand) run(command *cobra.Command) error {
 	logger, stopLogging := asynclog.New(command.ErrOrStderr(), func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) })
 	defer stopLogging()
 	logger.Info("serving", "address", listener.Addr())
-	guard, err := c.openReplayGuard(command.Context(), listener.Addr())
-	if err != nil && c.stateDirectory != "" {
-		return fmt.Errorf("--state-dir=%s: %w", c.stateDirectory, err)
-	} else if err != nil {
-		logger.Warn("a library can repeat a plain write at the next restart; set --state-dir", "error", err)
-		guard = replayguard.New()
-	}
-	defer guard.Close()
 	return gateway.Serve(command.Context(), listener, gateway.Options{
 		Cluster: cluster, RequiresAuthentication: c.passwordFile != "", AdvertisedAddress: c.advertisedAddress,
-		TLS: clientTLS, MaxConnections: c.maxConnectionCount, RequestTimeout: c.requestTimeout, ReplayGuard: guard, Logger: logger,
+		TLS: clientTLS, MaxConnections: c.maxConnectionCount, RequestTimeout: c.requestTimeout, Logger: logger,
 	})
-}
-
-// openReplayGuard continues the records of the previous gateway at address. One on an ephemeral port has no successor.
-func (c *gatewayCommand) openReplayGuard(ctx context.Context, address net.Addr) (*replayguard.Guard, error) {
-	if strings.HasSuffix(c.listenAddress, ":0") {
-		return replayguard.New(), nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+gatewayExitTimeout)
-	defer cancel()
-	name := fmt.Sprintf("cascade-gateway-%d-%s", os.Geteuid(), address)
-	return replayguard.Open(ctx, filepath.Join(cmp.Or(c.stateDirectory, defaultGatewayStateDirectory), name))
 }
 
 // loadClientCredentials sets the TLS configuration and password of options. Either file name may be empty.

@@ -108,7 +108,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	if i := n.instance.Load(); i != nil {
 		status.Disk.IsWarming = !i.engine.IsWarm()
 		if ledAt := n.ledAt.Load(); ledAt != nil {
-			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && i.server.IsRedirecting() || i.server.AwaitsReload(*ledAt)
+			status.IsRedirecting = time.Since(*ledAt) < redirectTimeout && i.server.IsRedirecting()
 		}
 		status.ClientError = i.clientHealth.getError()
 		i.step(func(replica *protocol.Replica) {

@@ -58,7 +58,7 @@ func (h *clientHealth) recordProbe(now time.Time, err error) (hasChanged bool) {
 	return h.failureCount >= failedProbeCount && h.cause.Swap(&err) == nil
 }
 
-// fullnessHistory paces the handovers of primaries that are full because their clients follow the role.
+// fullnessHistory paces the handovers of a shard in which every primary becomes full.
 type fullnessHistory struct {
 	// epoch is the one that the node leads, or 0.
 	epoch               gtid.Epoch
@@ -92,9 +92,9 @@ func (i *instance) watchClientHealth(ctx context.Context) error {
 				i.Logger.Info("clients can connect again")
 			}
 		}
-		// Connections that a new client can replace deserve a warning, but no handover.
+		// Connections that a new client can replace, or that would follow the role, deserve a warning, but no handover.
 		leaderEpoch := i.executor.Progress().LeaderEpoch
-		if !history.recordFullness(now, leaderEpoch, i.server.IsFull()) {
+		if !history.recordFullness(now, leaderEpoch, i.server.NeedsHandover()) {
 			limitErr = nil
 		}
 		i.admissionHealth.recordProbe(now, errors.Join(portErr, limitErr))

@@ -21,3 +21,5 @@
   Shorter stalls between the parts of one large reply are not added up; a tester had one duplicate in three runs. A stall of 2.1 s and then one of 8 s gave 16 (`TestWriteOfAsyncioAppliesOnceAfterLongerSecondStall`, an expected failure).
   A longer allowance would fail more writes of clients that have no timeout.
 - **Tests:** `TestWriteOfAsyncioAppliesOnceAfterStallOfApplication` of the gateway and the server, and `TestOnlyCloseThatMayFollowTimeoutOfAsyncioLeavesWrite`, seen to fail without the fix.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

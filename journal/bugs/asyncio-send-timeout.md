@@ -11,3 +11,5 @@
 - **Not tried:** Distrusting only a connection whose whole beginning equals that of the open one. It needs an index of open pipelines, and no time was left to test that.
 - **Avoiding it:** Keep a pipeline small enough to be sent within `socket_timeout`, or use `TRANSFER` and `IDEMPOTENT`.
 - **Test:** `TestWriteOfAsyncioAppliesOnceAfterTimeoutOfItsSend`, which is expected to fail. It imitates the library's two connections.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

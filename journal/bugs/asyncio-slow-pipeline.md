@@ -10,3 +10,5 @@
   probably by the rule for the 70 s after a change of primary; that try did not record the epochs.
 - **Cost:** The checks of [the fix for stalls](asyncio-application-stall.md). They are 250 ms apart, so a pause of 1.25 s in the middle of a pipeline can count as a timeout.
 - **Tests:** `TestNewWriteOfAsyncioSucceedsAfterSlowlyReadPipeline` and `TestOnlyStallMakesSlowReaderOverTLSLeaveWrite`, seen to fail without the fix, and `TestReplyIsLateOnlyIfLibraryMayHaveTimedOut`.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -43,3 +43,5 @@ The tests are `TestWriteOfAsyncioAppliesOnceAfterStall`, `TestWriteOfAsyncioAppl
 
 On real processes, five pauses gave 50 duplicates through the gateway and 18 direct before the fix, and none in two runs of each after it. `UNCERTAIN` rose from 59 to 4,342 and 4,832 through the gateway, and from 108 to 109 and 3,068 direct,
 beside 23,000 to 38,000 successes. That load repeats identical increments. The probable cause, by reading: the late reply is still unacknowledged at the close, so all of the connection's writes of the last second are remembered.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -21,3 +21,5 @@ was seen to fail without it. The cost is an `UNCERTAIN` for a new, identical wri
 
 **What else is fixed.** No reply or close of a live node [invites a repetition](../../docs/serving.md#refusals). `TRANSFER` and `IDEMPOTENT` are safe to repeat, and the `payments` role
 allows no other cumulative write. The gateway and the Go client number their requests, and leave a silent primary at once.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -53,3 +53,5 @@ to the log, and a new format, so it was not built.
 A shutdown can take a second longer. After one that dropped a `WATCH`, an application that opens a connection for each transaction fails for a minute. That is now limited to connections with the watcher's library name (`TestDroppedWatchFailsNoTransactionOfAnotherLibrary`); nothing else identifies the watcher's next connection. Each plain write takes a hash and 8 bytes of the file. The throughput was not measured.
 
 **Test.** `replay_test.go` of package `gateway`, the tests of `replayguard`, and `TestLibraryRetriesRepeatNoWriteAndDropNoWatch` with five libraries on real processes. The first were seen to fail without the fix, except the one against false matches.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -18,3 +18,5 @@ The test had set `MaintNotificationsConfig`, and version 9.24 connects that mess
 **Tests.** `TestLongPipelineInForwardedWatchSucceeds`, `TestUnnamedGoRedisIsRecognizedByItsNotifications` and the unnamed case of `TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts` were seen to fail without their fixes. `TestFormerPrimaryAwaitsReloadOfGoRedis` checks the node's report; the drain itself was checked by hand.
 
 **Cost.** A drain, and so each step of a rolling restart, takes up to a minute longer beside such a client. A forwarded read before a write can get `DISKFULL`, or `EXECUTED` for a reply over 64 KiB at a failure. Speed was not measured.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

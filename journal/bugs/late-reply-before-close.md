@@ -10,3 +10,5 @@
 - **Open:** A pause below 1.75 s is not added to the time of a request that has waited for it in the socket (`TestWriteOfRedisPyAppliesOnceAfterShortPauseAndSlowCommit`, an expected failure).
   The tester saw that once. The kernel's age of the input would show it, but also counts the client's own back pressure; that was not tried.
 - **Tests:** `TestWriteOfRedisPyAppliesOnceIfCloseFollowsLateReply` and `TestWriteOfRedisPyIsRememberedIfCloseFollowsLateReply`, seen to fail without the fix.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -14,3 +14,5 @@
 Those of a watching connection are now forwarded on a stream of their own. `TestLargeRequestIsForwardedDespiteLingeringWatch` was seen to fail without that.
 
 **Cost.** Such a client's requests are forwarded until its connection closes. Large ones share the 1.75 s timeout of forwarding.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -15,3 +15,5 @@ One could refuse until the client has read the refusal. `TestLatePartOfPipelineD
 **Test.** `TestPausedGatewayDeclinesNoPaymentAfterRefusedDeposit`, on real processes, seen to fail without the fix. The tester's script now holds for the gateway.
 
 **Cost.** Those payments must be sent again.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

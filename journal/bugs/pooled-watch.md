@@ -49,3 +49,5 @@ Its first version had no writer besides the threads, which all wait during a han
 
 **Cost.** In that run a fault came every 20 to 37 s, and unwatched transactions were never retried: 97% of the direct ones failed, against 25% before, and 72% against 56% through the gateway. With all later repairs and seed 4, none passed its watch, and 97% of the unwatched ones failed on both routes. After one switchover the refusals ended in 15.2 s, and after one kill in 17.5 s. Accounts that do not mix them with `WATCH` on a slot see only aborts.
 A transaction with fewer `WATCH` calls than its account's others can abort for the whole retry period, which a silent voter extends to 20 minutes. An account's markers take at most 3.4 MB. Speed was not measured.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -6,3 +6,5 @@
 - **Fix:** A `WATCH` of redis-py gets `UNCERTAIN` wherever the gateway would answer `UNAVAILABLE`. Checking the records first would miss another gateway, and their digests need the cluster's id, which only a node can tell.
 - **Cost:** During an outage, a first `WATCH` no longer learns that nothing was executed.
 - **Test:** `TestRepeatedWatchOfCommittedPaymentIsNotReportedAsUnexecuted`, which showed the bug as an expected failure.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -11,3 +11,5 @@
   With a timeout, the refused deposit also left a record. That refused it in the re-send, whose payments were then declined. A refused write now leaves none, unless it has taken an earlier attempt's or has a `WATCH`
   (`TestPipelineThatIsRefusedAfterPauseExecutesWholeIfSentAgain`, seen to fail without that).
 - **Test:** `TestLargePlainWriteIsRefusedAfterPause`, seen to fail without the fix.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -39,3 +39,5 @@ A tester (a model) then showed more losses with several threads of redis-py. [Th
 **Cost.** A direct `WATCH` of redis-py writes to the log, once in 30 s for a key, and an account's keys take at most 2 MiB. After a watcher's exit each connection of redis-py fails one transaction on that slot.
 For 15 s after a change of primary, its plain transactions on recently watched keys fail once each, as do payments on those slots, and all on a watched slot after a reset or a gateway's restart. Until format version 4 is active, a change of primary fails one transaction on each direct connection of both libraries.
 A new connection's first transaction can wait 1 s beside a slow watcher of its key. Speed was not measured.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

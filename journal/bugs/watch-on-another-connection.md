@@ -34,3 +34,5 @@ A new primary did not know the keys, so a second thread's retry on the same conn
 `TestDirectLibrariesRepeatNoWriteAndDropNoWatchAtSwitchovers` runs all five libraries. It showed that a node client of node-redis never follows `MOVED`, so its driver sends a cluster command after that error.
 
 **Cost.** One error or abort for each such connection after a change of primary. An unrelated transaction on the same slot and connection can get null once, if it follows a redirected `WATCH` without `UNWATCH`.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -37,3 +37,5 @@ A voter that has been removed, or whose whole shard is omitted, cannot be listed
 With 24 callers of go-redis and valkey-go, 24 switchovers gave no error and no lost update in 14,030 transactions. With eight of them replaced by kills, none of 17,354 was lost.
 
 **Tests.** `TestWatchOfGoRedisReportsNoFalseSuccessAfterTimeouts` on real processes, and `watchredirect_test.go` and `forwardedwatch_test.go` of package `server`.
+
+**Closed.** The default role refuses the requests that this needs, and [the guard is deleted](../no-library-guesses.md).

@@ -4,8 +4,10 @@ package clients
 
 import (
 	"crypto/rand"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
@@ -32,17 +34,16 @@ func TestStoppingPrimaryForwardsAndThenRedirects(t *testing.T) {
 	defer func() { requireNoError(t, stopping.Wait()) }()
 	epochs := map[gtid.Epoch]bool{}
 	for paidCount := int64(1); ; paidCount++ {
-		transaction := node.TxPipeline()
-		payment := transaction.FCall(ctx, "transfer", []string{"{a}" + rand.Text(), "{a}from", "{a}to"}, 1)
-		read := transaction.Get(ctx, "{a}to")
-		if _, err = transaction.Exec(ctx); err != nil {
+		var reply []any
+		reply, err = node.Do(ctx, "ATOMIC", "{a}", time.Now().UnixMilli(), rand.Text(),
+			"DO", 5, "TRANSFER", "{a}"+rand.Text(), "{a}from", "{a}to", 1, "DO", 2, "GET", "{a}to").Slice()
+		if err != nil {
 			break
 		}
-		if balance, _ := read.Int64(); balance != paidCount {
-			t.Fatalf("balance=%d, expected %d", balance, paidCount)
+		if balance := reply[2].([]any)[1]; balance != strconv.FormatInt(paidCount, 10) {
+			t.Fatalf("balance=%v, expected %d", balance, paidCount)
 		}
-		reply, _ := payment.StringSlice()
-		token, err := gtid.ParseToken(reply[1])
+		token, err := gtid.ParseToken(reply[1].(string))
 		requireNoError(t, err)
 		if epochs[token.Epoch] = true; paidCount == 1 {
 			stopping.Go(func() error { return cluster.Stop(primary.ID) })

@@ -47,9 +47,15 @@ func TestStoppingNodeThatIsElectedHandsOverAgain(t *testing.T) {
 		cluster.Settings.FailureTimeout = 5 * time.Second // An election for another cause would hide the bug.
 	}}})
 	primary := r.WaitForPrimary()
-	_, err := r.Connect(primary.ID).Do("WATCH", "key") // The node waits for this client.
-	r.Require(err)
 	var stopping errgroup.Group
+	staying := r.Connect(primary.ID)
+	stopping.Go(func() error { // The node waits for this client, which follows no redirect.
+		for ; staying.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _ = staying.Do("GET", "key")
+		}
+		return nil
+	})
+	var err error
 	stopping.Go(func() error { return r.Stop(primary.ID) })
 	r.WaitUntil("the stopping node is elected, or has exited", func() bool {
 		address := r.GetNode(r.WaitForPrimary().ID).Admin.Address

@@ -18,6 +18,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -54,7 +55,7 @@ func switchOver(ctx context.Context, t *testing.T, cluster *devcluster.Cluster) 
 
 func TestGatewayExecutesOnceAndInOrderThroughFailovers(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{})
+	cluster := devtest.Start(t, devcluster.Options{Role: config.RoleReadWrite})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	// Without retries, a lost connection is an error too.

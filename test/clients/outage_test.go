@@ -14,6 +14,7 @@ import (
 
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -21,7 +22,7 @@ import (
 func TestLongOutageRepeatsAndRevivesNoWrite(t *testing.T) {
 	t.Parallel()
 	const outageDuration, abandonedCount = 6 * time.Second, 10
-	cluster, ctx := devtest.Start(t, devcluster.Options{}), t.Context()
+	cluster, ctx := devtest.Start(t, devcluster.Options{Role: config.RoleReadWrite}), t.Context()
 	address := devtest.StartGateway(t, cluster.ListClientAddresses())
 	stock := redis.NewClient(&redis.Options{Addr: address})
 	defer stock.Close()
@@ -68,7 +69,7 @@ func TestLongOutageRepeatsAndRevivesNoWrite(t *testing.T) {
 func TestPipelineBeyondSocketBuffersExecutesOnce(t *testing.T) {
 	t.Parallel()
 	const requestCount, valueSize = 10_000, 3000
-	cluster, ctx := devtest.Start(t, devcluster.Options{}), t.Context()
+	cluster, ctx := devtest.Start(t, devcluster.Options{Role: config.RoleReadWrite}), t.Context()
 	stock := redis.NewClient(&redis.Options{Addr: devtest.StartGateway(t, cluster.ListClientAddresses())})
 	defer stock.Close()
 	pipeline := stock.Pipeline()

@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/devtools/devcluster"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/test/faulttest"
 )
 
 func TestClientWritesWhileOnlyOthersReachPrimary(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
 	// A second round shows that the successor hands over too, and that no needless failover has served the client.
 	for range 2 {
 		blockedAddress := r.GetNode(r.WaitForPrimary().ID).Client.Address

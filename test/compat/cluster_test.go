@@ -51,7 +51,7 @@ func newPrimaryConnector(cluster *devcluster.Cluster) connectFunc {
 
 // TestClusterMatchesValkey adds the overlay, the storage engine and the gateway to the comparison.
 func TestClusterMatchesValkey(t *testing.T) {
-	cluster, connectToValkey := devtest.Start(t, devcluster.Options{HasNoDelay: true}), startValkey(t)
+	cluster, connectToValkey := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite}), startValkey(t)
 	for name, connect := range map[string]connectFunc{
 		"primary": newPrimaryConnector(cluster),
 		"gateway": newSocketConnector("tcp", devtest.StartGateway(t, listSeeds(cluster))),
@@ -120,7 +120,7 @@ func countReplicaRequests(t *testing.T, cluster *devcluster.Cluster, primary con
 
 func TestLibrariesReadFromReplicas(t *testing.T) {
 	const readCount = 200
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 	for _, l := range libraries {
 		t.Run(l.name, func(t *testing.T) {
 			primary, err := cluster.WaitForPrimary(t.Context(), 0)
@@ -143,7 +143,7 @@ func TestLibrariesReadFromReplicas(t *testing.T) {
 }
 
 func TestCommandLineTools(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{ShardCount: 3, HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 3, HasNoDelay: true, Role: config.RoleReadWrite})
 	// valkey-benchmark exits when a primary changes, which a stall of the host could cause.
 	for index := range cluster.Config.ShardCount {
 		_, err := cluster.Admin.Execute(t.Context(), adminapi.Request{Kind: adminapi.KindPause, Shard: &index}, nil)

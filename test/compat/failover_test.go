@@ -17,6 +17,7 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -134,7 +135,7 @@ func (a *application) finishPhase(t *testing.T, phase string) string {
 }
 
 func TestLibrariesThroughFailovers(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2})
+	cluster := devtest.Start(t, devcluster.Options{ShardCount: 2, Role: config.RoleReadWrite})
 	seeds, gateway := listSeeds(cluster), []string{devtest.StartGateway(t, listSeeds(cluster))}
 	// Some libraries send a pipeline or transaction to a dead primary for over a minute, so directBatches start after the failures.
 	var initial, directBatches []*application

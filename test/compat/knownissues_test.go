@@ -17,14 +17,15 @@ import (
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
+	"example.com/cascade/internal/model/config"
 )
 
-// The tests in this file show the README's known issues that need a real library, and are expected to fail.
+// The tests in this file show the known issues that need a real library, and are expected to fail.
 
 // runAfterSwitchover starts a script with the primary's address, and waits for the line that it prints once it has connected.
 // After a switchover it sends the script a line, and returns its answer.
 func runAfterSwitchover(t *testing.T, interpreter, path string) string {
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
 	requireNoError(t, cluster.ExecuteUntilDone(t.Context(), adminapi.Request{Kind: adminapi.KindPause, Shard: new(0)}))
 	former, err := cluster.WaitForPrimary(t.Context(), 0)
 	requireNoError(t, err)

@@ -35,6 +35,8 @@ const (
 	batchingNone        batching = "none"
 	batchingPipeline    batching = "pipeline"
 	batchingTransaction batching = "transaction"
+	// batchingUnpipelinedTransaction waits for the reply to each command. Only ioredis has it.
+	batchingUnpipelinedTransaction batching = "unpipelined"
 	// batchingWatch increments the key of one command with WATCH, GET and a transaction that
 	// follows after watchDuration. Its reply is the new value. An abort is an error, or the reply "aborted".
 	batchingWatch batching = "watch"
@@ -171,6 +173,26 @@ func buildValkeyCommand(cluster valkey.Client, command []string) valkey.Complete
 		return request.ReadOnly()
 	}
 	return request.Build()
+}
+
+// connectValkeyCLI starts the tool for each call, and passes it the commands as its input.
+func connectValkeyCLI(t *testing.T, _ settings, addresses []string) sendFunc {
+	return func(mode batching, commands ...string) (string, error) {
+		switch mode {
+		case batchingTransaction:
+			commands = slices.Concat([]string{"MULTI"}, commands, []string{"EXEC"})
+		case batchingWatch:
+			commands = []string{"WATCH " + strings.Fields(commands[0])[1], "MULTI", commands[0], "EXEC"}
+		}
+		tool := exec.CommandContext(t.Context(), "valkey-cli", "-c", "--csv", "-u", "valkey://"+addresses[0])
+		tool.Stdin = strings.NewReader(strings.Join(commands, "\n"))
+		output, err := tool.CombinedOutput()
+		reply := strings.TrimSpace(strings.NewReplacer(`"`, "", ",", " ", "\n", " ").Replace(string(output)))
+		if err != nil || strings.Contains(strings.ToUpper(reply), "ERROR") {
+			return "", fmt.Errorf("output=%s exit=%w", reply, err)
+		}
+		return reply, nil
+	}
 }
 
 // newDriverConnector runs a library in another language. The driver's arguments

@@ -17,14 +17,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/devtools/devcluster"
 	"example.com/cascade/internal/devtools/devcluster/devtest"
-	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/config"
 )
 
-// pairsPerPipeline makes every library write a pipeline in several parts.
-const pairsPerPipeline = 1000
+// incrementsPerPipeline makes every library write a pipeline in several parts.
+const incrementsPerPipeline = 1000
 
 // maxWatchInterval leaves the slowest library time to commit between the others.
 const maxWatchInterval = 100 * time.Millisecond
@@ -36,19 +35,36 @@ type incrementer struct {
 	successCount atomic.Int64
 }
 
-// runPipelines checks that each pipeline of INCR and GET applies once and in order, or at most once if it fails.
-func (a *incrementer) runPipelines(ctx context.Context, t *testing.T) {
+// workload is how the incrementers write.
+type workload int
+
+const (
+	// workloadAtomic runs under the default role.
+	workloadAtomic workload = iota
+	// workloadPlain uses INCR and WATCH, which need the role read_write.
+	workloadPlain
+)
+
+// runPipelines checks that each pipeline of increments and reads applies once and in order, or at most once if it fails.
+func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workload) {
 	key := "{b}" + a.name
-	commands := slices.Repeat([]string{"INCR " + key, "GET " + key}, pairsPerPipeline)
 	for lowest, highest := 0, 0; ctx.Err() == nil; time.Sleep(paymentInterval) {
+		var commands []string
+		for range incrementsPerPipeline {
+			if kind == workloadPlain {
+				commands = append(commands, "INCR "+key, "GET "+key)
+			} else {
+				commands = append(commands, formatAtomic(key, "", "HINCRBY "+key+" count 1", "HGET "+key+" count"))
+			}
+		}
 		reply, err := a.send(batchingPipeline, commands...)
 		if err != nil {
-			highest += pairsPerPipeline
+			highest += incrementsPerPipeline
 			continue
 		}
-		values := strings.Fields(reply)
-		if len(values) != len(commands) {
-			t.Errorf("%s: reply=%.100q has count=%d, expected %d", a.name, reply, len(values), len(commands))
+		values := slices.DeleteFunc(strings.Fields(reply), func(item string) bool { return item == "ok" || strings.Contains(item, ":") })
+		if len(values) != 2*incrementsPerPipeline {
+			t.Errorf("%s: reply=%.100q has count=%d, expected %d", a.name, reply, len(values), 2*incrementsPerPipeline)
 			return
 		}
 		first, _ := strconv.Atoi(values[0])
@@ -58,15 +74,32 @@ func (a *incrementer) runPipelines(ctx context.Context, t *testing.T) {
 				return
 			}
 		}
-		lowest, highest = first+pairsPerPipeline-1, first+pairsPerPipeline-1
+		lowest, highest = first+incrementsPerPipeline-1, first+incrementsPerPipeline-1
 		a.successCount.Add(1)
 	}
 }
 
-// runWatches checks that no two transactions store the same value in a counter that all libraries share.
-func (a *incrementer) runWatches(ctx context.Context, t *testing.T, writers *sync.Map) {
+// incrementShared reads a counter that all libraries share, and stores the next value unless it has changed.
+func (a *incrementer) incrementShared(kind workload) (value string, isStored bool) {
+	if kind == workloadPlain {
+		value, err := a.send(batchingWatch, "INCR {b}shared")
+		return value, err == nil && value != "aborted"
+	}
+	previous, err := a.send(batchingNone, "HGET {b}shared count")
+	if err != nil {
+		return "", false
+	}
+	count, _ := strconv.Atoi(previous) // Any other text fails the condition.
+	value = strconv.Itoa(count + 1)
+	time.Sleep(watchDuration)
+	_, err = a.send(batchingNone, formatAtomic("{b}", "MEMBEREQ {b}shared count "+strconv.Itoa(count), "HSET {b}shared count "+value))
+	return value, err == nil
+}
+
+// runConditionalWrites checks that no two calls of incrementShared store the same value.
+func (a *incrementer) runConditionalWrites(ctx context.Context, t *testing.T, kind workload, writers *sync.Map) {
 	for ; ctx.Err() == nil; time.Sleep(rand.N(maxWatchInterval)) {
-		if value, err := a.send(batchingWatch, "INCR {b}watched"); err == nil && value != "aborted" {
+		if value, isStored := a.incrementShared(kind); isStored {
 			if other, isLost := writers.Swap(value, a.name); isLost {
 				t.Errorf("%s and %s have both stored value=%s", other, a.name, value)
 			}
@@ -75,17 +108,19 @@ func (a *incrementer) runWatches(ctx context.Context, t *testing.T, writers *syn
 	}
 }
 
-// startIncrementers runs pipelines and watches with each library, until stop is called.
-func startIncrementers(t *testing.T, mode settings, addresses []string) (applications []*incrementer, stop func()) {
+// startIncrementers runs pipelines and conditional writes with each of clients, until stop is called.
+func startIncrementers(t *testing.T, clients []library, mode settings, addresses []string, kind workload) (applications []*incrementer, stop func()) {
+	creation := map[workload]string{workloadAtomic: "HSET {b}shared count 0", workloadPlain: "SET {b}shared 0"}[kind]
+	sendUntilDecided(t, connectGoRedis(t, settingsPrimary, addresses), formatIdempotent("{b}", creation))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	var writers sync.Map
-	for _, l := range libraries {
+	for _, l := range clients {
 		pipelining := &incrementer{name: l.name + "/pipeline", send: l.connect(t, mode, addresses)}
-		watching := &incrementer{name: l.name + "/watch", send: l.connect(t, mode, addresses)}
-		running.Go(func() { pipelining.runPipelines(ctx, t) })
-		running.Go(func() { watching.runWatches(ctx, t, &writers) })
+		watching := &incrementer{name: l.name + "/conditional", send: l.connect(t, mode, addresses)}
+		running.Go(func() { pipelining.runPipelines(ctx, t, kind) })
+		running.Go(func() { watching.runConditionalWrites(ctx, t, kind, &writers) })
 		applications = append(applications, pipelining, watching)
 	}
 	return applications, func() { cancel(); running.Wait() }
@@ -109,12 +144,23 @@ func chooseGatewayAddress(t *testing.T) string {
 	return listener.Addr().String()
 }
 
-func TestLibraryRetriesRepeatNoWriteAndDropNoWatch(t *testing.T) {
-	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true})
-	address, stateDirectory := chooseGatewayAddress(t), t.TempDir()
+// A gateway keeps the connections of its clients through a change of primary, so no library sends anything again.
+func TestGatewayRepeatsNoPlainWriteAndDropsNoWatch(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Options{HasNoDelay: true, Role: config.RoleReadWrite})
+	applications, stop := startIncrementers(t, libraries, settingsDefault, []string{devtest.StartGateway(t, listSeeds(cluster))}, workloadPlain)
+	defer stop()
+	waitForSuccesses(t, applications, "the start")
+	switchOver(t, cluster)
+	waitForSuccesses(t, applications, "a switchover")
+	crashPrimary(t, cluster)
+	waitForSuccesses(t, applications, "a crash")
+}
+
+func TestLibraryRetriesRepeatNoWriteAndPassNoCondition(t *testing.T) {
+	cluster, address := devtest.Start(t, devcluster.Options{HasNoDelay: true}), chooseGatewayAddress(t)
 	var gateway *exec.Cmd
 	startGateway := func() {
-		_, gateway = devtest.StartGatewayProcess(t, listSeeds(cluster), "--listen", address, "--state-dir", stateDirectory)
+		_, gateway = devtest.StartGatewayProcess(t, listSeeds(cluster), "--listen", address)
 	}
 	restartGateway := func(signal syscall.Signal) {
 		requireNoError(t, gateway.Process.Signal(signal))
@@ -123,21 +169,14 @@ func TestLibraryRetriesRepeatNoWriteAndDropNoWatch(t *testing.T) {
 		startGateway()
 	}
 	startGateway()
-	execute := newSocketConnector("tcp", address)(t, resp.Version2)
-	waitUntil(t, "the counter exists", func() bool { return mustExecute(t, execute, "SET", "{b}watched", "0") == "+OK\r\n" })
-
-	ctx := t.Context()
-	applications, stop := startIncrementers(t, settingsDefault, []string{address})
+	applications, stop := startIncrementers(t, allClients, settingsDefault, []string{address}, workloadAtomic)
 	defer stop()
 	for _, fault := range []struct {
 		name   string
 		inject func()
 	}{
 		{"the start", func() {}},
-		{"a switchover", func() {
-			_, err := cluster.Admin.Execute(ctx, adminapi.Request{Kind: adminapi.KindSwitchover, Shard: new(0)}, nil)
-			requireNoError(t, err)
-		}},
+		{"a switchover", func() { switchOver(t, cluster) }},
 		{"SIGTERM", func() { restartGateway(syscall.SIGTERM) }},
 		{"SIGKILL", func() { restartGateway(syscall.SIGKILL) }},
 		{"a pause beyond the timeout of go-redis", func() {
@@ -145,11 +184,7 @@ func TestLibraryRetriesRepeatNoWriteAndDropNoWatch(t *testing.T) {
 			time.Sleep(6 * time.Second)
 			requireNoError(t, gateway.Process.Signal(syscall.SIGCONT))
 		}},
-		{"a crash of the primary", func() {
-			primary, err := cluster.WaitForPrimary(ctx, 0)
-			requireNoError(t, err)
-			requireNoError(t, cluster.Kill(primary.ID))
-		}},
+		{"a crash of the primary", func() { crashPrimary(t, cluster) }},
 	} {
 		fault.inject()
 		waitForSuccesses(t, applications, fault.name)

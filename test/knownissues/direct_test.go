@@ -3,12 +3,9 @@
 package knownissues
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
-	"os"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -72,53 +69,4 @@ func TestDirectLibraryWithoutTimeoutLeavesSilentPrimary(t *testing.T) {
 	requireNoError(t, err)
 	time.Sleep(observedDuration)
 	expectFailure(t, len(result) == 0, "SET has result_count=%d at duration=%s after the failover, expected 1", len(result), observedDuration)
-}
-
-// The connections send what redis.asyncio.RedisCluster sends when the MOVED of another command makes it close them all.
-func TestWriteOfAsyncioAppliesOnceAcrossSwitchover(t *testing.T) {
-	f := startFixture(t)
-	closed, other := f.dialPrimary(), f.dialPrimary()
-	closed.expectReply("OK", "CLIENT SETINFO LIB-NAME redis-py")
-	requireNoError(t, errors.Join(closed.Send("INCR", "counter"), closed.Flush()))
-	for other.sendCommand("GET counter") != "1" {
-		requireNoError(t, f.ctx.Err())
-	}
-	f.switchOver()
-	requireNoError(t, closed.Close())
-	reconnected := f.dialPrimary()
-	reconnected.expectReply("OK", "CLIENT SETINFO LIB-NAME redis-py")
-	reply := reconnected.sendCommand("INCR counter")
-	expectFailure(t, reply == "2", "the re-sent INCR got reply=%q, expected 1 or UNCERTAIN", reply)
-}
-
-// watchDroppingConnection fails each WATCH with a timeout until remainingCount is used up.
-type watchDroppingConnection struct {
-	net.Conn
-	remainingCount *atomic.Int32
-}
-
-func (c watchDroppingConnection) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("\r\nwatch\r\n")) && c.remainingCount.Add(-1) >= 0 {
-		return 0, os.ErrDeadlineExceeded
-	}
-	return c.Conn.Write(data)
-}
-
-func TestWatchOfUnnamedGoRedisReportsNoFalseSuccess(t *testing.T) {
-	f := startFixture(t)
-	var remainingCount atomic.Int32
-	remainingCount.Store(3)
-	library := goredis.NewClusterClient(&goredis.ClusterOptions{
-		Addrs: []string{f.getPrimary().Client.Address}, DisableIdentity: true, Protocol: 2,
-		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
-			dialed, err := new(net.Dialer).DialContext(ctx, network, address)
-			return watchDroppingConnection{dialed, &remainingCount}, err
-		},
-	})
-	defer library.Close()
-	requireNoError(t, library.Set(f.ctx, "key", 1, 0).Err())
-	f.switchOver()
-	hasRun := false
-	err := library.Watch(f.ctx, func(*goredis.Tx) error { hasRun = true; return nil }, "key")
-	expectFailure(t, !hasRun && err == nil, "Watch returned error=%v with has_run=%t", err, hasRun)
 }

@@ -39,21 +39,6 @@ type Descriptor interface {
 	CloseWrite() error
 	// GetInputAge returns the time since data last arrived.
 	GetInputAge() time.Duration
-	// IsOutputAcknowledged reports whether the connection is open, and the peer's kernel has taken all output.
-	IsOutputAcknowledged() bool
-	// IsRetransmitting reports whether the network has lost output, and has not recovered.
-	IsRetransmitting() bool
-	GetReadProgress() ReadProgress
-}
-
-// ReadProgress says how far the peer has read a socket's output.
-type ReadProgress struct {
-	// Size counts the bytes that the peer's kernel has acknowledged, less those that the peer is known not to have read.
-	Size int64
-	// HasUnreadOutput is set if there are such bytes, which is known only for a peer on this host.
-	HasUnreadOutput bool
-	// IsWindowClosed is set if output waits because the peer's receive buffer is full.
-	IsWindowClosed bool
 }
 
 // Event is an edge-triggered change of a socket.

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"example.com/cascade/internal/base/wakeup"
 )
@@ -142,43 +140,5 @@ func TestResetDiscardsUnreadInput(t *testing.T) {
 	}
 	if err := <-results; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("err=%v, expected ECONNRESET", err)
-	}
-}
-
-func TestReadProgressFollowsLocalPeer(t *testing.T) {
-	sockets := make(chan *Socket, 1)
-	client := startLoop(t)(func(socket *Socket) {
-		sockets <- socket
-		_ = echoInput(socket, func() {})
-	})
-	socket := <-sockets
-	if _, err := client.Write([]byte("12345678")); err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for _, expected := range []ReadProgress{{Size: 4, HasUnreadOutput: true}, {Size: 8}} {
-		if _, err := io.ReadFull(client, make([]byte, 4)); err != nil {
-			t.Fatal(err)
-		}
-		wakeup.PollUntil(ctx, socket.IsOutputAcknowledged)
-		if actual := socket.GetReadProgress(); actual != expected {
-			t.Errorf("progress=%+v, expected %+v", actual, expected)
-		}
-	}
-}
-
-func TestReadProgressShowsClosedWindow(t *testing.T) {
-	sockets := make(chan *Socket, 1)
-	client := startLoop(t)(func(socket *Socket) {
-		sockets <- socket
-		_ = echoInput(socket, func() {})
-	})
-	socket := <-sockets
-	go func() { _, _ = io.Copy(client, rand.Reader) }() // It ends with the connection.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if wakeup.PollUntil(ctx, func() bool { return socket.GetReadProgress().IsWindowClosed }); ctx.Err() != nil {
-		t.Errorf("progress=%+v, expected a closed window", socket.GetReadProgress())
 	}
 }

@@ -66,7 +66,7 @@ func (e *epoll) Add(connection net.Conn, socket *Socket) (Descriptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &descriptor{poller: e, socket: socket}
+	d := &descriptor{poller: e}
 	controlErr := raw.Control(func(original uintptr) { d.number, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := cmp.Or(controlErr, os.NewSyscallError("fcntl", err)); err != nil {
 		return nil, err
@@ -132,7 +132,6 @@ func (e *epoll) pollInstance(instance int) (count int) {
 // descriptor is a non-blocking TCP socket.
 type descriptor struct {
 	poller *epoll
-	socket *Socket
 	number int
 	key    int32
 }
@@ -148,29 +147,6 @@ func (d *descriptor) CloseWrite() error { return unix.Shutdown(d.number, unix.SH
 func (d *descriptor) GetInputAge() time.Duration {
 	info, _ := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO) // It cannot fail on an open TCP socket.
 	return time.Duration(info.Last_data_recv) * time.Millisecond
-}
-
-func (d *descriptor) IsOutputAcknowledged() bool {
-	info, err := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State != unix.BPF_TCP_CLOSE && info.Unacked == 0 && info.Notsent_bytes == 0
-}
-
-func (d *descriptor) IsRetransmitting() bool {
-	info, err := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO)
-	// Without a route the kernel sends nothing, although the peer has room.
-	return err == nil && (info.Retransmits > 0 || info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss)
-}
-
-func (d *descriptor) GetReadProgress() ReadProgress {
-	info, err := unix.GetsockoptTCPInfo(d.number, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return ReadProgress{}
-	}
-	unreadSize := getUnreadSize(d.socket.RemoteAddr(), d.socket.LocalAddr())
-	return ReadProgress{
-		Size: int64(info.Bytes_acked) - unreadSize, HasUnreadOutput: unreadSize > 0,
-		IsWindowClosed: info.Unacked == 0 && info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss,
-	}
 }
 
 func (d *descriptor) Close() error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -28,7 +27,6 @@ type Socket struct {
 	descriptor Descriptor
 	// isDrained says that the last read emptied the kernel's buffer.
 	isDrained  bool
-	hasReadEOF bool
 	burstCount uint64
 
 	isHungUp, isReset, isReadClosed, isInterrupted atomic.Bool
@@ -116,14 +114,10 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			s.markInputReady()
 		}
 		if !errors.Is(err, syscall.EAGAIN) {
-			s.hasReadEOF = errors.Is(err, io.EOF)
 			return count, err
 		}
 	}
 }
-
-// HasReadEOF tells the task whether Read has returned io.EOF. TLS returns that earlier if the peer sends close_notify.
-func (s *Socket) HasReadEOF() bool { return s.hasReadEOF }
 
 // Interrupt makes the current or next call of Read return os.ErrDeadlineExceeded, which TLS survives.
 func (s *Socket) Interrupt() {
@@ -135,18 +129,6 @@ func (s *Socket) Interrupt() {
 // SetHangUpHandler sets a function that runs if the peer hangs up afterwards, before the
 // task of any socket reads input that arrived later. It must not block.
 func (s *Socket) SetHangUpHandler(handle func()) { s.onHangUp.Store(&handle) }
-
-// IsOutputAcknowledged tells the task or its hang-up handler whether the connection is open, and the peer's kernel has taken all flushed output.
-func (s *Socket) IsOutputAcknowledged() bool { return s.descriptor.IsOutputAcknowledged() }
-
-// HasUnreadOutput reports whether the peer is on this host, and has not read all that has reached it. Any goroutine may call it.
-func (s *Socket) HasUnreadOutput() bool { return hasUnreadInput(s.RemoteAddr(), s.LocalAddr()) }
-
-// GetReadProgress may be called on any goroutine. The answer is arbitrary once the task has ended.
-func (s *Socket) GetReadProgress() ReadProgress { return s.descriptor.GetReadProgress() }
-
-// IsRetransmitting reports whether the network has lost output, and has not recovered. The answer is arbitrary once the task has ended.
-func (s *Socket) IsRetransmitting() bool { return s.descriptor.IsRetransmitting() }
 
 // CountBursts tells the task how often it has read input after having read all earlier input.
 func (s *Socket) CountBursts() uint64 { return s.burstCount }

@@ -39,13 +39,8 @@ type Call struct {
 	queued         []*Call        // EXEC, and ATOMIC with its conditionCount conditions first
 	conditionCount int
 	watches        []*watchedKey // WATCH and EXEC
-	// earlierWatches describes the WATCH calls that precede this call.
-	earlierWatches WatchCalls
-	// detachable is that of the session.
-	detachable *detachableWatch
-	// foreignWatches and wasSentWithoutWatch are set by AddForeignWatch and MarkSentWithoutWatch.
-	foreignWatches      WatchedKeys
-	wasSentWithoutWatch bool
+	// earlierWatches is set for WATCH, and describes the WATCH calls that precede it.
+	earlierWatches watchCalls
 }
 
 // Name returns the name of the innermost command, in lower case.
@@ -180,7 +175,7 @@ func (c *Call) parse() error {
 func (c *Call) resolve() error {
 	c.wrapper, c.queued, c.conditionCount, c.watches, c.isRestricted = nil, nil, 0, nil, false
 	c.keys, c.slot = c.keys[:0], NoSlot
-	c.number, c.foreignWatches, c.wasSentWithoutWatch = requestNumber{}, nil, false
+	c.number = requestNumber{}
 	if err := c.resolveCommand(c.Arguments); err != nil {
 		return err
 	}

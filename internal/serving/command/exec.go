@@ -19,15 +19,6 @@ type commandFailure struct {
 // runExec applies a transaction with a TRANSFER entirely or not at all. In any
 // other, a command's error undoes nothing, as in Valkey.
 func runExec(e *execution, exec *Call) error {
-	switch isDetached, err := e.mayHaveLostWatch(exec); {
-	case err != nil:
-		return err
-	case isDetached && !exec.UsesWatch():
-		return NewDetachedWatchError(exec.IsWrite())
-	case isDetached: // Its WATCH on this connection may add to an earlier one.
-		e.reply.WriteNullArray()
-		return nil
-	}
 	isRecording := e.precomputation.isRecording()
 	for _, watch := range exec.watches {
 		if !isRecording && !e.primary.watches.isUnmodified(watch) {

@@ -14,7 +14,6 @@ package command
 import (
 	"math/big"
 	"sync"
-	"time"
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -84,9 +83,6 @@ type Settings struct {
 	GetHistory func() gtid.Set
 	// CheckSpace, if set, returns an error while the disk is too full for more data.
 	CheckSpace func() error
-	// PromotedAt is when the node became the primary, and PromotionFormatVersion the version that was active then.
-	PromotedAt             time.Time
-	PromotionFormatVersion shard.FormatVersion
 }
 
 // primaryState is what commands share between transactions. None of it is replicated.

@@ -43,7 +43,7 @@ func (s *Session) RestrictToPayments(call *Call, getVersion func() shard.FormatV
 // checkIdentity refuses a call that a retry or a reconnect can change, unless restrict does so at every version.
 func (c *Call) checkIdentity() error {
 	switch {
-	case c.spec == watchSpec:
+	case c.spec == watchSpec, c.spec == tokenWatchSpec:
 		return errWatchForbidden
 	case c.spec == execSpec && c.hasQueuedWrite():
 		return errMultiForbidden

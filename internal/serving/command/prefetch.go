@@ -27,11 +27,6 @@ func (c *Call) ListElementKeys(getValue func(keyIndex int) []byte) [][]byte {
 		elementKeys = append(elementKeys, appendSessionKey(nil, c.number.sessionID))
 	case c.spec == fenceSpec:
 		elementKeys = append(elementKeys, appendFenceKey(nil, c.fence.index))
-	case c.MayHaveDetachedWatch(), c.detachable != nil && c.spec == watchSpec:
-		elementKeys = append(elementKeys, c.detachable.appendMarkerKey(nil))
-		for _, keyHash := range c.listMarkedHashes() {
-			elementKeys = append(elementKeys, c.detachable.appendBucketKey(nil, keyHash))
-		}
 	}
 	if elementKeys = c.appendElementKeys(elementKeys, getValue, 0); !c.isTransaction() {
 		return elementKeys

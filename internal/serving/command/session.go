@@ -20,15 +20,10 @@ type Session struct {
 	watches map[uint64]*watchedKey
 	// watchedSlot is that of the first watched key.
 	watchedSlot int
-	watchCalls  WatchCalls
-	// hasDroppedWatch lasts from DropRefusedWatches to the next WATCH, UNWATCH or transaction. The
-	// library may have repeated that WATCH on another node, and may still send its transaction here.
-	hasDroppedWatch bool
+	watchCalls  watchCalls
 	// hasRefusedWatch makes the next EXEC fail. Its client may have sent it before it saw the refusal.
 	hasRefusedWatch bool
 	fence           fencingToken
-	// detachable is nil until GuardDetachedWatches.
-	detachable *detachableWatch
 }
 
 // InTransaction reports whether the connection is between MULTI and EXEC.
@@ -39,14 +34,6 @@ func (s *Session) IsQueueing() bool { return s.isInTransaction && !s.isAborted }
 
 // IsWatching reports whether the next EXEC depends on watched keys.
 func (s *Session) IsWatching() bool { return len(s.watches) > 0 }
-
-// GetWatchCalls returns a copy that any goroutine may use, or nil without a watch.
-func (s *Session) GetWatchCalls() *WatchCalls {
-	if !s.IsWatching() {
-		return nil
-	}
-	return new(s.watchCalls)
-}
 
 // WatchCount returns the number of distinct watched keys.
 func (s *Session) WatchCount() int { return len(s.watches) }
@@ -61,7 +48,7 @@ func (s *Session) Size() int {
 // refusing a command that was not passed to Prepare.
 func (s *Session) Abort() {
 	if s.isInTransaction {
-		*s = Session{isInTransaction: true, isAborted: true, fence: s.fence, detachable: s.detachable}
+		*s = Session{isInTransaction: true, isAborted: true, fence: s.fence}
 	}
 }
 
@@ -69,8 +56,7 @@ func (s *Session) Abort() {
 // returns true if the call must be routed and executed. Otherwise it has
 // appended the reply. It keeps no reference to call.
 func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) {
-	call.fence, call.earlierWatches = s.fence, s.watchCalls
-	call.detachable = s.detachable
+	call.fence = s.fence
 	err := call.parse()
 	status := ""
 	if err != nil {
@@ -104,13 +90,14 @@ func (s *Session) applyCall(call *Call) (status string, err error) {
 		return "", replyError("ERR EXEC without MULTI")
 	case discardSpec:
 		return "", replyError("ERR DISCARD without MULTI")
+	case requireSpec:
+		return "", replyError("ERR CASCADE.REQUIRE without MULTI")
 	case watchSpec:
 		return "", s.addWatches(call)
 	case unwatchSpec:
 		s.unwatch()
 		return "OK", nil
 	default:
-		s.watchCalls.precedesRequest = s.watchCalls.count > 0
 		s.fence = call.fence // CASCADE.FENCE and CASCADE.DEADLINE change it.
 		return "", nil
 	}
@@ -121,14 +108,17 @@ func (s *Session) applyCallInTransaction(call *Call) (status string, err error) 
 	case execSpec:
 		return "", s.finishTransaction(call)
 	case discardSpec:
-		*s = Session{fence: s.fence, detachable: s.detachable}
+		*s = Session{fence: s.fence}
 		return "OK", nil
+	case requireSpec:
+		status, err = "OK", s.requireWatchToken(call.operands[0])
+	default:
+		status, err = "QUEUED", s.queueCall(call)
 	}
-	if err := s.queueCall(call); err != nil {
+	if err != nil {
 		s.Abort()
-		return "", err
 	}
-	return "QUEUED", nil
+	return status, err
 }
 
 func (s *Session) queueCall(call *Call) error {
@@ -160,8 +150,8 @@ func (s *Session) finishTransaction(exec *Call) error {
 	isAborted, hasRefusedWatch, queued := s.isAborted, s.hasRefusedWatch, s.queued
 	exec.watches, exec.size = slices.Collect(maps.Values(s.watches)), s.queuedSize
 	exec.argumentCount = s.queuedArgumentCount
-	watchedSlot, hasDroppedWatch := s.watchedSlot, s.hasDroppedWatch
-	*s = Session{fence: s.fence, detachable: s.detachable}
+	watchedSlot := s.watchedSlot
+	*s = Session{fence: s.fence}
 	if isAborted {
 		return replyError("EXECABORT Transaction discarded because of previous errors.")
 	}
@@ -177,16 +167,13 @@ func (s *Session) finishTransaction(exec *Call) error {
 	if exec.slot == NoSlot && len(exec.watches) > 0 {
 		exec.slot = watchedSlot
 	}
-	if hasDroppedWatch && exec.IsWrite() && exec.slot == watchedSlot {
-		exec.watches = []*watchedKey{{isDropped: true}} // Forwarded or redirected, it would run without the watch.
-	}
 	return exec.checkCollisions()
 }
 
 // addWatches ignores a key that is already watched, whose first WATCH stays in force.
 func (s *Session) addWatches(call *Call) error {
 	if len(s.watches) == 0 {
-		s.watches, s.watchedSlot, s.hasDroppedWatch = make(map[uint64]*watchedKey), call.slot, false
+		s.watches, s.watchedSlot = make(map[uint64]*watchedKey), call.slot
 	}
 	for _, key := range call.keys {
 		if hash := hashWatchedKey(key); s.watches[hash] == nil {
@@ -196,7 +183,7 @@ func (s *Session) addWatches(call *Call) error {
 	}
 	count := len(s.watches)
 	if count <= MaxWatchedKeyCount {
-		call.earlierWatches = s.watchCalls.add(call.keys[0])
+		call.earlierWatches = s.watchCalls.add()
 		return nil
 	}
 	for _, watch := range call.watches {
@@ -206,17 +193,13 @@ func (s *Session) addWatches(call *Call) error {
 }
 
 func (s *Session) unwatch() {
-	s.watches, s.watchCalls, s.hasDroppedWatch, s.hasRefusedWatch = nil, WatchCalls{}, false, false
+	s.watches, s.watchCalls, s.hasRefusedWatch = nil, watchCalls{}, false
 }
 
 // DropRefusedWatches ends the watch if every WATCH was refused. Call it before a request that the
 // client may have sent after it saw those refusals. An EXEC that it sent earlier must still abort.
 func (s *Session) DropRefusedWatches() {
-	if outcomes := s.watchCalls.outcomes; outcomes != nil {
-		s.watchCalls.reportedCount = outcomes.reportedCount.Load()
-	}
-	if !s.isInTransaction && s.IsWatching() && !s.watchCalls.IsAnyAccepted() {
+	if !s.isInTransaction && s.watchCalls.areAllRefused() {
 		s.unwatch()
-		s.hasDroppedWatch = true
 	}
 }

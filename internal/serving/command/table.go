@@ -10,6 +10,9 @@ var (
 	watchSpec   = &Spec{Name: "watch", Arity: -2, FirstKey: 1, LastKey: -1, KeyStep: 1, run: runWatch}
 	unwatchSpec = &Spec{Name: "unwatch", Arity: 1, run: runQueuedUnwatch}
 
+	tokenWatchSpec = &Spec{Name: "cascade.watch", Arity: -2, Flags: flagSession, FirstKey: 1, LastKey: -1, KeyStep: 1, parse: parseTokenWatch, run: runTokenWatch}
+	requireSpec    = &Spec{Name: "cascade.require", Arity: 2, Flags: flagSession}
+
 	transferSpec = &Spec{
 		Name: "transfer", Arity: -5, Flags: FlagWrite | flagPayment, FirstKey: 1, LastKey: 3, KeyStep: 1,
 		parse: parseTransfer, run: runTransfer,
@@ -32,7 +35,7 @@ var (
 // specs lists every data command. docs/commands.md must list the same.
 var specs = []*Spec{
 	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
-	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, sessionSpec, numberedSpec, fenceSpec,
+	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec, sessionSpec, numberedSpec, fenceSpec,
 	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
 	{Name: "cascade.deadline", Arity: 2, Flags: flagStateless | flagSession, parse: parseDeadline, run: runDeadline},
 	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},

@@ -159,6 +159,8 @@ type Executor struct {
 	hungUpCount atomic.Int64
 	// depositionCount counts the epochs that this node has led and that have ended.
 	depositionCount atomic.Uint64
+	// deposedAt is when the last of them ended, or nil.
+	deposedAt atomic.Pointer[time.Time]
 	// delaysLargeRequests is the result of HasLargeRequests.
 	delaysLargeRequests atomic.Bool
 

@@ -3,6 +3,7 @@ package executor
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"example.com/cascade/internal/serving/command"
 )
@@ -11,7 +12,7 @@ import (
 func (p *pipeline) forwardOrRefuse(group *Group, reason refusal) {
 	stream := group.Stream
 	stream.forwardedCount.Add(1)
-	if !group.canForward() || !group.Forward(p.deposedAt) {
+	if !group.canForward() || !group.Forward() {
 		stream.forwardedCount.Add(-1)
 		p.refuseInOrder(group, reason)
 	}
@@ -25,16 +26,20 @@ func (g *Group) canForward() bool {
 // RecordRefusal must precede a reply that makes the client of stream send a request again.
 func (e *Executor) RecordRefusal(stream *Stream) {
 	stream.refusedDeposition.Store(e.depositionCount.Load())
-	stream.refusalCount.Add(1)
 }
-
-// CountRefusals counts the calls of Executor.RecordRefusal.
-func (s *Stream) CountRefusals() uint64 { return s.refusalCount.Load() }
 
 // HasRefused reports whether stream has had a refusal since the node last lost the primary role, or the node never had it.
 // A request that is forwarded after that could overtake the client's retry, whichever burst it arrives in.
 func (e *Executor) HasRefused(stream *Stream) bool {
 	return stream.refusedDeposition.Load() == e.depositionCount.Load()
+}
+
+// GetDepositionTime returns when the node last lost the primary role, or zero.
+func (e *Executor) GetDepositionTime() time.Time {
+	if deposedAt := e.deposedAt.Load(); deposedAt != nil {
+		return *deposedAt
+	}
+	return time.Time{}
 }
 
 // Calls returns the requests in order.

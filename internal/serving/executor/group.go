@@ -43,9 +43,8 @@ type Group struct {
 	// OnDelay, if set, is called when the group begins to wait for large requests, which can take seconds. It must not block.
 	OnDelay func()
 	// Forward, if set, is offered a group that would be redirected, in the order of the stream. It
-	// must not block. deposedAt is when the node last lost the primary role, or zero. If it
-	// returns true, it has the group executed elsewhere and then calls FinishForwarding.
-	Forward func(deposedAt time.Time) bool
+	// must not block. If it returns true, it has the group executed elsewhere and then calls FinishForwarding.
+	Forward func() bool
 
 	requests    []request
 	requestSize int

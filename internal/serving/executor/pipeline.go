@@ -34,8 +34,6 @@ type pipeline struct {
 	epoch gtid.Epoch
 	// proposed is the last sequence that the executor has proposed in epoch.
 	proposed gtid.Sequence
-	// deposedAt is when the last epoch that this node led ended.
-	deposedAt time.Time
 
 	// overlay and interpreter are nil while the node cannot execute.
 	overlay     *overlay
@@ -132,11 +130,10 @@ func (p *pipeline) receive() {
 		p.release(finalProgress)
 	}
 	if p.abandonEpoch(); p.epoch != 0 {
-		p.deposedAt = p.now
+		p.deposedAt.Store(new(p.now))
 		p.depositionCount.Add(1)
 	}
 	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
-	p.settings.PromotedAt, p.settings.PromotionFormatVersion = p.now, progress.FormatVersion
 }
 
 // release completes the sealed batches that progress, which is of their epoch,

@@ -28,8 +28,6 @@ var (
 	refusalOrder         = refusal{"order", errorcode.TryAgain, "An earlier request of the pipeline was refused; the request was not executed"}
 	refusalFenced        = refusal{"order", errorcode.TryAgain, errorcode.FencedText}
 	refusalPrecedesWrite = refusal{"order", errorcode.Unavailable, "A later write of the connection may have been committed; the request was not executed"}
-	refusalWatching      = refusal{"watch", errorcode.Unavailable, "The connection watches keys on a node that cannot serve it; the request was not executed; send UNWATCH and repeat the transaction"}
-	refusalWatchRetry    = refusal{"watch", errorcode.Unavailable, "This node is not a primary that can serve WATCH now; the request was not executed; repeat the transaction"}
 	refusalOvertaken     = refusal{"order", errorcode.Unavailable, "The client has closed its connection, and a later write may have changed the same keys; the request was not executed"}
 	refusalUncertain     = refusal{"uncertain", errorcode.Uncertain, "The write was sent to replicas and its outcome is unknown; it may have been committed"}
 )
@@ -187,32 +185,22 @@ func (e *Executor) writeUnexecuted(group *Group, index int, reason refusal, addr
 	switch {
 	case stream.IsResumable():
 	case call.Name() == "exec" && call.UsesWatch():
-		e.metrics.refusals.WithLabelValues(refusalWatching.reason).Inc()
+		e.metrics.refusals.WithLabelValues("watch").Inc()
 		group.Replies.WriteNullArray()
 		return
-	case call.Name() == "watch" && call.FollowsWatch():
-		group.Replies.WriteSimpleString("OK") // Its keys are not registered, so the transaction aborts.
-		return
-	case call.FollowsWatch():
-		call.RecordLostWatch()
-		reason, address = refusalWatching, ""
 	case group.precedesProposedWrite(index):
 		reason, address = refusalPrecedesWrite, ""
-	case call.Name() == "watch" && stream.ignoresLastWatchRedirect.Load():
-		// No node can know that this attempt is not the last.
-		reason, address = refusalWatchRetry, ""
 	case stream.isRefusalPartial.Load():
 		reason.code = errorcode.Unavailable
 	case reason == refusalNoPrimary:
 		// TRYAGAIN makes no library look for another primary, but any MOVED does.
-		if address == "" && stream.shouldRedirectToSelf() && call.Name() != "exec" {
+		if address == "" && stream.shouldRedirectToSelf() && call.Name() != "exec" && !call.UsesWatch() {
 			address = stream.GetOwnAddress()
 		}
 		reason.code = errorcode.TryAgain
 	}
-	if call.RecordRefusal(); call.Name() != "watch" { // Session.DropRefusedWatches guards what follows a WATCH.
-		e.RecordRefusal(stream)
-	}
+	call.RecordRefusal()
+	e.RecordRefusal(stream)
 	if address != "" && call.Slot() >= 0 {
 		e.WriteRedirect(&group.Replies, call.Slot(), address)
 	} else {

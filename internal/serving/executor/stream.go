@@ -26,15 +26,12 @@ type Stream struct {
 	isResumable atomic.Bool
 	// hasRefusedWrite is set by RecordRefusedWrite.
 	hasRefusedWrite atomic.Bool
-	// ignoresLastWatchRedirect is set by SetIgnoresLastWatchRedirect.
-	ignoresLastWatchRedirect atomic.Bool
 	// isRefusalPartial is what mayHaveUnreadInput was at the last RefuseBurst.
 	mayHaveUnreadInput, isRefusalPartial atomic.Bool
 	// outageCount counts the bursts that were refused for lack of a primary.
 	outageCount atomic.Uint64
 	// refusedDeposition is Executor.depositionCount at the last RecordRefusal, or 0.
 	refusedDeposition atomic.Uint64
-	refusalCount      atomic.Uint64
 	// lastProposedIndex is the index of the last write that may have committed although an earlier request is unanswered.
 	lastProposedIndex atomic.Int64
 	// hungUpAt is nil until Executor.RecordHangUp.
@@ -85,14 +82,6 @@ func (s *Stream) HasRefusedWrite() bool { return s.hasRefusedWrite.Load() }
 
 // SetAwaitingInput records whether the connection has submitted all that it has received, and waits for more.
 func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(!isAwaiting) }
-
-// SetIgnoresLastWatchRedirect records whether the client's library reports success if its last attempt at WATCH gets MOVED.
-func (s *Stream) SetIgnoresLastWatchRedirect(isIgnored bool) {
-	s.ignoresLastWatchRedirect.Store(isIgnored)
-}
-
-// IgnoresLastWatchRedirect returns the argument of SetIgnoresLastWatchRedirect.
-func (s *Stream) IgnoresLastWatchRedirect() bool { return s.ignoresLastWatchRedirect.Load() }
 
 // IsResumable reports whether the client has sent CASCADE.RESUME, and so repeats only the requests that were refused.
 func (s *Stream) IsResumable() bool { return s.isResumable.Load() }

@@ -16,7 +16,6 @@ import (
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
-	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -36,7 +35,7 @@ type localCommand struct {
 var localCommands = []localCommand{
 	{name: "auth", arity: -2, run: (*session).RunAuth, isAllowedBeforeAuthentication: true},
 	{name: "cascade.deadline", arity: 2, run: (*session).refuseDeadline},
-	{name: "client", arity: -2, run: (*session).runClient},
+	{name: "client", arity: -2, run: (*session).RunClient},
 	{name: "cluster", arity: -2, run: (*session).runCluster},
 	{name: "command", arity: -1, run: (*session).forwardKeyless},
 	{name: "config", arity: -2, run: (*session).forwardKeyless},
@@ -83,43 +82,16 @@ func (s *session) answerOK([][]byte) { s.Replies.WriteSimpleString("OK") }
 
 func (s *session) runQuit([][]byte) {
 	s.isQuitting = true
-	s.endWatch()
 	s.answerOK(nil)
 }
 
 func (s *session) runReset([][]byte) {
 	s.Session, s.transaction, s.Name, s.replies.Version = command.Session{}, nil, "", resp.Version2
-	s.endWatch()
+	s.watch = nil
 	s.setIdentity("", "")
 	s.resetAt.Store(new(time.Now()))
 	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
 	s.Replies.WriteSimpleString("RESET")
-}
-
-func (s *session) runClient(operands [][]byte) {
-	previousName := s.LibraryName
-	if s.RunClient(operands); s.LibraryName != previousName {
-		s.configureHistory()
-	}
-}
-
-// configureHistory follows a change of LibraryName.
-func (s *session) configureHistory() {
-	if s.ClosesByReset {
-		s.pipeline.history.ExpectReset()
-	} else if s.IsMultiplexing {
-		s.pipeline.history.ExpectMultiplexing()
-	}
-	if s.PoolsWatch {
-		s.pipeline.history.ExpectPooledWatch()
-	}
-	if s.DetachesWatch {
-		digests := make([]replayguard.Digest, s.shardCount)
-		for shard := range digests {
-			digests[shard] = s.digestWatch(shard)
-		}
-		s.pipeline.history.ExpectDetachedWatch(digests...)
-	}
 }
 
 func (s *session) runHello(operands [][]byte) {

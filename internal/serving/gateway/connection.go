@@ -15,7 +15,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/serving/replayguard"
+	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -58,9 +58,6 @@ type connection struct {
 	isDiscarding bool
 	// isBetweenRequests is set while no byte of the next request has been read.
 	isBetweenRequests bool
-	// isHalfClosed is set once a client that has hung up has shown that it still reads.
-	isHalfClosed bool
-	delivery     deliveryCheck
 	// backlogReadAt is zero, or the time of the last read since back-pressure. Such a backlog arrives in parts, so only a pause ends its burst.
 	backlogReadAt time.Time
 	// shutdownAt is nil until the gateway shuts down.
@@ -75,13 +72,11 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.quota.initialize(g.memory, &g.admission)
 	c.output = output{
-		loop: g.loop, abort: c.abortForClient,
+		loop: g.loop, abort: c.abort,
 		queue: eventloop.SendQueue{Socket: socket, Writer: c.transport, Account: c.quota.account},
 	}
 	socket.OnWritable = &c.output
 	c.pipeline = pipeline{upstreams: g.upstreams, quota: &c.quota, output: &c.output, requestTimeout: g.RequestTimeout, progressed: wakeup.New()}
-	c.pipeline.history = g.ReplayGuard.NewHistory(g.RequestTimeout)
-	c.pipeline.history.HasUnreadOutput = socket.HasUnreadOutput
 	c.session = session{gateway: g, socket: socket, transport: c.transport, pipeline: &c.pipeline}
 	c.session.initialize()
 	return c
@@ -90,64 +85,39 @@ func newConnection(ctx context.Context, g *gateway, socket *eventloop.Socket) *c
 func (c *connection) run() {
 	defer c.cancel()
 	defer c.transport.Close()
-	history := c.pipeline.history
-	c.socket.SetHangUpHandler(c.handleHangUp)
 	err := c.readRequests()
-	isClosedByGateway := errors.Is(err, errShutdown) || errors.Is(err, errNoMemory) || errors.As(err, new(*resp.ProtocolError))
+	hasUnreadInput := errors.Is(err, errNoMemory) || errors.As(err, new(*resp.ProtocolError))
 	switch {
 	case errors.Is(err, errShutdown):
-		history.AbandonWatch()
-		history.EndBatch()
-	case isClosedByGateway:
-		history.AbandonWatch()
-		history.Suspend(replayguard.EndingAbort)
+		hasUnreadInput = !c.isBetweenRequests
+	case hasUnreadInput:
 		c.pipeline.addReply(routing.EncodeError(err.Error()))
 	case errors.Is(err, io.EOF):
 		c.checkTimeouts(time.Now())
 	case err != nil && c.ctx.Err() == nil:
 		c.logWarning("cannot read from a client", "error", err)
-		c.advanceHistory(time.Now())
-		c.abortForClient()
+		c.abort()
 	}
 	c.quota.releaseInput()
-	if errors.Is(err, io.EOF) {
-		c.verifyHalfClose(c.gateway.TLS != nil && !c.socket.HasReadEOF())
-	}
 	c.socket.Detach()
 	c.pipeline.close(c.ctx)
-	c.output.waitUntilEmpty()
-	hasReadReplies := !errors.Is(err, errNoMemory)
-	if errors.Is(err, errShutdown) {
-		c.discardInput(history.MayHaveUnreadReplies)
-		hasReadReplies = !c.socket.HasUnreadOutput()
-	}
-	history.SetWatch(0)
-	history.Settle(c.ctx.Err() == nil && !c.socket.IsReset() && hasReadReplies)
-	if isClosedByGateway && !errors.Is(err, errShutdown) {
-		defer time.AfterFunc(stallTimeout, c.abort).Stop()
-		c.discardInput(func() bool { return true })
+	if c.output.waitUntilEmpty(); hasUnreadInput {
+		c.discardInput()
 	}
 }
 
-// discardInput lets the client finish its write and read its replies, while shouldWait. Closing a socket that has unread input would reset it.
-func (c *connection) discardInput(shouldWait func() bool) {
-	for err := c.socket.CloseWrite(); (err == nil || errors.Is(err, os.ErrDeadlineExceeded)) && shouldWait(); {
+// discardInput lets the client finish its write and read its replies. Closing a socket that has unread input would reset it.
+func (c *connection) discardInput() {
+	defer time.AfterFunc(stallTimeout, c.abort).Stop()
+	for err := c.socket.CloseWrite(); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
 		if _, err = io.Copy(io.Discard, c.socket); err == nil {
 			return
 		}
 	}
 }
 
-// abort discards the requests and replies of a client that has not asked for it.
+// abort discards the client's requests and replies.
 func (c *connection) abort() {
-	c.pipeline.history.AbandonWatch()
-	c.pipeline.history.Suspend(replayguard.EndingAbort)
-	c.abortForClient()
-}
-
-// abortForClient is abort for a client that has left.
-func (c *connection) abortForClient() {
-	c.pipeline.history.Suspend(replayguard.EndingReset)
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
 }
@@ -188,9 +158,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, resp.ErrUnauthenticatedSize
 	}
 	if c.hasClosedInput() {
-		if c.pipeline.expireForClosedInput(time.Now()); !c.isHalfClosed {
-			c.verifyHalfClose(false)
-		}
+		c.pipeline.expireForClosedInput(time.Now())
 	}
 	if !c.tryReserveInput() || !c.pipeline.dispatch() || !c.quota.isBacklogBelowLimit() {
 		if err := c.waitForCapacity(); err != nil {
@@ -213,13 +181,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 // readInput reads from the transport, and sets the session's view of that input. At a
-// shutdown it ends the input between two pipelines, since a library would re-send the start of one.
+// shutdown it ends the input where every request is answered, and no transaction is open.
 func (c *connection) readInput(buffer []byte) (int, error) {
 	s, burstCount := &c.session, c.socket.CountBursts()
-	c.pipeline.history.BeginRead(c.pipeline.requestCount.Load(), c.isBetweenRequests)
 	count, err := c.transport.Read(buffer)
-	for idleSince := time.Now(); count == 0 && errors.Is(err, os.ErrDeadlineExceeded); count, err = c.transport.Read(buffer) {
-		if c.isBetweenRequests && (time.Since(idleSince) >= burstDuration || !c.pipeline.history.MayHaveUnreadReplies() && c.advanceHistory(time.Now())) {
+	for ; count == 0 && errors.Is(err, os.ErrDeadlineExceeded); count, err = c.transport.Read(buffer) {
+		if time.Since(s.receivedAt) >= burstDuration && c.isIdle() {
 			return 0, errShutdown
 		}
 	}
@@ -227,30 +194,29 @@ func (c *connection) readInput(buffer []byte) (int, error) {
 		return 0, err
 	}
 	s.receivedAt = time.Now()
-	c.pipeline.history.ReclaimUndelivered(c.socket)
-	input := replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != burstCount, FollowsPause: c.gateway.isCatchingUp(s.receivedAt)}
-	if input.StartsBurst && c.isBetweenRequests && s.receivedAt.Sub(c.backlogReadAt) >= burstDuration {
+	startsBurst := c.socket.CountBursts() != burstCount && c.isBetweenRequests && s.receivedAt.Sub(c.backlogReadAt) >= burstDuration
+	if startsBurst {
 		s.burstIndex, c.backlogReadAt = s.burstIndex+1, time.Time{}
 	} else if !c.backlogReadAt.IsZero() {
 		c.backlogReadAt = s.receivedAt
 	}
-	isIdle := !input.FollowsPause && c.advanceHistory(s.receivedAt)
-	startsPipeline := c.pipeline.history.EndRead(input, s.receivedAt)
-	if startsPipeline && isIdle {
-		s.dropRefusedWatch()
+	if startsBurst && s.watch != nil && c.isIdle() && c.pipeline.isWatchRefused(s.watch) {
+		s.Session, s.watch = command.Session{}, nil
 	}
-	if startsPipeline || input.StartsBurst && !input.FollowsPause {
-		s.isInputSuspect, s.hasRefusedInput = false, false
-	}
-	s.isInputSuspect = s.isInputSuspect || input.MayDelayHangUp()
 	switch shutdownAt := c.shutdownAt.Load(); {
 	case shutdownAt == nil:
-	case startsPipeline:
+	case startsBurst && c.isIdle():
+		c.isBetweenRequests = false
 		return 0, errShutdown
 	case s.receivedAt.Sub(*shutdownAt) >= drainDuration:
 		s.isShuttingDown = true
 	}
 	return count, err
+}
+
+// isIdle reports whether the client is outside any request or transaction, and all its replies have been sent.
+func (c *connection) isIdle() bool {
+	return c.isBetweenRequests && !c.session.InTransaction() && c.pipeline.isIdle()
 }
 
 func (c *connection) hasClosedInput() bool { return c.socket.InputContext().Err() != nil }
@@ -280,10 +246,10 @@ func (c *connection) waitForCapacity() error {
 
 // checkTimeouts may be called on any goroutine.
 func (c *connection) checkTimeouts(now time.Time) {
-	if c.advanceHistory(now); c.shutdownAt.Load() != nil {
+	if c.shutdownAt.Load() != nil {
 		c.socket.Interrupt()
 	}
-	if c.pipeline.history.CheckReadProgress(now, c.socket.GetReadProgress); c.hasClosedInput() {
+	if c.hasClosedInput() {
 		c.pipeline.expireForClosedInput(now)
 	} else if reply := c.pipeline.expire(now, c.gateway.RequestTimeout); reply != nil {
 		c.logWarning("a request timed out", "reply", string(bytes.TrimSpace(reply)))

@@ -147,7 +147,7 @@ func TestEvictedSessionIsReplaced(t *testing.T) {
 	})
 }
 
-func TestWatchNeverOutlivesItsConnection(t *testing.T) {
+func TestWatchOutlivesItsUpstream(t *testing.T) {
 	runGateway(t, Options{}, func(f *fixture) {
 		client := f.connect()
 		client.expectReplies("WATCH a;INCR a;UNWATCH;MULTI;INCR a;EXEC", "+OK :1 +OK +OK +QUEUED *1 :2")
@@ -155,10 +155,13 @@ func TestWatchNeverOutlivesItsConnection(t *testing.T) {
 
 		f.injectFaults("GET", faultCloseAfterCommit)
 		client.expectReplies("WATCH a;GET a", "+OK $1 3")
-		client.expectReplies("MULTI;INCR a;EXEC", "+OK +QUEUED *-1")
+		f.connect().expectReplies("SET a 2", "+OK")
+		client.expectReplies("WATCH a;MULTI;INCR a;EXEC", "+OK +OK +QUEUED *-1")
 
 		f.injectFaults("EXEC", faultRefuse)
-		client.expectReplies("WATCH a;MULTI;INCR a;EXEC", "+OK +OK +QUEUED *-1")
+		client.expectReplies("WATCH a;MULTI;INCR a;EXEC", "+OK +OK +QUEUED *1 :3")
+		client.expectReplies("WATCH a;INCR a;MULTI;INCR a;EXEC;DECR a", "+OK :4 +OK +QUEUED *-1 :3")
+		client.expectReplies("CASCADE.WATCH a", "-ERR")
 		client.expectReplies("WATCH a;MULTI;INCR b;EXEC", "+OK +OK +QUEUED -CROSSSLOT")
 
 		f.injectFaults("EXEC", faultCloseAfterCommit)

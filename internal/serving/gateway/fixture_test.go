@@ -263,3 +263,16 @@ func (c *testClient) expectReplies(requests, expected string) {
 func repeatRequest(request string, count int) string {
 	return strings.Repeat(request+";", count-1) + request
 }
+
+// runWithRestart is runGateway with a function that stops the gateway, and starts another for new connections.
+func runWithRestart(t *testing.T, test func(f *fixture, restart func())) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startGateway(Options{}, routing.Identity{})
+		test(f, func() {
+			f.stop()
+			synctest.Wait()
+			f.startGateway(Options{}, routing.Identity{})
+		})
+	})
+}

@@ -28,7 +28,6 @@ import (
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -65,9 +64,7 @@ type Options struct {
 	// BufferSize is the budget in bytes for the requests and replies of all clients.
 	BufferSize     int
 	MaxConnections int
-	// ReplayGuard defaults to one whose records end with the process.
-	ReplayGuard *replayguard.Guard
-	Logger      *slog.Logger
+	Logger         *slog.Logger
 }
 
 // gateway is what the connections share.
@@ -80,8 +77,6 @@ type gateway struct {
 	authenticator *authenticator
 	acceptedCount atomic.Int64
 	logLimiter    rate.Sometimes
-	// checkedAt is the time of the last check of timeouts.
-	checkedAt atomic.Pointer[time.Time]
 	// connections has a key for each *connection.
 	connections sync.Map
 }
@@ -98,7 +93,6 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, options Options) error {
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
-	options.ReplayGuard = cmp.Or(options.ReplayGuard, replayguard.New())
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -112,7 +106,6 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
-	g.checkedAt.Store(new(time.Now()))
 	checking.Go(func() { scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts) })
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.
@@ -179,21 +172,9 @@ func (l boundedListener) Accept() (net.Conn, error) {
 
 // checkTimeouts spares each request a timer of its own.
 func (g *gateway) checkTimeouts(now time.Time) {
-	g.checkedAt.Store(&now)
-	g.ReplayGuard.AdvanceClock(timeoutCheckInterval)
 	for c := range g.connections.Range {
 		c.(*connection).checkTimeouts(now)
-		c.(*connection).checkDelivery(now)
 	}
-}
-
-// isCatchingUp reports whether the process has just been paused for longer than a library may wait.
-func (g *gateway) isCatchingUp(now time.Time) bool {
-	return now.Sub(*g.checkedAt.Load()) > computeLongPause(g.RequestTimeout)
-}
-
-func computeLongPause(requestTimeout time.Duration) time.Duration {
-	return max(requestTimeout, 2*catchUpDuration)
 }
 
 // scheduleTimeoutChecks calls check until ctx ends. If a pause of this process has used up
@@ -201,7 +182,7 @@ func computeLongPause(requestTimeout time.Duration) time.Duration {
 func scheduleTimeoutChecks(ctx context.Context, requestTimeout time.Duration, check func(now time.Time)) {
 	for previous := time.Now(); wakeup.Sleep(ctx, timeoutCheckInterval); {
 		now := time.Now()
-		if now.Sub(previous) > computeLongPause(requestTimeout) {
+		if now.Sub(previous) > max(requestTimeout, 2*catchUpDuration) {
 			wakeup.Sleep(ctx, catchUpDuration)
 		} else {
 			check(now)

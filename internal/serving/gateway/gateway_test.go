@@ -127,3 +127,22 @@ func TestWrongPasswordStopsTheGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestShutdownAnswersWholePipeline(t *testing.T) {
+	const partLength = 1000
+	runGateway(t, Options{}, func(f *fixture) {
+		client, part := f.connect(), repeatRequest("INCR a", partLength)
+		client.send(part)
+		synctest.Wait()
+		f.stop()
+		for range 2 * drainDuration / dialDelay {
+			time.Sleep(dialDelay)
+			client.send(part)
+		}
+		requestCount := partLength * int(1+2*drainDuration/dialDelay)
+		replies := client.readReplies(requestCount + 1)
+		if count := strings.Count(replies, " :") + 1 + strings.Count(replies, "-UNAVAILABLE"); count != requestCount || !strings.HasSuffix(replies, "EOF") {
+			f.t.Errorf("reply_count=%d before %q, expected %d and EOF", count, replies[max(0, len(replies)-20):], requestCount)
+		}
+	})
+}

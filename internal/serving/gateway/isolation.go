@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/serving/routing"
 )
@@ -13,7 +11,7 @@ import (
 // This file chooses each operation's upstream, so that no client delays another.
 
 const (
-	// Beyond either count a client would delay the others, and takes a dedicated upstream.
+	// Beyond either count a client would delay the others, and borrows a dedicated upstream.
 	maxSharedCount     = 1024
 	maxSharedReadCount = 32
 	// maxSharedReplySize is the size above which a reply delays the others on a shared upstream.
@@ -32,10 +30,13 @@ type shardState struct {
 	submittedCount int
 	// unrecordedReadCount counts those that a retry would move after any later write.
 	unrecordedReadCount, unrecordedPaymentCount int
-	// isRepeatingReads is set from a read's move to dedicated until submittedCount is 0.
-	isRepeatingReads bool
-	// dedicated is nil until it is needed.
-	dedicated *upstream
+	// repeatedCount counts the reads at the start of unsent that a shared upstream has given back, until submittedCount is 0.
+	repeatedCount int
+	// loan is set while acceptLoan submits to it. hasReply is set once current has answered.
+	loan     *upstream
+	hasReply bool
+	// awaitsLoan is set until acceptLoan. Streams read it without the mutex.
+	awaitsLoan atomic.Bool
 	// repliedAt is nil before the first reply. Streams read it without the mutex.
 	repliedAt atomic.Pointer[time.Time]
 	// Requests that are read before backlogRefusedUntil fail at once.
@@ -48,17 +49,30 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	if next.isFinished {
 		return true
 	}
+	if required := next.requiresWatch; required != nil {
+		if required.unansweredCount > 0 {
+			return false
+		}
+		if next.requiresWatch = nil; !required.appendExec(next) {
+			p.finishLocked(next)
+			return true
+		}
+	}
 	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
 	switch current := state.current; {
-	case next.hasFixedPosition() && state.unrecordedReadCount > 0, state.isRepeatingReads,
+	case next.hasFixedPosition() && state.unrecordedReadCount > 0, state.repeatedCount > 0,
 		next.IsWrite && !next.isPayment && state.unrecordedPaymentCount > 0:
 		return false
 	case current == nil && key.class == classDedicated:
-		state.current = p.getDedicatedLocked(next).acquire()
+		if state.current = p.borrowLocked(key); state.current == nil {
+			return false
+		}
 	case current == nil:
 		state.current = p.upstreams.acquireShared(key)
 	case current.class < key.class || current.identity != key.identity || current.isRetired.Load():
 		return false
+	case current.class == classDedicated && state.hasReply && p.upstreams.listLenders()[next.shard].hasWaiters.Load():
+		return false // An endless pipeline must not keep the loan.
 	}
 	state.submittedCount++
 	if next.mayExecuteAgain() {
@@ -75,9 +89,8 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 // selectUpstreamLocked considers all unfinished operations, because a change of upstream costs a round trip.
 func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 	key, readCount := upstreamKey{next.identity, next.shard, next.class}, p.classCounts[classSharedRead]
-	switch dedicated := p.shards[next.shard].dedicated; {
-	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount,
-		readCount > 0 && p.hasSlowReads, dedicated != nil && dedicated.hasStandby:
+	switch {
+	case p.classCounts[classDedicated] > 0, p.unfinishedCount > maxSharedCount, readCount > maxSharedReadCount, readCount > 0 && p.hasSlowReads:
 		key.class = classDedicated
 	case readCount > 0:
 		key.class = classSharedRead
@@ -85,20 +98,36 @@ func (p *pipeline) selectUpstreamLocked(next *operation) upstreamKey {
 	return key
 }
 
-func (p *pipeline) getDedicatedLocked(next *operation) *upstream {
-	state, key := &p.shards[next.shard], upstreamKey{next.identity, next.shard, classDedicated}
-	if state.dedicated != nil && state.dedicated.upstreamKey != key {
-		state.dedicated.release()
-		state.dedicated = nil
+// borrowLocked returns nil if the client has to wait for a dedicated upstream.
+func (p *pipeline) borrowLocked(key upstreamKey) (borrowed *upstream) {
+	switch state := &p.shards[key.shard]; {
+	case state.loan != nil && state.loan.upstreamKey == key:
+		borrowed, state.loan = state.loan, nil
+	case !state.awaitsLoan.Load():
+		borrowed = p.upstreams.borrow(key, p)
+		state.awaitsLoan.Store(borrowed == nil)
 	}
-	if state.dedicated == nil {
-		state.dedicated = p.upstreams.openDedicated(key, replyMemory{p, next.shard})
+	return borrowed
+}
+
+// acceptLoan takes the upstream that borrowLocked has waited for.
+func (p *pipeline) acceptLoan(lent *upstream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	state := &p.shards[lent.shard]
+	if answeredAt := p.upstreams.listLenders()[lent.shard].answeredAt.Load(); answeredAt != nil {
+		state.repliedAt.Store(answeredAt)
 	}
-	return state.dedicated
+	state.loan = lent
+	state.awaitsLoan.Store(false)
+	if p.advanceLocked(); state.loan != nil { // Its operations were canceled meanwhile.
+		state.loan = nil
+		p.upstreams.endLoan(lent)
+	}
 }
 
 // acceptSharedReplyLocked protects the other clients of a shared upstream, which cannot wait
-// for memory. It returns false if it has sent the request again on the dedicated one, which can.
+// for memory. It returns false if it has queued the request again for a dedicated one, which can.
 func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	// STALE ends a wait of a second for a token.
 	if len(answered.Reply) > maxSharedReplySize || routing.ParseErrorCode(answered.Reply) == errorcode.Stale {
@@ -107,33 +136,24 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	}
 	state := &p.shards[answered.shard]
 	// A reply from before the repetition of an earlier read would be older than that read's.
-	isOutdated := state.isRepeatingReads && answered.mayExecuteAgain()
+	isOutdated := state.repeatedCount > 0 && answered.mayExecuteAgain()
 	switch {
 	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.canHold(len(answered.Reply))):
 	case answered.IsWrite || answered.RecordsReply:
 		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
 			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
 	default:
-		p.hasSlowReads, state.isRepeatingReads, answered.Request = true, true, answered.CloneRead()
-		answered.upstream = p.getDedicatedLocked(answered)
-		answered.upstream.Submit(answered.Request)
+		p.queueLocked(answered, state.repeatedCount)
+		state.repeatedCount++
+		p.releaseUpstreamLocked(answered)
+		p.hasSlowReads, answered.upstream, answered.Request = true, nil, answered.CloneRead()
 		return false
 	}
 	return true
 }
 
-// replyMemory is the routing.Memory of a client's dedicated upstream to one shard.
-type replyMemory struct {
-	pipeline *pipeline
-	shard    int
-}
-
-func (m replyMemory) Add(size int) { m.pipeline.quota.account.Add(size) }
-
-func (m replyMemory) WaitForCapacity(ctx context.Context) { wakeup.PollUntil(ctx, m.hasCapacity) }
-
-func (m replyMemory) hasCapacity() bool {
-	p := m.pipeline
+// canTakeReply reports whether the dedicated upstream to shard may read more.
+func (p *pipeline) canTakeReply(shard int) bool {
 	if !p.quota.isAtLimit() {
 		return !p.quota.budget.IsExhausted()
 	}
@@ -144,5 +164,5 @@ func (m replyMemory) hasCapacity() bool {
 		return false
 	}
 	// Replies of other shards hold the memory, and wait for the first one.
-	return len(p.operations) == 0 || p.operations[0].shard == m.shard
+	return len(p.operations) == 0 || p.operations[0].shard == shard
 }

@@ -83,7 +83,7 @@ func TestRefusedWatchEndsOnceTheClientKnows(t *testing.T) {
 		client := f.connect()
 		f.startOutage()
 		client.expectReplies("WATCH a", "-UNAVAILABLE")
-		f.injectFaults("WATCH", faultReject)
+		f.injectFaults("CASCADE.WATCH", faultReject)
 		client.expectReplies("MULTI;INCR b;EXEC", "+OK +QUEUED *1 :1")
 		client.expectReplies("WATCH a;MULTI;INCR a;EXEC", "-OOM +OK +QUEUED *-1")
 	})

@@ -3,8 +3,6 @@ package gateway
 import (
 	"time"
 
-	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -28,10 +26,11 @@ type operation struct {
 	isLargeWrite, isKeyless bool
 	// redirectCount counts the moves of a keyless operation to another shard.
 	redirectCount int
-	// record is 0 unless the operation is a write that a retry would repeat.
-	record replayguard.RecordNumber
-	// mayBeResent marks an idempotent write, or a command that may precede a re-sent one. No record shows whether an earlier attempt has executed.
+	// mayBeResent marks an idempotent write, or a command that may precede a re-sent one.
 	mayBeResent bool
+	// startsWatch is set on each WATCH. requiresWatch is set on the transaction that follows them, until that has its EXEC.
+	startsWatch, requiresWatch *watch
+	addsWatchedKeys            bool
 	// size is what the client's account holds for the operation.
 	size int
 	// upstream is nil until the operation is submitted.
@@ -50,24 +49,9 @@ func (o *operation) mayExecuteAgain() bool { return o.isDataRead && !o.RecordsRe
 // isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
 func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.RecordsReply }
 
-// isHarmlessToRepeat reports whether the reply shows that a library may send the finished write again.
-func (o *operation) isHarmlessToRepeat() bool {
-	code := routing.ParseErrorCode(o.Reply)
-	if code == errorcode.Uncertain {
-		code = errorcode.ParseCause(string(o.Reply[1:]))
-	}
-	return code != "" && code != errorcode.Uncertain && code != errorcode.Executed && !o.MayHaveExecuted && o.RequiresWatch == nil
-}
-
 // reportPossibleResend replaces an UNAVAILABLE that the application would also apply to an earlier attempt of its library.
 func (o *operation) reportPossibleResend() {
 	if o.mayBeResent {
 		o.QualifyReplyForResend()
 	}
-}
-
-// refuseAsReplay answers a write that does not execute now, but that a library may have sent before.
-func (o *operation) refuseAsReplay(reason string) {
-	o.MayHaveExecuted = true
-	o.Abandon(errorcode.Uncertain, reason)
 }

@@ -16,7 +16,6 @@ type output struct {
 	mutex       sync.Mutex
 	queue       eventloop.SendQueue
 	isScheduled bool
-	hasFailed   bool
 	emptied     sync.Cond
 }
 
@@ -41,7 +40,6 @@ func (o *output) Run() {
 	defer o.mutex.Unlock()
 	o.isScheduled = false
 	if hasMore, err := o.queue.Send(); err != nil {
-		o.hasFailed = true
 		o.abort()
 	} else if hasMore {
 		o.scheduleLocked()
@@ -55,13 +53,6 @@ func (o *output) isEmpty() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.queue.IsEmpty()
-}
-
-// isDelivering reports whether the kernel has yet to take some reply, or has refused one.
-func (o *output) isDelivering() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.hasFailed || !o.queue.IsEmpty()
 }
 
 // waitUntilEmpty blocks until every reply is written or discarded.

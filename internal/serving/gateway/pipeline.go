@@ -12,7 +12,6 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/serving/replayguard"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -35,10 +34,7 @@ type pipeline struct {
 	upstreams      *upstreamPool
 	quota          *quota
 	output         *output
-	history        *replayguard.History
 	requestTimeout time.Duration
-	// answeredCount counts the requests whose replies have reached output.
-	requestCount, answeredCount atomic.Uint64
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
 	// hasPausedInput is set if back-pressure has left requests unread since operations was last empty.
@@ -68,14 +64,20 @@ type pipeline struct {
 func (p *pipeline) addReply(reply []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.requestCount.Add(1); len(p.operations) == 0 {
+	if len(p.operations) == 0 {
 		p.output.add(reply)
-		p.answeredCount.Add(1)
 		return
 	}
 	answered := &operation{Request: &routing.Request{Reply: reply}, isFinished: true}
 	p.chargeLocked(answered, operationOverhead+len(reply))
 	p.operations = append(p.operations, answered)
+}
+
+// isIdle reports whether the kernel has taken the reply of every request.
+func (p *pipeline) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.operations) == 0 && p.output.isEmpty()
 }
 
 // add queues an operation for the next dispatch.
@@ -86,9 +88,11 @@ func (p *pipeline) add(added *operation) {
 	if p.shards == nil {
 		p.shards = make([]shardState, p.upstreams.cluster.ShardCount())
 	}
-	p.requestCount.Add(1)
 	if p.addedCount++; len(p.operations) == 0 {
 		p.hasPausedInput.Store(false)
+	}
+	if added.startsWatch != nil {
+		added.startsWatch.unansweredCount++
 	}
 	if added.IsWrite {
 		added.GetDeadline = func() time.Time { return p.computeDeadline(added) }
@@ -98,7 +102,7 @@ func (p *pipeline) add(added *operation) {
 		}
 	}
 	p.operations = append(p.operations, added)
-	p.queueLocked(added)
+	p.queueLocked(added, math.MaxInt)
 	p.chargeLocked(added, operationOverhead+added.Size())
 	p.countLocked(added, 1)
 	state := &p.shards[added.shard]
@@ -112,12 +116,13 @@ func (p *pipeline) add(added *operation) {
 	}
 }
 
-func (p *pipeline) queueLocked(queued *operation) {
+// queueLocked inserts queued at index among the unsent operations of its shard.
+func (p *pipeline) queueLocked(queued *operation, index int) {
 	state := &p.shards[queued.shard]
 	if len(state.unsent) == 0 {
 		p.waitingShards = append(p.waitingShards, queued.shard)
 	}
-	state.unsent = append(state.unsent, queued)
+	state.unsent = slices.Insert(state.unsent, min(index, len(state.unsent)), queued)
 }
 
 // recordUnsentReadsLocked makes shard record the replies of the reads before a new write, which then need not wait for them.
@@ -159,6 +164,11 @@ func (p *pipeline) getWaitingSince(waiting *operation) time.Time {
 	for _, renewedAt := range []*time.Time{p.throttledAt.Load(), p.shards[waiting.shard].repliedAt.Load(), waiting.GetRenewalTime()} {
 		if renewedAt != nil && renewedAt.After(since) {
 			since = *renewedAt
+		}
+	}
+	if p.shards[waiting.shard].awaitsLoan.Load() && !p.hasClosedInput.Load() {
+		if answeredAt := p.upstreams.listLenders()[waiting.shard].answeredAt.Load(); answeredAt != nil && answeredAt.After(since) {
+			since = *answeredAt
 		}
 	}
 	// A node executes large writes one at a time, so the answer to another client's is progress too.
@@ -219,7 +229,6 @@ func (p *pipeline) advanceLocked() {
 		answered := p.operations[0]
 		p.quota.account.Add(-answered.size)
 		p.output.add(answered.Reply)
-		p.answeredCount.Add(1)
 		answered.Reply, p.operations[0], p.operations = nil, nil, p.operations[1:]
 	}
 }
@@ -230,24 +239,34 @@ func (p *pipeline) handleReply(answered *operation) {
 	switch code := routing.ParseErrorCode(answered.Reply); {
 	case answered.IsAbandoned(): // The shard may be silent.
 	case code == errorcode.WrongPassword, code == errorcode.NoAuth:
-		if p.addedCount > 1 { // redis-py takes these codes for a lost connection, and repeats the pipeline.
+		if p.addedCount > 1 { // These codes answer a login, and would make a library reconnect and repeat the pipeline.
 			answered.Reply = routing.EncodeError(errorcode.NoPermission.Sprintf(
 				"the primary of shard=%d refused the account: %s", answered.shard, bytes.TrimSpace(answered.Reply[1:])))
 		}
 	default:
-		if p.shards[answered.shard].repliedAt.Store(new(time.Now())); answered.isLargeWrite {
-			p.upstreams.listLargeWriteQueues()[answered.shard].answeredAt.Store(new(time.Now()))
-		}
+		p.recordProgressLocked(answered)
 	}
 	if answered.upstream.class == classDedicated || p.acceptSharedReplyLocked(answered) {
 		p.finishLocked(answered)
-		p.advanceLocked()
+	}
+	p.advanceLocked()
+}
+
+// recordProgressLocked restarts the timeouts of the operations that wait behind answered.
+func (p *pipeline) recordProgressLocked(answered *operation) {
+	state, now := &p.shards[answered.shard], new(time.Now())
+	state.hasReply = true
+	if state.repliedAt.Store(now); answered.isLargeWrite {
+		p.upstreams.listLargeWriteQueues()[answered.shard].answeredAt.Store(now)
+	}
+	if answered.upstream.class == classDedicated {
+		p.upstreams.listLenders()[answered.shard].answeredAt.Store(now)
 	}
 }
 
 func (p *pipeline) finishLocked(finished *operation) {
-	if finished.isFinished = true; finished.record != 0 && finished.isHarmlessToRepeat() {
-		p.history.Withdraw(finished.record)
+	if finished.isFinished = true; finished.startsWatch != nil {
+		finished.startsWatch.recordReply(finished)
 	}
 	finished.reportPossibleResend()
 	p.countLocked(finished, -1)
@@ -258,17 +277,26 @@ func (p *pipeline) finishLocked(finished *operation) {
 }
 
 func (p *pipeline) releaseUpstreamLocked(finished *operation) {
-	if state := &p.shards[finished.shard]; finished.upstream != nil {
-		if finished.mayExecuteAgain() {
-			state.unrecordedReadCount--
-		}
-		if finished.isUnrecordedPayment() {
-			state.unrecordedPaymentCount--
-		}
-		if state.submittedCount--; state.submittedCount == 0 {
-			state.current.release()
-			state.current, state.isRepeatingReads = nil, false
-		}
+	state, used := &p.shards[finished.shard], finished.upstream
+	if used == nil {
+		return
+	}
+	if finished.mayExecuteAgain() {
+		state.unrecordedReadCount--
+	}
+	if finished.isUnrecordedPayment() {
+		state.unrecordedPaymentCount--
+	}
+	if used.class == classDedicated && finished.IsAbandoned() {
+		used.isRetired.Store(true) // Its reply would delay the next borrower.
+	}
+	if state.submittedCount--; state.submittedCount > 0 {
+		return
+	}
+	if state.current, state.repeatedCount, state.hasReply = nil, 0, false; used.class == classDedicated {
+		p.upstreams.endLoan(used)
+	} else {
+		used.release()
 	}
 }
 
@@ -284,7 +312,7 @@ func (p *pipeline) redirectKeylessLocked(now time.Time) {
 			waiting.Request, waiting.upstream, waiting.shard = repeated, nil, (waiting.shard+1)%len(p.shards)
 			waiting.redirectCount++
 			p.upstreams.keylessShard.Store(int32(waiting.shard))
-			p.queueLocked(waiting)
+			p.queueLocked(waiting, math.MaxInt)
 		}
 	}
 }
@@ -382,13 +410,6 @@ func (p *pipeline) tryClose(isAborted bool) bool {
 			p.cancelLocked(abandoned, "the client has disconnected")
 		}
 	}
-	if p.advanceLocked(); len(p.operations) > 0 {
-		return false
-	}
-	for index := range p.shards {
-		if state := &p.shards[index]; state.dedicated != nil {
-			state.dedicated.release()
-		}
-	}
-	return true
+	p.advanceLocked()
+	return len(p.operations) == 0
 }

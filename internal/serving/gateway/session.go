@@ -13,7 +13,6 @@ import (
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/handshake"
-	"example.com/cascade/internal/serving/routing"
 )
 
 // maxSharedRequestSize is the size above which a request would delay the others on a shared upstream.
@@ -32,10 +31,6 @@ type session struct {
 	receivedAt time.Time
 	// burstIndex changes whenever the client may have finished writing a pipeline.
 	burstIndex uint64
-	// isInputSuspect is set if the client may have left and re-sent call.
-	isInputSuspect bool
-	// hasRefusedInput is set from the refusal of a write in such input until its end.
-	hasRefusedInput bool
 	// isShuttingDown makes every operation fail.
 	isShuttingDown bool
 
@@ -53,9 +48,8 @@ type session struct {
 	// transaction collects the requests from MULTI on. It is sent whole, because its shard is unknown before its first key.
 	transaction *operation
 	// watch is nil unless the next EXEC depends on keys of watchedShard.
-	watch        *routing.Watch
+	watch        *watch
 	watchedShard int
-	hasWatched   bool
 }
 
 // callPool lets a client borrow memory that is already in the processor's cache.
@@ -87,11 +81,6 @@ func (s *session) handleRequest() {
 		s.shardCount = s.gateway.Cluster.ShardCount()
 		s.homeShard = rand.N(max(s.shardCount, 1))
 	}
-	if s.DetectLibrary(s.call.Arguments) {
-		s.configureHistory()
-	} else if s.PoolsWatch {
-		s.pipeline.history.ClassifyCaller(s.call.Arguments[0])
-	}
 	switch local := findLocalCommand(s.call.Arguments[0]); {
 	case !s.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		s.Replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
@@ -111,11 +100,11 @@ func (s *session) handleRequest() {
 
 // handleDataCommand validates the request as a node would.
 func (s *session) handleDataCommand() {
-	arguments, wasQueueing := s.call.Arguments, s.IsQueueing()
+	arguments, wasQueueing, watchCount := s.call.Arguments, s.IsQueueing(), s.WatchCount()
 	needsExecution := s.Prepare(s.call, s.Replies)
 	switch {
 	case s.IsQueueing() && !wasQueueing:
-		s.transaction = s.newWatchingOperation()
+		s.transaction = newOperation()
 		s.transaction.AppendCommand(arguments)
 	case s.IsQueueing():
 		s.transaction.AppendCommand(arguments)
@@ -125,66 +114,32 @@ func (s *session) handleDataCommand() {
 	case s.call.IsKeyScan() && s.call.Slot() == command.NoSlot && s.shardCount > 1:
 		s.Replies.WriteError(errorcode.Generic.Sprintf("SCAN covers one shard; send it to each primary directly"))
 	case s.watch != nil && s.watchedShard != s.findShard() && (wasQueueing || s.call.Name() == "watch"):
-		s.watch.Invalidate()
+		s.pipeline.invalidateWatch(s.watch)
 		s.Replies.WriteError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
 	case wasQueueing:
 		// A retry of an idempotent transaction would repeat its reads after its writes.
-		s.transaction.RequiresWatch, s.transaction.RecordsReply = s.watch, s.call.IsWrite()
+		s.transaction.requiresWatch, s.transaction.RecordsReply = s.watch, s.call.IsWrite()
 		s.addCall(s.transaction)
 	case s.call.Name() == "watch":
-		s.addWatch()
+		s.addWatch(s.WatchCount() > watchCount)
 	default:
 		s.addCall(newOperation())
 	}
 	if !s.IsWatching() {
-		s.endWatch()
+		s.watch = nil
 	}
 	if !s.IsQueueing() {
 		s.transaction = nil
 	}
 }
 
-// newWatchingOperation starts a WATCH or a transaction. It clears the watches that the client has abandoned.
-func (s *session) newWatchingOperation() *operation {
-	started := newOperation()
-	if s.watch == nil && s.hasWatched {
-		started.AppendStrings("UNWATCH")
-	}
-	return started
-}
-
-func (s *session) addWatch() {
-	added := s.newWatchingOperation()
+func (s *session) addWatch(addsKeys bool) {
 	if s.watch == nil {
-		s.watch, s.watchedShard, s.hasWatched = new(routing.Watch), s.findShard(), true
-		if s.shardCount > 0 {
-			if s.pipeline.history.MayHaveLostWatch(s.digestWatch(s.findShard()), s.call.Keys()) {
-				s.watch.Invalidate() // This WATCH may add to one of the client's previous connection.
-			}
-			s.pipeline.history.SetWatch(s.digestWatch(s.findShard()))
-		}
+		s.watch, s.watchedShard = new(watch), s.findShard()
 	}
-	if added.StartsWatch = s.watch; s.shardCount > 0 && !s.pipeline.history.AddWatchedKeys(s.digestWatch(s.findShard()), s.call, nil) {
-		s.watch.Invalidate()
-		s.Replies.WriteError(errorcode.OutOfMemory.Sprintf("the gateway has no room to record the WATCH; check the free space of --state-dir"))
-		return
-	}
+	added := newOperation()
+	added.startsWatch, added.addsWatchedKeys = s.watch, addsKeys
 	s.addCall(added)
-}
-
-// dropRefusedWatch must precede only requests that the client has sent after it had all replies.
-func (s *session) dropRefusedWatch() {
-	if s.watch != nil && !s.watch.IsAccepted() && !s.InTransaction() {
-		s.Session = command.Session{}
-		s.endWatch()
-	}
-}
-
-func (s *session) endWatch() {
-	if s.watch != nil {
-		s.watch = nil
-		s.pipeline.history.SetWatch(0)
-	}
 }
 
 func (s *session) findShard() int {
@@ -197,11 +152,16 @@ func (s *session) findShard() int {
 // addCall completes an operation with the prepared call.
 func (s *session) addCall(added *operation) {
 	call := s.call
-	added.AppendCommand(call.Arguments)
+	switch {
+	case added.startsWatch != nil:
+		added.AppendCommand(append([][]byte{[]byte("CASCADE.WATCH")}, call.Operands()...))
+	case added.requiresWatch == nil:
+		added.AppendCommand(call.Arguments)
+	}
 	added.IsWrite, added.IsIdempotent, added.shard = call.IsWrite(), call.IsIdempotent(), s.findShard()
 	switch {
 	// HGETALL is how a payment is read back. Other ranges can be long.
-	case added.StartsWatch != nil, added.RequiresWatch != nil, added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":
+	case added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":
 		added.class = classDedicated
 	case !call.IsWrite() || call.MayReturnValues():
 		added.class = classSharedRead
@@ -209,30 +169,27 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
-	added.mayBeResent = added.IsWrite && added.IsIdempotent || added.StartsWatch != nil && s.PoolsWatch
+	added.mayBeResent = added.IsWrite && added.IsIdempotent
 	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
-	added.isDataRead = !added.IsWrite && added.StartsWatch == nil
-	added.isRecordable = added.isDataRead && added.class != classDedicated && !hasToken
+	added.isDataRead = !added.IsWrite
+	added.isRecordable = added.isDataRead && added.class != classDedicated && !hasToken && !call.UsesWatch()
 	s.addOperation(added)
 }
 
 func (s *session) addOperation(added *operation) {
 	switch {
-	case (added.IsWrite || added == s.transaction) && !s.admitOperation(added):
 	case s.shardCount == 0:
 		added.Abandon(errorcode.Unavailable, "the gateway has reached no node since its start; see its log")
-	case added.StartsWatch != nil && s.PoolsWatch && !s.admitPooledWatch(added):
 	case s.isShuttingDown:
 		added.Abandon(errorcode.Unavailable, errShutdown.Error())
-		if added.isHarmlessToRepeat() {
-			s.pipeline.history.Withdraw(added.record)
-		}
 	default:
 		added.identity, added.receivedAt, added.burstIndex = s.identity, s.receivedAt, s.burstIndex
 		s.pipeline.add(added)
 		return
 	}
-	added.reportPossibleResend()
+	if added.reportPossibleResend(); added.startsWatch != nil {
+		s.pipeline.invalidateWatch(added.startsWatch)
+	}
 	s.pipeline.addReply(added.Reply)
 }

@@ -10,8 +10,8 @@ import (
 	"example.com/cascade/internal/serving/routing"
 )
 
-// dedicatedStandbyCount bounds, for each shard, the dedicated upstreams that connect to every voter.
-const dedicatedStandbyCount = 16
+// maxRetiredCount bounds the shared upstreams that are retired and still open.
+const maxRetiredCount = 2
 
 // minProbeInterval bounds the connections that confirmPrimary opens to a shard without large requests.
 const minProbeInterval = 500 * time.Millisecond
@@ -25,7 +25,7 @@ const (
 	classSharedWrite trafficClass = iota
 	// classSharedRead is a small request whose reply is small unless a stored value is large.
 	classSharedRead
-	// classDedicated needs an upstream of the client's own.
+	// classDedicated needs an upstream that no other client uses meanwhile.
 	classDedicated
 	classCount
 )
@@ -44,11 +44,13 @@ type upstreamKey struct {
 type upstream struct {
 	*routing.Stream
 	upstreamKey
-	hasStandby bool
-	close      context.CancelFunc
-	// referenceCount counts the owner, and each client that has requests in the stream.
+	close context.CancelFunc
+	// referenceCount counts the pool, and each client that has requests in a shared stream.
 	referenceCount atomic.Int64
-	isRetired      atomic.Bool
+	// isRetired keeps further requests away.
+	isRetired atomic.Bool
+	// borrower is the client of a dedicated upstream, or nil.
+	borrower atomic.Pointer[pipeline]
 }
 
 func (u *upstream) acquire() *upstream {
@@ -80,15 +82,15 @@ func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
 
 // upstreamPool opens upstreams, and owns the shared ones.
 type upstreamPool struct {
-	ctx     context.Context
-	cluster *routing.Cluster
-	// standbyCount counts the dedicated upstreams that have a standby.
-	standbyCount atomic.Int64
+	ctx          context.Context
+	cluster      *routing.Cluster
+	retiredCount atomic.Int32
 
 	// keylessShard is asked first for the commands of a handshake.
 	keylessShard atomic.Int32
-	// listLargeWriteQueues is indexed by shard. The cluster must be connected.
+	// Both are indexed by shard. The cluster must be connected.
 	listLargeWriteQueues func() []largeWriteQueue
+	listLenders          func() []lender
 
 	mutex  sync.Mutex
 	shared map[upstreamKey]*upstream
@@ -98,25 +100,22 @@ func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPoo
 	return &upstreamPool{
 		ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{},
 		listLargeWriteQueues: sync.OnceValue(func() []largeWriteQueue { return make([]largeWriteQueue, cluster.ShardCount()) }),
+		listLenders:          sync.OnceValue(func() []lender { return make([]lender, cluster.ShardCount()) }),
 	}
 }
 
-func (p *upstreamPool) open(key upstreamKey, hasStandby bool, memory routing.Memory) (*upstream, context.Context) {
+// open returns a new upstream. A shared one connects to every voter, and the replies of a dedicated one wait for memory.
+func (p *upstreamPool) open(key upstreamKey) *upstream {
 	ctx, cancel := context.WithCancel(p.ctx)
-	stream := p.cluster.GetShard(key.shard).OpenStream(ctx, routing.StreamOptions{
-		Identity: key.identity.Value(), HasStandby: hasStandby, WriteInterval: routing.BatchingInterval, Memory: memory,
-	})
-	return (&upstream{Stream: stream, upstreamKey: key, hasStandby: hasStandby, close: cancel}).acquire(), ctx
-}
-
-// openDedicated returns an upstream that the caller owns, and whose replies wait for memory.
-func (p *upstreamPool) openDedicated(key upstreamKey, memory routing.Memory) *upstream {
-	opened, lifetime := p.open(key, p.standbyCount.Add(1) <= int64(dedicatedStandbyCount*p.cluster.ShardCount()), memory)
-	if opened.hasStandby {
-		context.AfterFunc(lifetime, func() { p.standbyCount.Add(-1) })
+	opened := &upstream{upstreamKey: key, close: cancel}
+	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval}
+	if options.HasStandby {
+		opened.acquire()
+		context.AfterFunc(ctx, func() { p.retiredCount.Add(-1) })
 	} else {
-		p.standbyCount.Add(-1)
+		options.Memory = opened
 	}
+	opened.Stream = p.cluster.GetShard(key.shard).OpenStream(ctx, options)
 	return opened
 }
 
@@ -126,7 +125,7 @@ func (p *upstreamPool) acquireShared(key upstreamKey) *upstream {
 	defer p.mutex.Unlock()
 	shared := p.shared[key]
 	if shared == nil {
-		shared, _ = p.open(key, true, nil)
+		shared = p.open(key)
 		p.shared[key] = shared
 	}
 	return shared.acquire()
@@ -139,9 +138,9 @@ func (p *upstreamPool) confirmPrimary(key upstreamKey, hasLargeWrite bool) {
 	if deniedAt := queue.deniedAt.Load(); !hasLargeWrite && deniedAt != nil && time.Since(*deniedAt) < minProbeInterval || queue.isProbed.Swap(true) {
 		return
 	}
-	probed, _ := p.open(key, false, nil)
+	probed := p.open(key)
 	probed.ProbeLargeRequests(func(hasLargeRequests bool) {
-		if probed.release(); hasLargeWrite || hasLargeRequests {
+		if probed.close(); hasLargeWrite || hasLargeRequests {
 			queue.confirmedAt.Store(new(time.Now()))
 		} else {
 			queue.deniedAt.Store(new(time.Now()))
@@ -154,7 +153,8 @@ func (p *upstreamPool) confirmPrimary(key upstreamKey, hasLargeWrite bool) {
 func (p *upstreamPool) retire(congested *upstream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !congested.isRetired.Swap(true) {
+	if p.retiredCount.Load() < maxRetiredCount && !congested.isRetired.Swap(true) {
+		p.retiredCount.Add(1)
 		delete(p.shared, congested.upstreamKey)
 		congested.release()
 	}

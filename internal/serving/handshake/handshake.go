@@ -39,73 +39,14 @@ type Client struct {
 	Name    string
 	// FailedLoginCount counts the credentials that Server has found wrong. RESET must keep it.
 	FailedLoginCount int
-	// LibraryName is the start of the value of CLIENT SETINFO LIB-NAME.
-	LibraryName string
 	// AcceptsRedirect is set by CLIENT CAPA redirect.
 	AcceptsRedirect bool
-	// AllowsNotifications accepts the maintenance notifications of go-redis, which identifies it. None is ever sent.
-	AllowsNotifications bool
-	// NeedsQueuedRedirect is set for valkey-go, which follows a MOVED of EXEC without the rest of the transaction.
-	NeedsQueuedRedirect bool
-	// ClosesByReset is set for Jedis, whose sockets have an SO_LINGER of 0.
-	ClosesByReset bool
-	// ResendsWrites is set for go-redis, redis-py and ioredis, which repeat any command after a lost connection.
-	ResendsWrites bool
-	// DetachesWatch is set for ioredis, which does not tie a transaction to the connection of its WATCH.
-	DetachesWatch bool
-	// PoolsWatch is set for redis-py, whose cluster client repeats a transaction without its WATCH on any pooled connection.
-	PoolsWatch bool
-	// KeepsWatch is set for go-redis, whose transaction never leaves the connection of its WATCH.
-	KeepsWatch bool
-	// IgnoresLastWatchRedirect is set for go-redis, whose ClusterClient.Watch returns nil if its last attempt gets MOVED.
-	IgnoresLastWatchRedirect bool
-	// NeedsForwardedWatch is set for go-redis, and for valkey-go, whose dedicated client follows no MOVED.
-	NeedsForwardedWatch bool
-	// IsMultiplexing is set for ioredis, which sends requests whether or not it has read earlier replies.
-	IsMultiplexing bool
 	// expectsInvalidation is set from CLIENT CACHING until the command whose reply the client would cache.
 	expectsInvalidation bool
-	// isPastHandshake is set by DetectLibrary.
-	isPastHandshake bool
 }
 
-func (c *Client) setLibrary(name []byte) {
-	c.LibraryName = string(name[:min(len(name), maxNameSize)])
-	c.NeedsQueuedRedirect = isKeyword(name, "valkey") || isKeyword(name, "rueidis")
-	c.ClosesByReset = hasAnyPrefix(name, "jedis")
-	c.DetachesWatch = hasAnyPrefix(name, "ioredis", "iovalkey")
-	c.IsMultiplexing = c.DetachesWatch
-	c.PoolsWatch = hasAnyPrefix(name, "redis-py", "valkey-py")
-	c.KeepsWatch = hasAnyPrefix(name, "go-redis")
-	c.IgnoresLastWatchRedirect = c.KeepsWatch
-	c.NeedsForwardedWatch = c.IgnoresLastWatchRedirect || c.NeedsQueuedRedirect
-	c.ResendsWrites = c.DetachesWatch || c.PoolsWatch || hasAnyPrefix(name, "go-redis")
-}
-
-func (c *Client) markUnnamedGoRedis() {
-	c.IgnoresLastWatchRedirect, c.NeedsForwardedWatch = true, true
-}
-
-// DetectLibrary takes the arguments of each request, and reports whether it has set LibraryName. Old versions of ioredis,
-// and those with disableClientInfo, send no name, but end their handshake with a ready check: INFO in lower case.
-func (c *Client) DetectLibrary(arguments [][]byte) bool {
-	// With DisableIdentity, go-redis sends no name. It differs from ioredis in the case of this option.
-	if c.LibraryName == "" && len(arguments) > 2 && string(arguments[0]) == "hello" && string(arguments[2]) == "auth" {
-		c.markUnnamedGoRedis()
-	}
-	if c.isPastHandshake || slices.Contains([]string{"auth", "client", "hello", "readonly", "select"}, string(arguments[0])) {
-		return false
-	}
-	c.isPastHandshake = true
-	isIORedis := c.LibraryName == "" && len(arguments) == 1 && string(arguments[0]) == "info"
-	if isIORedis {
-		c.setLibrary([]byte("ioredis"))
-	}
-	return isIORedis
-}
-
-// RefuseCachedCommand reports whether the named data command follows CLIENT CACHING, and then replies. valkey-go
-// ignores the refusal of that, and would cache any reply but an error without ever getting an invalidation.
+// RefuseCachedCommand reports whether the named data command follows CLIENT CACHING, and then replies. A client
+// that pipelines the two would cache any reply but an error, and never get an invalidation.
 func (c *Client) RefuseCachedCommand(name []byte) bool {
 	if !c.expectsInvalidation || isKeyword(name, "multi") {
 		return false
@@ -117,10 +58,6 @@ func (c *Client) RefuseCachedCommand(name []byte) bool {
 
 func isKeyword(argument []byte, keyword string) bool {
 	return bytes.EqualFold(argument, []byte(keyword))
-}
-
-func hasAnyPrefix(name []byte, prefixes ...string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(name, []byte(prefix)) })
 }
 
 func (c *Client) writeOK() { c.Replies.WriteSimpleString("OK") }
@@ -246,15 +183,8 @@ func (c *Client) RunClient(operands [][]byte) {
 		// As in Valkey, unknown capabilities are ignored.
 		c.AcceptsRedirect = c.AcceptsRedirect || slices.ContainsFunc(operands, func(name []byte) bool { return isKeyword(name, "redirect") })
 		c.writeOK()
-	// Only go-redis writes this in lower case, also with DisableIdentity. After a refusal, its later connections would omit it.
-	case c.AllowsNotifications && c.Replies.Version == resp.Version3 && string(subcommand) == "maint_notifications" && len(operands) == 3 && string(operands[0]) == "on":
-		c.markUnnamedGoRedis()
-		c.writeOK()
-	case matches("setinfo", 2) && isKeyword(operands[0], "lib-name"):
-		c.setLibrary(operands[1])
-		c.writeOK()
-	// SETINFO only labels the connection. In OPTIN mode, which valkey-go requests
-	// by default, nothing is cached before a CLIENT CACHING, and that is refused with the command after it.
+	// SETINFO only labels the connection. In OPTIN mode nothing is cached before
+	// a CLIENT CACHING, and that is refused with the command after it.
 	case matches("setinfo", 2),
 		matches("tracking", 1) && isKeyword(operands[0], "off"),
 		matches("tracking", 2) && isKeyword(operands[0], "on") && isKeyword(operands[1], "optin"):

@@ -22,8 +22,8 @@ const (
 type Memory interface {
 	// WaitForCapacity blocks until the stream may read more, or ctx ends.
 	WaitForCapacity(ctx context.Context)
-	// Add records size bytes as allocated, or as freed if size is negative.
-	Add(size int)
+	// Reserve records size bytes as allocated until release is called.
+	Reserve(size int) (release func())
 }
 
 // link is a stream's connection to one voter.
@@ -41,8 +41,10 @@ type link struct {
 	queue           *queue
 	memory          Memory
 	responseTimeout time.Duration
-	// unfinishedSize counts the bytes read since the last complete reply, and charge is what memory holds for them.
-	unfinishedSize, charge int
+	// unfinishedSize counts the bytes read since the last complete reply.
+	unfinishedSize int
+	// releaseCharge is nil unless memory holds a charge for them.
+	releaseCharge func()
 }
 
 // readReplies passes replies to the queue until the link fails.
@@ -53,20 +55,19 @@ func (l *link) readReplies() (err error) {
 		if reply, err = reader.ReadReply(make([]byte, 0, usualReplySize)); err == nil {
 			err = l.queue.handleReply(l, reply)
 		}
-		if l.charge > 0 {
-			l.memory.Add(-l.charge)
+		if l.releaseCharge != nil {
+			l.releaseCharge()
 		}
-		l.unfinishedSize, l.charge = 0, 0
+		l.unfinishedSize, l.releaseCharge = 0, nil
 	}
 	return err
 }
 
 // Read fails once the node has owed a reply and been silent for responseTimeout.
 func (l *link) Read(buffer []byte) (int, error) {
-	if l.memory != nil && l.charge == 0 {
+	if l.memory != nil && l.releaseCharge == nil {
 		if l.memory.WaitForCapacity(l.ctx); l.unfinishedSize >= largeReplySize {
-			l.charge = largeReplyCharge
-			l.memory.Add(l.charge)
+			l.releaseCharge = l.memory.Reserve(largeReplyCharge)
 		}
 	}
 	for silentSince := time.Now(); ; {

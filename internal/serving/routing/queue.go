@@ -13,7 +13,6 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/model/resp"
 )
 
 const (
@@ -66,7 +65,6 @@ type attempt struct {
 type queue struct {
 	// changed wakes the stream's goroutine.
 	changed    wakeup.Signal
-	version    resp.Version
 	fence      *fence
 	leaseFloor *leaseFloor
 
@@ -287,7 +285,7 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 	for a.measureSilence(now, q.leaseFloor.getLatency()); a.canSend() && a.sentCount < len(q.requests) && len(batch) < maxBatchSize; a.sentCount++ {
 		request := q.requests[a.sentCount]
 		leaseEnd := request.computeLeaseEnd(now, q.leaseFloor.getDuration())
-		switch hasLostWatch := request.RequiresWatch != nil && request.RequiresWatch.attempt.Load() != a; {
+		switch {
 		case request.isFinished:
 		case request.IsSkipped():
 			abandonRequest(request, "an earlier request of its batch was not sent")
@@ -301,13 +299,6 @@ func (q *queue) appendUnsent(batch []byte) ([]byte, error) {
 		// The node would refuse the write, and the requests behind it. Its deadline has been sent, which measures the link again.
 		case !leaseEnd.IsZero() && leaseEnd.Sub(now) < a.link.clock.getMinRoundTrip():
 			abandonRequest(request, "its timeout is below the round trip to the primary")
-		case hasLostWatch && request.number.session != nil:
-			batch, request.pendingReplyCount, request.VerifiesFraming = request.number.appendNumbered(batch, nil), 1, false
-		case hasLostWatch:
-			reply := resp.Writer{Version: q.version}
-			reply.WriteNullArray()
-			request.finish(reply.Buffer)
-			aborted = append(aborted, request)
 		case request.needsNumber() && !now.Before(q.session.expiresAt):
 			a.prerequisite, a.opensSession = q.insertInternalLocked("CASCADE.SESSION"), true
 			batch = q.appendRequestLocked(batch, a.prerequisite, now)
@@ -333,9 +324,6 @@ func (a *attempt) canSend() bool {
 }
 
 func (q *queue) appendRequestLocked(batch []byte, request *Request, now time.Time) []byte {
-	if request.StartsWatch != nil {
-		request.StartsWatch.attempt.CompareAndSwap(nil, q.attempt)
-	}
 	if request.needsNumber() {
 		request.number = q.session.allocateNumber(now)
 	}

@@ -18,8 +18,6 @@ type Request struct {
 	IsIdempotent bool
 	// RecordsReply numbers a read or an idempotent write too, so that a retry gets the first reply.
 	RecordsReply bool
-	// StartsWatch is set on each WATCH, and RequiresWatch on the transaction that follows them.
-	StartsWatch, RequiresWatch *Watch
 	// VerifiesFraming marks a reply whose announced length comes from stored data. An ECHO follows
 	// the request, so that a wrong length cannot shift the replies of other callers.
 	VerifiesFraming bool
@@ -60,19 +58,6 @@ type Request struct {
 	// isInternal marks the stream's own requests, which are never retried.
 	isInternal, isFinished bool
 }
-
-// Watch stands for the WATCH commands before one transaction. A node ties them to a connection,
-// so the transaction aborts unless all were sent in its own attempt. The zero value is ready to use.
-type Watch struct {
-	attempt    atomic.Pointer[attempt]
-	isAccepted atomic.Bool
-}
-
-// IsAccepted reports whether any of the commands has succeeded.
-func (w *Watch) IsAccepted() bool { return w.isAccepted.Load() }
-
-// Invalidate makes the transaction abort.
-func (w *Watch) Invalidate() { w.attempt.Store(new(attempt)) }
 
 // AppendCommand adds a copy of a command.
 func (r *Request) AppendCommand(arguments [][]byte) {
@@ -183,11 +168,4 @@ func (r *Request) finish(reply []byte) {
 	}
 	r.Reply, r.isFinished = reply, true
 	r.number.release()
-	switch {
-	case r.StartsWatch == nil:
-	case ParseErrorCode(reply) != "":
-		r.StartsWatch.Invalidate()
-	default:
-		r.StartsWatch.isAccepted.Store(true)
-	}
 }

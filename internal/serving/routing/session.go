@@ -114,7 +114,7 @@ func (n requestNumber) release() {
 	}
 }
 
-// appendNumbered appends the encoded command, which may be empty, inside CASCADE.NUMBERED.
+// appendNumbered appends the encoded command inside CASCADE.NUMBERED.
 func (n requestNumber) appendNumbered(buffer, command []byte) []byte {
 	header, arguments, _ := bytes.Cut(command, []byte("\r\n"))
 	argumentCount, _ := resp.ParseInteger(bytes.TrimPrefix(header, []byte("*")))

@@ -64,7 +64,7 @@ type Stream struct {
 // OpenStream returns a Stream that lasts until ctx ends, which fails its unfinished requests.
 func (s *Shard) OpenStream(ctx context.Context, options StreamOptions) *Stream {
 	stream := &Stream{ctx: ctx, shard: s, writeInterval: options.WriteInterval}
-	stream.queue = queue{changed: wakeup.New(), version: options.Identity.Version, session: s.sessions.acquire(options.Identity.User), fence: &s.fence, leaseFloor: &s.leaseFloor}
+	stream.queue = queue{changed: wakeup.New(), session: s.sessions.acquire(options.Identity.User), fence: &s.fence, leaseFloor: &s.leaseFloor}
 	stream.links = linkSet{ctx: ctx, shard: s, options: options, queue: &stream.queue, byAddress: map[string]*link{}}
 	go stream.run()
 	if options.HasStandby {

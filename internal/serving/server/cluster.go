@@ -54,9 +54,6 @@ func runCluster(c *connection, operands [][]byte) {
 	case topology.checkRoutes(&c.replies, routes):
 		// Clients take an empty list for the truth, whereas an error makes them ask another node.
 		if shards := topology.listShards(routes, c.session.Name, c.socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
-			if c.session.IgnoresLastWatchRedirect {
-				addFailedVoters(shards)
-			}
 			writeTopology(topology, &c.replies, shards)
 		} else {
 			c.router.refuse("no_primary", errorcode.ClusterDown, "This node knows no working primary; ask another node")
@@ -84,16 +81,12 @@ func (t *topologyView) writeClusterShards(replies *resp.Writer, shards []shardVi
 		writeValues(replies, "slots")
 		replies.WriteArray(2)
 		writeValues(replies, int64(shard.FirstSlot), int64(shard.LastSlot), "nodes")
-		replies.WriteArray(len(shard.members) + len(shard.failedVoters))
-		for index, node := range slices.Concat(shard.members, shard.failedVoters) {
+		replies.WriteArray(len(shard.members))
+		for _, node := range shard.members {
 			host, port := splitAddress(node)
-			health := "online"
-			if index >= len(shard.members) {
-				health = "fail"
-			}
 			replies.WriteMap(7)
 			writeValues(replies, "id", formatNodeID(node.ID), "port", port, "ip", host, "endpoint", host,
-				"role", formatRole(node.ID == shard.Primary, "replica"), "replication-offset", int64(0), "health", health)
+				"role", formatRole(node.ID == shard.Primary, "replica"), "replication-offset", int64(0), "health", "online")
 		}
 	}
 }

@@ -12,11 +12,8 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
-	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/serving/command"
-	"example.com/cascade/internal/serving/replayguard"
 )
 
 const authenticationTimeout = 30 * time.Second
@@ -40,32 +37,20 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// These three describe the last read.
+	// These two describe the last read.
 	receivedAt time.Time
 	burstCount uint64
-	lastInput  replayguard.Input
-	// isBetweenRequests is set while no byte of the next request has been read.
-	isBetweenRequests bool
-	// isInputSuspect is set from an input that MayDelayHangUp until a request starts a later burst.
-	// hasRefusedSuspect is set from the refusal of a write of that input. No later write may pass it.
-	isInputSuspect, hasRefusedSuspect bool
 	// unfinishedSize counts the bytes read since the last complete request.
 	unfinishedSize int
 	// isDiscarding is set while the rest of an oversized request is read.
 	isDiscarding bool
 	// replies holds the replies that the task has written since the last flush.
 	replies resp.Writer
-	// watchCalls is that of session at the last read.
-	watchCalls atomic.Pointer[command.WatchCalls]
 	// idleSince is the uptime from which the task has waited for a request outside any transaction or watch, or 0, or idleEvicted.
 	idleSince  atomic.Int64
 	isAdmitted bool
-	openedAt   time.Time
-	// history is nil until getHistory.
-	history          atomic.Pointer[replayguard.History]
-	hasRecordedWatch bool
-	// mayDiscardReplies is set with history for redis-py over TLS. Only its asyncio client sends close_notify.
-	mayDiscardReplies atomic.Bool
+	// isPrimaryBound is set once the connection counts towards registry.primaryBoundCount.
+	isPrimaryBound bool
 
 	session  session
 	router   router
@@ -75,7 +60,7 @@ type connection struct {
 }
 
 func newConnection(ctx context.Context, server *Server, loop *eventloop.Loop, socket *eventloop.Socket) *connection {
-	c := &connection{server: server, socket: socket, transport: socket, openedAt: time.Now()}
+	c := &connection{server: server, socket: socket, transport: socket}
 	if server.tlsConfig != nil {
 		c.transport = tls.Server(socket, server.tlsConfig)
 	}
@@ -129,18 +114,12 @@ func (c *connection) run() {
 	if errors.Is(err, syscall.ECONNRESET) {
 		c.abort()
 	}
-	c.pipeline.close()
-	// redis-py never half-closes. Over TLS its asyncio client still drains the socket, so no reset shows that.
-	hasStoppedReading := false
-	if c.session.PoolsWatch && errors.Is(err, io.EOF) {
-		hasStoppedReading = c.output.hasPending()
-		c.recordEndOfInput()
+	if c.pipeline.close(); c.isPrimaryBound {
+		c.server.connections.primaryBoundCount.Add(-1)
 	}
 	c.session.reset()
 	c.releaseInput()
 	c.output.waitUntilIdle()
-	c.pipeline.forwardQueue.closeWatchStream()
-	c.settleHistory(hasStoppedReading)
 	if !errors.Is(err, io.EOF) && c.ctx.Err() == nil {
 		c.discardInput()
 	}
@@ -148,21 +127,14 @@ func (c *connection) run() {
 
 // abort closes the connection without executing its held requests or sending its outstanding replies.
 func (c *connection) abort() {
-	if c.socket.IsReset() {
-		c.suspendHistory(replayguard.EndingReset)
-	} else {
-		c.suspendHistory(replayguard.EndingAbort)
-	}
 	c.pipeline.stream.RefuseBurst()
 	c.pipeline.forwardQueue.abort()
 	c.cancel()
 	_ = c.socket.Close() // It cannot fail.
 }
 
-// isWatching reports whether a stock client relies on a WATCH. Any goroutine may call it.
-func (c *connection) isWatching() bool {
-	return c.watchCalls.Load().IsAnyAccepted() && !c.pipeline.stream.IsResumable()
-}
+// handleHangUp runs before the loop reads any request that the client has sent afterwards on another connection.
+func (c *connection) handleHangUp() { c.server.executor.RecordHangUp(&c.pipeline.stream) }
 
 // refuse tells the client that the limit on connections is reached.
 func (c *connection) refuse() error {
@@ -206,7 +178,6 @@ func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 			authenticationTimer.Stop()
 			isTimerSet = false
 		}
-		c.isBetweenRequests = reader.Buffered() == 0
 		if err := reader.ReadRequest(&c.pipeline.call.Request); err != nil {
 			if err = c.skipOversizedRequest(reader, err); err != nil {
 				return err
@@ -219,7 +190,6 @@ func (c *connection) readRequests(authenticationTimer *time.Timer) error {
 		}
 		c.pipeline.beginRequest(reader.Buffered())
 		c.handleRequest()
-		c.releaseRecordedWatch()
 		c.admit() // The request may have authenticated. Without room, the next one gets the error.
 		c.releaseInput()
 		if c.pipeline.isFull() {
@@ -237,21 +207,19 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if !c.session.IsAuthenticated() && c.unfinishedSize > freeInputSize {
 		return 0, resp.ErrUnauthenticatedSize
 	}
-	c.watchCalls.Store(c.session.GetWatchCalls())
 	c.quota.reserveInput(c.unfinishedSize, c.session.getQueuedSize())
 	if err := c.pipeline.waitForCapacity(); err != nil {
 		return 0, err
 	}
-	c.beginHistoryRead()
-	startsRequest := c.isBetweenRequests
-	c.isBetweenRequests = false
+	if c.pipeline.hasSubmitted {
+		c.markPrimaryBound()
+	}
 	c.quota.startInputWait()
 	c.pipeline.stream.SetAwaitingInput(true)
 	count, err := c.readTransport(buffer)
 	c.pipeline.stream.SetAwaitingInput(false)
 	c.quota.stopInputWait()
 	c.receivedAt = time.Now()
-	c.endHistoryRead(replayguard.Input{Size: count, StartsBurst: c.socket.CountBursts() != c.burstCount}, startsRequest)
 	if burstCount := c.socket.CountBursts(); burstCount != c.burstCount {
 		c.burstCount = burstCount
 		if c.pipeline.stream.BeginBurst(); !c.pipeline.stream.IsResumable() {
@@ -299,7 +267,9 @@ func (c *connection) skipOversizedRequest(reader *resp.Reader, cause error) erro
 func (c *connection) handleRequest() {
 	call := c.pipeline.call
 	local := findLocalCommand(call.Arguments[0])
-	c.classifyClient(call.Arguments)
+	if isKeyword(call.Arguments[0], "cascade.deadline") { // Package routing sends it on each connection, to every voter.
+		c.markPrimaryBound()
+	}
 	switch {
 	case !c.session.IsAuthenticated() && (local == nil || !local.isAllowedBeforeAuthentication):
 		c.replies.WriteError(errorcode.NoAuth.Sprintf("Authentication required."))
@@ -308,20 +278,21 @@ func (c *connection) handleRequest() {
 		writeErrorf(&c.replies, "Command '%s' not allowed inside a transaction", local.name)
 	case local != nil:
 		c.pipeline.acquirePermit(c.server.scheduler.local, true)
-		if local.execute(c, call.Arguments); c.session.DetachesWatch || c.session.PoolsWatch {
-			c.session.GuardDetachedWatches(c.session.user, c.session.PoolsWatch, c.session.role != config.RoleReadOnly, &c.server.replays.retryPeriod)
-		}
+		local.execute(c, call.Arguments)
 	case c.session.RefuseCachedCommand(call.Arguments[0]):
 		c.session.Abort()
 	case c.session.Prepare(call, &c.replies):
-		if c.admitCall(call) {
-			c.router.routeCall(call, c.receivedAt)
-		}
+		c.router.routeCall(call, c.receivedAt)
 	default:
-		if c.session.NeedsQueuedRedirect {
-			c.router.redirectQueuedCall()
-		}
+		c.router.redirectQueuedCall()
 		c.pipeline.acquirePermit(c.server.scheduler.local, false)
+	}
+}
+
+func (c *connection) markPrimaryBound() {
+	if !c.isPrimaryBound {
+		c.isPrimaryBound = true
+		c.server.connections.primaryBoundCount.Add(1)
 	}
 }
 

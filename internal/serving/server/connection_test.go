@@ -70,7 +70,7 @@ func TestTransactions(t *testing.T) {
 		c.send("WATCH {a}").expectReplies("OK")
 		f.connect().send("INCR {a}").expectReplies("2")
 		c.send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", "QUEUED", "nil")
-		c.send("MULTI", "INCR {b}", "EXEC").expectReplies("OK", "QUEUED", movedToForeign)
+		c.send("MULTI", "INCR {b}", "EXEC").expectReplies("OK", movedToForeign, "-EXECABORT")
 		c.send("MULTI", "INFO", "INCR {a}", "EXEC").expectReplies("OK", "-ERR Command 'info' not allowed", "QUEUED", "-EXECABORT")
 		c.send("MULTI", "PING", "GET {a}", "ECHO text", "EXEC").expectReplies("OK", "QUEUED", "QUEUED", "QUEUED", "[PONG 2 text]")
 		c.send("MULTI", "INCR {a}", "RESET", "GET {a}").expectReplies("OK", "QUEUED", "RESET", "2")

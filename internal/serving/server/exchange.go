@@ -3,7 +3,6 @@ package server
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/serving/executor"
@@ -18,12 +17,6 @@ type exchange struct {
 	// forwardQueue is nil unless the group may be forwarded, with identity.
 	forwardQueue *forwardQueue
 	identity     routing.Identity
-	// closesOnRedirect is set for redis-py, whose asyncio client re-sends its requests in flight after a MOVED.
-	closesOnRedirect bool
-	// forwardsWatch is handshake.Client.NeedsForwardedWatch.
-	forwardsWatch bool
-	// halfCloses is set for ioredis, which reads on after it has closed a connection to a former primary.
-	halfCloses bool
 	// class filled the group, and counts classSize bytes of it as pending and delayedSize as delayed.
 	class                  *trafficClass
 	classSize, delayedSize int
@@ -31,8 +24,6 @@ type exchange struct {
 	submittedSize int
 	usesOverlay   bool
 	isComplete    atomic.Bool
-	// precedingCount is pipeline.flushedCount before the group.
-	precedingCount uint64
 	// trailer holds the local replies that follow the group's.
 	trailer []byte
 }
@@ -44,14 +35,13 @@ func newExchange(p *pipeline) *exchange {
 	if !ok {
 		x = new(exchange)
 		x.OnComplete, x.OnDelay = x.complete, x.markDelayed
-		x.Forward = func(deposedAt time.Time) bool {
-			return x.forwardQueue != nil && x.forwardQueue.tryForward(x, deposedAt)
+		x.Forward = func() bool {
+			return x.forwardQueue != nil && x.forwardQueue.tryForward(x)
 		}
 	}
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
 	if p.session.mayForward() {
-		x.forwardQueue, x.identity, x.closesOnRedirect = &p.forwardQueue, p.session.getIdentity(), p.session.PoolsWatch
-		x.forwardsWatch, x.halfCloses = p.session.NeedsForwardedWatch, p.session.IsMultiplexing
+		x.forwardQueue, x.identity = &p.forwardQueue, p.session.getIdentity()
 	}
 	return x
 }
@@ -69,16 +59,6 @@ func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
 	class.addPending(x.classSize)
 	x.output.addExchange(x)
 	target.Submit(&x.Group)
-}
-
-// needsWatch reports whether some request starts a watch or relies on one.
-func (x *exchange) needsWatch() bool {
-	for call := range x.Calls() {
-		if call.FollowsWatch() || call.UsesWatch() {
-			return true
-		}
-	}
-	return false
 }
 
 // markDelayed keeps a group that waits for large requests from pausing the requests of its class that need not wait.

@@ -100,15 +100,6 @@ func TestForwardingUsesClientsPermissions(t *testing.T) {
 	})
 }
 
-func TestPlainWriteOfRedisPyIsNotForwarded(t *testing.T) {
-	runSuccession(t, Options{}, func(s *succession) {
-		s.former.Follow(2, "other")
-		s.former.connectRedisPy().send("INCR {a}").expectReplies(movedToOther)
-		s.former.connectRedisPy().expectIncrement(movedToOther)
-		s.former.connectRedisPy().send("GET {a}").expectReplies("nil")
-	})
-}
-
 func TestSomeRequestsAreRedirectedAtOnce(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
 		watcher := s.former.connect().send("WATCH {a}")
@@ -274,12 +265,24 @@ func TestLostSessionRefusesLaterRequestsOfItsStream(t *testing.T) {
 	})
 }
 
-func TestTransactionOfValkeyGoIsRedirectedWhileQueued(t *testing.T) {
+func TestTransactionIsForwardedOrRedirectedWhileQueued(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
-		c := s.former.connect().send("CLIENT SETINFO LIB-NAME valkey", "MULTI", "INCR {a}", "EXEC", "MULTI", "INCR {b}", "EXEC")
-		c.expectReplies("OK", "OK", "QUEUED", "[1]", "OK", movedToForeign, "-EXECABORT")
+		c := s.former.connect().send("MULTI", "INCR {a}", "EXEC", "MULTI", "INCR {b}", "EXEC")
+		c.expectReplies("OK", "QUEUED", "[1]", "OK", movedToForeign, "-EXECABORT")
 		s.former.Follow(2, "other")
-		c.send("INCR {a}", "MULTI", "INCR {a}", "EXEC", "INCR {a}").expectReplies("1", "OK", movedToOther, "-EXECABORT", movedToOther)
+		c.send("INCR {a}", "MULTI", "INCR {a}", "SET {a}large "+strings.Repeat("x", 2<<20))
+		time.Sleep(redirectDelay)
+		c.send("EXEC")
+		time.Sleep(batchTimeout)
+		c.expectReplies("1", "OK", "QUEUED", "QUEUED", "[2 OK]")
+		c.send("MULTI", "INCR {a}", "EXEC", "INCR {a}").expectReplies("OK", movedToOther, "-EXECABORT", movedToOther)
+	})
+}
+
+func TestTransactionAfterRedirectedWatchIsNotForwarded(t *testing.T) {
+	runSuccession(t, Options{}, func(s *succession) {
+		s.former.Follow(2, "other")
+		s.former.connect().send("WATCH {a}").send("MULTI", "INCR {a}", "EXEC").expectReplies(movedToOther, "OK", movedToOther, "-EXECABORT")
 	})
 }
 
@@ -295,17 +298,14 @@ func TestWriteWithDeadlineIsNotForwarded(t *testing.T) {
 // A library writes a long pipeline in parts, and re-sends the refused ones only after the last reply.
 func TestNothingIsForwardedAfterRefusalOfItsConnection(t *testing.T) {
 	for name, refuse := range map[string]func(s *succession, c *client){
-		"plain write of redis-py": func(s *succession, c *client) {
-			s.former.Follow(2, "other")
-			c.nameLibrary("redis-py").send("INCR {a}").expectReplies(movedToOther)
-		},
 		"large request": func(s *succession, c *client) {
 			s.former.Follow(2, "other")
 			c.send("SET {a} " + strings.Repeat("x", 2<<20)).expectReplies(movedToOther)
 		},
-		"queued command of valkey-go": func(s *succession, c *client) {
+		"queued command": func(s *succession, c *client) {
 			s.former.Follow(2, "other")
-			c.nameLibrary("valkey").send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", movedToOther, "-EXECABORT")
+			time.Sleep(redirectDelay)
+			c.send("MULTI", "INCR {a}", "EXEC").expectReplies("OK", movedToOther, "-EXECABORT")
 		},
 		"slow pipeline": func(s *succession, c *client) {
 			s.former.Follow(2, "other")
@@ -333,11 +333,11 @@ func TestNothingIsForwardedAfterRefusalOfItsConnection(t *testing.T) {
 	}
 }
 
-// valkey-go follows MOVED without changing its slot map until it has reloaded the topology.
+// A library may follow MOVED without changing its slot map until it has reloaded the topology.
 func TestStoppingNodeWaitsForClientThatItHasRedirected(t *testing.T) {
 	for _, requests := range [][]string{{"GET {a}"}, {"MULTI", "INCR {a}", "EXEC"}} {
 		runSuccession(t, Options{}, func(s *succession) {
-			c := s.former.connect().nameLibrary("valkey")
+			c := s.former.connect()
 			s.former.Follow(2, "other")
 			time.Sleep(redirectDelay)
 			var hasReturned atomic.Bool

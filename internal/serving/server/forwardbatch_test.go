@@ -2,9 +2,7 @@ package server
 
 import (
 	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -48,40 +46,8 @@ func TestForwardedWriteIsNotSentAfterSkippedOne(t *testing.T) {
 	}
 }
 
-// With a lost reply, each read must still have the value from before the next write.
-func TestLongPipelineInForwardedWatchSucceeds(t *testing.T) {
-	const pairCount = 500
-	for _, losesReply := range []bool{false, true} {
-		runSuccession(t, Options{}, func(s *succession) {
-			var hasFailed atomic.Bool
-			s.editReplies = func(replies string) string {
-				if losesReply && strings.Contains(replies, ":20\r\n") && !hasFailed.Swap(true) {
-					return ""
-				}
-				if replies != "" {
-					time.Sleep(time.Millisecond)
-				}
-				return replies
-			}
-			s.former.Follow(2, "other")
-			c := s.former.connect().nameLibrary("go-redis").send("SET {a}count 0", "WATCH {a}")
-			time.Sleep(maxForwardDelay)
-			c.expectReplies("OK", "OK")
-			c.send(slices.Repeat([]string{"GET {a}count", "INCR {a}count"}, pairCount)...)
-			time.Sleep(forwardTimeout)
-			var expected []string
-			for count := range pairCount {
-				expected = append(expected, strconv.Itoa(count), strconv.Itoa(count+1))
-			}
-			if c.expectReplies(expected...); hasFailed.Load() != losesReply {
-				t.Errorf("has_failed=%t, expected %t", hasFailed.Load(), losesReply)
-			}
-		})
-	}
-}
-
 // The primary does not store the reply of the first payment, so its retry would follow SET.
-func TestForwardedWriteWaitsForPaymentBeforeRecordedRead(t *testing.T) {
+func TestForwardedWriteWaitsForPaymentBeforeRead(t *testing.T) {
 	const delay = 50 * time.Millisecond
 	runSuccession(t, Options{}, func(s *succession) {
 		s.editReplies = func(replies string) string {
@@ -91,8 +57,8 @@ func TestForwardedWriteWaitsForPaymentBeforeRecordedRead(t *testing.T) {
 			return replies
 		}
 		s.former.Follow(2, "other")
-		c, other := s.former.connect().nameLibrary("go-redis"), s.successor.connect()
-		c.send("MSET {a}from 9 {a}to 0", "TRANSFER {a}p1 {a}from {a}to 1", "SET {a} 0", "WATCH {a}")
+		c, other := s.former.connect(), s.successor.connect()
+		c.send("MSET {a}from 9 {a}to 0", "TRANSFER {a}p1 {a}from {a}to 1", "SET {a} 0")
 		time.Sleep(4 * delay)
 		c.send("TRANSFER {a}p2 {a}from {a}to 1").send("GET {a}to", "SET {a} 1", "TRANSFER {a}p3 {a}from {a}to 1")
 		time.Sleep(delay / 2)

@@ -2,9 +2,7 @@ package server
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,15 +29,10 @@ const (
 // forwarder holds what the connections of a former primary share. It is safe for concurrent use.
 type forwarder struct {
 	// ctx is that of Server.Serve.
-	ctx         context.Context
-	options     *Options
-	topology    *topologyView
-	metrics     *metrics
-	connections *registry
-	// isStopping is set by WaitForRedirects.
-	isStopping atomic.Bool
-	// lastWatchAt is when go-redis last sent a WATCH that this node could not execute, or nil.
-	lastWatchAt atomic.Pointer[time.Time]
+	ctx      context.Context
+	options  *Options
+	topology *topologyView
+	metrics  *metrics
 
 	mutex     sync.Mutex
 	redirects *rate.Limiter
@@ -61,24 +54,20 @@ type streamKey struct {
 
 func newForwarder(server *Server) *forwarder {
 	return &forwarder{
-		options: &server.options, topology: server.topology, metrics: server.metrics, connections: &server.connections,
+		options: &server.options, topology: server.topology, metrics: server.metrics,
 		redirects: rate.NewLimiter(rate.Every(redirectInterval), 1), streams: make(map[streamKey]*routing.Stream),
 	}
 }
 
 // tryRedirect reports whether the caller's connection is the next to get MOVED.
-func (f *forwarder) tryRedirect(deposedAt time.Time) bool {
+func (f *forwarder) tryRedirect() bool {
+	deposedAt := f.options.Executor.GetDepositionTime()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
 	elapsed := now.Sub(deposedAt)
 	return elapsed >= forwardingPeriod || f.lastTimeoutAt.After(deposedAt) ||
 		elapsed >= redirectDelay && f.redirects.AllowN(now, 1)
-}
-
-// isLeaving reports whether the node is stopping or drained, and so needs its clients to move.
-func (f *forwarder) isLeaving() bool {
-	return f.isStopping.Load() || f.topology.findSelf(f.options.Routes()).Drained
 }
 
 // recordRequest takes every request of a stock client that this node cannot execute. A redirected client may not have moved yet.
@@ -122,14 +111,6 @@ func (f *forwarder) getStream(key streamKey) *routing.Stream {
 	return f.streams[key]
 }
 
-// openPrivateStream is getStream for a stream that no other client uses.
-func (f *forwarder) openPrivateStream(identity routing.Identity) (*routing.Stream, context.CancelFunc) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	ctx, cancel := context.WithCancel(f.ctx)
-	return f.getShardLocked().OpenStream(ctx, routing.StreamOptions{Identity: identity}), cancel
-}
-
 func (f *forwarder) getShardLocked() *routing.Shard {
 	if f.shard == nil {
 		f.shard = routing.NewShard(&routing.Dialer{Dial: f.options.Dial}, f.options.Shard, len(f.options.Routes().Shards))
@@ -158,13 +139,19 @@ func (f *forwarder) followPrimary(epoch gtid.Epoch) {
 	}
 }
 
+// IsRedirecting reports whether clients of this former primary have yet to move to its successor.
+func (s *Server) IsRedirecting() bool {
+	s.forwarder.mutex.Lock()
+	defer s.forwarder.mutex.Unlock()
+	return time.Since(s.forwarder.lastRequestAt) < forwardingIdleTime
+}
+
 // WaitForRedirects blocks a former primary that is about to stop until its
 // clients have moved to the new one, or ctx ends.
 func (s *Server) WaitForRedirects(ctx context.Context) {
 	if !s.executor.HasServed() {
 		return
 	}
-	s.forwarder.isStopping.Store(true)
 	if progress := s.executor.Progress(); progress.PrimaryLost {
 		election, cancel := context.WithTimeout(ctx, electionWait)
 		defer cancel()
@@ -172,8 +159,5 @@ func (s *Server) WaitForRedirects(ctx context.Context) {
 	}
 	for remaining := forwardingIdleTime; remaining > 0 && wakeup.Sleep(ctx, remaining); {
 		remaining = forwardingIdleTime - s.forwarder.getIdleDuration()
-		if slices.ContainsFunc(s.connections.list(), (*connection).isWatching) {
-			remaining = forwardingIdleTime // After a close, some libraries send the transaction without its watch.
-		}
 	}
 }

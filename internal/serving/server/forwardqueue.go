@@ -3,12 +3,9 @@ package server
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
-	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -25,8 +22,6 @@ type forwardQueue struct {
 	forwarder *forwarder
 	// hasStandby belongs to the connection's task.
 	hasStandby bool
-	// hasUnforwardable is set once the client has sent a transaction that cannot be forwarded. Forwarding its other requests could split a pipeline.
-	hasUnforwardable atomic.Bool
 
 	mutex sync.Mutex
 	// The first sentCount requests have been submitted to their stream.
@@ -37,9 +32,6 @@ type forwardQueue struct {
 	// lastReplyAt is when the new primary last answered a request.
 	lastReplyAt time.Time
 	isAborted   bool
-	// watchStream is nil unless a WATCH has been forwarded recently.
-	watchStream *watchStream
-	watch       forwardedWatch
 }
 
 type forwardedRequest struct {
@@ -50,12 +42,8 @@ type forwardedRequest struct {
 	stream    *routing.Stream
 	queuedAt  time.Time
 	isPayment bool
-	// isRecordable is set on a read whose reply the primary may store, so that a later write need not wait for it.
-	isRecordable bool
 	// outlivesInput is set if the request continues after a half-close.
 	outlivesInput bool
-	// watchCall is nil unless the request is a WATCH.
-	watchCall *command.Call
 	// A request that isAnswered without a Reply is refused by this node.
 	isAnswered bool
 	// timer is set on the last request of exchange.
@@ -65,27 +53,22 @@ type forwardedRequest struct {
 // isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
 func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r.RecordsReply }
 
-// hasFixedPosition reports whether a retry gets the result of the first execution.
-func (r *forwardedRequest) hasFixedPosition() bool { return r.IsWrite || r.RecordsReply }
-
 // tryForward implements executor.Group.Forward.
-func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
+func (q *forwardQueue) tryForward(x *exchange) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	// MOVED would make a library continue on another connection, without its watch, or fail its callback.
-	mustForward := x.needsWatch() || q.forwardsEverythingLocked(x.Stream)
-	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || x.IsLarge() && !mustForward {
+	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || q.forwarder.options.Executor.HasRefused(x.Stream) {
 		return false
 	}
+	hasTransaction := false
 	for call := range x.Calls() {
-		if call.HasDeadline() || call.MayHaveWatchOnPrimary() || x.closesOnRedirect && !call.IsIdempotent() && !mustForward {
+		if call.HasDeadline() || call.UsesWatch() { // Both are state of the connection to this node.
 			return false
 		}
+		hasTransaction = hasTransaction || call.Name() == "exec"
 	}
-	if !q.prepareWatchesLocked(x, deposedAt) {
-		return false
-	}
-	if !mustForward && (q.hasUnforwardable.Load() || q.forwarder.options.Executor.HasRefused(x.Stream) || q.forwarder.tryRedirect(deposedAt)) {
+	// A transaction had its turn for a redirect while it was being queued.
+	if !hasTransaction && (x.IsLarge() || q.forwarder.tryRedirect()) {
 		return false
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))
@@ -99,15 +82,12 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
 		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
-		request.outlivesInput = x.halfCloses && (request.isPayment || !call.MayOverwrite())
+		request.outlivesInput = request.isPayment || !call.MayOverwrite()
 		request.GetDeadline = func() time.Time { return now.Add(forwardTimeout) }
-		if request.isRecordable = q.isRecordable(call); request.IsWrite {
-			q.recordUnsentRepliesLocked(request)
+		if request.IsWrite && !request.isPayment {
+			q.recordUnsentPaymentsLocked()
 		}
 		request.OnComplete = func() { q.handleReply(request) }
-		if call.UsesWatch() {
-			q.attachWatchLocked(request, call)
-		}
 		call.VisitCommands(request.AppendCommand)
 		q.batch.Add(&request.Request)
 		q.requests = append(q.requests, request)
@@ -118,27 +98,18 @@ func (q *forwardQueue) tryForward(x *exchange, deposedAt time.Time) bool {
 	return true
 }
 
-// isRecordable reports whether call is a cheap read after a WATCH. Its pipeline cannot be redirected if it takes too long.
-func (q *forwardQueue) isRecordable(call *command.Call) bool {
-	_, hasToken := call.ReadAfter()
-	return call.FollowsWatch() && !call.IsWrite() && !call.UsesWatch() && !hasToken && call.Slot() != command.NoSlot &&
-		(!call.MayBeLarge() || call.Name() == "hgetall") && q.forwarder.options.Executor.Progress().FormatVersion >= shard.FormatVersion3
-}
-
-// recordUnsentRepliesLocked makes the primary store the replies that write would otherwise wait for.
-func (q *forwardQueue) recordUnsentRepliesLocked(write *forwardedRequest) {
+// recordUnsentPaymentsLocked makes the primary store the replies of the payments that a new write of another kind would otherwise wait for.
+func (q *forwardQueue) recordUnsentPaymentsLocked() {
 	for _, earlier := range slices.Backward(q.requests[q.sentCount:]) {
-		switch {
-		case earlier.isRecordable, earlier.isUnrecordedPayment() && !write.isPayment:
-			earlier.RecordsReply = true
-		default:
+		if !earlier.isUnrecordedPayment() {
 			return
 		}
+		earlier.RecordsReply = true
 	}
 }
 
 // sendRequests keeps the connection's order. A request waits for earlier ones on another
-// stream, and a write for earlier unrecorded reads and payments, which would see it if they were sent again.
+// stream, and a write for earlier reads and unrecorded payments, which would see it if they were sent again.
 func (q *forwardQueue) sendRequests() {
 	for ; q.sentCount < len(q.requests); q.sentCount++ {
 		next := q.requests[q.sentCount]
@@ -148,7 +119,7 @@ func (q *forwardQueue) sendRequests() {
 		}
 		if q.sentCount > 0 {
 			previous := q.requests[q.sentCount-1]
-			if next.stream != previous.stream || next.hasFixedPosition() && !previous.hasFixedPosition() ||
+			if next.stream != previous.stream || next.IsWrite && !previous.IsWrite ||
 				next.IsWrite && !next.isPayment && q.hasUnrecordedPaymentInFlight() {
 				return
 			}
@@ -250,7 +221,6 @@ func (q *forwardQueue) deliverReplies() {
 
 func (q *forwardQueue) writeReply(request *forwardedRequest) {
 	x := request.exchange
-	defer request.recordWatchReply()
 	if request.Reply == nil {
 		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
 		return

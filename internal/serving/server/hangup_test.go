@@ -65,18 +65,16 @@ func (p halfClosingPipe) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// ioredis half-closes its connection to a node that a topology reply omits, and reads on.
-func TestHalfCloseOfIORedisCancelsOnlyForwardedOverwrites(t *testing.T) {
-	for _, test := range []struct{ library, request, expected string }{
-		{"ioredis", "INCR {a}", "2"},
-		{"ioredis", "TRANSFER {a}p {a} {a}to 1", "-NOACCOUNT"},
-		{"ioredis", "SET {a} 5", "-UNCERTAIN"},
-		{"other", "INCR {a}", "-UNCERTAIN"},
+func TestHalfCloseCancelsOnlyForwardedOverwrites(t *testing.T) {
+	for _, test := range []struct{ request, expected string }{
+		{"INCR {a}", "2"},
+		{"TRANSFER {a}p {a} {a}to 1", "-NOACCOUNT"},
+		{"SET {a} 5", "-UNCERTAIN"},
 	} {
 		runSuccession(t, Options{}, func(s *succession) {
 			local, remote := net.Pipe()
 			s.former.pipes.sockets <- halfClosingPipe{remote}
-			c := s.former.startClient(local).startReading().nameLibrary(test.library)
+			c := s.former.startClient(local).startReading()
 			s.former.Follow(2, "other")
 			c.send("INCR {a}", "TRANSFER {a}first {a} {a}to 1").expectReplies("1", "-NOACCOUNT")
 			resume := s.successor.pauseReplication()

@@ -31,20 +31,18 @@ func TestRefusedTransactionAfterWatchAborts(t *testing.T) {
 				depose(f)
 				c.send("GET {a}", "WATCH {a}second", "MULTI", "SET {a} 1", "EXEC")
 				time.Sleep(holdDuration)
-				c.expectReplies("OK", "-UNAVAILABLE", "OK", "OK", "QUEUED", "nil")
+				c.expectReplies("OK", "-", "-", "OK", "QUEUED", "nil")
 			})
 		})
 	}
 }
 
-func TestWatchingConnectionIsNotRedirected(t *testing.T) {
+func TestWatchEndsWithThePrimaryRole(t *testing.T) {
 	runSuccession(t, Options{}, func(s *succession) {
 		s.successor.connect().send("SET {a} 500").expectReplies("OK")
 		c := s.former.connect().send("WATCH {a}")
 		s.former.Follow(2, "other")
-		time.Sleep(forwardingPeriod)
-		c.send("GET {a}").send("MULTI", "SET {a} 501", "EXEC").send("GET {a}").
-			expectReplies("OK", "500", "OK", "QUEUED", "nil", movedToOther)
+		c.send("GET {a}").send("MULTI", "SET {a} 501", "EXEC").send("GET {a}").expectReplies("OK", "500", "OK", "QUEUED", "nil", "500")
 	})
 }
 
@@ -211,19 +209,6 @@ func TestShutdownWaitsForForwardedReplies(t *testing.T) {
 		s.former.server.WaitForRedirects(s.former.t.Context())
 		s.former.stop()
 		c.expectReplies("1", "2")
-	})
-}
-
-func TestShutdownWaitsForWatchedTransaction(t *testing.T) {
-	runSuccession(t, Options{}, func(s *succession) {
-		c := s.former.connect().send("WATCH {a}")
-		s.former.Follow(2, "other")
-		s.former.connect().send("WATCH {a}").expectReplies(movedToOther)
-		timer := time.AfterFunc(3*forwardingIdleTime, func() { c.requests <- encodeRequests("MULTI", "INCR {a}", "EXEC") })
-		defer timer.Stop()
-		s.former.server.WaitForRedirects(s.former.t.Context())
-		s.former.stop()
-		c.expectReplies("OK", "OK", "QUEUED", "nil")
 	})
 }
 

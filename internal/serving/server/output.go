@@ -97,16 +97,6 @@ func (o *output) getStallDuration() time.Duration {
 	return o.ready.GetStallDuration()
 }
 
-// countAnswered returns how many of the first flushedCount replies the kernel has taken. That is unknown while it takes some.
-func (o *output) countAnswered(flushedCount uint64) (count uint64, isKnown bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.head != nil {
-		flushedCount = min(flushedCount, o.head.precedingCount)
-	}
-	return flushedCount, o.ready.IsEmpty()
-}
-
 func (o *output) hasPending() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -42,8 +41,6 @@ type pipeline struct {
 	// replyMemory covers replies.
 	replyMemory  memorybudget.Reservation
 	requestCount int
-	// flushedCount counts the requests whose replies have a position in output.
-	flushedCount atomic.Uint64
 	// flushCount tells others whether the task may have waited.
 	flushCount uint64
 	// hasSubmitted is set by each group, and cleared once the engine holds all that its replies showed.
@@ -90,7 +87,6 @@ func (p *pipeline) flush() {
 	p.flushCount++
 	if p.requestCount > 0 {
 		p.requests.Add(float64(p.requestCount))
-		defer p.flushedCount.Add(uint64(p.requestCount))
 		p.requestCount = 0
 	}
 	if group := p.group; group != nil {
@@ -98,7 +94,7 @@ func (p *pipeline) flush() {
 		if group.Len() == 0 {
 			group.recycle()
 		} else {
-			p.hasSubmitted, group.precedingCount = true, p.flushedCount.Load()
+			p.hasSubmitted = true
 			p.startPrefetch(&group.Group)
 			group.submit(p.executor, p.permit.class)
 		}

@@ -32,6 +32,8 @@ type registry struct {
 	socketCount    atomic.Int64
 	socketReleased wakeup.Signal
 	acceptedCount  atomic.Uint64
+	// primaryBoundCount counts the connections whose clients would connect to the next primary too.
+	primaryBoundCount atomic.Int64
 
 	mutex sync.Mutex
 	// members maps each connection to its element of pending, or to nil once it is admitted.
@@ -160,15 +162,6 @@ func (r *registry) reserveSocket() bool {
 			}
 		}
 	}
-}
-
-// tryReserveSocket counts a socket that the node opens on behalf of a client, if there is room without an eviction.
-func (r *registry) tryReserveSocket() bool {
-	if r.socketCount.Add(1) > r.limit.Load() {
-		r.releaseSocket()
-		return false
-	}
-	return true
 }
 
 func (r *registry) releaseSocket() {

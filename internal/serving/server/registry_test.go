@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/config"
+	"example.com/cascade/internal/model/resp"
 )
 
 var operatorAccounts = config.Accounts{{Name: "operator", Role: config.RoleReadWrite, PasswordSHA256: config.HashPassword("all")}}
@@ -65,4 +66,38 @@ func TestBlockedWatchersLeaveMemoryForOthers(t *testing.T) {
 		}
 		f.connect().send(watch).expectReplies("OK")
 	})
+}
+
+func TestFullPrimaryNeedsHandoverOnlyForConnectionsThatWouldStay(t *testing.T) {
+	const maxConnections = 8
+	for request, expected := range map[string]bool{"PING": true, "GET {a}": false, "CASCADE.DEADLINE 0": false} {
+		runServer(t, Options{MaxConnections: maxConnections}, func(f *fixture) {
+			for range maxConnections {
+				f.connect().send(request).send("MULTI")
+			}
+			if actual := f.server.NeedsHandover(); actual != expected {
+				t.Errorf("request=%q: needs_handover=%t, expected %t", request, actual, expected)
+			}
+		})
+	}
+}
+
+func TestWatchTokenHoldsOnAnyConnectionUntilItsKeyOrThePrimaryChanges(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(f *fixture)
+		expected string
+	}{
+		"other key":         {func(f *fixture) { f.connect().send("SET {a}other 1", "WATCH {a}") }, "[1]"},
+		"key watched again": {func(f *fixture) { f.connect().send("SET {a} 1", "WATCH {a}") }, "nil"},
+		"new epoch":         {func(f *fixture) { f.Depose(); f.Promote(2); f.connect().send("WATCH {a}") }, "nil"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runServer(t, Options{}, func(f *fixture) {
+				var require resp.Writer
+				require.WriteRequest([][]byte{[]byte("CASCADE.REQUIRE"), []byte(f.connect().send("CASCADE.WATCH {a}").takeReplies()[0])})
+				testCase.change(f)
+				f.connect().send("MULTI", "INCR {a}count").sendBytes(string(require.Buffer)).send("EXEC").expectReplies("OK", "QUEUED", "OK", testCase.expected)
+			})
+		})
+	}
 }

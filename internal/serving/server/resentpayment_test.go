@@ -6,16 +6,13 @@ import (
 	"time"
 )
 
-// The payment has committed on another connection, whose reply the library has lost.
+// The payment may have committed on another connection, whose reply the library has lost.
 func TestResentPaymentIsNotReportedAsUnexecuted(t *testing.T) {
-	const payment = "TRANSFER {a}p {a}from {a}to 1"
 	runServer(t, Options{}, func(f *fixture) {
-		f.connect().send("MSET {a}from 1 {a}to 0", payment).takeReplies()
-		c := f.connect().watchKeys("{a}")
-		c.send("GET {a}to").expectReplies("1")
-		f.Follow(2, "other")
-		c.send(payment).expectReplies("-UNCERTAIN")
-		c.send("GET {a}to").expectReplies("-UNAVAILABLE")
+		f.Depose()
+		c := f.connect().send("TRANSFER {a}p {a}from {a}to 1", "SCAN 0")
+		time.Sleep(holdDuration)
+		c.expectReplies("-UNCERTAIN", "-UNAVAILABLE")
 	})
 }
 

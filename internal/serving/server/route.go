@@ -80,9 +80,6 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	if call.UsesSession() {
 		call.SetAccount(r.session.user)
 	}
-	if call.Name() == "watch" {
-		r.pipeline.stream.SetIgnoresLastWatchRedirect(r.session.IgnoresLastWatchRedirect)
-	}
 	var err error
 	switch {
 	case !r.shouldReadOnReplica(call, hasToken):
@@ -98,15 +95,21 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 	}
 }
 
-// redirectQueuedCall replaces the QUEUED of a call that another node must execute by MOVED, as Valkey does.
+// redirectQueuedCall replaces the QUEUED of a call that another node must execute by MOVED, as Valkey
+// does, unless this node will forward the transaction. After a watch, it is the EXEC that aborts.
 func (r *router) redirectQueuedCall() {
 	const queuedReply = "+QUEUED\r\n"
 	call, routes := r.session.GetLastQueued(), r.getRoutes()
-	if call == nil || call.Slot() == command.NoSlot || routes == nil || r.session.IsWatching() || !bytes.HasSuffix(r.replies.Buffer, []byte(queuedReply)) {
+	if call == nil || call.Slot() == command.NoSlot || routes == nil || r.session.IsWatching() || r.pipeline.stream.IsResumable() ||
+		!bytes.HasSuffix(r.replies.Buffer, []byte(queuedReply)) {
+		return
+	}
+	// A write that the role forbids must get its refusal from this node too.
+	if call.IsWrite() && r.session.role != config.RoleReadWrite {
 		return
 	}
 	isOwnShard := hashslot.FindShard(call.Slot(), len(routes.Shards)) == r.server.options.Shard
-	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.session.isReadOnly && !call.IsWrite() || r.pipeline.forwardQueue.forwardsEverything(&r.pipeline.stream)) {
+	if isOwnShard && (r.getProgress().LeaderEpoch != 0 || r.getProgress().PrimaryLost || r.session.isReadOnly && !call.IsWrite() || r.mayForwardTransaction()) {
 		return
 	}
 	r.replies.Buffer = r.replies.Buffer[:len(r.replies.Buffer)-len(queuedReply)]
@@ -126,6 +129,10 @@ func (r *router) redirectQueuedCall() {
 	} else {
 		r.replies.Buffer = append(r.replies.Buffer, queuedReply...)
 	}
+}
+
+func (r *router) mayForwardTransaction() bool {
+	return r.session.mayForward() && !r.server.executor.HasRefused(&r.pipeline.stream) && !r.server.forwarder.tryRedirect()
 }
 
 // checkWatchSize reports whether there is memory for the keys that call watches, and otherwise replies.
@@ -174,9 +181,7 @@ func (r *router) checkSlot(call *command.Call) bool {
 	}
 	r.server.options.VerifyRoutes()
 	r.pipeline.stream.RecordRefusedCall(call)
-	if call.Name() == "watch" && r.session.IgnoresLastWatchRedirect {
-		r.refuse("watch", errorcode.Unavailable, "slot=%d belongs to shard=%d; the request was not executed; reload the topology and repeat the transaction", slot, shard)
-	} else if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
+	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
 		r.server.executor.WriteRedirect(r.replies, slot, primary.ClientAddress)
 	} else {
 		message := errorcode.Unavailable.Sprintf("shard=%d has no published primary", shard)
@@ -231,9 +236,6 @@ func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
 	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
 	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
 		return false
-	}
-	if r.session.NeedsForwardedWatch && r.session.IsWatching() {
-		return false // A local value can be older than a forwarded WATCH.
 	}
 	// The node may be promoted, and execute the connection's held writes, meanwhile.
 	r.pipeline.drain()

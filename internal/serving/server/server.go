@@ -28,7 +28,6 @@ import (
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
-	"example.com/cascade/internal/serving/replayguard"
 )
 
 // The defaults of Options.
@@ -95,7 +94,6 @@ type Server struct {
 	scheduler   *scheduler
 	forwarder   *forwarder
 	connections registry
-	replays     replayTracker
 }
 
 // New returns a Server. Options that are zero take their defaults.
@@ -130,7 +128,6 @@ func New(options Options) *Server {
 	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
 	s.metrics = newMetrics(s)
 	s.forwarder = newForwarder(s)
-	s.replays.guard, s.replays.primaries.topology = replayguard.New(), s.topology
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
 	}
@@ -155,8 +152,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("start the event loop for clients: %w", err)
 	}
 	s.forwarder.ctx = ctx
-	s.replays.retryPeriod.ctx, s.replays.retryPeriod.options = ctx, &s.options
-	go s.replays.advanceHistories(ctx)
 	loop := eventloop.Start(poller)
 	defer loop.Close()
 	bounded := boundedListener{listener, &s.connections, s.metrics.countRefusedConnection}
@@ -186,5 +181,8 @@ func (s *Server) LimitSockets(count int) (connectionLimit int) {
 	return connectionLimit
 }
 
-// IsFull reports whether connections that are in use leave no room for a new one.
-func (s *Server) IsFull() bool { return s.connections.isFull() }
+// NeedsHandover reports whether connections that are in use leave no room for a new one, and most of them would stay with this node.
+// The others belong to gateways, or have sent requests for the primary, and would fill its successor too.
+func (s *Server) NeedsHandover() bool {
+	return s.connections.isFull() && s.connections.primaryBoundCount.Load() < s.connections.limit.Load()/2
+}

@@ -31,7 +31,7 @@ type session struct {
 
 // reset restores the state of a new connection.
 func (s *session) reset() {
-	s.Session, s.Client = command.Session{}, handshake.Client{Server: s, Replies: s.replies, ID: s.ID, FailedLoginCount: s.FailedLoginCount, AllowsNotifications: true}
+	s.Session, s.Client = command.Session{}, handshake.Client{Server: s, Replies: s.replies, ID: s.ID, FailedLoginCount: s.FailedLoginCount}
 	s.role, s.user, s.password, s.isReadOnly, s.replies.Version = "", "", "", false, resp.Version2
 	if len(s.server.options.Users) == 0 {
 		s.role = s.server.options.AnonymousRole

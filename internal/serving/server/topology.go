@@ -73,21 +73,6 @@ type shardView struct {
 	topology.ShardRoute
 	// members starts with the primary.
 	members []topology.NodeSpec
-	// failedVoters is empty until addFailedVoters. Only CLUSTER SHARDS lists them.
-	failedVoters []topology.NodeSpec
-}
-
-// addFailedVoters keeps go-redis from closing its pool of a former primary. A ClusterClient.Watch
-// that is still dialing that node would return nil if its last attempt found the pool closed.
-func addFailedVoters(shards []shardView) {
-	for index := range shards {
-		view := &shards[index]
-		for _, node := range view.Nodes {
-			if node.Role == shard.RoleVoter && node.ID != view.Primary && !isListable(view.ShardRoute, &node) {
-				view.failedVoters = append(view.failedVoters, node)
-			}
-		}
-	}
 }
 
 // getRoute returns the route of shard. A node learns its own shard's primary from

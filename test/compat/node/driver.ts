@@ -9,7 +9,9 @@ export interface Command {
   isRead: boolean;
 }
 
-export type Library = Record<"none" | "pipeline" | "transaction" | "watch", (...commands: Command[]) => Promise<unknown>>;
+type Send = (...commands: Command[]) => Promise<unknown>;
+
+export type Library = Record<"none" | "pipeline" | "transaction" | "watch", Send> & { unpipelined?: Send };
 
 const [settings, ...addresses] = process.argv.slice(2);
 
@@ -33,8 +35,8 @@ export async function serveRequests(library: Library): Promise<never> {
   for await (const line of createInterface({ input: process.stdin })) {
     const [batching, ...commands] = line.split(";");
     try {
-      const reply = await library[batching as keyof Library](...commands.map(parseCommand));
-      console.log(`+${[reply].flat(2).join(" ").replaceAll("\n", "\\n")}`);
+      const reply = await library[batching as keyof Library]?.(...commands.map(parseCommand));
+      console.log(`+${[reply].flat(3).join(" ").replaceAll("\n", "\\n")}`);
     } catch (error) {
       console.log(`-${String(error).replaceAll("\n", " ")}`);
     }

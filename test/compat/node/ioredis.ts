@@ -25,7 +25,14 @@ async function incrementWatched({ key }: Command): Promise<unknown> {
   return (await cluster.multi().set(key, value).exec()) ? value : "aborted";
 }
 
+async function sendUnpipelinedTransaction(...commands: Command[]): Promise<unknown> {
+  await cluster.multi({ pipeline: false });
+  for (const { name, operands } of commands) await cluster.call(name.toLowerCase(), operands);
+  return cluster.exec();
+}
+
 await serveRequests({
+  unpipelined: sendUnpipelinedTransaction,
   watch: incrementWatched,
   none: ({ name, operands }) => cluster.call(name.toLowerCase(), operands),
   pipeline: (...commands) => sendBatch(cluster.pipeline(), commands),

@@ -56,7 +56,7 @@ def serve_requests(cluster: RedisCluster) -> None:
         try:
             print("+" + format_reply(send_commands(cluster, *line.split(";"))), flush=True)
         except (RedisError, RedisClusterException) as error:
-            print(f"-{error!r}", flush=True)
+            print(f"-{error!r}: {error}", flush=True)
 
 
 if __name__ == "__main__":

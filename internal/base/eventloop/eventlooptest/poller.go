@@ -66,7 +66,6 @@ type descriptor struct {
 	received, unsent chan []byte
 	unread           []byte
 	receivedAt       atomic.Int64
-	sentSize         atomic.Int64
 	isSending        atomic.Bool
 	hasFailed        atomic.Bool
 	isWriteClosed    atomic.Bool
@@ -94,8 +93,7 @@ func (d *descriptor) receive() {
 func (d *descriptor) send() {
 	defer d.connection.Close()
 	for data := range d.unsent {
-		count, err := d.connection.Write(data)
-		d.sentSize.Add(int64(count))
+		_, err := d.connection.Write(data)
 		d.hasFailed.Store(err != nil)
 		d.isSending.Store(false)
 		d.poller.report(eventloop.Event{Socket: d.socket, IsWritable: true})
@@ -141,19 +139,6 @@ func (d *descriptor) Write(data []byte) (int, error) {
 
 func (d *descriptor) GetInputAge() time.Duration {
 	return time.Since(time.Unix(0, d.receivedAt.Load()))
-}
-
-func (d *descriptor) IsOutputAcknowledged() bool { return !d.isSending.Load() && !d.hasFailed.Load() }
-
-// IsRetransmitting asks the connection, if that has such a method.
-func (d *descriptor) IsRetransmitting() bool {
-	lossy, ok := d.connection.(interface{ IsRetransmitting() bool })
-	return ok && lossy.IsRetransmitting()
-}
-
-// GetReadProgress takes the peer for one on this host, because a write ends only once the peer has read it.
-func (d *descriptor) GetReadProgress() eventloop.ReadProgress {
-	return eventloop.ReadProgress{Size: d.sentSize.Load(), HasUnreadOutput: d.isSending.Load()}
 }
 
 // CloseWrite closes both directions, once the peer has read the output.

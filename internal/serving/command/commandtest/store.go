@@ -70,11 +70,6 @@ type Connection struct {
 	call            command.Call
 }
 
-// GuardPooledWatches makes the connection one of redis-py.
-func (c *Connection) GuardPooledWatches(retryPeriod command.RetryPeriod) {
-	c.session.GuardDetachedWatches("default", true, true, retryPeriod)
-}
-
 // InTransaction reports whether the connection is between MULTI and EXEC.
 func (c *Connection) InTransaction() bool { return c.session.InTransaction() }
 

@@ -52,6 +52,8 @@ type State struct {
 	Password string
 	// DialCount counts the connections so far.
 	DialCount int
+	// OpenCounts counts the open connections of each address.
+	OpenCounts map[string]int
 }
 
 // Cluster answers handshakes and discovery itself, and passes other commands to a Handler.
@@ -70,7 +72,7 @@ type Cluster struct {
 // NewCluster returns a cluster that lasts until ctx ends, and calls newHandler for each connection.
 func NewCluster(ctx context.Context, shardCount int, newHandler func() Handler) *Cluster {
 	return &Cluster{
-		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}, Password: "secret"},
+		ctx: ctx, shardCount: shardCount, newHandler: newHandler, state: State{IsPaused: map[string]bool{}, OpenCounts: map[string]int{}, Password: "secret"},
 		epoch: 1, primary: Members[0].Address, published: make(chan struct{}),
 	}
 }
@@ -104,10 +106,13 @@ func (c *Cluster) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if delay > 0 && !wakeup.Sleep(ctx, delay) {
 		return nil, ctx.Err()
 	}
-	c.Update(func(state *State) { state.DialCount++ })
+	c.Update(func(state *State) { state.DialCount++; state.OpenCounts[address]++ })
 	clientEnd, nodeEnd := net.Pipe()
 	commands := make(chan sentCommand, 1024) // Stands in for the socket buffer.
-	go readCommands(c.ctx, nodeEnd, commands)
+	go func() {
+		readCommands(c.ctx, nodeEnd, commands)
+		c.Update(func(state *State) { state.OpenCounts[address]-- })
+	}()
 	go c.serveCommands(address, nodeEnd, commands)
 	return clientEnd, nil
 }

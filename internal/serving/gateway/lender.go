@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cascade/internal/base/wakeup"
+)
+
+// maxDedicatedCount bounds the dedicated upstreams to one shard, and so the connections that any requests can open to its primary.
+const maxDedicatedCount = 12
+
+// lender lends the dedicated upstreams of one shard, each to one client at a time. It is safe for concurrent use.
+type lender struct {
+	// answeredAt is when a lent upstream last delivered a reply, which is progress for the clients that wait.
+	answeredAt atomic.Pointer[time.Time]
+	hasWaiters atomic.Bool
+
+	mutex     sync.Mutex
+	lentCount int
+	idle      []*upstream
+	waiters   []loanRequest
+}
+
+type loanRequest struct {
+	key      upstreamKey
+	borrower *pipeline
+}
+
+// borrow returns an upstream of key, or nil. In that case it calls borrower.acceptLoan later, in the order of the requests.
+func (p *upstreamPool) borrow(key upstreamKey, borrower *pipeline) *upstream {
+	l := &p.listLenders()[key.shard]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lentCount < maxDedicatedCount {
+		return p.lendLocked(l, loanRequest{key, borrower})
+	}
+	l.waiters = append(l.waiters, loanRequest{key, borrower})
+	l.hasWaiters.Store(true)
+	return nil
+}
+
+func (p *upstreamPool) lendLocked(l *lender, request loanRequest) *upstream {
+	var lent *upstream
+	if index := slices.IndexFunc(l.idle, func(idle *upstream) bool { return idle.upstreamKey == request.key }); index >= 0 {
+		lent = l.idle[index]
+		l.idle = slices.Delete(l.idle, index, index+1)
+	} else {
+		if l.lentCount+len(l.idle) == maxDedicatedCount { // The idle ones have other identities.
+			l.idle[0].close()
+			l.idle = slices.Delete(l.idle, 0, 1)
+		}
+		lent = p.open(request.key)
+	}
+	l.lentCount++
+	lent.borrower.Store(request.borrower)
+	return lent
+}
+
+// endLoan takes back an upstream whose operations are finished. It closes a retired one, which may still owe replies.
+func (p *upstreamPool) endLoan(returned *upstream) {
+	returned.borrower.Store(nil)
+	l := &p.listLenders()[returned.shard]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lentCount--; returned.isRetired.Load() {
+		returned.close()
+	} else {
+		l.idle = append(l.idle, returned)
+	}
+	if len(l.waiters) > 0 {
+		next := l.waiters[0]
+		l.waiters[0], l.waiters = loanRequest{}, l.waiters[1:]
+		l.hasWaiters.Store(len(l.waiters) > 0)
+		go next.borrower.acceptLoan(p.lendLocked(l, next)) // The caller holds the mutex of its own pipeline.
+	}
+}
+
+// Reserve implements routing.Memory for a dedicated upstream, whose replies belong to its borrower.
+func (u *upstream) Reserve(size int) (release func()) {
+	borrower := u.borrower.Load()
+	if borrower == nil {
+		return func() {}
+	}
+	borrower.quota.account.Add(size)
+	return func() { borrower.quota.account.Add(-size) }
+}
+
+// WaitForCapacity implements routing.Memory.
+func (u *upstream) WaitForCapacity(ctx context.Context) {
+	wakeup.PollUntil(ctx, func() bool {
+		borrower := u.borrower.Load()
+		return borrower == nil || borrower.canTakeReply(u.shard)
+	})
+}
