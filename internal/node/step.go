@@ -12,6 +12,10 @@ import (
 // nothing and can fetch a lost tail again.
 const lazySyncInterval = 100 * time.Millisecond
 
+// maxInlineSyncDuration is the longest sync after which a stream still waits for the next. A slower
+// disk would keep it from reading heartbeats and confirming rounds, so that each end took the other for lost.
+const maxInlineSyncDuration = 50 * time.Millisecond
+
 // step calls input with exclusive access to the replica, unless the instance has
 // stopped. It then ships what that has appended, and has runSyncer sync it.
 func (i *instance) step(input func(*protocol.Replica)) {
@@ -24,7 +28,9 @@ func (i *instance) step(input func(*protocol.Replica)) {
 // stepAndSync is step for a caller that can wait for the disk, which saves waking runSyncer.
 func (i *instance) stepAndSync(input func(*protocol.Replica)) {
 	mustSync := i.runExclusively(input)
-	if i.transport.ShipDueFeeds(); mustSync {
+	if i.transport.ShipDueFeeds(); mustSync && i.syncStall.isSlow.Load() {
+		i.urgentSync.Notify()
+	} else if mustSync {
 		i.syncLog(true)
 	}
 }
@@ -49,9 +55,11 @@ func (i *instance) runExclusively(input func(*protocol.Replica)) (mustSync bool)
 // syncLog is the group commit: each fsync covers whatever was appended during
 // the previous one. A failure ends the process (D5).
 func (i *instance) syncLog(isClaimed bool) {
+	startedAt := time.Now()
 	if err := i.log.Sync(); err != nil {
 		i.stop(fmt.Errorf("sync the log: %w", err))
 	}
+	i.syncStall.isSlow.Store(time.Since(startedAt) > maxInlineSyncDuration)
 	i.step(func(replica *protocol.Replica) {
 		i.isSyncClaimed = i.isSyncClaimed && !isClaimed
 		replica.HandleSynced()
