@@ -33,6 +33,8 @@ Scenarios:
             minute and two primary failures per minute
   gray      the same load and re-parents, with two impairments of 10 s per minute,
             on the primary and another voter in turn
+  stall     40,000/s for 60 s, while each voter's host is stopped for 10 to 100 ms
+            about once a second
   direct    40,000/s for 120 s from 50 default go-redis cluster clients; every 30 s
             a switchover to a voter that has not led, or with --fault-kinds a fault
 
@@ -55,6 +57,7 @@ type benchCommand struct {
 	churn        bench.Churn
 	machine      devcluster.MachineOptions
 	faultKinds   []string
+	stalls       string
 	zone         string
 	passwordFile string
 	reportPath   string
@@ -63,12 +66,12 @@ type benchCommand struct {
 func newBenchCommand() *cobra.Command {
 	c := &benchCommand{}
 	command := &cobra.Command{
-		Use:       "bench [steady|capacity|search|cold|churn|gray|direct]",
+		Use:       "bench [steady|capacity|search|cold|churn|gray|stall|direct]",
 		Short:     "Measure a cluster and verify every payment",
 		Long:      benchHelp,
 		Example:   benchExamples,
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray", "direct"},
+		ValidArgs: []string{"steady", "capacity", "search", "cold", "churn", "gray", "stall", "direct"},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return c.run(command, append(arguments, "steady")[0])
 		},
@@ -98,6 +101,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&c.churn.SwitchoverCount, "switchovers", 0, "churn: number of switchovers (default: one per 60 s)")
 	flags.IntVar(&c.churn.FaultCount, "faults", 0, "churn, gray: number of faults (default: one per 30 s)")
 	flags.StringSliceVar(&c.faultKinds, "fault-kinds", nil, fmt.Sprintf("`kinds` of faults (churn: %v; gray: %v)", bench.FaultKinds, bench.GrayKinds))
+	flags.StringVar(&c.stalls, "stalls", string(bench.StallsIndependent), "stall: independent, or serial for one stopped host at a time")
 	flags.BoolVar(&c.churn.StopsControllers, "without-controllers", false, "churn: kill all controllers for the run, so no re-parents or switchovers")
 	flags.BoolVar(&c.churn.IsPassive, "passive", false, "churn: leave re-parents and switchovers to another load generator of the same shards")
 	flags.TimeVar(&c.schedule.Start, "start", time.Time{}, []string{time.RFC3339}, "`time` at which measurement and faults start on separate machines")
@@ -223,6 +227,10 @@ func (c *benchCommand) applyScenario(command *cobra.Command, scenario string) {
 		c.schedule.Rate = cmp.Or(c.schedule.Rate, 40_000)
 		c.schedule.Duration = cmp.Or(c.schedule.Duration, 600*time.Second)
 		c.schedule.Churn = &c.churn
+	case "stall":
+		c.schedule.Rate, c.schedule.Duration = cmp.Or(c.schedule.Rate, 40_000), cmp.Or(c.schedule.Duration, time.Minute)
+		c.schedule.Churn, c.churn.Stalls, c.churn.ReparentInterval = &c.churn, bench.Stalls(c.stalls), 0
+		return
 	case "direct":
 		c.applyDirectRun()
 		return

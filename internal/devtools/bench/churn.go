@@ -32,6 +32,8 @@ type Churn struct {
 	// FaultCount faults are divided evenly over FaultKinds.
 	FaultCount int
 	FaultKinds []EventKind
+	// Stalls, unless empty, replaces the events by the stall run.
+	Stalls Stalls
 	// IsPassive leaves the re-parents and switchovers to another load generator of the same shards.
 	IsPassive bool
 	// RotatesPrimary spaces the events evenly, and switches over to the voter that has not led for longest.
@@ -59,8 +61,11 @@ type churner struct {
 
 func newChurner(bench *Bench, schedule Schedule) (*churner, error) {
 	churn := *schedule.Churn
-	if (churn.FaultCount > 0 || churn.RotatesPrimary) && churn.Config == nil {
-		return nil, errors.New("faults and the direct run need the cluster file")
+	if (churn.FaultCount > 0 || churn.RotatesPrimary || churn.Stalls != "") && churn.Config == nil {
+		return nil, errors.New("faults, stalls and the direct run need the cluster file")
+	}
+	if churn.Stalls != "" && churn.Stalls != StallsIndependent && churn.Stalls != StallsSerial {
+		return nil, fmt.Errorf("stalls=%q: expected %s or %s", churn.Stalls, StallsIndependent, StallsSerial)
 	}
 	random := rand.New(rand.NewPCG(bench.options.Seed, 0))
 	plan, err := planEvents(churn, schedule.Duration, random)
@@ -77,6 +82,9 @@ func newChurner(bench *Bench, schedule Schedule) (*churner, error) {
 // run follows the plan. Events are not delayed for the shard to recover.
 func (c *churner) run(ctx context.Context, start, end time.Time) error {
 	c.bench.logf("churn starts at %s (Unix time %.3f)", start.UTC().Format(time.RFC3339Nano), float64(start.UnixMilli())/1000)
+	if c.churn.Stalls != "" {
+		return c.stallVoters(ctx, start, end)
+	}
 	if err := c.applyToControllers(ctx, start, devcluster.ActionKill); err != nil {
 		return err
 	}

@@ -173,7 +173,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if churn := r.schedule.Churn; churn != nil {
-		if (churn.FaultCount > 0 || churn.StopsControllers) && churn.Injector == nil && r.schedule.Start.IsZero() {
+		if (churn.FaultCount > 0 || churn.StopsControllers || churn.Stalls != "") && churn.Injector == nil && r.schedule.Start.IsZero() {
 			return errors.New("faults need a running dev cluster, or a start time that all machines share")
 		}
 		r.reparenter = newReparenter(r.bench, r.monitor)
