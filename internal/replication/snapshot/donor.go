@@ -95,6 +95,7 @@ func NewDonor(options DonorOptions) *Donor {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	d := &Donor{options: options, mux: http.NewServeMux(), bandwidth: newBudget(options.Limiter), exports: map[string]*export{}}
 	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.mux.Handle("GET "+availabilityPath, jsonhttp.Handle(d.getAvailability))
 	d.mux.Handle("POST "+sessionsPath, jsonhttp.Handle(d.createSession))
 	d.mux.Handle("POST "+sessionsPath+"/{session}", jsonhttp.Handle(d.renewSession))
 	d.mux.Handle("DELETE "+sessionsPath+"/{session}", jsonhttp.Handle(d.deleteSession))
@@ -168,17 +169,31 @@ func (d *Donor) startWork() bool {
 	return true
 }
 
+func (d *Donor) getAvailability(*http.Request) (struct{}, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return struct{}{}, d.checkCapacity()
+}
+
+// checkCapacity requires the mutex.
+func (d *Donor) checkCapacity() error {
+	if len(d.exports) >= d.options.MaxTransfers {
+		return jsonhttp.Errorf(http.StatusTooManyRequests, "donor is at max_transfers=%d", d.options.MaxTransfers)
+	}
+	return nil
+}
+
 func (d *Donor) createSession(request *http.Request) (Manifest, error) {
 	id := rand.Text()
 	created := &export{retained: d.options.Engine.AppliedSequence(), maxLogSize: d.options.Log.Size() + maxPinnedSize}
 	d.mutex.Lock()
-	isFull := len(d.exports) >= d.options.MaxTransfers
-	if !isFull {
+	err := d.checkCapacity()
+	if err == nil {
 		d.exports[id] = created
 	}
 	d.mutex.Unlock()
-	if isFull {
-		return Manifest{}, jsonhttp.Errorf(http.StatusTooManyRequests, "donor is at max_transfers=%d", d.options.MaxTransfers)
+	if err != nil {
+		return Manifest{}, err
 	}
 
 	manifest, err := d.exportStorage(id)

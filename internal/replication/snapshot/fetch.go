@@ -8,18 +8,14 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cascade/internal/base/fsutil"
-	"example.com/cascade/internal/base/jsonhttp"
-	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/storage"
@@ -38,11 +34,7 @@ const (
 	// A small snapshot gets small parts, so that every stream has several.
 	minPartSize    = 4 << 20
 	partsPerStream = 4
-	// The delay between passes over the donors doubles, because each attempt
-	// makes a donor flush its storage.
-	minPassDelay  = 250 * time.Millisecond
-	maxPassDelay  = 8 * time.Second
-	spoolInterval = 250 * time.Millisecond
+	spoolInterval  = 250 * time.Millisecond
 	// maxUnsyncedSize bounds the spool's memory.
 	maxUnsyncedSize = 4 << 20
 	// One sync of the spool, which no segment splits, also takes at most 1/unsyncedShare of ReserveSize.
@@ -51,8 +43,6 @@ const (
 	// and for maxSessionCount sessions. Another donor has other files, and would start from nothing.
 	maxDonorWait    = 15 * time.Minute
 	maxSessionCount = 8
-	// minExportTimeout is the wait for a manifest in the first pass. It doubles with each pass, up to callTimeout.
-	minExportTimeout = 4 * time.Second
 	// donorFileName holds the URL of the donor whose files are in the staging directory, and on a second line its last session.
 	donorFileName = "donor"
 )
@@ -82,7 +72,8 @@ type FetchOptions struct {
 	// ReserveSize, unless 0, is the free space in bytes with which a spooled log of any size can be applied,
 	// segment by segment. MakeRoom is also asked for that, or for the spooled log's size if that is less.
 	ReserveSize int64
-	// ValidateCheckpoint, unless nil, is called before each transfer. After an error, Fetch tries the next donor.
+	// ValidateCheckpoint, unless nil, is called before each transfer. After an error, Fetch tries another donor.
+	// Calls may be concurrent.
 	ValidateCheckpoint func(gtid.Checkpoint) error
 	// OpenStorage opens the staged storage. It is required if ValidateCheckpoint can return a *BehindError.
 	OpenStorage func(directory string) (*storage.Engine, error)
@@ -91,47 +82,54 @@ type FetchOptions struct {
 
 // Fetch fills options.Directory with a verified, durable copy of a donor's storage, and a
 // log of the committed frames after it, ready for datadir's InstallStaging. It
-// tries the donors in turn until one succeeds or ctx ends. Bytes that an earlier
+// asks the donors until one succeeds or ctx ends. Bytes that an earlier
 // attempt or process received are kept if the current donor has the same.
 func Fetch(ctx context.Context, options FetchOptions) error {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.MakeRoom == nil {
 		options.MakeRoom = func(int64) error { return nil }
 	}
-	lastErr := errors.New("no donor is available")
-	for delay, exportTimeout := minPassDelay, minExportTimeout; ; delay, exportTimeout = min(2*delay, maxPassDelay), min(2*exportTimeout, callTimeout) {
-		isNearbyDonorBusy := false
-		for _, url := range options.rankDonors() {
-			isDistant := options.IsDistant != nil && options.IsDistant(url)
-			if isDistant && isNearbyDonorBusy {
-				continue
-			}
-			err := options.fetchFromDonor(ctx, url, exportTimeout)
-			if err == nil || errors.Is(err, errNoRoom) {
+	search := donorSearch{FetchOptions: options, candidates: map[string]*candidate{}, lastErr: errors.New("no donor is available")}
+	var next transfer
+	if url, sessionID := options.readStagedDonor(); slices.Contains(options.DonorURLs(), url) {
+		next.client = search.getCandidate(url).client
+		next.startedAt, next.progressAt = options.measureStagedTransfer()
+		if sessionID != "" {
+			next.client.deleteSession(ctx, sessionID) // A crash has left it open.
+		}
+	}
+	for ; ; next = (transfer{}) {
+		if next.getRemainingWait() <= 0 {
+			found, err := search.findOffer(ctx)
+			if err != nil {
 				return err
 			}
-			if ctx.Err() != nil {
-				break
+			next = transfer{client: found.client, offer: found, startedAt: time.Now()}
+			if url, _ := options.readStagedDonor(); url == found.client.URL {
+				next.startedAt, next.progressAt = options.measureStagedTransfer()
 			}
-			if response, found := errors.AsType[*jsonhttp.Error](err); found && response.StatusCode == http.StatusTooManyRequests && !isDistant {
-				isNearbyDonorBusy = true
-			}
-			lastErr = err
-			options.Logger.Warn("snapshot failed; trying the next donor", "donor", url, "error", err)
 		}
-		if !wakeup.Sleep(ctx, delay) {
-			// A donor's damage must not be taken for damage of this node's own data.
-			return fmt.Errorf("fetch snapshot: %w; last failure: %s", ctx.Err(), lastErr.Error())
+		err := options.runTransfer(ctx, next)
+		if err == nil || errors.Is(err, errNoRoom) {
+			return err
+		}
+		if ctx.Err() == nil {
+			search.recordFailure(search.getCandidate(next.client.URL), err)
 		}
 	}
 }
 
-// rankDonors puts the donor of the staged files first.
-func (o FetchOptions) rankDonors() []string {
-	urls := o.DonorURLs()
-	stagedURL, _ := o.readStagedDonor()
-	index := max(slices.Index(urls, stagedURL), 0)
-	return slices.Concat(urls[index:], urls[:index])
+// transfer is a series of sessions with one donor.
+type transfer struct {
+	client Client
+	// offer is the first session, unless it has yet to be requested.
+	offer                 offer
+	startedAt, progressAt time.Time
+}
+
+// getRemainingWait returns how much longer the donor is worth waiting for.
+func (t *transfer) getRemainingWait() time.Duration {
+	return time.Until(t.progressAt.Add(min(max(t.progressAt.Sub(t.startedAt), 0), maxDonorWait)))
 }
 
 // readStagedDonor returns empty strings after an error, since any choice of donor is correct.
@@ -152,49 +150,38 @@ func (o FetchOptions) measureStagedTransfer() (startedAt, progressAt time.Time) 
 	return time.Unix(0, first), time.Unix(0, last)
 }
 
-// fetchFromDonor runs sessions with one donor until one succeeds, or the donor is not worth waiting for.
-func (o FetchOptions) fetchFromDonor(ctx context.Context, url string, exportTimeout time.Duration) error {
-	client := Client{HTTPClient: o.HTTPClient, URL: url, ClusterID: o.ClusterID, Shard: o.Shard}
-	startedAt, progressAt := time.Now(), time.Time{}
-	if stagedURL, sessionID := o.readStagedDonor(); stagedURL == url {
-		startedAt, progressAt = o.measureStagedTransfer()
-		if sessionID != "" {
-			client.deleteSession(ctx, sessionID) // A crash has left it open.
+// runTransfer runs sessions until one succeeds, or the donor is not worth waiting for.
+func (o FetchOptions) runTransfer(ctx context.Context, t transfer) error {
+	for sessionCount := 0; ; t.offer = (offer{}) {
+		var err error
+		if t.offer.Session == nil {
+			t.offer, err = o.requestOffer(ctx, t.client, max(exportHedgeDelay, t.getRemainingWait()))
 		}
-	}
-	getRemainingWait := func() time.Duration {
-		return time.Until(progressAt.Add(min(max(progressAt.Sub(startedAt), 0), maxDonorWait)))
-	}
-	for sessionCount := 0; ; {
-		r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize}
-		err := client.runSession(r.traceTransport(ctx), max(exportTimeout, getRemainingWait()), func(ctx context.Context, session *Session) error {
-			target, err := o.validateSession(ctx, session)
-			if err != nil {
-				return fmt.Errorf("%w: %w", errRejected, err)
-			}
-			o.Logger.Info("snapshot started", "donor", url, "gtid", session.Checkpoint.Position().GTID.String(), "size", SumSizes(session.Files))
-			r.session = session
-			if err := r.receive(ctx); err != nil || target.Sequence == 0 {
-				return err
-			}
-			if err := r.advanceStorage(ctx, target, o.OpenStorage); err != nil {
-				return fmt.Errorf("%w: advance its storage to position=%s: %w", errRejected, target, err)
-			}
-			return nil
-		})
 		if err == nil {
-			o.Logger.Info("snapshot received", "donor", url, "duration", time.Since(startedAt))
-			return nil
-		}
-		if r.session != nil {
-			o.Logger.Warn("snapshot interrupted", "donor", url, "error", err)
-			sessionCount, progressAt = sessionCount+1, *r.session.progressAt.Load()
+			if err = t.offer.use(ctx, func(ctx context.Context, _ *Session) error { return o.receiveOffer(ctx, t.offer) }); err == nil {
+				o.Logger.Info("snapshot received", "donor", t.client.URL, "duration", time.Since(t.startedAt))
+				return nil
+			}
+			o.Logger.Warn("snapshot interrupted", "donor", t.client.URL, "error", err)
+			sessionCount, t.progressAt = sessionCount+1, *t.offer.progressAt.Load()
 		}
 		isFinal := errors.Is(err, errNoRoom) || errors.Is(err, errRejected) || errors.Is(err, storage.ErrCorrupt) || sessionCount == maxSessionCount
-		if isFinal || getRemainingWait() <= 0 || !wakeup.Sleep(ctx, minPassDelay) {
+		if isFinal || t.getRemainingWait() <= 0 || !wakeup.Sleep(ctx, minSessionDelay) {
 			return err
 		}
 	}
+}
+
+func (o FetchOptions) receiveOffer(ctx context.Context, source offer) error {
+	o.Logger.Info("snapshot started", "donor", source.client.URL, "gtid", source.Checkpoint.Position().GTID.String(), "size", SumSizes(source.Files))
+	r := &receiver{Layout: datadir.Layout{FS: o.FS, Path: o.Directory}, session: source.Session, makeRoom: o.MakeRoom, reserveSize: o.ReserveSize}
+	if err := r.receive(ctx); err != nil || source.target.Sequence == 0 {
+		return err
+	}
+	if err := r.advanceStorage(ctx, source.target, o.OpenStorage); err != nil {
+		return fmt.Errorf("%w: advance its storage to position=%s: %w", errRejected, source.target, err)
+	}
+	return nil
 }
 
 // receiver writes one session to the staging directory.
@@ -204,14 +191,6 @@ type receiver struct {
 	target      *Target
 	makeRoom    func(missingSize int64) error
 	reserveSize int64
-	isDatagram  atomic.Bool
-}
-
-// traceTransport makes the requests of ctx set isDatagram.
-func (r *receiver) traceTransport(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) { r.isDatagram.Store(network.IsDatagram(info.Conn)) },
-	})
 }
 
 func (r *receiver) receive(ctx context.Context) (err error) {
@@ -275,7 +254,7 @@ func (r *receiver) checkRoomBesideSpool(spool *wal.Log) error {
 // donor's damage does not spread.
 func (r *receiver) receiveFiles(ctx context.Context) error {
 	concurrency := streamCount
-	if r.isDatagram.Load() {
+	if r.session.isDatagram.Load() {
 		concurrency = datagramStreamCount
 	}
 	partSize := min(max(SumSizes(r.session.Files)/int64(concurrency*partsPerStream), minPartSize), MaxPartSize)

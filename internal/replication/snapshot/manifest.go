@@ -24,10 +24,11 @@ import (
 
 const (
 	// protocolVersion covers the endpoints, the manifest and the chunks.
-	protocolVersion = 1
-	sessionsPath    = "/v1/snapshot/sessions"
-	logPath         = "/v1/log"
-	maxNameSize     = 255
+	protocolVersion  = 1
+	sessionsPath     = "/v1/snapshot/sessions"
+	availabilityPath = "/v1/snapshot/availability"
+	logPath          = "/v1/log"
+	maxNameSize      = 255
 	// maxSnapshotSize bounds the parts that a manifest can make a receiver list.
 	maxSnapshotSize = 1 << 48
 )

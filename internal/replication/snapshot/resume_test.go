@@ -3,8 +3,10 @@ package snapshot_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,11 +28,13 @@ func newSlowDonor(t *testing.T) *snapshottest.Replica {
 	return donor
 }
 
-// newUnusedDonor returns the URL of a donor that fails the test if it is asked.
+// newUnusedDonor returns the URL of a donor that fails the test if it gets more than a probe.
 func newUnusedDonor(t *testing.T) string {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
-		t.Errorf("request=%s went to another donor, which discards the progress", request.URL.Path)
+		if !strings.HasSuffix(request.URL.Path, "/availability") {
+			t.Errorf("request=%s went to another donor, which discards the progress", request.URL.Path)
+		}
 		handler.ServeHTTP(writer, request)
 	})
 	return donor.URL
@@ -181,6 +185,46 @@ func TestFetchLeavesUnresponsiveDonor(t *testing.T) {
 			requireCopy(t, disk, healthy)
 		})
 	}
+}
+
+// One at a time, these donors would take 80 s or more.
+func TestFetchAsksUnresponsiveDonorsTogether(t *testing.T) {
+	const donorCount, maxDuration = 20, 30 * time.Second
+	for name, hangingSuffix := range map[string]string{"silent": "", "export hangs": "/sessions"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frozen := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if _, _ = io.Copy(io.Discard, request.Body); strings.HasSuffix(request.URL.Path, hangingSuffix) {
+					<-request.Context().Done()
+				}
+				_, _ = io.WriteString(writer, "{}")
+			}))
+			defer frozen.Close()
+			var urls []string
+			for index := range donorCount {
+				urls = append(urls, fmt.Sprintf("%s/%d", frozen.URL, index))
+			}
+			healthy, disk := snapshottest.NewReplica(t, snapshot.DonorOptions{}), vfs.NewCrashableMem()
+			healthy.Commit(1, 100)
+			ctx, cancel := context.WithTimeout(t.Context(), maxDuration)
+			defer cancel()
+			require(t, fetch(ctx, disk, append(urls, healthy.URL)...))
+			requireCopy(t, disk, healthy)
+		})
+	}
+}
+
+func TestFetchUsesDonorWithoutAvailabilityPath(t *testing.T) {
+	donor, disk := snapshottest.NewReplica(t, snapshot.DonorOptions{}), vfs.NewCrashableMem()
+	donor.Commit(1, 100)
+	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/availability") {
+			handler = http.NotFoundHandler()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	require(t, fetch(t.Context(), disk, donor.URL))
+	requireCopy(t, disk, donor)
 }
 
 func TestRestartedFetchReplacesItsAbandonedSession(t *testing.T) {

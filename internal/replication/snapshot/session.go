@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 )
 
@@ -34,34 +36,48 @@ type Session struct {
 	client Client
 	// progressAt is when the last bytes of a part, or the last digest, arrived.
 	progressAt atomic.Pointer[time.Time]
+	// isDatagram is true if the donor is reached over the datagram transport.
+	isDatagram atomic.Bool
 }
 
 func (s *Session) recordProgress() { s.progressAt.Store(new(time.Now())) }
 
 // WithSession has the donor export its storage, and keeps that export until use returns.
 func (c Client) WithSession(ctx context.Context, use func(context.Context, *Session) error) error {
-	return c.runSession(ctx, callTimeout, use)
+	session, err := c.openSession(ctx, callTimeout)
+	if err != nil {
+		return err
+	}
+	return session.use(ctx, use)
 }
 
-func (c Client) runSession(ctx context.Context, exportTimeout time.Duration, use func(context.Context, *Session) error) error {
-	exportCtx, cancelExport := context.WithTimeout(ctx, exportTimeout)
-	defer cancelExport()
-	manifest, err := call[Manifest](exportCtx, c, http.MethodPost, sessionsPath, nil)
-	if err == nil {
-		err = manifest.validate()
+// openSession has the donor export its storage. The caller must use or delete the session.
+func (c Client) openSession(ctx context.Context, exportTimeout time.Duration) (_ *Session, err error) {
+	session := &Session{client: c}
+	ctx, cancel := context.WithTimeout(ctx, exportTimeout)
+	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { session.isDatagram.Store(network.IsDatagram(info.Conn)) },
+	})
+	if session.Manifest, err = call[Manifest](ctx, c, http.MethodPost, sessionsPath, nil); err == nil {
+		err = session.validate()
 	}
 	if err != nil {
-		return fmt.Errorf("start snapshot on donor=%s: %w", c.URL, err)
+		return nil, fmt.Errorf("start snapshot on donor=%s: %w", c.URL, err)
 	}
-	session := &Session{Manifest: manifest, client: c}
 	session.recordProgress()
+	return session, nil
+}
+
+// use renews the session while read runs, and then deletes it.
+func (s *Session) use(ctx context.Context, read func(context.Context, *Session) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
-		session.renewUntilDone(ctx)
+		s.renewUntilDone(ctx)
 	}()
-	err = use(ctx, session)
+	err := read(ctx, s)
 	cancel()
 	<-closed
 	return err
