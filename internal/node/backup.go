@@ -119,19 +119,15 @@ func (n *node) confirmBackupProgress(ctx context.Context) bool {
 // queryBackupProgress returns the latest progress that a voter knows, and whether more than half of the
 // voters answered. One that does not know counts only if countsUnknown is set, as a new shard needs.
 func (n *node) queryBackupProgress(ctx context.Context, countsUnknown bool) (latest nodeapi.BackupProgress, isKnown bool) {
-	client := nodeapi.NewClient(n.Network.HTTPClient(), n.Network.URL)
-	voterCount, failureCount := 0, 0
-	for id, member := range n.getMembers() {
-		if member.Role != shard.RoleVoter {
-			continue
-		}
-		if voterCount++; id == n.NodeID {
-			continue
-		}
-		queryCtx, cancel := context.WithTimeout(ctx, backupQueryTimeout)
-		status, err := client.PollStatus(queryCtx, member.AdminAddress, time.Now())
-		cancel()
-		if err != nil || status.Backup == nil && !countsUnknown {
+	ctx, cancel := context.WithTimeout(ctx, backupQueryTimeout)
+	defer cancel()
+	statuses := n.pollOtherVoters(ctx)
+	voterCount, failureCount := len(statuses), 0
+	if n.getMembers()[n.NodeID].Role == shard.RoleVoter {
+		voterCount++
+	}
+	for _, status := range statuses {
+		if isSilent := status.StartedAt.IsZero(); isSilent || status.Backup == nil && !countsUnknown {
 			failureCount++
 		} else if status.Backup != nil && status.Backup.CurrentAt.After(latest.CurrentAt) {
 			latest = *status.Backup

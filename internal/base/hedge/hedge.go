@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -79,4 +80,16 @@ func Do[T any](ctx context.Context, policy Policy, attempt func(ctx context.Cont
 		}
 	}
 	return zero, errors.Join(lastErrors...)
+}
+
+// CallAll returns the result of call for each of targets, from concurrent calls.
+// Any number of silent servers then costs one timeout.
+func CallAll[Target, Result any](targets []Target, call func(Target) Result) []Result {
+	results := make([]Result, len(targets))
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() { results[index] = call(target) })
+	}
+	calls.Wait()
+	return results
 }

@@ -3,6 +3,7 @@ package hedge
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,4 +67,17 @@ func TestDo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCallAllWaitsForOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, delays := time.Now(), []time.Duration{3 * time.Second, time.Second, 3 * time.Second}
+		results := CallAll(delays, func(delay time.Duration) time.Duration {
+			time.Sleep(delay)
+			return delay
+		})
+		if elapsed := time.Since(start); elapsed != 3*time.Second || !slices.Equal(results, delays) {
+			t.Errorf("results=%v after elapsed=%s, expected %v after 3s", results, elapsed, delays)
+		}
+	})
 }

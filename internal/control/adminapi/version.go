@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"time"
 
+	"example.com/cascade/internal/base/hedge"
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/model/shard"
 )
@@ -72,14 +72,14 @@ func ProbeController(ctx context.Context, client *http.Client, id, probeURL stri
 
 // SetFormatHold sets or removes the hold through the first controller that can.
 func (c *Client) SetFormatHold(ctx context.Context, hold FormatHold) error {
-	var errs error
-	for _, base := range c.urls {
-		attemptContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := jsonhttp.Call[FormatHold](attemptContext, c.httpClient, http.MethodPost, base+"/v1/format-hold", hold)
-		if cancel(); err == nil {
-			return nil
-		}
-		errs = errors.Join(errs, err)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	policy := hedge.Policy{TargetCount: len(c.urls), Preferred: &c.preferred, Delay: hedgeDelay, MaxAttempts: len(c.urls)}
+	_, err := hedge.Do(ctx, policy, func(ctx context.Context, index int) (FormatHold, error) {
+		return jsonhttp.Call[FormatHold](ctx, c.httpClient, http.MethodPost, c.urls[index]+"/v1/format-hold", hold)
+	})
+	if err != nil {
+		return fmt.Errorf("no controller set held=%t: %w", hold.Held, err)
 	}
-	return fmt.Errorf("no controller set held=%t: %w", hold.Held, errs)
+	return nil
 }

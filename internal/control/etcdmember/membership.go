@@ -50,7 +50,8 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 	defer stop()
 	notice := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		if token, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
+		peers := probePeers(ctx, options)
+		if token, isAgreed := self.agreeOnToken(peers); isAgreed {
 			wakeup.Sleep(ctx, time.Duration(slices.Index(options.Cluster.ListControllerIDs(), options.Self.ID))*bootstrapInterval)
 			// A controller that started meanwhile may have brought a lower token.
 			if current, isAgreed := self.agreeOnToken(probePeers(ctx, options)); isAgreed {
@@ -59,8 +60,8 @@ func chooseMembership(ctx context.Context, options Options, settings *embed.Conf
 			setBootstrappers(options, settings, token)
 			return ctx.Err()
 		}
-		for _, peer := range options.listPeers() {
-			if isJoined, err := joinThrough(ctx, options, peer, settings); isJoined || err != nil {
+		for _, peer := range peers {
+			if isJoined, err := joinThrough(ctx, options, peer.Controller, settings); isJoined || err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"example.com/cascade/internal/base/hedge"
 	"example.com/cascade/internal/model/config"
 )
 
@@ -47,13 +48,13 @@ func (o Options) isMajority(controllerCount int) bool {
 }
 
 // probePeers returns the states of the other controllers that answer.
-func probePeers(ctx context.Context, options Options) (states []peerState) {
-	for _, peer := range options.listPeers() {
+func probePeers(ctx context.Context, options Options) []peerState {
+	return slices.Concat(hedge.CallAll(options.listPeers(), func(peer config.Controller) []peerState {
 		if state, err := probePeer(ctx, options, peer); err == nil {
-			states = append(states, state)
+			return []peerState{state}
 		}
-	}
-	return states
+		return nil
+	})...)
 }
 
 func probePeer(ctx context.Context, options Options, peer config.Controller) (peerState, error) {
