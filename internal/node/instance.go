@@ -107,19 +107,6 @@ func (n *node) runInstance(ctx context.Context) error {
 	return errors.Join(cause, i.close())
 }
 
-// saveVerifiedCommit lets the saved commit cover what close flushes, since the host mark may not outlast the stop.
-func (i *instance) saveVerifiedCommit() {
-	state, commit := i.directory.State(), i.replica.GetVerifiedCommit()
-	if state.Election == nil || commit.Compare(state.Election.VerifiedCommit) <= 0 {
-		return
-	}
-	state.Election = new(*state.Election)
-	state.Election.VerifiedCommit = commit
-	if err := i.directory.SaveState(state); err != nil {
-		i.Logger.Warn("cannot save the verified commit", "error", err)
-	}
-}
-
 func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	settings := n.Cluster.Settings
 	n.startShardClock(d.engine, false)
@@ -213,9 +200,6 @@ func (i *instance) close() error {
 	i.transport.Wait()
 	i.donor.Close()
 	i.diskUsers.Lock()
-	if errors.Is(context.Cause(i.ctx), context.Canceled) { // After any other cause the disk may have failed (D5).
-		i.saveVerifiedCommit()
-	}
 	return i.disk.close()
 }
 

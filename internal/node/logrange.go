@@ -83,18 +83,26 @@ func (i *instance) isVerifiedForReader(state shard.DurableState, request *http.R
 	if state.Election == nil || request.Header.Get(originHeader) != formatOrigin(state) || state.Errant || state.Incarnation == "" || i.ctx.Err() != nil {
 		return false
 	}
-	commit, origin := state.Election.VerifiedCommit, state.Election.Origin.Epoch
+	commit, origin := i.getVerifiedCommit(state), state.Election.Origin.Epoch
 	isSinceOrigin := commit.Epoch > origin && commit.Epoch.Generation() == origin.Generation()
 	// The saved commit may trail a flush. A verified process applies only committed frames (C4).
 	applied := i.engine.AppliedSequence()
 	return isSinceOrigin && i.log.History().Contains(commit) && (applied <= commit.Sequence || isSealedThrough(state, applied))
 }
 
+// getVerifiedCommit returns the later of the sealed commit and the saved one, unless a crash has left that beyond the log.
+func (i *instance) getVerifiedCommit(state shard.DurableState) gtid.GTID {
+	if saved := state.Election.VerifiedCommit; i.log.History().Contains(saved) {
+		return gtid.Max(saved, i.log.GetVerifiedCommit())
+	}
+	return i.log.GetVerifiedCommit()
+}
+
 // getCommitForReader returns the base of the log that the sender of request keeps, if the saved verified commit
 // covers it, or else 0. A restarted node applies nothing until a primary has verified it, so its storage may precede that base.
 func (i *instance) getCommitForReader(request *http.Request) gtid.Sequence {
 	base, _, err := parseLogRange(request)
-	if state := i.directory.State(); err != nil || !i.isVerifiedForReader(state, request) || state.Election.VerifiedCommit.Sequence < base {
+	if state := i.directory.State(); err != nil || !i.isVerifiedForReader(state, request) || i.getVerifiedCommit(state).Sequence < base {
 		return 0
 	}
 	return base

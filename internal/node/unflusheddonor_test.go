@@ -159,3 +159,15 @@ func TestRestartedDonorServesNoLogBeyondVerifiedCommitOrReaderBase(t *testing.T)
 		}
 	}
 }
+
+// The commit in the donor's state precedes the receiver's log, or a crash has left it beyond the donor's own.
+func TestRefillAcceptsDonorBySealedCommit(t *testing.T) {
+	for _, addedSequenceCount := range []gtid.Sequence{0, 1000} {
+		r := newUnflushedRefill(t, 1)
+		state, sealed := r.donor.directory.State(), r.frames[3].Position()
+		state.Election.VerifiedCommit.Sequence += addedSequenceCount
+		r.donor.log.SetVerifiedCommit(sealed.GTID)
+		requireNoError(t, errors.Join(r.donor.directory.SaveState(state), r.donor.log.SyncThrough(sealed.Sequence)))
+		r.requireRefill(t)
+	}
+}

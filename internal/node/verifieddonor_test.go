@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -71,9 +72,10 @@ func TestStoppedNodeSavesVerifiedCommit(t *testing.T) {
 	s.waitUntilApplied(last, s.voters...)
 	for _, voter := range s.voters {
 		requireNoError(t, voter.shutDown())
-		state, err := voter.directory.ReadState()
-		if err != nil || state.Election.VerifiedCommit.Sequence < last {
-			t.Errorf("election=%+v of node=%s, expected verified_commit at sequence=%d or later: %v", state.Election, voter.NodeID, last, err)
+		log, err := audit.OpenLog(voter.directory.Layout, voter.directory.LogPath())
+		requireNoError(t, err)
+		if commit := log.GetVerifiedCommit(); commit.Sequence < last {
+			t.Errorf("verified_commit=%s of node=%s, expected sequence=%d or later", commit, voter.NodeID, last)
 		}
 	}
 }

@@ -15,16 +15,17 @@ import (
 )
 
 // OpenLog opens the log of directory so that it contains what storage has
-// applied. It takes the sizes, and any file system, from options. If a synced frame after applied may be damaged, the
-// node loses its incarnation (D2, D3), and reportDamage is called.
+// applied. It takes the sizes, and any file system, from options. If a synced frame after applied may be damaged,
+// it calls reportDamage, and limits the node's vote (D7).
 func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.Options, reportDamage func()) (*wal.Log, error) {
 	options.FS, options.Directory, options.DiscardDirectory = cmp.Or(options.FS, directory.FS), directory.LogPath(), directory.DiscardPath()
 	options.Applied, options.VerifyAfter = applied, applied.History.Last().Sequence
 	// A copied directory has lost its incarnation, but an audit must still learn that its log is missing.
 	options.MustExist = directory.State().Incarnation != "" || directory.State().SealsLog
-	options.OnDamage = func() error {
+	options.DropsVerifiedCommit = directory.State().Incarnation == "" || directory.State().Election == nil
+	options.OnDamage = func(sealedEnd gtid.GTID, isKnown bool) error {
 		reportDamage()
-		return updateState(directory, func(state *shard.DurableState) { state.Incarnation = "" })
+		return updateState(directory, func(state *shard.DurableState) { recordDamage(state, sealedEnd, isKnown) })
 	}
 	options.OnCorruptPrefix = func() error {
 		return updateState(directory, func(state *shard.DurableState) { state.HasUnverifiedBase = true })
@@ -53,6 +54,16 @@ func OpenLog(directory *datadir.Directory, applied gtid.Checkpoint, options wal.
 	return log, nil
 }
 
+// recordDamage ends the incarnation, unless the seal says which frames it may have acknowledged (D2, D7).
+// Before format version 5, a rollback to an earlier release would drop that limit.
+func recordDamage(state *shard.DurableState, sealedEnd gtid.GTID, isKnown bool) {
+	if !isKnown || !state.SealsLog || state.UnsealedFrom > 0 || state.Election == nil || state.FormatVersion < shard.FormatVersion5 {
+		state.Incarnation = ""
+		return
+	}
+	state.EndBeforeDamage, state.HasUnverifiedBase = gtid.Max(state.EndBeforeDamage, sealedEnd), true
+}
+
 // SaveEndBeforeRefill must precede the installation of a snapshot that no running replica has fetched (E10).
 // It keeps an end that no start has used yet. replacesLog is true if even a damaged log will be replaced.
 func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
@@ -77,16 +88,21 @@ func SaveEndBeforeRefill(directory *datadir.Directory, replacesLog bool) error {
 		if err := log.SaveGap(); err != nil {
 			return err
 		}
-		if log.Damaged() && !replacesLog {
-			return nil // OpenLog ends the incarnation, unless the log itself reaches the new storage.
-		}
 		if log.ReportUnsealedFrames() == nil {
 			end = log.Last()
 		}
 		if sealedSequence < end.Sequence {
 			end, _ = log.FindPosition(sealedSequence)
 		}
+		if log.Damaged() && !replacesLog {
+			sealedEnd, isKnown := log.GetSealedEnd()
+			if !isKnown || state.UnsealedFrom > 0 {
+				return nil // OpenLog ends the incarnation, unless the log itself reaches the new storage.
+			}
+			end.GTID = sealedEnd
+		}
 	}
+	end.GTID = gtid.Max(end.GTID, state.EndBeforeDamage)
 	return updateState(directory, func(state *shard.DurableState) { state.EndBeforeRefill = &end.GTID })
 }
 
@@ -183,6 +199,9 @@ func RestartWithStore(storeID string, origin *shard.Origin, incarnation string) 
 		return updateState(directory, func(state *shard.DurableState) {
 			state.RecordSupersession(origin)
 			state.StoreID, state.StoreRevision, state.Election = storeID, 0, nil
+			if origin == nil {
+				state.EndBeforeDamage = gtid.GTID{} // The recovery takes the log as it is.
+			}
 			if isUnused := state.Incarnation == "" || state.IsUnusedRestore(); origin == nil && !isUnused {
 				state.Incarnation = incarnation
 			}

@@ -214,7 +214,7 @@ func TestDamageIsKeptUntilOnDamageSucceeds(t *testing.T) {
 	corruptFrame(t, options.FS, frames[2])
 
 	errSave := errors.New("cannot save the state")
-	options.OnDamage = func() error { return errSave }
+	options.OnDamage = func(gtid.GTID, bool) error { return errSave }
 	if _, err := Open(options); !errors.Is(err, errSave) {
 		t.Fatalf("Open returned %v, expected the error of OnDamage", err)
 	}

@@ -73,11 +73,12 @@ func TestMissingFilesAreDamage(t *testing.T) {
 	}
 }
 
-func TestCorruptSyncPointIsDamageButKeepsFrames(t *testing.T) {
+func TestLossOfBothSyncPointsIsDamageButKeepsFrames(t *testing.T) {
 	options := newOptions(vfs.NewMem())
 	log := openLog(t, options)
 	frames := appendFrames(t, log, 1, 3)
 	flipBit(t, options.FS, log.getSyncPointPath(), 9)
+	flipBit(t, options.FS, log.getSyncPointPath(), syncRecordCopyOffset+9)
 	if log = openLog(t, options); !log.Damaged() {
 		t.Fatal("Damaged() = false although the extent of the synced log is unknown")
 	}

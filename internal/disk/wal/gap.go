@@ -23,11 +23,8 @@ func (l *Log) SaveGap() error {
 	if !l.hasDamagedSuffix || l.options.DiscardDirectory == "" {
 		return nil
 	}
-	sealed, isForeign, err := l.readSeal()
-	if err != nil {
-		return err
-	}
-	if isForeign {
+	sealed := l.recovered.seal.end.Sequence
+	if !l.recovered.seal.isValid || l.recovered.seal.isForeign {
 		sealed = math.MaxUint64
 	}
 	if err := fsutil.CreateDirectory(l.options.FS, l.options.DiscardDirectory); err != nil {

@@ -82,9 +82,11 @@ type Options struct {
 	Applied gtid.Checkpoint
 	// OnCorruptPrefix, unless nil, is called before that purge erases the evidence.
 	OnCorruptPrefix func() error
-	// OnDamage, unless nil, is called before Open repairs a damaged log, which
-	// erases the evidence. A voter durably drops its incarnation there (D2).
-	OnDamage func() error
+	// OnDamage, unless nil, is called with the results of GetSealedEnd before Open repairs
+	// a damaged log, which erases the evidence. A voter durably limits its vote there (D2, D7).
+	OnDamage func(sealedEnd gtid.GTID, isKnown bool) error
+	// DropsVerifiedCommit makes Open erase the sealed commit, which may be that of another history.
+	DropsVerifiedCommit bool
 	// OnUnsealed is set only by the log's own node, whose syncs then seal the log. Open calls it before it seals
 	// frames after the sequence sealed. isForeign is true if another writer has synced the log; otherwise a crash may have left them.
 	OnUnsealed func(sealed gtid.Sequence, isForeign bool) error
@@ -123,6 +125,8 @@ type Log struct {
 	hasDamagedSuffix bool
 	// hasCorruptPrefix is set if Open has skipped damaged frames that storage holds.
 	hasCorruptPrefix bool
+	// recovered is the record of the sync point file that Open has used.
+	recovered syncRecord
 	// syncPointFile is nil in a read-only or closed log.
 	syncPointFile vfs.File
 
@@ -154,6 +158,8 @@ type Log struct {
 	// hasProvisionalDiscards is false if DiscardDirectory is known to have none.
 	hasProvisionalDiscards bool
 	isVerified             bool
+	// verifiedCommit is the argument of SetVerifiedCommit, and syncedCommit the result of GetVerifiedCommit.
+	verifiedCommit, syncedCommit gtid.GTID
 	// err is the first write error, or why the log accepts no writes.
 	err error
 }

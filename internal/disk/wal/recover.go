@@ -46,7 +46,7 @@ func OpenReadOnly(options Options) (*Log, error) {
 	for attempt := 1; ; attempt++ {
 		l := &Log{options: options.applyDefaults(), err: ErrReadOnly}
 		// A concurrent writer can look like damage, or remove a listed file.
-		err := l.recover()
+		_, err := l.recover()
 		if (l.damaged || errors.Is(err, fs.ErrNotExist)) && attempt < readOnlyAttemptCount {
 			continue
 		}
@@ -64,11 +64,12 @@ func (l *Log) open() error {
 	if err := l.options.FS.RemoveAll(l.options.FS.PathJoin(l.options.Directory, spareName)); err != nil {
 		return err
 	}
-	if err := l.recover(); err != nil {
+	found, err := l.recover()
+	if err != nil {
 		return err
 	}
 	if l.damaged && l.options.OnDamage != nil {
-		if err := l.options.OnDamage(); err != nil {
+		if err := l.options.OnDamage(l.GetSealedEnd()); err != nil {
 			return err
 		}
 	}
@@ -83,7 +84,7 @@ func (l *Log) open() error {
 	if err := l.ReportUnsealedFrames(); err != nil {
 		return err
 	}
-	if err := l.openSyncPoint(); err != nil {
+	if err := l.openSyncFile(found); err != nil {
 		return err
 	}
 	// A new segment cuts off the torn tail, in which valid records may follow
@@ -92,30 +93,37 @@ func (l *Log) open() error {
 }
 
 // recover finds the segments and the end of the log, without modifying them.
-func (l *Log) recover() error {
+func (l *Log) recover() (syncFile, error) {
 	// A concurrent writer's segments are never behind a sync point read before them.
-	synced, err := l.readSyncPoint()
-	isSyncPointCorrupt := errors.Is(err, ErrCorrupt)
-	if err != nil && !isSyncPointCorrupt {
-		return err
+	found, err := l.readSyncFile()
+	if err != nil {
+		return found, err
 	}
+	return found, l.recoverSegments(found)
+}
+
+func (l *Log) recoverSegments(found syncFile) error {
 	numbers, valid, err := l.readHeaders()
 	if err != nil {
 		return err
 	}
+	newest, newestNumber := findNewest(numbers, valid, math.MaxUint64), segmentNumber(0)
+	if newest != nil {
+		newestNumber = newest.number
+	}
+	l.recovered = found.chooseRecord(newestNumber)
+	if !l.options.DropsVerifiedCommit {
+		l.verifiedCommit, l.syncedCommit = l.recovered.seal.verifiedCommit, l.recovered.seal.verifiedCommit
+	}
+	synced, isSyncPointCorrupt := l.recovered.syncPoint, found.exists && !l.recovered.isValid()
 	l.nextNumber = synced.number + 1
 	if len(numbers) > 0 {
 		l.nextNumber = max(l.nextNumber, numbers[len(numbers)-1]+1)
 	}
-	newest := findNewest(numbers, valid, l.nextNumber)
-	if newest == nil {
-		l.damaged = synced.number > 0 || l.options.MustExist
-	} else {
-		l.damaged = synced.number > newest.number
-	}
+	l.damaged = synced.number > newestNumber || newest == nil && l.options.MustExist
 	// Files above the newest header are spares, unless one was ever synced.
 	for _, number := range numbers {
-		if !l.damaged && (newest == nil || number > newest.number) {
+		if !l.damaged && number > newestNumber {
 			data, isComplete, err := l.readSegment(number, 0)
 			if err != nil {
 				return err

@@ -2,55 +2,103 @@ package wal
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
-	"math"
 
-	"github.com/zeebo/xxh3"
-
-	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/gtid"
 )
 
-// The seal is the last sequence that the log's own node has synced. It follows the sync
-// point in the same write. Any other writer, and any earlier release, leaves it unchanged.
+// The seal is what the log's own node has synced. It follows the sync point in the same write.
+// Any other writer leaves it unchanged. Releases before 0.5.0 neither read nor write its extension.
 //
-//	sequence(8) checksum of the sync point(8) checksum(8)
+//	seal:      sequence(8) checksum of the sync point(8) checksum(8)
+//	extension: epoch(8) commit_epoch(8) commit_sequence(8) checksum of the whole record(8)
 const (
-	sealChecksumOffset = 16
-	sealSize           = 24
+	sealSize          = 24
+	sealExtensionSize = 32
 )
 
-func appendSeal(encodedSyncPoint []byte, sequence gtid.Sequence) []byte {
-	encoded := order.AppendUint64(encodedSyncPoint, uint64(sequence))
-	encoded = append(encoded, encoded[syncPointChecksumOffset:syncPointSize]...)
-	return order.AppendUint64(encoded, xxh3.Hash(encoded[syncPointSize:]))
+type seal struct {
+	isValid bool
+	// isForeign is true if another writer has synced the log since.
+	isForeign bool
+	// hasEnd is true if the extension is valid. Otherwise end has only a sequence, and verifiedCommit is zero.
+	hasEnd              bool
+	end, verifiedCommit gtid.GTID
+}
+
+func appendSeal(encodedSyncPoint []byte, end, verifiedCommit gtid.GTID) []byte {
+	encoded := order.AppendUint64(encodedSyncPoint, uint64(end.Sequence))
+	encoded = appendChecksum(append(encoded, encoded[syncPointChecksumOffset:syncPointSize]...), syncPointSize)
+	for _, field := range [...]uint64{uint64(end.Epoch), uint64(verifiedCommit.Epoch), uint64(verifiedCommit.Sequence)} {
+		encoded = order.AppendUint64(encoded, field)
+	}
+	return appendChecksum(encoded, 0)
+}
+
+func parseSeal(record []byte) (parsed seal) {
+	if parsed.isValid = hasChecksum(record, syncPointSize, syncPointSize+sealSize); !parsed.isValid {
+		return parsed
+	}
+	encoded := record[syncPointSize:]
+	parsed.end.Sequence = gtid.Sequence(order.Uint64(encoded))
+	parsed.isForeign = !bytes.Equal(encoded[8:16], record[syncPointChecksumOffset:syncPointSize])
+	if parsed.hasEnd = hasChecksum(record, 0, syncRecordSize); parsed.hasEnd {
+		extension := encoded[sealSize:]
+		parsed.end.Epoch = gtid.Epoch(order.Uint64(extension))
+		parsed.verifiedCommit = gtid.GTID{Epoch: gtid.Epoch(order.Uint64(extension[8:])), Sequence: gtid.Sequence(order.Uint64(extension[16:]))}
+	}
+	return parsed
 }
 
 // ReportUnsealedFrames calls Options.OnUnsealed if the log extends beyond a valid seal. Open does so, and OpenReadOnly does not.
 func (l *Log) ReportUnsealedFrames() error {
-	if l.options.OnUnsealed == nil {
+	found := l.recovered.seal
+	if l.options.OnUnsealed == nil || !found.isValid || found.end.Sequence >= l.last.Position().Sequence {
 		return nil
 	}
-	sealed, isForeign, err := l.readSeal()
-	if err != nil || sealed >= l.last.Position().Sequence {
-		return err
-	}
-	return l.options.OnUnsealed(sealed, isForeign)
+	return l.options.OnUnsealed(found.end.Sequence, found.isForeign)
 }
 
-// readSeal returns the highest possible sequence if the log has no valid seal.
-func (l *Log) readSeal() (sealed gtid.Sequence, isForeign bool, err error) {
-	encoded, err := markUnreadable(fsutil.ReadFile(l.options.FS, l.getSyncPointPath()))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
-		return math.MaxUint64, false, nil
+// GetSealedEnd returns the last GTID that the node had synced before the log was opened, whatever damage has removed since.
+// isKnown is false if the seal is lost too, or if the last writer was another program or a release before 0.5.0.
+func (l *Log) GetSealedEnd() (end gtid.GTID, isKnown bool) {
+	return l.recovered.seal.end, l.recovered.seal.hasEnd
+}
+
+// SetVerifiedCommit takes the last GTID that the node, with a verified log, knows to be committed. The next sync seals it (E12).
+func (l *Log) SetVerifiedCommit(commit gtid.GTID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.verifiedCommit = commit
+}
+
+// GetVerifiedCommit returns the last durable argument of SetVerifiedCommit, limited to the frames that were synced with it.
+func (l *Log) GetVerifiedCommit() gtid.GTID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.syncedCommit
+}
+
+// limitVerifiedCommit returns the commit to seal with end. A crash must not leave one beyond the log, which would then verify no frame.
+func (l *Log) limitVerifiedCommit(end gtid.GTID) gtid.GTID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if history := l.last.History; l.verifiedCommit.Sequence > end.Sequence && history.Contains(l.verifiedCommit) && history.Contains(end) {
+		return end
 	}
-	if err != nil || len(encoded) < syncPointSize+sealSize {
-		return math.MaxUint64, false, err
+	return l.verifiedCommit
+}
+
+// isSyncedThrough reports whether the frames up to sequence are durable, and the verified commit as far as it covers them.
+func (l *Log) isSyncedThrough(sequence gtid.Sequence) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.synced.Position().Sequence >= sequence && l.syncedCommit.Sequence >= min(sequence, l.verifiedCommit.Sequence)
+}
+
+// syncThrough is SyncThrough for the holder of writeMutex.
+func (l *Log) syncThrough(sequence gtid.Sequence) error {
+	if err := l.syncTail(); err != nil || l.isSyncedThrough(sequence) {
+		return err
 	}
-	seal := encoded[syncPointSize:]
-	if xxh3.Hash(seal[:sealChecksumOffset]) != order.Uint64(seal[sealChecksumOffset:]) {
-		return math.MaxUint64, false, nil
-	}
-	return gtid.Sequence(order.Uint64(seal)), !bytes.Equal(seal[8:sealChecksumOffset], encoded[syncPointChecksumOffset:syncPointSize]), nil
+	return l.fail(l.writeSyncPoint())
 }

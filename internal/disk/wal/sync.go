@@ -20,12 +20,15 @@ func (l *Log) Sync() error {
 	return l.syncTail()
 }
 
-// SyncThrough is Sync, unless the log is already durable up to sequence.
+// SyncThrough is Sync, unless the log is already durable up to sequence. It also seals the verified
+// commit, so that a flush of storage up to sequence never outlasts the proof that its frames are committed.
 func (l *Log) SyncThrough(sequence gtid.Sequence) error {
-	if l.Synced() >= sequence {
+	if l.isSyncedThrough(sequence) {
 		return nil
 	}
-	return l.Sync()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return l.syncThrough(sequence)
 }
 
 // Truncate durably removes the frames that end after sequence, and first saves
@@ -109,7 +112,7 @@ func (l *Log) Close() error {
 	defer l.writeMutex.Unlock()
 	var err error
 	if l.getError() == nil {
-		if err = l.syncTail(); err == nil {
+		if err = l.syncThrough(l.Last().Sequence); err == nil {
 			err = errors.Join(l.writer.file.SyncData(), l.removeSpares())
 		}
 	}

@@ -1,8 +1,8 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,19 +11,23 @@ import (
 	"example.com/cascade/internal/base/fsutil"
 )
 
-// The sync point file says how far the log was durable, so that damage which
-// erases the end of a segment, or the whole file, does not erase the evidence
-// with it. It fits in one sector, so a crash cannot tear it.
+// The sync point file says how far the log was durable, so that damage which erases the end of a segment,
+// or the whole file, does not erase the evidence with it. Its record fits in one sector, so a crash cannot tear it.
 //
-//	number(8) offset(8) checksum(8)
+//	number(8) offset(8) checksum(8) seal
 //
 // It is overwritten and synced after each sync of a segment, before the frames count as
 // synced. In the other order, or both at once, a torn write would pass for damage.
+// The same sync writes a copy on another page, which releases before 0.5.0 neither read nor update.
 const (
 	syncPointName           = "synced"
 	syncPointChecksumOffset = 16
 	syncPointSize           = 24
+	syncRecordSize          = syncPointSize + sealSize + sealExtensionSize
+	syncRecordCopyOffset    = pageSize
 )
+
+var syncRecordOffsets = [2]int64{0, syncRecordCopyOffset}
 
 // syncPoint is the end of the durable records. It is zero for a log of the
 // first release, which kept none.
@@ -33,52 +37,112 @@ type syncPoint struct {
 }
 
 func (p syncPoint) encode() []byte {
-	encoded := order.AppendUint64(make([]byte, 0, syncPointSize+sealSize), uint64(p.number))
-	encoded = order.AppendUint64(encoded, uint64(p.offset))
-	return order.AppendUint64(encoded, xxh3.Hash(encoded))
+	encoded := order.AppendUint64(make([]byte, 0, syncRecordSize), uint64(p.number))
+	return appendChecksum(order.AppendUint64(encoded, uint64(p.offset)), 0)
+}
+
+// appendChecksum appends the checksum of encoded from offset on.
+func appendChecksum(encoded []byte, offset int) []byte {
+	return order.AppendUint64(encoded, xxh3.Hash(encoded[offset:]))
+}
+
+// hasChecksum reports whether encoded[start:end] is a result of appendChecksum.
+func hasChecksum(encoded []byte, start, end int) bool {
+	return len(encoded) >= end && xxh3.Hash(encoded[start:end-8]) == order.Uint64(encoded[end-8:])
+}
+
+// syncRecord is a valid record of the sync point file, or zero.
+type syncRecord struct {
+	syncPoint
+	seal    seal
+	encoded []byte
+}
+
+func parseSyncRecord(encoded []byte) syncRecord {
+	if !hasChecksum(encoded, 0, syncPointSize) {
+		return syncRecord{}
+	}
+	return syncRecord{syncPoint{segmentNumber(order.Uint64(encoded)), int64(order.Uint64(encoded[8:]))}, parseSeal(encoded), encoded}
+}
+
+func (r syncRecord) isValid() bool { return r.encoded != nil }
+
+// syncFile is what Open has found in the sync point file.
+type syncFile struct {
+	exists      bool
+	first, copy syncRecord
+}
+
+// chooseRecord returns the first record, or the copy if that is invalid or has lost its seal. No frame counts
+// as synced before both are, so either suffices. The copy is outdated if an earlier release has added segments up to newest.
+func (f syncFile) chooseRecord(newest segmentNumber) syncRecord {
+	if !f.first.isValid() && f.copy.number >= newest || f.first.syncPoint == f.copy.syncPoint && !f.first.seal.hasEnd && f.copy.seal.hasEnd {
+		return f.copy
+	}
+	return f.first
 }
 
 func (l *Log) getSyncPointPath() string {
 	return l.options.FS.PathJoin(l.options.Directory, syncPointName)
 }
 
-// readSyncPoint returns an error that wraps ErrCorrupt if the file is invalid.
-func (l *Log) readSyncPoint() (syncPoint, error) {
-	encoded, err := markUnreadable(fsutil.ReadFile(l.options.FS, l.getSyncPointPath()))
+func (l *Log) readSyncFile() (syncFile, error) {
+	file, err := l.options.FS.Open(l.getSyncPointPath(), vfs.RandomReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
-		return syncPoint{}, nil
+		return syncFile{}, nil
 	}
 	if err != nil {
-		return syncPoint{}, err
+		return syncFile{}, err
 	}
-	if len(encoded) < syncPointSize || xxh3.Hash(encoded[:syncPointChecksumOffset]) != order.Uint64(encoded[syncPointChecksumOffset:]) {
-		return syncPoint{}, fmt.Errorf("%w: sync point checksum mismatch", ErrCorrupt)
+	defer file.Close()
+	var records [len(syncRecordOffsets)]syncRecord
+	for index, offset := range syncRecordOffsets {
+		encoded, err := markUnreadable(fsutil.ReadRange(file, offset, syncRecordSize))
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return syncFile{}, err
+		}
+		records[index] = parseSyncRecord(encoded)
 	}
-	return syncPoint{segmentNumber(order.Uint64(encoded)), int64(order.Uint64(encoded[8:]))}, nil
+	return syncFile{true, records[0], records[1]}, nil
 }
 
-// openSyncPoint opens the file for writing. A new or corrupt file is replaced
-// by one with the zero sync point, since a part of a bad sector cannot be written.
-func (l *Log) openSyncPoint() error {
-	current, err := l.readSyncPoint()
-	if err == nil && current == (syncPoint{}) || errors.Is(err, ErrCorrupt) {
-		err = fsutil.WriteFile(l.options.FS, l.getSyncPointPath(), syncPoint{}.encode())
+// openSyncFile opens the file for writing. It replaces one that lacks a valid record, since a part of a bad sector cannot be written.
+func (l *Log) openSyncFile(found syncFile) (err error) {
+	if !found.first.isValid() || !found.copy.isValid() {
+		contents, encoded := make([]byte, syncRecordCopyOffset+syncRecordSize), l.recovered.encoded
+		if encoded == nil {
+			encoded = syncPoint{}.encode()
+		}
+		for _, offset := range syncRecordOffsets {
+			copy(contents[offset:], encoded)
+		}
+		err = fsutil.WriteFile(l.options.FS, l.getSyncPointPath(), contents)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		l.syncPointFile, err = l.options.FS.OpenReadWrite(l.getSyncPointPath(), vfs.WriteCategoryUnspecified)
 	}
-	l.syncPointFile, err = l.options.FS.OpenReadWrite(l.getSyncPointPath(), vfs.WriteCategoryUnspecified)
 	return err
 }
 
 // writeSyncPoint durably records the writer's last commit, whose marker is not yet durable.
 func (l *Log) writeSyncPoint() error {
-	encoded := syncPoint{l.writer.end.number, l.writer.end.offset - int64(markerSize)}.encode()
+	end := l.writer.end
+	encoded, commit := syncPoint{end.number, end.offset - int64(markerSize)}.encode(), l.limitVerifiedCommit(end.position.GTID)
 	if l.options.OnUnsealed != nil {
-		encoded = appendSeal(encoded, l.writer.end.position.Sequence)
+		encoded = appendSeal(encoded, end.position.GTID, commit)
 	}
-	if _, err := l.syncPointFile.WriteAt(encoded, 0); err != nil {
-		return err
+	var err error
+	for _, offset := range syncRecordOffsets {
+		_, writeErr := l.syncPointFile.WriteAt(encoded, offset)
+		err = cmp.Or(err, writeErr)
 	}
-	return l.syncPointFile.SyncData()
+	if err == nil {
+		err = l.syncPointFile.SyncData()
+	}
+	if err == nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.syncedCommit = commit
+	}
+	return err
 }

@@ -84,7 +84,6 @@ func TestUnreadableSectorIsDamageAtOpen(t *testing.T) {
 		"unapplied frame": {func(f *badSectorFS, frames []frame.Frame) { f.failFrame(t, frames[13]) }, 13},
 		"last frame":      {func(f *badSectorFS, frames []frame.Frame) { f.failFrame(t, frames[18]) }, 18},
 		"last header":     {func(f *badSectorFS, frames []frame.Frame) { f.failFrame(t, frames[18]); f.offset = 0 }, 12},
-		"sync point":      {func(f *badSectorFS, _ []frame.Frame) { f.path = "/log/" + syncPointName }, frameCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := &badSectorFS{FS: vfs.NewMem()}

@@ -66,3 +66,11 @@ type Checkpoint struct {
 
 // Position returns the end of the checkpoint's last frame.
 func (c Checkpoint) Position() Position { return Position{c.History.Last(), c.Hash} }
+
+// Max returns the later of two GTIDs.
+func Max(a, b GTID) GTID {
+	if a.Compare(b) < 0 {
+		return b
+	}
+	return a
+}

@@ -33,7 +33,6 @@ type Marks []Mark
 
 // Merge returns the maximum of both for each process. Beyond the limits it drops the lowest marks.
 func (m Marks) Merge(other Marks) Marks {
-	getLater := func(a, b gtid.GTID) gtid.GTID { return slices.MaxFunc([]gtid.GTID{a, b}, gtid.GTID.Compare) }
 	merged := slices.Clone(m)
 	for _, mark := range other {
 		index := slices.IndexFunc(merged, func(old Mark) bool { return old.Node == mark.Node && old.Incarnation == mark.Incarnation })
@@ -42,7 +41,7 @@ func (m Marks) Merge(other Marks) Marks {
 			continue
 		}
 		old := &merged[index]
-		old.Reached, old.Committed = getLater(old.Reached, mark.Reached), getLater(old.Committed, mark.Committed)
+		old.Reached, old.Committed = gtid.Max(old.Reached, mark.Reached), gtid.Max(old.Committed, mark.Committed)
 	}
 	slices.SortFunc(merged, func(a, b Mark) int {
 		return cmp.Or(b.Reached.Compare(a.Reached), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))

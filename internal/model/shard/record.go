@@ -101,6 +101,9 @@ type DurableState struct {
 	// EndBeforeRefill, unless nil, is the sealed end that the log had before a snapshot was installed without a running
 	// replica. The next start checks the marks against it, since the snapshot's frames could hide a rollback (E10).
 	EndBeforeRefill *gtid.GTID `json:"end_before_refill,omitempty"`
+	// EndBeforeDamage, unless zero, is the sealed end that the log had before a start found it damaged. Until the
+	// log reaches it again, the votes of the node's predecessors count for no log that ends before it (D7).
+	EndBeforeDamage gtid.GTID `json:"end_before_damage,omitzero"`
 	// FormatVersion is the highest version that the node knows to be active.
 	FormatVersion FormatVersion `json:"format_version,omitempty"`
 	// Election is nil until the node knows the shard's Origin.

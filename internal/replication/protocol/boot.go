@@ -63,7 +63,7 @@ func (r *Replica) HandleBootView(view shard.BootView) {
 
 func (r *Replica) advanceBoot() {
 	switch {
-	case r.boot.phase == bootReading && r.state.Election != nil && r.options.OwnsIncarnation && r.findLocalStateLoss() == "":
+	case r.boot.phase == bootReading && r.state.Election != nil && r.options.OwnsIncarnation && r.findLocalStateLoss() == "" && !r.lacksDamagedFrames():
 		// The disk of a running process was not rolled back, so no mark store needs to check it (E10).
 		r.boot.phase, r.state.SnapshotFrom = bootSaving, 0
 		r.state.PromisedEpoch = max(r.state.PromisedEpoch, r.log.Last().Epoch)
@@ -81,8 +81,8 @@ func (r *Replica) advanceBoot() {
 // state, it records the last process as a predecessor (E10).
 func (r *Replica) startIncarnation(stateLoss string) {
 	r.boot.phase = bootSaving
-	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch) // A frame may be synced before its promise.
-	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: r.getSealedEnd()}
+	epoch := max(r.state.PromisedEpoch, r.log.Last().Epoch, r.state.EndBeforeDamage.Epoch) // A frame may be synced before its promise.
+	latest := shard.Predecessor{Incarnation: r.state.Incarnation, EndEpoch: epoch, PromisedEpoch: epoch, Last: gtid.Max(r.getSealedEnd(), r.state.EndBeforeDamage)}
 	if end := r.state.EndBeforeRefill; end != nil {
 		latest.EndEpoch = max(r.state.PromisedEpoch, end.Epoch)
 		latest.PromisedEpoch, latest.Last = latest.EndEpoch, slices.MinFunc([]gtid.GTID{*end, latest.Last}, gtid.GTID.Compare)
@@ -90,6 +90,7 @@ func (r *Replica) startIncarnation(stateLoss string) {
 	r.state.PromisedEpoch, r.state.SnapshotFrom, r.state.EndBeforeRefill = epoch, 0, nil
 	r.state.BootCounter++
 	r.startElector()
+	r.markStore.raiseVerifiedCommit(r.log.GetVerifiedCommit())
 	predecessors := election.AddPredecessor(*r.state.Election, latest, r.membership.ListMembers())
 	r.state.Incarnation = shard.NewIncarnation(predecessors, r.options.Random.Uint64())
 	if stateLoss != "" {

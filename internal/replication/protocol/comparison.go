@@ -26,9 +26,7 @@ func (r *Replica) finishLogComparison(c *campaign, owner string, report LogRepor
 func (r *Replica) handleLogQuery(candidate string, query LogQuery) {
 	if query.Epoch == r.state.PromisedEpoch && r.truncation == nil && !r.isComparingLog {
 		r.isComparingLog, query.hasUnverifiedBase = true, r.state.HasUnverifiedBase
-		if commit := r.getKnownCommit(); r.log.History().Contains(commit) {
-			query.verifiedSequence = commit.Sequence
-		}
+		query.verifiedSequence = r.getVerifiedSequence()
 		query.isChosenByRecovery = r.log.Last().Epoch.Generation() < r.getOrigin().Epoch.Generation()
 		r.effects.CompareLog(candidate, query)
 	}

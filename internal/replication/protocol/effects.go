@@ -20,6 +20,9 @@ type Log interface {
 	Base() gtid.Sequence
 	// SetVerified reports whether the log has matched a primary's history.
 	SetVerified(bool)
+	// SetVerifiedCommit takes a commit for the next sync to seal, and GetVerifiedCommit returns the last sealed one (E12).
+	SetVerifiedCommit(gtid.GTID)
+	GetVerifiedCommit() gtid.GTID
 	// ListFramesAfter returns the rest of the log if it is in memory and within maxSize.
 	ListFramesAfter(position gtid.Position, maxSize int) []frame.Frame
 	// Only these may read the disk. A Replica calls them only to find its seal or its fork point, while it follows no leader.

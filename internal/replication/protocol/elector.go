@@ -98,12 +98,12 @@ func (r *Replica) tickElection(elapsed time.Duration) {
 }
 
 func (r *Replica) advanceElection() {
-	r.recordVerifiedCommit()
 	r.advanceMarks(r.isVoter() || r.elector.preVotes.HasMember(r.options.ID))
 	// In the order of a failover, so that one pass takes it as far as it can go.
 	if r.leadership != nil {
 		r.advancePrimary()
 	}
+	r.recordVerifiedCommit()
 	r.advancePreVote()
 	r.state.HasUnverifiedBase = r.state.HasUnverifiedBase && !r.isVerified
 	r.advanceUnsealedSuffix()

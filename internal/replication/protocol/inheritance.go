@@ -74,6 +74,7 @@ func (r *Replica) handleStoredMarks(view shard.BootView) {
 // advanceMarks takes whether an election may need this node.
 func (r *Replica) advanceMarks(isNeeded bool) {
 	r.state.Election = r.markStore.flush(r.now, r.state.Election)
+	r.advanceDamagedEnd()
 	switch {
 	case len(r.state.Election.Predecessors) == 0:
 	case r.isMembershipFinal() && containsIncarnation(r.membership.Current.AckSet, r.getMember()):
@@ -82,6 +83,40 @@ func (r *Replica) advanceMarks(isNeeded bool) {
 		r.advanceInheritance()
 	}
 }
+
+// lacksDamagedFrames reports whether the log may lack frames that a predecessor has acknowledged (D7).
+// A forced failover has settled those of an earlier generation.
+func (r *Replica) lacksDamagedFrames() bool {
+	end, origin := r.state.EndBeforeDamage, r.getOrigin()
+	return end != gtid.GTID{} && origin != nil && end.Epoch.Generation() >= origin.Epoch.Generation()
+}
+
+// advanceDamagedEnd lifts the limit of D7 once the synced log has reached it, or no predecessor is left.
+func (r *Replica) advanceDamagedEnd() {
+	if !r.lacksDamagedFrames() {
+		return
+	}
+	synced := gtid.GTID{Epoch: r.log.History().EpochAt(r.log.Synced()), Sequence: r.log.Synced()}
+	if len(r.state.Election.Predecessors) == 0 || r.isLogSealed() && synced.Compare(r.state.EndBeforeDamage) >= 0 {
+		if r.state.EndBeforeDamage = (gtid.GTID{}); len(r.inherited) > 0 {
+			r.report(shard.EventInherited, r.state.PromisedEpoch, "incarnations=%v: the damaged log has reached gtid=%s", r.inherited, synced)
+		}
+	}
+}
+
+// getMinElectedEnd returns the GTID that a log must reach for this voter's vote to count for it (D7, E12).
+func (r *Replica) getMinElectedEnd() (end gtid.GTID) {
+	if len(r.inherited) == 0 {
+		return end
+	}
+	if r.lacksDamagedFrames() {
+		end = r.state.EndBeforeDamage
+	}
+	return gtid.Max(end, r.inheritance.knownCommit)
+}
+
+// ListInherited returns the predecessors that this process answers for. Status omits them while lacksDamagedFrames.
+func (r *Replica) ListInherited() []string { return r.inherited }
 
 // advanceInheritance keeps asking after the query is complete, since a late mark store may know more.
 func (r *Replica) advanceInheritance() {
@@ -125,8 +160,8 @@ func (r *Replica) requestPeerCheck(id string) bool {
 // describeInheritance returns a clause about the mark stores that this voter awaits, or "".
 func (r *Replica) describeInheritance() string {
 	switch i := &r.inheritance; {
-	case len(r.inherited) > 0 && i.knownCommit.Compare(r.log.Last().GTID) > 0:
-		return fmt.Sprintf("; this voter has restarted, and counts only for a log with committed gtid=%s", i.knownCommit)
+	case r.getMinElectedEnd().Compare(r.log.Last().GTID) > 0:
+		return fmt.Sprintf("; this voter has restarted, and counts only for a log that reaches gtid=%s", r.getMinElectedEnd())
 	case i.isGranted || len(r.state.Election.Predecessors) == 0:
 		return ""
 	case i.refusedBy != "":

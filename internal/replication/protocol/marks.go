@@ -69,12 +69,10 @@ func (r *Replica) writeHostMark(reached gtid.GTID) {
 // A voter does so too: it may be outside the ack set, or an election may win without its vote.
 func (r *Replica) recordVerifiedCommit() {
 	if r.isVerified && r.markStore.raiseVerifiedCommit(r.getKnownCommit()) {
+		r.log.SetVerifiedCommit(r.markStore.verifiedCommit)
 		r.writeHostMark(gtid.GTID{Epoch: r.savedState.PromisedEpoch, Sequence: r.log.Synced()})
 	}
 }
-
-// GetVerifiedCommit returns the value for ElectionState.VerifiedCommit, which the saved state trails by up to markInterval.
-func (r *Replica) GetVerifiedCommit() gtid.GTID { return r.markStore.verifiedCommit }
 
 // getKnownCommit returns the last GTID that is known to be committed since the origin, or zero.
 func (r *Replica) getKnownCommit() gtid.GTID {
@@ -83,7 +81,22 @@ func (r *Replica) getKnownCommit() gtid.GTID {
 	if current := (gtid.GTID{Epoch: r.log.History().EpochAt(r.commit), Sequence: r.commit}); r.isVerified && current.Compare(commit) > 0 {
 		commit = current
 	}
-	// The origin's recovery may have lost an earlier frame.
+	return r.keepSinceOrigin(commit)
+}
+
+// getVerifiedSequence returns the end of the log's prefix that a primary has verified, in any process (F3).
+func (r *Replica) getVerifiedSequence() gtid.Sequence {
+	// A crash may have left the known commit beyond the log, but not the sealed one.
+	for _, commit := range []gtid.GTID{r.getKnownCommit(), r.keepSinceOrigin(r.log.GetVerifiedCommit())} {
+		if r.log.History().Contains(commit) {
+			return commit.Sequence
+		}
+	}
+	return 0
+}
+
+// keepSinceOrigin returns commit, or zero if the origin's recovery may have lost it.
+func (r *Replica) keepSinceOrigin(commit gtid.GTID) gtid.GTID {
 	if epoch := r.getOrigin().Epoch; commit.Epoch <= epoch || commit.Epoch.Generation() != epoch.Generation() {
 		return gtid.GTID{}
 	}

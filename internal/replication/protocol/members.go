@@ -24,9 +24,7 @@ func (r *Replica) buildBallot() election.Ballot {
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
 		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.health.GetCondition(),
 	}
-	if len(r.inherited) > 0 {
-		ballot.KnownCommit = r.inheritance.knownCommit
-	}
+	ballot.KnownCommit = r.getMinElectedEnd()
 	return ballot
 }
 

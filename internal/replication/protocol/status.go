@@ -61,6 +61,12 @@ func (r *Replica) GetStatus() shard.Status {
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.getTimeout()
 	}
+	if r.lacksDamagedFrames() {
+		// A recovery would take this log for all that those incarnations have acknowledged (D7).
+		if status.Inherited = nil; r.boot.phase != bootDone {
+			status.Durable.Incarnation = ""
+		}
+	}
 	status.Parent, status.ParentError = r.upstream.getParent()
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {

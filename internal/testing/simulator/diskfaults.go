@@ -164,7 +164,7 @@ func (n *node) appendForgedFrames(frameCount int, isApplied bool) bool {
 func (n *node) appendForgedFramesInEpoch(minEpoch gtid.Epoch, frameCount int, isApplied bool) bool {
 	options := n.config.getLogOptions()
 	options.FS, options.Directory, options.DiscardDirectory = n.disk, n.getLayout().LogPath(), n.getLayout().DiscardPath()
-	options.OnDamage = func() error { return wal.ErrCorrupt }
+	options.OnDamage = func(gtid.GTID, bool) error { return wal.ErrCorrupt }
 	if !n.leavesSeal {
 		options.OnUnsealed = func(gtid.Sequence, bool) error { return nil }
 	}
@@ -190,4 +190,11 @@ func (n *node) appendForgedFramesInEpoch(minEpoch gtid.Epoch, frameCount int, is
 		_ = writeStorage(n.disk, n.getLayout().StoragePath(), log.Checkpoint())
 	}
 	return true
+}
+
+// recordDamagedLog follows a start that finds damage. P4 does not count on the vote that D7 leaves to the node.
+func (n *node) recordDamagedLog() {
+	if n.statistics["damaged_log"]++; n.hasDamagedLog {
+		n.destroyIncarnation() // An earlier fault may have come to light.
+	}
 }

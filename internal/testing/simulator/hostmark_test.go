@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +89,11 @@ func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
 	testRollbackBesideReplicas(t, 1500*time.Millisecond, func(replica *node) { replica.losePower(0) })
 }
 
+// The replicas lose power before the periodic save, so only their seals have the commit.
+func TestRollbackIsNoticedBesideRebootedReplicas(t *testing.T) {
+	testRollbackBesideReplicas(t, 0, func(replica *node) { replica.losePower(0) })
+}
+
 // The reader has applied and sealed frames that no voter has, and the election needs every running voter.
 func TestErrantReplicaBlocksNoElectionOfRestartedVoters(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -172,4 +178,31 @@ func TestRolledBackVoterElectsNoLogThatRestartedDrainedVoterExceeds(t *testing.T
 		s.runFor(10 * time.Second)
 		s.expectRecovery()
 	}, useOnlyVoters)
+}
+
+// This is the limit that docs/guarantees.md states. The rolled-back machine has restarted too, so the three running
+// voters see exactly what they would if the write had never happened. The checker must see the loss.
+func TestCheckerSeesRollbackThatNoRunningNodeCanDisprove(t *testing.T) {
+	err := runScenarioSeed(0, func(s *scenario) {
+		rolledBack := s.findVoterInOtherZone(s.primary)
+		holder := removeNodes(s.others, rolledBack)[0]
+		lagging := removeNodes(s.others, rolledBack, holder)
+		for _, n := range lagging {
+			s.separate(n, s.nodes...)
+		}
+		s.separateFromStore(s.primary)
+		s.captureImage(rolledBack)
+		s.expectWrites()
+		s.primary.powerOffIndefinitely()
+		holder.powerOffIndefinitely()
+		rolledBack.replaceDisk(rolledBack.image.root, 0)
+		for _, n := range lagging {
+			n.losePower(0) // Otherwise the frames in flight would arrive.
+		}
+		s.network.heal()
+		s.expectNoWriteFor(resumeTimeout)
+	}, useOnlyVoters)
+	if violation, found := errors.AsType[*ViolationError](err); !found || violation.Check != "durability" {
+		t.Fatalf("error=%v, expected a violation of check=durability", err)
+	}
 }

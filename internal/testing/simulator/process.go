@@ -156,7 +156,7 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 		return err
 	}
 	p.storage = storage{applied: applied, durable: applied.History.Last().Sequence}
-	p.log, err = lifecycle.OpenLog(p.directory, applied, p.config.getLogOptions(), func() { p.statistics["damaged_log"]++ })
+	p.log, err = lifecycle.OpenLog(p.directory, applied, p.config.getLogOptions(), p.recordDamagedLog)
 	if err != nil {
 		return err
 	}

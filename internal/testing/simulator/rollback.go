@@ -46,7 +46,7 @@ func (n *node) rollBack(duration time.Duration) bool {
 
 // checkInheritance checks that an old disk is refused if a mark store that answered knows of it (E12).
 func (c *checker) checkInheritance(p *process) {
-	inherited := p.replica.GetStatus().Inherited
+	inherited := p.replica.ListInherited()
 	isOld := false
 	for _, r := range p.rollbacks {
 		if !slices.Contains(inherited, r.incarnation) {
@@ -59,7 +59,8 @@ func (c *checker) checkInheritance(p *process) {
 	if isOld {
 		panic(unmarkedRollback{})
 	}
-	for _, incarnation := range inherited {
+	// The predecessors of a damaged log keep their own, like any lost incarnation, until the node claims to have their frames (D7).
+	for _, incarnation := range p.replica.GetStatus().Inherited {
 		c.logs[incarnationKey{p.id, incarnation}] = p.log
 	}
 	c.checkDurability()
