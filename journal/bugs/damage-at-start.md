@@ -20,3 +20,7 @@ The voter is rebuilt from the others, but has no vote until a primary adds it ag
 
 - **A frame that storage lacks.** The voter may have acknowledged it. Voting without it could elect a log that lacks it too. Keeping the vote needs a repair from a peer before the log opens. That was not built.
 - **The sync point or a segment's header.** The log's extent is then unknown, and a second damaged sector could hide a lost tail. A second copy of the sync point would add a page to every commit. It was not tried. The seal could stand in for it, but shares its sector: that would pass the test, which flips one bit, and help with no bad sector.
+
+## Ending
+
+Both are fixed by [a second copy of the sync point, and a limit on the vote](../sealed-commit.md). No repair before the log opens was needed.

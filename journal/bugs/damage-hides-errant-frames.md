@@ -21,3 +21,7 @@ A node also saves that commit when it stops, since the stop flushes its storage 
 `TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames` needs a blocked election, so it now erases that commit.
 
 **Cost.** One write of the state at a stop. The vote still does not count if the other log ends among skipped frames after the saved commit. That takes a power loss within 1 s of a flush, or an earlier release.
+
+## Ending
+
+The commit is now [sealed before each flush](../sealed-commit.md), which also replaces the save at a stop.

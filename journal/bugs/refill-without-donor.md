@@ -26,3 +26,7 @@
 
 A donor whose storage is outside the receiver's log refuses if it has no verified commit, or if that precedes the log. The latter takes a crash within the second by which the save trails.
 Nothing then shows that the frames are committed, so the shard waits for a further voter. `TestRefillAcceptsDonorWhoseSavedCommitPrecedesItsLog` is expected to fail.
+
+## Ending
+
+The [seal](../sealed-commit.md) now has the verified commit, so it no longer trails by a second (`TestRefillAcceptsDonorBySealedCommit`).

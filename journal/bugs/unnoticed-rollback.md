@@ -53,3 +53,7 @@ write never happened and V only lost power. There, three intact voters in two zo
 | Let a fourth node hear of each write before it commits. | Not built. With two of five voters lost, there is no fourth. The change to an ack set of three is itself a write that only P, V and X hold. |
 
 A counter in hardware that no snapshot restores would tell the runs apart, but would have to advance with each commit.
+
+## Ending
+
+The [seal](../sealed-commit.md) now has the verified commit, which closes the window of 1 s for rebooted replicas. The rest is a stated limit, and `TestCheckerSeesRollbackThatNoRunningNodeCanDisprove` keeps its scenario.

@@ -24,12 +24,13 @@ func (s *scenario) damageLastFrame(n *node) {
 }
 
 // eraseSealedCommit leaves the log of a stopped node without a verified commit, as release 0.4.0 does.
-func (s *scenario) eraseSealedCommit(n *node) {
-	options := s.config.getLogOptions()
+func (n *node) eraseSealedCommit() {
+	options := n.config.getLogOptions()
 	options.FS, options.Directory, options.DropsVerifiedCommit = n.disk, n.getLayout().LogPath(), true
 	options.OnUnsealed = func(gtid.Sequence, bool) error { return nil }
-	log, err := wal.Open(options)
-	s.expect(err == nil && log.Close() == nil, "the log can be opened")
+	if log, err := wal.Open(options); err != nil || log.Close() != nil {
+		n.failf("scenario", "reopen the log of node=%s: %v", n.id, err)
+	}
 }
 
 // The voters that return are a majority, and their logs have every frame.

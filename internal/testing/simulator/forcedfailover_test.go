@@ -84,7 +84,7 @@ func TestForcedFailoverContinuesFromLogWithDamagedAppliedFrames(t *testing.T) {
 		s.expect(source.process.directory.SaveState(state) == nil, "the state can be saved")
 		s.expect(source.getStatus().LogBase > lagging.lastBooted.log.Last().Sequence, "the source cannot read the other log's last frame")
 		source.kill()
-		s.eraseSealedCommit(source)
+		source.eraseSealedCommit()
 		source.start()
 		lagging.restorePower()
 		s.forceFailoverTo(source, lagging)

@@ -81,12 +81,16 @@ func TestRolledBackVoterElectsNoLogThatReplicaExceeds(t *testing.T) {
 func TestRolledBackVoterElectsNoLogThatRestartedReplicaExceeds(t *testing.T) {
 	testRollbackBesideReplicas(t, 0, func(replica *node) {
 		replica.kill()
+		replica.eraseSealedCommit()
 		replica.start()
 	})
 }
 
 func TestRolledBackVoterElectsNoLogThatRebootedReplicaExceeds(t *testing.T) {
-	testRollbackBesideReplicas(t, 1500*time.Millisecond, func(replica *node) { replica.losePower(0) })
+	testRollbackBesideReplicas(t, 1500*time.Millisecond, func(replica *node) {
+		replica.losePower(0)
+		replica.eraseSealedCommit()
+	})
 }
 
 // The replicas lose power before the periodic save, so only their seals have the commit.
