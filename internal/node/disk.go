@@ -64,7 +64,7 @@ func (n *node) openDisk() (disk, error) {
 	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: n.FS, Logger: n.Logger, MustYield: engine.IsReclaimUrgent}}
 	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
 	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
-		n.Logger.Error("a synced frame of the log is damaged; the node votes only for logs that have it, if its seal is intact, and otherwise not until a primary adds it again")
+		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
