@@ -38,6 +38,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 
 ## Payments and commands
 
+- [A write carries its identity and its conditions](write-contract.md)
 - [Executing commands](command-execution.md)
 - [Final declines, and tokens that name their history](final-declines.md)
 - [Time-ordered payment ids above storage](time-ordered-ids.md)

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cascade/client"
+	"example.com/cascade/internal/model/resp"
 )
 
 const writeHelp = `Execute one write at most once, retrying through a failover, and print its reply
@@ -32,7 +35,7 @@ type writeCommand struct {
 
 // writeResult is the output of `cascade write --json`.
 type writeResult struct {
-	// Status is ok, or duplicate for a transaction whose payments had been made.
+	// Status is ok, or duplicate if the payments had been made before.
 	Status string `json:"status"`
 	Token  string `json:"token"`
 	// Replies has one element for each command that ran.
@@ -96,11 +99,7 @@ func (c *writeCommand) run(command *cobra.Command, arguments []string) error {
 	if isTransaction {
 		result, err = cluster.ExecuteAtomic(command.Context(), transaction)
 	} else {
-		result.Replies = make([]client.Reply, 1)
-		result.Replies[0], result.Token = cluster.WriteWithID(command.Context(), transaction.ID, words...)
-		if err = result.Replies[0].Error(); errors.Is(err, client.ErrNotFound) {
-			err = nil
-		}
+		result, err = executeCommand(command.Context(), cluster, transaction.ID, words)
 	}
 	if id := transaction.ID; errors.Is(err, client.ErrUncertain) && !errors.Is(err, client.ErrExpired) {
 		return fmt.Errorf("%w; within 10 minutes, repeat the command with --request-id %d:%s", err, id.IssuedAt.UnixMilli(), id.Name)
@@ -110,6 +109,38 @@ func (c *writeCommand) run(command *cobra.Command, arguments []string) error {
 	return c.printResult(command.OutOrStdout(), result)
 }
 
+// executeCommand uses IDEMPOTENT, which a shard has at every format version.
+func executeCommand(ctx context.Context, cluster *client.Client, id client.RequestID, words []string) (client.AtomicResult, error) {
+	reply, token := cluster.WriteWithID(ctx, id, words...)
+	result, err := client.AtomicResult{Receipt: client.Receipt{Token: token}, Replies: []client.Reply{reply}}, reply.Error()
+	if errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	if err != nil || !strings.EqualFold(words[0], "transfer") {
+		return result, err
+	}
+	if fields, _ := reply.AsStrSlice(); len(fields) == 2 && fields[0] == "duplicate" {
+		result.Duplicate, result.Replies = true, nil
+		result.Token, err = client.ParseToken(fields[1])
+	}
+	return result, err
+}
+
+// replaceInfinities spells infinite scores as RESP does, because JSON has no such number.
+func replaceInfinities(value any) any {
+	switch value := value.(type) {
+	case float64:
+		if math.IsInf(value, 0) {
+			return string(resp.AppendDouble(nil, value))
+		}
+	case []any:
+		for index, item := range value {
+			value[index] = replaceInfinities(item)
+		}
+	}
+	return value
+}
+
 func (c *writeCommand) printResult(output io.Writer, result client.AtomicResult) error {
 	printed := writeResult{Status: "ok", Token: result.Token.String(), Replies: []any{}}
 	if result.Duplicate {
@@ -117,7 +148,7 @@ func (c *writeCommand) printResult(output io.Writer, result client.AtomicResult)
 	}
 	for _, reply := range result.Replies {
 		value, _ := reply.ToAny() // Only a null reply has an error.
-		printed.Replies = append(printed.Replies, value)
+		printed.Replies = append(printed.Replies, replaceInfinities(value))
 	}
 	if c.admin.isJSON {
 		return writeJSON(output, printed)

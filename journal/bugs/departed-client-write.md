@@ -40,3 +40,6 @@ A can be killed just after its answer has left. The same holds for a gateway tha
 
 **Why a half-closing client gets `UNAVAILABLE`.** `close` and `shutdown(SHUT_WR)` send the same FIN, so these are two such histories as well. Only a reply shows the difference, by provoking a reset,
 and a lone write has no earlier reply. Here the refusal was chosen, because the client can avoid it by reading before it closes.
+
+**Ending.** The open case is a limit, and no longer listed as a bug: a write without a reply is concurrent with everything until it executes, so the history is linearizable.
+A [condition](../write-contract.md) stops it. `TestLateWriteIsLinearizableAndConditionStopsIt` shows both, and replaces the expected failure.

@@ -17,3 +17,6 @@ A random draw by each candidate could leave a second gap, which would look like 
 `TestSkipToOwnEpochsIsNoRecoveryAndExcludesOtherClusters` covers the sets.
 
 **Cost.** One election for each such shard, which aborts its open `WATCH` transactions, and 4 more bytes in each later payment record. The election waits while failover is paused.
+
+**Ending.** "No fix" was wrong: a cluster may refuse its own old tokens. Once a shard has left the shared epochs it does, unless a feed's consumer names the cluster, and the `duplicate`
+of an old payment returns the first GTID of the shard's own epochs. `TestOldClusterRefusesTokenOfAnother` covers each case.

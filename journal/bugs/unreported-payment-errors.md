@@ -13,3 +13,8 @@ A tester (a model) saw each once, and a developer (a model) repeated both on rea
 - **Symptom:** With an amount of 0 in one leg, the error describes the amount, but is no `*LegError`.
 - **Cause:** The client takes the index only from `EXECABORT index=...`. An invalid command is refused before the transaction executes, and its error has no index.
 - **Test:** `TestTransferAtomicNamesInvalidLeg`, which is expected to fail.
+
+## Ending
+
+Both are fixed. The log's format did not have to change: the element that marks the occupied key had an empty value, which now holds the record, and earlier builds test only its presence.
+`TransferAtomic` sends `ATOMIC`, whose refusals have an index. `TestFeedListsDeclineOfOccupiedPaymentKey` and `TestAtomicOnEveryRoute` pass.

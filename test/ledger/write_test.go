@@ -25,6 +25,8 @@ func TestWriteCommand(t *testing.T) {
 		{"HINCRBY {a}h f -5 DIR ID", "-5\nok token=0:", false},
 		{"DIR membereq {a}h f -5 DO 4 HINCRBY {a}h f 1 DO 5 TRANSFER {a}p {a}from {a}to 1", "-4\n[\"ok\" \"0:", false},
 		{"DIR --json DO 5 TRANSFER {a}p {a}from {a}to 1", `"status": "duplicate"`, false},
+		{"DIR --json transfer {a}p {a}from {a}to 1", `"status": "duplicate"`, false},
+		{"DIR --json DO 4 ZADD {a}z inf m DO 5 ZRANGE {a}z 0 0 WITHSCORES", `"inf"`, false},
 		{"DIR -- HSET {a}h --json 1", "1\nok", false},
 		{"DIR MEMBEREQ {a}h f -5 DO 2 DEL {a}h", "CONDITION index=0 key={a}h", true},
 		{"DIR SET {a}from 1", "NOPERM", true},

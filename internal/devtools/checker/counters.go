@@ -43,7 +43,7 @@ func (w *workload) observeIncrement(operation *Operation) {
 	switch {
 	case operation.Outcome == OutcomeUnknown:
 		w.isIncrementUnknown[operation.Increment] = true
-	case operation.Outcome == OutcomeOK, operation.Outcome == OutcomeAborted, operation.Error == formCode:
+	case operation.Outcome == OutcomeOK, operation.Outcome == OutcomeAborted, operation.Error == formCode, operation.Error == issueTimeCode:
 		delete(w.isIncrementUnknown, operation.Increment)
 	}
 	isRepeated := w.isIncrementUnknown[operation.Increment] || (operation.Outcome == OutcomeOK || operation.Outcome == OutcomeAborted && operation.isAtomic) && w.random.IntN(8) == 0

@@ -87,18 +87,16 @@ func runAtomic(e *execution, call *Call) error {
 		e.writeAtomicReply("duplicate", storedReply{[]byte("*0\r\n"), payments.paidAt})
 		return nil
 	}
-	// Voters learn the version one by one, so the checks above must answer a retry at any version.
-	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command.
+	// Before version 5 a retry could reach a primary that calls ATOMIC an unknown command. Voters
+	// learn the version one by one, so the checks above must answer a retry at any version.
+	run := handler(runAtomicBody)
 	if version := e.transaction.FormatVersion(); version < shard.FormatVersion5 {
-		return newReplyError("%s, and this shard has format_version=%d; this attempt did nothing; "+
-			"use MULTI or IDEMPOTENT until its upgrade is finished", errorcode.AtomicUnsupportedText, version)
+		run = newFailingHandler(newReplyError("%s, and this shard has format_version=%d; use MULTI or IDEMPOTENT until its upgrade is finished",
+			errorcode.AtomicUnsupportedText, version))
+	} else if payments.refusal != nil {
+		run = newFailingHandler(payments.refusal)
 	}
-	stored, err = e.runAndStore(call, func(e *execution, call *Call) error {
-		if payments.refusal != nil {
-			return payments.refusal
-		}
-		return runAtomicBody(e, call)
-	})
+	stored, err = e.runAndStore(call, run)
 	if err == nil {
 		e.writeAtomicReply("ok", stored)
 	}
@@ -190,5 +188,5 @@ func (e *execution) abortTransaction(commands []*Call, failure commandFailure) e
 
 func newOversizedReplyError(size int) replyError {
 	return replyError(fmt.Sprintf("ERR reply_size=%d exceeds the limit of %d bytes for a write, so nothing was changed; "+
-		"read large values in a request of their own", size, maxStoredReplySize))
+		"send fewer commands, or read large values in a request of their own", size, maxStoredReplySize))
 }

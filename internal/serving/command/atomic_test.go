@@ -1,8 +1,10 @@
 package command_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -43,7 +45,8 @@ func TestPaymentsRoleAcrossActivationOfVersion5(t *testing.T) {
 	connection := &commandtest.Connection{Store: commandtest.NewStore(), HasPaymentsRole: true}
 	const atomic = "ATOMIC {s} 1000 id DO 4 HINCRBY {s}h f 1"
 	connection.Store.Version = shard.FormatVersion4
-	expectReply(t, connection, atomic, "-ERR ATOMIC needs format_version=5, and this shard has format_version=4...")
+	const early = "ATOMIC {s} 1000 early DO 4 HINCRBY {s}h f 1"
+	expectReply(t, connection, early, "-ERR ATOMIC needs format_version=5, and this shard has format_version=4...")
 	expectReply(t, connection, "HINCRBY {s}h f 1", "-NOPERM ...")
 	expectReply(t, connection, "WATCH {s}h", "+OK")
 	expectReply(t, connection, "MULTI", "+OK")
@@ -58,9 +61,21 @@ func TestPaymentsRoleAcrossActivationOfVersion5(t *testing.T) {
 	expectReply(t, connection, "MULTI", "+OK")
 	expectReply(t, connection, "HSET {s}h g 3", "+QUEUED")
 	expectReply(t, connection, numbered+" 1 3 EXEC", "-NOPERM MULTI cannot write...")
-	expectReply(t, connection, atomic, "*3 ok 0:1:7 *1 :2")
+	expectReply(t, connection, early, "-ERR ATOMIC needs format_version=5...")
+	expectReply(t, connection, atomic, "*3 ok 0:1:8 *1 :2")
 
 	connection.Store.Version = shard.FormatVersion4 // A new primary has not learned of the activation yet.
-	expectReply(t, connection, atomic, "*3 ok 0:1:7 *1 :2")
+	expectReply(t, connection, atomic, "*3 ok 0:1:8 *1 :2")
 	expectReply(t, connection, "HMGET {s}h f g", "*2 2 1")
+}
+
+func TestRequestFromTheFutureFailsForGood(t *testing.T) {
+	connection := newConnection()
+	issuedAt := connection.Store.Now.Latest.Add(11 * time.Minute)
+	for range 2 {
+		expectReply(t, connection, fmt.Sprintf("ATOMIC a %d id1 DO 2 INCR a", issuedAt.UnixMilli()), "-ERR issued_at_ms=...")
+		expectReply(t, connection, fmt.Sprintf("IDEMPOTENT a %d id2 INCR a", issuedAt.UnixMilli()), "-ERR issued_at_ms=...")
+		connection.Store.SetTime(issuedAt)
+	}
+	expectReply(t, connection, "EXISTS a", ":0")
 }

@@ -116,9 +116,6 @@ func (e *execution) findRequest(key idempotencyKey) (storedReply, error) {
 	if found {
 		return e.decodeRequest(record, key)
 	}
-	if nowMs := e.transaction.Clock().Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
-		return storedReply{}, newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, maxClockLead, nowMs)
-	}
 	return storedReply{}, nil
 }
 
@@ -129,6 +126,10 @@ func (e *execution) runAndStore(call *Call, run handler) (storedReply, error) {
 	key, offset := call.idempotency, len(e.reply.Buffer)
 	if err := e.reserveWriteSize(recordOverhead + len(key.requestID)); err != nil {
 		return storedReply{}, err
+	}
+	// This refusal is stored too, because the same request would be valid later.
+	if nowMs := e.transaction.Clock().Latest.UnixMilli(); key.issuedAtMs > nowMs+maxClockLead.Milliseconds() {
+		run = newFailingHandler(newReplyError("ERR issued_at_ms=%d is more than %v after server_time_ms=%d", key.issuedAtMs, maxClockLead, nowMs))
 	}
 	e.hasRequestID = true
 	err := e.runHandler(run, call)
@@ -146,6 +147,10 @@ func (e *execution) runAndStore(call *Call, run handler) (storedReply, error) {
 	e.reply.Buffer = e.reply.Buffer[:offset]
 	e.putIdempotencyRecord(key, stored.reply)
 	return stored, e.advanceHorizon(min(e.transaction.Clock().Earliest.UnixMilli(), key.issuedAtMs) - IdempotencyRetention.Milliseconds())
+}
+
+func newFailingHandler(err error) handler {
+	return func(*execution, *Call) error { return err }
 }
 
 func (e *execution) reserveStoredReply(size int) error {
