@@ -146,7 +146,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 	i.executor = executor.New(executor.Options{
 		Shard: n.spec.Shard, Engine: d.engine, Replicator: i, ShardClock: n.shardClock, CheckSpace: i.checkSpace,
 		RequiresTimedKeys: settings.PaymentIDs == config.PaymentIDsUUIDv7,
-		BatchInterval:     settings.FrameInterval, Registerer: i.registry, Logger: n.Logger,
+		BatchInterval:     settings.FrameInterval, Registerer: i.registry,
 	})
 	i.server = server.New(server.Options{
 		NodeID: n.NodeID, Shard: n.spec.Shard, Executor: i.executor, Engine: d.engine, Log: d.log, Routes: n.routes.Load,

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -175,6 +176,8 @@ func buildValkeyCommand(cluster valkey.Client, command []string) valkey.Complete
 	return request.Build()
 }
 
+var redirectNotice = regexp.MustCompile(`-> Redirected to .*\n`)
+
 // connectValkeyCLI starts the tool for each call, and passes it the commands as its input.
 func connectValkeyCLI(t *testing.T, _ settings, addresses []string) sendFunc {
 	return func(mode batching, commands ...string) (string, error) {
@@ -187,7 +190,7 @@ func connectValkeyCLI(t *testing.T, _ settings, addresses []string) sendFunc {
 		tool := exec.CommandContext(t.Context(), "valkey-cli", "-c", "--csv", "-u", "valkey://"+addresses[0])
 		tool.Stdin = strings.NewReader(strings.Join(commands, "\n"))
 		output, err := tool.CombinedOutput()
-		reply := strings.TrimSpace(strings.NewReplacer(`"`, "", ",", " ", "\n", " ").Replace(string(output)))
+		reply := strings.TrimSpace(strings.NewReplacer(`"`, "", ",", " ", "\n", " ").Replace(redirectNotice.ReplaceAllString(string(output), "")))
 		if err != nil || strings.Contains(strings.ToUpper(reply), "ERROR") {
 			return "", fmt.Errorf("output=%s exit=%w", reply, err)
 		}

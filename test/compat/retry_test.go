@@ -47,10 +47,13 @@ const (
 
 // runPipelines checks that each pipeline of increments and reads applies once and in order, or at most once if it fails.
 func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workload) {
-	key := "{b}" + a.name
+	key, count := "{b}"+a.name, incrementsPerPipeline
+	if strings.HasPrefix(a.name, "valkey-cli") {
+		count = 10 // It waits for each reply.
+	}
 	for lowest, highest := 0, 0; ctx.Err() == nil; time.Sleep(paymentInterval) {
 		var commands []string
-		for range incrementsPerPipeline {
+		for range count {
 			if kind == workloadPlain {
 				commands = append(commands, "INCR "+key, "GET "+key)
 			} else {
@@ -59,12 +62,12 @@ func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workl
 		}
 		reply, err := a.send(batchingPipeline, commands...)
 		if err != nil {
-			highest += incrementsPerPipeline
+			highest += count
 			continue
 		}
 		values := slices.DeleteFunc(strings.Fields(reply), func(item string) bool { return item == "ok" || strings.Contains(item, ":") })
-		if len(values) != 2*incrementsPerPipeline {
-			t.Errorf("%s: reply=%.100q has count=%d, expected %d", a.name, reply, len(values), 2*incrementsPerPipeline)
+		if len(values) != 2*count {
+			t.Errorf("%s: reply=%.100q has count=%d, expected %d", a.name, reply, len(values), 2*count)
 			return
 		}
 		first, _ := strconv.Atoi(values[0])
@@ -74,7 +77,7 @@ func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workl
 				return
 			}
 		}
-		lowest, highest = first+incrementsPerPipeline-1, first+incrementsPerPipeline-1
+		lowest, highest = first+count-1, first+count-1
 		a.successCount.Add(1)
 	}
 }

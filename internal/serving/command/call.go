@@ -81,6 +81,12 @@ func (c *Call) IsIdempotent() bool {
 	return !c.IsWrite() || c.spec == transferSpec || c.hasRequestID()
 }
 
+// MayBeResent reports whether the call is a write whose repetition by a library changes nothing. The
+// payments role allows only those, so the refusal of one attempt says nothing about the application's request.
+func (c *Call) MayBeResent() bool {
+	return c.IsWrite() && (c.IsIdempotent() || c.spec.Flags&flagCreatesString != 0)
+}
+
 func (c *Call) isTransaction() bool { return c.spec == execSpec || c.spec == atomicSpec }
 
 // Operands returns the arguments that follow the name of the innermost command.

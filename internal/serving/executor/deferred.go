@@ -108,9 +108,9 @@ func (p *pipeline) isDeferredReady(group *Group) bool {
 	switch {
 	case p.background.group == group:
 		return p.background.isFinished() && !p.isPacedUntil(group, p.background.nextPartAt)
-	case p.isOverdue(group) || group.followsRefusal():
+	case p.isOverdue(group) || group.FollowsRefusal():
 		return true
-	case group.isLarge() && (group.needsPacing() && p.isPacedUntil(group, p.deferred.nextLargeAt) || p.background.isActive()):
+	case group.IsLarge() && (group.needsPacing() && p.isPacedUntil(group, p.deferred.nextLargeAt) || p.background.isActive()):
 		return false
 	default:
 		return !p.background.conflictsWith(group)
@@ -150,10 +150,10 @@ func (p *pipeline) executeDeferred() bool {
 	// Half of the overlay is kept for payments.
 	canExecute := p.progress.Commit >= p.deferred.windowEnd && p.hasCapacity((p.limits.overlaySize+1)/2)
 	switch {
-	case group.followsRefusal():
-		p.refuseDeferred(index, refusalOrder)
+	case group.FollowsRefusal():
+		p.refuseDeferred(index, ReasonFollowsRefusal)
 	case p.isOverdue(group) && (!isPrecomputed || !canExecute):
-		p.refuseDeferred(index, refusalOverload)
+		p.refuseDeferred(index, ReasonOverload)
 	case !canExecute:
 		return false
 	case isPrecomputed && p.hasPartToStage():
@@ -166,7 +166,7 @@ func (p *pipeline) executeDeferred() bool {
 	return len(p.deferred.groups) > 0
 }
 
-func (p *pipeline) refuseDeferred(index int, reason refusal) {
+func (p *pipeline) refuseDeferred(index int, reason Reason) {
 	group := p.deferred.remove(index)
 	if p.background.group == group {
 		p.background.stop()
@@ -176,7 +176,7 @@ func (p *pipeline) refuseDeferred(index int, reason refusal) {
 
 func (p *pipeline) executeDeferredGroup(index int) {
 	needsPacing := p.deferred.groups[index].needsPacing()
-	if p.deferred.groups[index].isLarge() {
+	if p.deferred.groups[index].IsLarge() {
 		if p.sealOpenBatch(); p.overlay == nil {
 			return
 		}

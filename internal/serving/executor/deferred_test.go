@@ -89,8 +89,8 @@ func TestDeposedPrimaryRedirectsDeferredRequests(t *testing.T) {
 		large, pipelined := c.submit(largeWrite), c.submit("SET {a} 2")
 		f.Follow(2, "other")
 		f.Apply()
-		large.expectReplies(movedToOther)
-		pipelined.expectReplies(movedToOther)
+		large.expectReplies("-other_primary")
+		pipelined.expectReplies("-no_primary")
 	})
 }
 
@@ -160,7 +160,7 @@ func TestFullDiskRefusesOnlyNewData(t *testing.T) {
 		executortest.CheckReplies(t,
 			f.execute("TRANSFER {a}p2 {a}from {a}to 1", "TRANSFER {a}p1 {a}from {a}to 1",
 				"MULTI", "DEL {a}from", "SET {a} 1", "EXEC", "IDEMPOTENT {a} 1000 id HDEL {a}hash f", "GET {a}from"),
-			"-UNCERTAIN cause=diskfull", "[duplicate 0:1:3]", "-UNCERTAIN cause=diskfull", "[1 0:1:5]", "9")
+			"-disk_full", "[duplicate 0:1:3]", "-disk_full", "[1 0:1:5]", "9")
 	})
 }
 
@@ -175,7 +175,7 @@ func TestResumableStreamCommitsNothingAfterRejection(t *testing.T) {
 		f.Commit()
 		f.Confirm()
 		f.Apply()
-		group.expectReplies("-DISKFULL", "-DISKFULL", "0", "-TRYAGAIN", "-TRYAGAIN")
+		group.expectReplies("-disk_full", "-disk_full", "0", "-follows_refusal", "-follows_refusal")
 		c.stream.Resume()
 		group = c.submit("DEL {a}lock")
 		f.Commit()

@@ -34,8 +34,8 @@ func (p *pipeline) executeQueued() bool {
 		group := p.removeQueued(index)
 		requestCount += group.Len()
 		switch {
-		case group.Stream.IsForwarding(), group.followsRefusal():
-			p.forwardOrRefuse(group, refusalOrder)
+		case group.Stream.IsSuspended(), group.FollowsRefusal():
+			p.returnOrRefuse(group, ReasonFollowsRefusal)
 		case p.shouldDefer(group):
 			if group.OnDelay != nil && p.waitsForLargeRequests(group) {
 				group.OnDelay()
@@ -82,7 +82,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 	// The prefetched values predict the replies. Growing to that size in steps would leave four times as much garbage.
 	const replyOverhead = 16
 	predictedSize := min(group.valueSize, maxGroupSize) + replyOverhead*group.Len()
-	group.Replies.Buffer, group.readEpoch = slices.Grow(group.Replies.Buffer[:0], predictedSize), 0
+	group.Replies.Buffer, group.Failures, group.readEpoch = slices.Grow(group.Replies.Buffer[:0], predictedSize), nil, 0
 	p.transaction.clock, p.transaction.formatVersion = p.shardTime, p.progress.FormatVersion
 	p.overlay.warmCache(group)
 	for index := range group.requests {
@@ -90,7 +90,7 @@ func (p *pipeline) executeGroup(group *Group) bool {
 			return true
 		}
 		if !group.requests[index].isUncertain && group.precedesProposedWrite(index) {
-			p.writeUnexecuted(group, index, refusalPrecedesWrite, "")
+			group.addUnexecuted(group.requests[index].call, ReasonPrecedesWrite)
 		} else if !p.executeRequest(group, &group.requests[index]) {
 			p.open.groups = slices.Delete(p.open.groups, len(p.open.groups)-1, len(p.open.groups))
 			return false
@@ -120,20 +120,19 @@ func (p *pipeline) sealWithin(group *Group, executedCount int) bool {
 	return true
 }
 
-// executeRequest writes the reply of request, or returns false if it must be precomputed.
+// executeRequest gives request its outcome, or returns false if it must be precomputed.
 func (p *pipeline) executeRequest(group *Group, request *request) bool {
 	if request.isUncertain {
-		p.writeRefusal(group, refusalUncertain)
+		group.addFailure(Failure{Call: request.call, Outcome: Uncertain})
 		return true
 	}
-	if group.Stream.isResumable.Load() && group.followsRefusal() {
-		p.writeRefusal(group, refusalOrder)
+	if group.Stream.isResumable.Load() && group.FollowsRefusal() {
+		group.addUnexecuted(request.call, ReasonFollowsRefusal)
 		return true
 	}
 	if request.call.IsWrite() && !p.admitWrite(group, request.call) {
 		group.Stream.RefuseWrites()
-		group.Stream.RecordRefusedWrite()
-		p.writeRefusalOfCall(group, request.call, refusalOvertaken)
+		group.addUnexecuted(request.call, ReasonOvertaken)
 		return true
 	}
 	replyStart := len(group.Replies.Buffer)
@@ -151,13 +150,13 @@ func (p *pipeline) executeRequest(group *Group, request *request) bool {
 		return false
 	case errors.Is(err, command.ErrFenced):
 		group.Stream.RefuseBurst()
-		p.writeRefusal(group, refusalFenced)
+		group.addUnexecuted(request.call, ReasonFenced)
 	case errors.Is(err, errFollowsRejection):
 		group.Stream.RefuseBurst()
-		p.writeRefusal(group, refusalOrder)
+		group.addUnexecuted(request.call, ReasonFollowsRefusal)
 	default:
 		group.Stream.RecordRejection()
-		p.WriteFailure(&group.Replies, group.Stream, request.call, err)
+		group.addFailure(NewFailure(request.call, err))
 	}
 	return true
 }

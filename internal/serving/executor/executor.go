@@ -15,23 +15,21 @@
 // A batch with writes completes when its frame commits. One without completes
 // when all that it saw is committed and the epoch has been confirmed since (C5).
 //
-// A node that cannot execute holds its queue briefly, then refuses it with an
-// error that means "certainly not executed". Only a write whose frame was
-// proposed can end as UNCERTAIN.
+// A node that cannot execute holds its queue briefly, then reports it as
+// NotExecuted. Only a write whose frame was proposed can end as Uncertain. What
+// a client is told of either, and whether it is forwarded, is up to the group's owner.
 package executor
 
 import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/storage"
@@ -39,6 +37,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/model/writeset"
 	"example.com/cascade/internal/serving/command"
 )
@@ -90,8 +89,6 @@ type Options struct {
 	CheckSpace func() error
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
-	// Logger defaults to discarding.
-	Logger *slog.Logger
 }
 
 // limits bounds every wait and every queue of the executor. The queue of groups
@@ -119,9 +116,9 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	holdTimeout:     time.Second,
+	holdTimeout:     timeouts.Default.HoldTimeout,
 	deferredTimeout: 10 * time.Second,
-	commitTimeout:   3 * time.Second,
+	commitTimeout:   timeouts.Default.CommitTimeout,
 	resolveTimeout:  100 * time.Millisecond,
 	overlaySize:     48 << 20,
 	uncommittedSize: 8 << 20,
@@ -142,8 +139,6 @@ type Executor struct {
 	checkSpace func() error
 	limits     limits
 	metrics    *metrics
-	logger     *slog.Logger
-	logLimiter rate.Sometimes
 	monitor    monitor
 
 	// servingEpoch is the epoch that this node executes requests in, or 0. An earlier
@@ -157,10 +152,7 @@ type Executor struct {
 	createdAt     time.Time
 	// hungUpCount counts the streams between RecordHangUp and CloseStream.
 	hungUpCount atomic.Int64
-	// depositionCount counts the epochs that this node has led and that have ended.
-	depositionCount atomic.Uint64
-	// deposedAt is when the last of them ended, or nil.
-	deposedAt atomic.Pointer[time.Time]
+	deposition  atomic.Pointer[Deposition]
 	// delaysLargeRequests is the result of HasLargeRequests.
 	delaysLargeRequests atomic.Bool
 
@@ -176,9 +168,6 @@ type checksumResult struct {
 
 // New returns an Executor. It executes nothing until Run is called.
 func New(options Options) *Executor {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
 	if options.CheckSpace == nil {
 		options.CheckSpace = func() error { return nil }
 	}
@@ -196,8 +185,6 @@ func New(options Options) *Executor {
 		checkSpace:       options.CheckSpace,
 		limits:           limits,
 		metrics:          newMetrics(options.Registerer),
-		logger:           options.Logger,
-		logLimiter:       rate.Sometimes{Interval: time.Second},
 		monitor:          monitor{wake: wakeup.New(), applyRequested: wakeup.New(), primaryChanged: make(chan struct{})},
 		diskReadLimit:    semaphore.NewWeighted(maxDiskReadCount),
 		checksumRequests: make(chan chan<- checksumResult, 1),
@@ -251,14 +238,14 @@ func (e *Executor) Submit(group *Group) {
 	group.firstIndex = group.Stream.submittedCount
 	group.Stream.submittedCount += int64(group.Len())
 	// The rest of a refused pipeline takes no room in the queue, so that its client can soon try again.
-	if group.followsRefusal() {
-		e.refuse(group, e.Progress(), refusalOrder)
+	if group.FollowsRefusal() {
+		group.completeUnexecuted(ReasonFollowsRefusal)
 		return
 	}
 	e.inboxMutex.Lock()
 	if e.isStopped {
 		e.inboxMutex.Unlock()
-		e.refuse(group, e.Progress(), refusalNoPrimary)
+		group.completeUnexecuted(ReasonNoPrimary)
 		return
 	}
 	e.inbox = append(e.inbox, group)
@@ -287,6 +274,12 @@ func (e *Executor) IsServing() bool { return e.servingEpoch.Load() != 0 }
 
 // HasLargeRequests reports whether a large request holds keys, or waits for its turn.
 func (e *Executor) HasLargeRequests() bool { return e.delaysLargeRequests.Load() }
+
+// Deposition is one loss of the primary role.
+type Deposition struct{ At time.Time }
+
+// GetDeposition returns the latest one, or nil. The pointer identifies it.
+func (e *Executor) GetDeposition() *Deposition { return e.deposition.Load() }
 
 // HasServed reports whether IsServing has ever been true.
 func (e *Executor) HasServed() bool { return e.inheritedSequence.Load() != 0 }

@@ -22,14 +22,14 @@ func TestDeposedPrimaryAcknowledgesNothing(t *testing.T) {
 		read := f.newClient().submit("GET {a}")
 		f.Depose()
 		f.advanceClock(defaultLimits.resolveTimeout)
-		write.expectReplies("-UNCERTAIN")
+		write.expectReplies("-uncertain")
 		read.expectNoReply()
 
 		// The successor's commit passes the same sequences, in what may be another history.
 		f.Follow(2, "other")
 		f.Confirm()
-		mixed.expectReplies("-UNAVAILABLE", "-UNCERTAIN", "-UNCERTAIN")
-		read.expectReplies(movedToOther)
+		mixed.expectReplies("-precedes_write", "-uncertain", "-uncertain")
+		read.expectReplies("-other_primary")
 	})
 }
 
@@ -43,8 +43,8 @@ func TestCommittedHistoryResolvesWritesInFlight(t *testing.T) {
 		kept.expectNoReply()
 		f.Apply()
 		kept.expectReplies("1", "1")
-		unconfirmed.expectReplies(movedToOther)
-		discarded.expectReplies(movedToOther)
+		unconfirmed.expectReplies("-other_primary")
+		discarded.expectReplies("-other_primary")
 	})
 }
 
@@ -91,8 +91,8 @@ func TestUnproposedWriteIsRedirected(t *testing.T) {
 		proposed, unproposed := f.newClient().submit("INCR {a}"), f.newClient().submit("INCR {a}")
 		f.Follow(2, "other")
 		f.advanceClock(defaultLimits.resolveTimeout)
-		proposed.expectReplies("-UNCERTAIN")
-		unproposed.expectReplies(movedToOther)
+		proposed.expectReplies("-uncertain")
+		unproposed.expectReplies("-other_primary")
 	})
 }
 
@@ -102,7 +102,7 @@ func TestPartlyProposedGroupDoesNotRunTwice(t *testing.T) {
 		group := f.newClient().submit(requests[0], requests[1], "INCR {a}count")
 		f.Follow(2, "other")
 		f.Apply()
-		group.expectReplies("-UNCERTAIN", "-UNCERTAIN", movedToOther)
+		group.expectReplies("-uncertain", "-uncertain", "-no_primary")
 	})
 }
 
@@ -117,7 +117,7 @@ func TestSwitchoverFailsNoWrite(t *testing.T) {
 		inFlight.expectReplies("OK")
 		held.expectNoReply()
 		f.Follow(2, "other")
-		held.expectReplies(movedToOther)
+		held.expectReplies("-other_primary")
 	})
 }
 
@@ -163,8 +163,8 @@ func TestVoterHoldsRequestsDuringFailover(t *testing.T) {
 		expected string
 	}{
 		{"promoted", func(f *fixture) { f.Promote(3) }, "1"},
-		{"other voter promoted", func(f *fixture) { f.Follow(3, "other") }, movedToOther},
-		{"only this voter lost the primary", func(f *fixture) { f.advanceClock(defaultLimits.holdTimeout) }, "-MOVED 15495 old:6379"},
+		{"other voter promoted", func(f *fixture) { f.Follow(3, "other") }, "-other_primary"},
+		{"only this voter lost the primary", func(f *fixture) { f.advanceClock(defaultLimits.holdTimeout) }, "-no_primary"},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -188,10 +188,10 @@ func TestBlockedPrimaryRefusesRequests(t *testing.T) {
 		f.advanceClock(defaultLimits.holdTimeout)
 		late := f.newClient().submit("INCR {a}")
 		f.advanceClock(defaultLimits.holdTimeout)
-		late.expectReplies("-TRYAGAIN The shard has no primary")
+		late.expectReplies("-no_primary")
 		inFlight.expectNoReply()
 		f.advanceClock(defaultLimits.commitTimeout)
-		inFlight.expectReplies("-UNCERTAIN", "-TRYAGAIN The shard has no primary")
+		inFlight.expectReplies("-uncertain", "-no_primary")
 
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
 		f.newClient().submit("GET {a}").expectReplies("1")
@@ -207,11 +207,11 @@ func TestRefusalExtendsToRequestsAlreadySent(t *testing.T) {
 		f.advanceClock(defaultLimits.holdTimeout / 2)
 		second, unrelated := c.submit("SET {a} second"), f.newClient().submit("SET {a}other 1")
 		f.advanceClock(defaultLimits.holdTimeout / 2)
-		first.expectReplies("-TRYAGAIN The shard has no primary")
+		first.expectReplies("-no_primary")
 
 		// Had the second write run now, the client's retry of the first would overwrite it.
 		f.Promote(2)
-		second.expectReplies("-TRYAGAIN")
+		second.expectReplies("-follows_refusal")
 		unrelated.expectReplies("OK")
 		c.submit("SET {a} first", "SET {a} second", "GET {a}").expectReplies("OK", "OK", "second")
 	})
@@ -228,7 +228,7 @@ func TestBacklogStopsExecution(t *testing.T) {
 			f.Commit()
 			shed := f.newClient().submit("INCR {a}count")
 			f.advanceClock(defaultLimits.holdTimeout)
-			shed.expectReplies("-TRYAGAIN")
+			shed.expectReplies("-overload")
 
 			delayed := f.newClient().submit("INCR {a}count", "STRLEN {a}")
 			f.Apply()
@@ -256,9 +256,9 @@ func TestStopCompletesEveryGroup(t *testing.T) {
 		if err := f.stop(); err != nil {
 			f.t.Fatal(err)
 		}
-		write.expectReplies("-UNCERTAIN")
-		read.expectReplies("-TRYAGAIN The shard has no primary")
-		f.newClient().submit("SET {a} 2").expectReplies("-TRYAGAIN The shard has no primary")
+		write.expectReplies("-uncertain")
+		read.expectReplies("-no_primary")
+		f.newClient().submit("SET {a} 2").expectReplies("-no_primary")
 	})
 }
 
@@ -266,7 +266,7 @@ func TestReplicatorFailureEndsRun(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		failure := errors.New("injected failure")
 		f.SetBehavior(executortest.Behavior{Err: failure})
-		f.newClient().submit("SET {a} 1").expectReplies("-UNCERTAIN")
+		f.newClient().submit("SET {a} 1").expectReplies("-uncertain")
 		if err := f.stop(); !errors.Is(err, failure) {
 			f.t.Errorf("Run() = %v, expected %v", err, failure)
 		}

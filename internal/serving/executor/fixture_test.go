@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,9 +18,6 @@ import (
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
-
-// Every key of the tests has the hash tag {a}.
-const movedToOther = "-MOVED 15495 other:6379"
 
 // fixture runs an Executor on a synctest clock, so that a test can assert that a
 // reply has not been released.
@@ -86,12 +85,7 @@ type client struct {
 
 func (f *fixture) newClient() *client {
 	c := &client{fixture: f}
-	c.stream.FindAddress = func(nodeID string) string {
-		if nodeID == executortest.NodeID {
-			return ""
-		}
-		return nodeID + ":6379"
-	}
+	c.stream.KnowsPeer = func(nodeID string) bool { return nodeID != executortest.NodeID }
 	return c
 }
 
@@ -104,7 +98,13 @@ type testGroup struct {
 func (c *client) newGroup() *testGroup {
 	group := &testGroup{t: c.t}
 	group.Stream, group.Memory.Account = &c.stream, c.budget.NewAccount()
-	group.OnComplete = func() { group.completionCount.Add(1) }
+	group.OnComplete = func() {
+		if len(group.Failures) > 0 && group.Failures[0].Reason == ReasonOtherPrimary {
+			c.stream.RefuseBurst()
+			c.stream.EndSuspension()
+		}
+		group.completionCount.Add(1)
+	}
 	return group
 }
 
@@ -146,7 +146,7 @@ func (c *client) submitGroup(group *testGroup) *testGroup {
 
 func (c *client) submit(requests ...string) *testGroup { return c.submitGroup(c.prefetch(requests...)) }
 
-// getReplies returns nil unless the group is complete.
+// getReplies returns nil unless the group is complete. A failure reads "-uncertain", or "-" and its reason and error.
 func (g *testGroup) getReplies() (replies []string) {
 	synctest.Wait()
 	switch count := g.completionCount.Load(); {
@@ -155,7 +155,15 @@ func (g *testGroup) getReplies() (replies []string) {
 	case count > 1:
 		g.t.Fatalf("completion_count=%d, expected at most 1", count)
 	}
-	for input := bufio.NewReader(bytes.NewReader(g.Replies.Buffer)); ; {
+	encoded := slices.Clone(g.Replies.Buffer)
+	for _, failure := range slices.Backward(g.Failures) {
+		line := fmt.Sprintf("-%s %v\r\n", failure.Reason, failure.Err)
+		if failure.Outcome == Uncertain {
+			line = "-uncertain\r\n"
+		}
+		encoded = slices.Insert(encoded, failure.ReplyOffset, []byte(line)...)
+	}
+	for input := bufio.NewReader(bytes.NewReader(encoded)); ; {
 		reply, err := executortest.ReadReply(input)
 		if err != nil {
 			return replies

@@ -145,7 +145,7 @@ func TestCommittedReadWaitsForConfirmation(t *testing.T) {
 		read = f.newClient().submitCommittedRead("HGETALL {a}")
 		f.Follow(2, "other")
 		f.Confirm()
-		read.expectReplies(movedToOther)
+		read.expectReplies("-other_primary")
 	})
 }
 
@@ -185,7 +185,7 @@ func TestFailedRequestLeavesNoWrite(t *testing.T) {
 	runOnPrimary(t, func(f *fixture) {
 		replies := f.execute("SET {a} kept", "MULTI", "SET {a} undone", "HSET {a}hash field undone", "GET "+executortest.UnreadableKey, "EXEC",
 			"GET {a}", "EXISTS {a}hash", "WITHGTID {a} SET {a} next")
-		executortest.CheckReplies(t, replies, "OK", "-UNCERTAIN cause=ioerr", "kept", "0", "[OK 0:1:3]")
+		executortest.CheckReplies(t, replies, "OK", "-storage", "kept", "0", "[OK 0:1:3]")
 	})
 }
 

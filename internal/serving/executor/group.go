@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"iter"
 	"time"
 
 	"example.com/cascade/internal/base/memorybudget"
@@ -33,18 +34,16 @@ const (
 // belongs to the executor.
 type Group struct {
 	Stream *Stream
-	// Replies receives one reply for each request, in order.
-	Replies resp.Writer
+	// Replies receives the reply of each Committed request, and Failures describes the others. Both are in order.
+	Replies  resp.Writer
+	Failures []Failure
 	// Memory covers the requests, the prefetched values and the replies. The
 	// owner releases it.
 	Memory memorybudget.Reservation
-	// OnComplete is called once Replies may be sent. It must not block.
+	// OnComplete is called once each request has its outcome, and replies may be sent. It must not block.
 	OnComplete func()
 	// OnDelay, if set, is called when the group begins to wait for large requests, which can take seconds. It must not block.
 	OnDelay func()
-	// Forward, if set, is offered a group that would be redirected, in the order of the stream. It
-	// must not block. If it returns true, it has the group executed elsewhere and then calls FinishForwarding.
-	Forward func() bool
 
 	requests    []request
 	requestSize int
@@ -96,6 +95,23 @@ type request struct {
 // Len returns the number of requests.
 func (g *Group) Len() int { return len(g.requests) }
 
+// Calls returns the requests in order.
+func (g *Group) Calls() iter.Seq[*command.Call] {
+	return func(yield func(*command.Call) bool) {
+		for _, request := range g.requests {
+			if !yield(request.call) {
+				return
+			}
+		}
+	}
+}
+
+// HasPayment reports whether some request is a TRANSFER, or a transaction with one.
+func (g *Group) HasPayment() bool { return g.hasPayment }
+
+// GetBurst returns the index of the stream's burst in which the group was submitted.
+func (g *Group) GetBurst() uint64 { return g.burst }
+
 // IsFull reports whether the group should be submitted before another request is added.
 func (g *Group) IsFull() bool {
 	return len(g.requests) >= maxGroupRequests || g.getSize() >= maxGroupSize || g.argumentCount >= maxGroupCost || g.mayBeLarge
@@ -105,7 +121,8 @@ func (g *Group) getCost() int { return g.argumentCount + (g.argumentSize+g.value
 
 func (g *Group) isExpensive() bool { return g.mayBeLarge || g.getCost() >= minExpensiveCost }
 
-func (g *Group) isLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
+// IsLarge reports whether the group would delay others that wait behind it.
+func (g *Group) IsLarge() bool { return g.needsPrecomputation || g.getCost() >= minLargeCost }
 
 func (g *Group) hasWaitedForKeys() bool {
 	return g.checkedGeneration != 0 && g.hasConflict && !g.isExpensive()
@@ -117,11 +134,11 @@ func (g *Group) IsLargeWrite() bool {
 }
 
 func (g *Group) needsPacing() bool {
-	return g.isLarge() && (g.needsPrecomputation || g.argumentCount >= minLargeCost || max(g.argumentSize, g.valueSize) > maxUnpacedSize)
+	return g.IsLarge() && (g.needsPrecomputation || g.argumentCount >= minLargeCost || max(g.argumentSize, g.valueSize) > maxUnpacedSize)
 }
 
-// followsRefusal reports whether the client sent the group before it could see an earlier refusal.
-func (g *Group) followsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst.Load() }
+// FollowsRefusal reports whether the client sent the group before it could see an earlier refusal.
+func (g *Group) FollowsRefusal() bool { return g.burst < g.Stream.firstAcceptedBurst.Load() }
 
 // addCost accounts for call, which is about to be appended.
 func (g *Group) addCost(call *command.Call) {
@@ -140,7 +157,7 @@ func (g *Group) addCost(call *command.Call) {
 // IsCommittedRead reports whether the group was filled by AddCommittedRead.
 func (g *Group) IsCommittedRead() bool { return g.readEpoch != 0 }
 
-// Reset empties the group for reuse. It changes no exported field except Replies.
+// Reset empties the group for reuse. It changes no exported field except Replies and Failures.
 func (g *Group) Reset() {
 	for _, request := range g.requests {
 		request.call.Reset()
@@ -150,6 +167,7 @@ func (g *Group) Reset() {
 		g.prefetched, g.batchKeys = nil, nil
 	}
 	g.clearPrefetched()
+	g.Failures = nil
 	g.requests, g.Replies.Buffer = g.requests[:0], recycleBuffer(g.Replies.Buffer)
 	g.requestSize, g.readEpoch, g.argumentCount, g.argumentSize, g.checkedGeneration = 0, 0, 0, 0, 0
 	g.hasPayment, g.mayBeLarge, g.needsPrecomputation, g.precomputation = false, false, false, nil

@@ -28,7 +28,7 @@ func TestOnlyOvertakenWriteIsRefusedAfterHangUp(t *testing.T) {
 		late := f.submitAndHangUp("INCR {a}earlier", "INCR {a}earlier", "TRANSFER {a}p1 {a}from {a}to 1", "SET {a}key late", "SET {a}next 1")
 		f.newClient().submit("TRANSFER {a}p2 {a}from {a}to 1", "SET {a}key later")
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		late.expectReplies("2", "3", "[ok 0:1:9]", "-UNAVAILABLE", "-TRYAGAIN")
+		late.expectReplies("2", "3", "[ok 0:1:9]", "-overtaken", "-follows_refusal")
 		f.newClient().submit("MGET {a}key {a}next").expectReplies("[later nil]")
 	})
 }
@@ -41,13 +41,13 @@ func TestAbandonedPaymentDoesNotPayAfterItsRetryGotDiskFull(t *testing.T) {
 		retry := f.newClient().submit(payment)
 		f.executor.checkSpace = func() error { return nil }
 		f.SetBehavior(executortest.Behavior{IsAutomatic: true})
-		retry.expectReplies("-UNCERTAIN cause=diskfull")
-		late.expectReplies("-UNCERTAIN an earlier attempt of the client library may have been executed: The client has closed its connection")
+		retry.expectReplies("-disk_full")
+		late.expectReplies("-overtaken")
 	})
 }
 
 func TestWriteAfterHangUpIsRefusedOnlyIfItOverwrites(t *testing.T) {
-	const refusal = "-UNAVAILABLE"
+	const refusal = "-overtaken"
 	for _, test := range []struct{ late, later, expected string }{
 		{"MULTI;TRANSFER {a}p1 {a}from {a}to 1;GET {a}to;EXEC", "TRANSFER {a}p2 {a}from {a}to 1", "[[ok 0:1:6] 2]"},
 		{"MULTI;TRANSFER {a}p1 {a}from {a}to 1;SET {a}to 0;EXEC", "TRANSFER {a}p2 {a}from {a}to 1", refusal},

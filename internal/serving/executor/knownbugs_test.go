@@ -26,5 +26,5 @@ func TestWriteOfHalfClosedConnectionSucceeds(t *testing.T) {
 		t.Fatalf("a write without contention got reply=%q", reply)
 	}
 	reply := sendWriteBeside("SET {a}key 2")
-	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-UNAVAILABLE"), "reply=%q, expected OK", reply)
+	knownissuetest.ExpectFailure(t, strings.HasPrefix(reply, "-overtaken"), "reply=%q, expected OK", reply)
 }

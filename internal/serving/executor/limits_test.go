@@ -8,9 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor/executortest"
 )
 
@@ -37,7 +35,7 @@ func TestSlowCommandsLinkedToPaymentAreRefused(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		group.expectReplies("-UNCERTAIN cause=oom this attempt did nothing, and another may execute; send the request again unchanged: its commands delay other clients")
+		group.expectReplies("-limit its commands delay other clients")
 	})
 }
 
@@ -76,7 +74,7 @@ func TestNoFrameExceedsThePayloadLimit(t *testing.T) {
 	limits.payloadSize = 1000
 	runWithLimits(t, limits, func(f *fixture) {
 		value := strings.Repeat("v", 600)
-		executortest.CheckReplies(t, f.execute("SET {a}1 "+value, "SET {a}2 "+value, "EXISTS {a}1 {a}2"), "OK", "-UNCERTAIN cause=oom", "1")
+		executortest.CheckReplies(t, f.execute("SET {a}1 "+value, "SET {a}2 "+value, "EXISTS {a}1 {a}2"), "OK", "-limit", "1")
 	})
 }
 
@@ -100,12 +98,4 @@ func TestRepeatedScanWaitsForLargeWrite(t *testing.T) {
 		f.Confirm()
 		scan.expectReplies("[0 [{a}]]")
 	})
-}
-
-func TestRefusalOfCollidingKeyNamesItsCause(t *testing.T) {
-	var replies resp.Writer
-	New(Options{}).WriteFailure(&replies, new(Stream), new(command.Call), fmt.Errorf("read key: %w", storage.ErrHashCollisions))
-	if !strings.Contains(string(replies.Buffer), "use another key") {
-		t.Errorf("reply=%q", replies.Buffer)
-	}
 }

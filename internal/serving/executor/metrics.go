@@ -9,7 +9,6 @@ import (
 
 // metrics are updated per batch, never per successful request.
 type metrics struct {
-	refusals                             *prometheus.CounterVec
 	prefetchMisses, precomputations      prometheus.Counter
 	overlaySize                          prometheus.Gauge
 	frameTransactions                    prometheus.Histogram
@@ -24,9 +23,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16)})
 	}
 	return &metrics{
-		refusals: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "cascade_requests_refused_total",
-			Help: "Requests that were redirected or refused, or whose outcome is unknown."}, []string{"reason"}),
 		prefetchMisses: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_executor_prefetch_misses_total",
 			Help: "Keys that the executor's goroutine had to read from storage itself."}),

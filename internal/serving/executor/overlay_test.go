@@ -154,7 +154,7 @@ func TestDeposedPrimaryRedirectsWithoutWaitingForTheDisk(t *testing.T) {
 		f.Engine.ReadDelay = time.Minute
 		group := f.newClient().submit(listPayments(1)...)
 		f.Update(func(progress *shard.Progress) { progress.LeaderEpoch, progress.Primary = 0, "successor" })
-		group.expectReplies("-MOVED")
+		group.expectReplies("-other_primary")
 		time.Sleep(4 * f.Engine.ReadDelay)
 	})
 }

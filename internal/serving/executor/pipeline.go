@@ -130,8 +130,7 @@ func (p *pipeline) receive() {
 		p.release(finalProgress)
 	}
 	if p.abandonEpoch(); p.epoch != 0 {
-		p.deposedAt.Store(new(p.now))
-		p.depositionCount.Add(1)
+		p.deposition.Store(&Deposition{At: p.now})
 	}
 	p.epoch, p.recentWrites = progress.LeaderEpoch, recentWrites{startedAt: p.now}
 }

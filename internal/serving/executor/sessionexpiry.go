@@ -31,12 +31,12 @@ func (e *Executor) expireSessions(ctx context.Context) {
 func (e *Executor) executeOwnCall(call *command.Call) bool {
 	const budgetSize = 1 << 20
 	completed := wakeup.New()
-	group := &Group{Stream: &Stream{FindAddress: func(string) string { return "" }}, OnComplete: completed.Notify}
+	group := &Group{Stream: &Stream{KnowsPeer: func(string) bool { return false }}, OnComplete: completed.Notify}
 	group.Memory.Account = memorybudget.NewBudget(budgetSize).NewAccount()
 	if _, err := e.Add(group, call); err != nil {
 		return false
 	}
 	e.Submit(group)
 	<-completed
-	return group.Replies.Buffer[0] != '-'
+	return len(group.Failures) == 0 && group.Replies.Buffer[0] != '-'
 }

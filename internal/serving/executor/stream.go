@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/serving/command"
 )
 
 // Stream is the executor's view of one client connection.
@@ -15,23 +14,16 @@ import (
 // order across a retry, a refusal extends to every later request that the
 // client is known to have sent before it could see the refusal.
 type Stream struct {
-	// FindAddress returns the client address of another node of the shard, or "".
-	FindAddress func(nodeID string) string
-	// GetOwnAddress, if set, returns the client address of this node.
-	GetOwnAddress func() string
+	// KnowsPeer reports whether nodeID is another node, to which the owner can forward or redirect requests.
+	KnowsPeer func(nodeID string) bool
 
 	burst, firstAcceptedBurst, firstWritableBurst atomic.Uint64
-	forwardedCount                                atomic.Int32
+	// suspensionCount counts the groups between ReasonOtherPrimary and EndSuspension.
+	suspensionCount atomic.Int32
 	// isResumable is set by Resume.
 	isResumable atomic.Bool
-	// hasRefusedWrite is set by RecordRefusedWrite.
-	hasRefusedWrite atomic.Bool
 	// isRefusalPartial is what mayHaveUnreadInput was at the last RefuseBurst.
 	mayHaveUnreadInput, isRefusalPartial atomic.Bool
-	// outageCount counts the bursts that were refused for lack of a primary.
-	outageCount atomic.Uint64
-	// refusedDeposition is Executor.depositionCount at the last RecordRefusal, or 0.
-	refusedDeposition atomic.Uint64
 	// lastProposedIndex is the index of the last write that may have committed although an earlier request is unanswered.
 	lastProposedIndex atomic.Int64
 	// hungUpAt is nil until Executor.RecordHangUp.
@@ -67,19 +59,6 @@ func (s *Stream) RefuseBurst() {
 	raiseTo(&s.firstAcceptedBurst, s.burst.Load()+1)
 }
 
-// RecordRefusedWrite must precede the reply to a write that the client may send again, to any node.
-func (s *Stream) RecordRefusedWrite() { s.hasRefusedWrite.Store(true) }
-
-// RecordRefusedCall must precede a reply that says that call was not executed.
-func (s *Stream) RecordRefusedCall(call *command.Call) {
-	if call.RecordRefusal(); call.IsWrite() {
-		s.RecordRefusedWrite()
-	}
-}
-
-// HasRefusedWrite reports whether RecordRefusedWrite was ever called. A replica's data may then lack a write that precedes the stream's reads.
-func (s *Stream) HasRefusedWrite() bool { return s.hasRefusedWrite.Load() }
-
 // SetAwaitingInput records whether the connection has submitted all that it has received, and waits for more.
 func (s *Stream) SetAwaitingInput(isAwaiting bool) { s.mayHaveUnreadInput.Store(!isAwaiting) }
 
@@ -94,17 +73,21 @@ func (s *Stream) RecordRejection() {
 	}
 }
 
-// RefuseWrites keeps the rest of the burst from writing, and from being forwarded.
+// RefuseWrites keeps the rest of the burst from writing, on any node.
 func (s *Stream) RefuseWrites() { raiseTo(&s.firstWritableBurst, s.burst.Load()+1) }
 
 // IsRefusing reports whether the next request will be refused because an earlier one was.
 func (s *Stream) IsRefusing() bool { return s.burst.Load() < s.firstAcceptedBurst.Load() }
 
-// shouldRedirectToSelf is true for every second burst that is refused for lack of a primary.
-func (s *Stream) shouldRedirectToSelf() bool {
-	count := s.outageCount.Load()
-	return count > 0 && count%2 == 0 && s.GetOwnAddress != nil
-}
+// IsRefusalPartial reports whether the connection had unread input at the last RefuseBurst. That input may still execute.
+func (s *Stream) IsRefusalPartial() bool { return s.isRefusalPartial.Load() }
+
+// IsSuspended reports whether a group with ReasonOtherPrimary is unanswered. Until it is,
+// later groups are not executed here, even if the node has become the primary again.
+func (s *Stream) IsSuspended() bool { return s.suspensionCount.Load() > 0 }
+
+// EndSuspension follows a group with ReasonOtherPrimary, once another node has answered it or RefuseBurst has been called.
+func (s *Stream) EndSuspension() { s.suspensionCount.Add(-1) }
 
 // raiseTo never lowers target, which both the connection and the executor's goroutine raise.
 func raiseTo(target *atomic.Uint64, value uint64) {

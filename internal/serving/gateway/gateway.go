@@ -28,13 +28,14 @@ import (
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
 )
 
+// DefaultRequestTimeout is the default of Options.RequestTimeout.
+var DefaultRequestTimeout = timeouts.Default.ForwardTimeout
+
 const (
-	// DefaultRequestTimeout is below the shortest default timeout of a library, 2 s.
-	// A library that times out sends its request again, as a new one.
-	DefaultRequestTimeout = 1750 * time.Millisecond
 	// DefaultBufferSize is the default of Options.BufferSize.
 	DefaultBufferSize = 256 << 20
 	// DefaultMaxConnections is the default of Options.MaxConnections.

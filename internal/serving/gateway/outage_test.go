@@ -85,7 +85,8 @@ func TestAbandonedWriteNeverExecutes(t *testing.T) {
 		waiting.expectReplies("SET a 0", "+OK")
 		f.startOutage()
 		waiting.expectReplies("SET a timed-out",
-			`-UNAVAILABLE the request was not executed: no primary of shard=1 answered within timeout=1.75s; last error: address="voter1:2": TRYAGAIN`)
+			`-UNCERTAIN an earlier attempt of the client library may have been executed: this attempt was not executed: `+
+				`no primary of shard=1 answered within timeout=1.75s; last error: address="voter1:2": TRYAGAIN`)
 		departing := f.connect().send("SET a disconnected")
 		time.Sleep(closedInputTimeout)
 		departing.socket.Close()
@@ -111,7 +112,7 @@ func TestOutageUnderMemoryPressureAnswersEveryRequest(t *testing.T) {
 				_ = client.socket.SetDeadline(time.Now().Add(libraryTimeout))
 				clients.Go(func() {
 					replies := client.send(requests).readReplies(testCase.requestCount)
-					if count := strings.Count(replies, "the request was not executed"); count != testCase.requestCount {
+					if count := strings.Count(replies, "this attempt was not executed"); count != testCase.requestCount {
 						f.t.Errorf("%+v: refusal_count=%d; the replies end with %q", testCase, count, replies[max(0, len(replies)-80):])
 					}
 					if strings.Contains(replies, "-CLUSTERDOWN") {

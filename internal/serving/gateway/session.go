@@ -169,7 +169,7 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
-	added.mayBeResent = added.IsWrite && added.IsIdempotent
+	added.mayBeResent = call.MayBeResent()
 	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
 	added.isDataRead = !added.IsWrite

@@ -9,22 +9,26 @@ import (
 // This file is the sender's side of CASCADE.DEADLINE, which package command describes.
 
 const (
-	// An attempt of a write may execute until its lease ends. A large one may wait for its turn on the node.
+	// An attempt of a write may execute until its lease ends.
 	smallWriteLease = 500 * time.Millisecond
-	largeWriteLease = DefaultResponseTimeout
-	// MaxWriteLease bounds a lease, which grows whenever the node refuses the write after its end.
-	MaxWriteLease = 2 * largeWriteLease
 	// After a slow reply, leases last at least latencyFactor times as long as it took, for latencyLifetime.
 	latencyFactor   = 4
 	latencyLifetime = 10 * time.Second
-	// An attempt that takes longer than maxLinkLatency has waited on the node, which says nothing about the next.
-	maxLinkLatency = largeWriteLease / latencyFactor
 	// A node's clock may be slower than this one by one part in driftDivisor.
 	driftDivisor = 1000
 	// maxClockAge bounds the part of a lease that the allowance for drift takes.
 	maxClockAge = time.Minute
 	// Writes share one CASCADE.DEADLINE if it shortens their leases by at most one part in leaseSlackDivisor.
 	leaseSlackDivisor = 8
+)
+
+var (
+	// largeWriteLease lets a large write wait for its turn on the node.
+	largeWriteLease = DefaultResponseTimeout
+	// MaxWriteLease bounds a lease, which grows whenever the node refuses the write after its end.
+	MaxWriteLease = 2 * largeWriteLease
+	// An attempt that takes longer than maxLinkLatency has waited on the node, which says nothing about the next.
+	maxLinkLatency = largeWriteLease / latencyFactor
 )
 
 // leaseFloor keeps the leases of a shard's streams above its recent latency. It is safe for concurrent use.

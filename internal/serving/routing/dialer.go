@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/model/timeouts"
 )
 
-const (
-	// DefaultResponseTimeout is the default of Dialer.ResponseTimeout.
-	DefaultResponseTimeout = 5 * time.Second
-	// DialTimeout limits the TCP and TLS handshakes.
-	DialTimeout = 2 * time.Second
-)
+// DefaultResponseTimeout is the default of Dialer.ResponseTimeout.
+var DefaultResponseTimeout = timeouts.Default.ResponseTimeout
+
+// DialTimeout limits the TCP and TLS handshakes.
+const DialTimeout = 2 * time.Second
 
 // Identity is what AUTH and HELLO establish for a connection.
 type Identity struct {

@@ -51,7 +51,7 @@ func runCluster(c *connection, operands [][]byte) {
 		c.replies.WriteBulkString(formatNodeID(c.server.options.NodeID))
 	case writeTopology == nil || len(operands) != 1:
 		writeSubcommandError(&c.replies, "cluster", operands[0])
-	case topology.checkRoutes(&c.replies, routes):
+	case c.server.checkRoutes(&c.replies, routes):
 		// Clients take an empty list for the truth, whereas an error makes them ask another node.
 		if shards := topology.listShards(routes, c.session.Name, c.socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
 			writeTopology(topology, &c.replies, shards)
@@ -133,7 +133,7 @@ func (t *topologyView) writeClusterInfo(replies *resp.Writer, shards []shardView
 // address, [[address, role, region], ...]] with every node that is not drained.
 func runRoute(c *connection, operands [][]byte) {
 	routes := c.server.options.Routes()
-	if !c.server.topology.checkRoutes(&c.replies, routes) {
+	if !c.server.checkRoutes(&c.replies, routes) {
 		return
 	}
 	shard, ok := resp.ParseInteger(operands[0])

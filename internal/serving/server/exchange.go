@@ -12,8 +12,9 @@ import (
 // exchange is a group on its way through the executor, in its connection's queue.
 type exchange struct {
 	executor.Group
-	output *output
-	next   *exchange
+	output  *output
+	refuser *refuser
+	next    *exchange
 	// forwardQueue is nil unless the group may be forwarded, with identity.
 	forwardQueue *forwardQueue
 	identity     routing.Identity
@@ -34,13 +35,10 @@ func newExchange(p *pipeline) *exchange {
 	x, ok := exchangePool.Get().(*exchange)
 	if !ok {
 		x = new(exchange)
-		x.OnComplete, x.OnDelay = x.complete, x.markDelayed
-		x.Forward = func() bool {
-			return x.forwardQueue != nil && x.forwardQueue.tryForward(x)
-		}
+		x.OnComplete, x.OnDelay = x.handleOutcomes, x.markDelayed
 	}
 	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
-	if p.session.mayForward() {
+	if x.refuser = &p.refuser; p.session.mayForward() {
 		x.forwardQueue, x.identity = &p.forwardQueue, p.session.getIdentity()
 	}
 	return x
@@ -70,6 +68,24 @@ func (x *exchange) markDelayed() {
 	}
 }
 
+// handleOutcomes implements executor.Group.OnComplete.
+func (x *exchange) handleOutcomes() {
+	if len(x.Failures) == 0 {
+		x.complete()
+		return
+	}
+	if x.Failures[0].Reason == executor.ReasonOtherPrimary {
+		if x.forwardQueue != nil && x.forwardQueue.tryForward(x) {
+			return
+		}
+		x.Stream.RefuseBurst()
+		x.Stream.EndSuspension()
+	}
+	x.refuser.insertReplies(&x.Group)
+	x.complete()
+}
+
+// complete follows the last reply of x.
 func (x *exchange) complete() {
 	if x.class.addPending(-x.classSize); x.delayedSize > 0 {
 		x.class.delayedSize.Add(int64(-x.delayedSize))
@@ -85,6 +101,6 @@ func (x *exchange) recycle() {
 	x.Reset()
 	x.isComplete.Store(false)
 	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, eventloop.RecycleBuffer(x.trailer)
-	x.forwardQueue, x.identity = nil, routing.Identity{}
+	x.refuser, x.forwardQueue, x.identity = nil, nil, routing.Identity{}
 	exchangePool.Put(x)
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -20,8 +21,6 @@ const (
 	redirectDelay    = 2 * time.Second
 	redirectInterval = 50 * time.Millisecond
 	forwardingPeriod = time.Minute
-	// electionWait is how long the executor holds requests for a successor.
-	electionWait = time.Second
 	// forwardingIdleTime without a request means that all clients have left.
 	forwardingIdleTime = 200 * time.Millisecond
 )
@@ -59,9 +58,9 @@ func newForwarder(server *Server) *forwarder {
 	}
 }
 
-// tryRedirect reports whether the caller's connection is the next to get MOVED.
+// tryRedirect reports whether the caller's connection is the next to get MOVED. The node must have been deposed.
 func (f *forwarder) tryRedirect() bool {
-	deposedAt := f.options.Executor.GetDepositionTime()
+	deposedAt := f.options.Executor.GetDeposition().At
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
@@ -153,7 +152,7 @@ func (s *Server) WaitForRedirects(ctx context.Context) {
 		return
 	}
 	if progress := s.executor.Progress(); progress.PrimaryLost {
-		election, cancel := context.WithTimeout(ctx, electionWait)
+		election, cancel := context.WithTimeout(ctx, timeouts.Default.HoldTimeout)
 		defer cancel()
 		s.executor.WaitForPrimary(election, progress.PrimaryEpoch)
 	}

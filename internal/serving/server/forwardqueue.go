@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/model/timeouts"
+	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/routing"
 )
 
-const (
-	// forwardTimeout ends the wait for the new primary before a client library would re-send the request.
-	forwardTimeout = 1750 * time.Millisecond
-	// A request that has waited for earlier ones for maxForwardDelay is redirected, so that
-	// a slow pipeline does not run into forwardTimeout while the new primary answers.
-	maxForwardDelay = 500 * time.Millisecond
-)
+var forwardTimeout = timeouts.Default.ForwardTimeout
+
+// A request that has waited for earlier ones for maxForwardDelay is redirected, so that
+// a slow pipeline does not run into forwardTimeout while the new primary answers.
+const maxForwardDelay = 500 * time.Millisecond
 
 // forwardQueue holds one connection's forwarded requests in order. It is safe for concurrent use.
 type forwardQueue struct {
@@ -36,9 +37,8 @@ type forwardQueue struct {
 
 type forwardedRequest struct {
 	routing.Request
-	// index is the request's position in exchange.
 	exchange  *exchange
-	index     int
+	call      *command.Call
 	stream    *routing.Stream
 	queuedAt  time.Time
 	isPayment bool
@@ -53,11 +53,11 @@ type forwardedRequest struct {
 // isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
 func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r.RecordsReply }
 
-// tryForward implements executor.Group.Forward.
+// tryForward takes a group with executor.ReasonOtherPrimary, in the order of its stream. If it returns true, it completes x later.
 func (q *forwardQueue) tryForward(x *exchange) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || q.forwarder.options.Executor.HasRefused(x.Stream) {
+	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || !x.refuser.mayForward() {
 		return false
 	}
 	hasTransaction := false
@@ -72,14 +72,13 @@ func (q *forwardQueue) tryForward(x *exchange) bool {
 		return false
 	}
 	q.forwarder.metrics.forwardedRequests.Add(float64(x.Len()))
-	x.Replies.Buffer = x.Replies.Buffer[:0] // It may have been executed in a frame that was discarded.
 	stream := q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: x.HasPayment(), isLarge: x.IsLarge()})
-	now, firstIndex := time.Now(), len(q.requests)
-	if q.forwarder.addUnanswered(1); firstIndex == 0 {
+	now := time.Now()
+	if q.forwarder.addUnanswered(1); len(q.requests) == 0 {
 		q.batch = new(routing.Batch)
 	}
 	for call := range x.Calls() {
-		request := &forwardedRequest{exchange: x, index: len(q.requests) - firstIndex, stream: stream, queuedAt: now}
+		request := &forwardedRequest{exchange: x, call: call, stream: stream, queuedAt: now}
 		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
 		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 		request.outlivesInput = request.isPayment || !call.MayOverwrite()
@@ -213,7 +212,8 @@ func (q *forwardQueue) deliverReplies() {
 		q.requests[0], q.requests = nil, q.requests[1:]
 		if q.writeReply(request); request.timer != nil {
 			request.timer.Stop()
-			request.exchange.FinishForwarding()
+			request.exchange.Stream.EndSuspension()
+			request.exchange.complete()
 			q.forwarder.addUnanswered(-1)
 		}
 	}
@@ -222,13 +222,13 @@ func (q *forwardQueue) deliverReplies() {
 func (q *forwardQueue) writeReply(request *forwardedRequest) {
 	x := request.exchange
 	if request.Reply == nil {
-		q.forwarder.options.Executor.WriteUnforwarded(&x.Group, request.index)
+		x.refuser.writeUnexecuted(&x.Replies, request.call, executor.ReasonOtherPrimary)
 		return
 	}
 	if request.IsWrite && (request.IsAbandoned() || routing.ParseErrorCode(request.Reply) == errorcode.Uncertain) {
-		x.Stream.RecordRefusedWrite()
+		x.refuser.recordRefusal(request.call)
 	}
-	if request.IsWrite && request.IsIdempotent {
+	if request.call.MayBeResent() {
 		request.QualifyReplyForResend()
 	}
 	// Nothing has predicted the size of the reply, and the stream cannot wait for one client.

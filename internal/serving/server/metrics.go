@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	requests          prometheus.Counter
 	forwardedRequests prometheus.Counter
+	refusals          *prometheus.CounterVec
 	closedConnections *prometheus.CounterVec
 }
 
@@ -28,6 +29,9 @@ func newMetrics(server *Server) *metrics {
 		forwardedRequests: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cascade_requests_forwarded_total",
 			Help: "Requests that a former primary forwarded to its successor."}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cascade_requests_refused_total",
+			Help: "Requests that were redirected or refused, or whose outcome is unknown."}, []string{"reason"}),
 		closedConnections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cascade_client_connections_closed_total",
 			Help: "Client connections that the server closed."}, []string{"reason"}),

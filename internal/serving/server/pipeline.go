@@ -36,6 +36,7 @@ type pipeline struct {
 	call         *command.Call
 	group        *exchange
 	stream       executor.Stream
+	refuser      refuser
 	permit       permit
 	forwardQueue forwardQueue
 	// replyMemory covers replies.
@@ -52,8 +53,8 @@ func (p *pipeline) initialize(c *connection) {
 	p.forwardQueue.forwarder = c.server.forwarder
 	p.session, p.replies, p.output, p.quota = &c.session, &c.replies, &c.output, &c.quota
 	p.call, p.permit = new(command.Call), permit{scheduler: c.server.scheduler, socket: c.socket}
-	p.replyMemory.Account, p.stream.FindAddress = c.quota.account, c.server.topology.findPeerAddress
-	p.stream.GetOwnAddress = c.server.topology.getOwnAddress
+	p.replyMemory.Account, p.stream.KnowsPeer = c.quota.account, c.server.topology.knowsPeer
+	p.refuser.server, p.refuser.stream = c.server, &p.stream
 }
 
 // beginRequest follows the parsing of call, behind which bufferedSize bytes of input are buffered.
@@ -161,12 +162,8 @@ func (p *pipeline) readCommitted() error {
 }
 
 // submit adds call to the open group.
-func (p *pipeline) submit() error {
-	// After a re-election, a pipeline without a pause would otherwise be forwarded to this node itself.
-	if p.stream.IsForwarding() && p.executor.IsServing() {
-		p.drain()
-	}
-	if p.shouldReadCommitted() {
+func (p *pipeline) submit(path executionPath) error {
+	if path == pathSnapshotRead {
 		if err := p.addToGroup(true); !errors.Is(err, executor.ErrNotServing) {
 			return err
 		}
@@ -174,21 +171,9 @@ func (p *pipeline) submit() error {
 	return p.addToGroup(false)
 }
 
-// shouldReadCommitted keeps large reads off the executor's goroutine. That needs
-// the connection's earlier requests answered first, so a short range read in the
-// middle of a pipeline goes to the executor after all.
-func (p *pipeline) shouldReadCommitted() bool {
-	call := p.call
-	if !call.MayBeLarge() || call.RequiresPrimary() || !p.executor.IsServing() {
-		return false
-	}
-	if p.group != nil && !p.group.IsCommittedRead() || p.output.hasOverlayRequests() {
-		if p.acquirePermit(p.permit.scheduler.data, true); !call.IsKeyScan() && p.executor.IsSmallRead(call) {
-			return false
-		}
-		p.drain()
-	}
-	return true
+// hasOverlayRequests reports whether an unanswered request runs on the executor's goroutine.
+func (p *pipeline) hasOverlayRequests() bool {
+	return p.group != nil && !p.group.IsCommittedRead() || p.output.hasOverlayRequests()
 }
 
 func (p *pipeline) addToGroup(isCommittedRead bool) error {

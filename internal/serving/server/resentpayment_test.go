@@ -1,18 +1,22 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/disk/storage"
+	"example.com/cascade/internal/serving/executor"
 )
 
 // The payment may have committed on another connection, whose reply the library has lost.
 func TestResentPaymentIsNotReportedAsUnexecuted(t *testing.T) {
 	runServer(t, Options{}, func(f *fixture) {
 		f.Depose()
-		c := f.connect().send("TRANSFER {a}p {a}from {a}to 1", "SCAN 0")
+		c := f.connect().send("TRANSFER {a}p {a}from {a}to 1", "SETNX {a} 1", "INCR {a}", "SCAN 0")
 		time.Sleep(holdDuration)
-		c.expectReplies("-UNCERTAIN", "-UNAVAILABLE")
+		c.expectReplies("-UNCERTAIN", "-UNCERTAIN", "-UNAVAILABLE", "-UNAVAILABLE")
 	})
 }
 
@@ -41,4 +45,11 @@ func TestFullDiskGivesPaymentNoOutcome(t *testing.T) {
 		s.successor.isDiskFull.Store(false)
 		direct.send(payment, payment, "GET {a}to").expectReplies("[ok 1:1:3]", "[duplicate 1:1:3]", "1")
 	})
+}
+
+func TestRefusalOfCollidingKeyNamesItsCause(t *testing.T) {
+	text := new(Server).describeError(executor.NewFailure(nil, fmt.Errorf("read key: %w", storage.ErrHashCollisions)))
+	if !strings.Contains(text, "use another key") {
+		t.Errorf("text=%q", text)
+	}
 }

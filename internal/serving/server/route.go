@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"time"
 
 	"example.com/cascade/internal/model/config"
@@ -13,6 +14,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/serving/executor"
 )
 
 // tokenTimeout is how long READAFTER waits for its token.
@@ -66,7 +68,7 @@ func (r *router) getProgress() *shard.Progress {
 
 // refuse replies with an error, which the metrics count under reason.
 func (r *router) refuse(reason string, code errorcode.Code, format string, values ...any) {
-	r.server.executor.WriteRefusal(r.replies, reason, code.Sprintf(format, values...))
+	r.server.writeError(r.replies, reason, code.Sprintf(format, values...))
 }
 
 // routeCall answers or submits the pipeline's prepared call, which arrived at receivedAt.
@@ -81,17 +83,19 @@ func (r *router) routeCall(call *command.Call, receivedAt time.Time) {
 		call.SetAccount(r.session.user)
 	}
 	var err error
-	switch {
-	case !r.shouldReadOnReplica(call, hasToken):
-		err = r.pipeline.submit()
-	case call.IsKeyScan() && r.pipeline.stream.HasRefusedWrite():
+	switch path := r.chooseExecutionPath(call); path {
+	case pathExecutor, pathSnapshotRead:
+		err = r.pipeline.submit(path)
+	case pathReplicaRead:
+		if r.checkReadable(receivedAt) {
+			err = r.pipeline.readCommitted()
+		}
+	case pathStale:
 		r.refuse("stale", errorcode.Stale, "This replica has refused a write of the connection; send SCAN to the primary, or on a new connection")
-	case r.checkReadable(receivedAt):
-		err = r.pipeline.readCommitted()
 	}
 	if err != nil {
 		r.pipeline.stream.RecordRejection()
-		r.server.executor.WriteFailure(r.replies, &r.pipeline.stream, call, err)
+		r.pipeline.refuser.writeFailure(r.replies, executor.NewFailure(call, err))
 	}
 }
 
@@ -122,17 +126,16 @@ func (r *router) redirectQueuedCall() {
 	if address := r.server.topology.findPeerAddress(progress.Primary); address != "" && progress.LeaderEpoch == 0 && !progress.PrimaryLost {
 		r.session.Abort()
 		r.pipeline.stream.RefuseBurst()
-		r.pipeline.stream.RecordRefusedCall(call)
-		r.server.executor.RecordRefusal(&r.pipeline.stream)
+		r.pipeline.refuser.recordRetry(call)
 		r.server.forwarder.recordRequest()
-		r.server.executor.WriteRedirect(r.replies, call.Slot(), address)
+		r.server.writeRedirect(r.replies, call.Slot(), address)
 	} else {
 		r.replies.Buffer = append(r.replies.Buffer, queuedReply...)
 	}
 }
 
 func (r *router) mayForwardTransaction() bool {
-	return r.session.mayForward() && !r.server.executor.HasRefused(&r.pipeline.stream) && !r.server.forwarder.tryRedirect()
+	return r.session.mayForward() && r.pipeline.refuser.mayForward() && !r.server.forwarder.tryRedirect()
 }
 
 // checkWatchSize reports whether there is memory for the keys that call watches, and otherwise replies.
@@ -143,7 +146,7 @@ func (r *router) checkWatchSize(call *command.Call) bool {
 	err := r.pipeline.quota.reserveWatches(r.session.Size())
 	if err != nil {
 		r.session.InvalidateWatches()
-		r.server.executor.WriteFailure(r.replies, &r.pipeline.stream, call, err)
+		r.pipeline.refuser.writeFailure(r.replies, executor.NewFailure(call, err))
 	}
 	return err == nil
 }
@@ -159,7 +162,7 @@ func (r *router) checkPermission(call *command.Call) bool {
 	}
 	err := r.session.RestrictToPayments(call, func() shard.FormatVersion { return r.getProgress().FormatVersion })
 	if err != nil {
-		r.server.executor.WriteRefusal(r.replies, "permission", err.Error())
+		r.server.writeError(r.replies, "permission", err.Error())
 	}
 	return err == nil
 }
@@ -167,9 +170,9 @@ func (r *router) checkPermission(call *command.Call) bool {
 // checkSlot reports whether this node's shard owns the slot of call, and otherwise replies.
 func (r *router) checkSlot(call *command.Call) bool {
 	slot, routes := call.Slot(), r.getRoutes()
-	if !r.server.topology.checkRoutes(r.replies, routes) {
+	if !r.server.checkRoutes(r.replies, routes) {
 		r.pipeline.stream.RefuseBurst()
-		r.pipeline.stream.RecordRefusedCall(call)
+		r.pipeline.refuser.recordRefusal(call)
 		return false
 	}
 	if slot == command.NoSlot {
@@ -180,15 +183,11 @@ func (r *router) checkSlot(call *command.Call) bool {
 		return true
 	}
 	r.server.options.VerifyRoutes()
-	r.pipeline.stream.RecordRefusedCall(call)
+	r.pipeline.refuser.recordRefusal(call)
 	if primary, ok := routes.Shards[shard].FindNode(routes.Shards[shard].Primary); ok {
-		r.server.executor.WriteRedirect(r.replies, slot, primary.ClientAddress)
+		r.server.writeRedirect(r.replies, slot, primary.ClientAddress)
 	} else {
-		message := errorcode.Unavailable.Sprintf("shard=%d has no published primary", shard)
-		if call := r.pipeline.call; call.IsWrite() && call.IsIdempotent() && !r.pipeline.stream.IsResumable() {
-			message = errorcode.QualifyForResend(message)
-		}
-		r.server.executor.WriteRefusal(r.replies, "no_primary", message)
+		r.pipeline.refuser.writeRefusal(r.replies, call, refusal{"no_primary", errorcode.Unavailable, fmt.Sprintf("shard=%d has no published primary", shard)})
 	}
 	return false
 }
@@ -227,21 +226,6 @@ func (r *router) waitForToken(token gtid.Token, receivedAt time.Time) bool {
 		return false
 	}
 	return true
-}
-
-// shouldReadOnReplica reports whether this node is a replica that may answer the call. Otherwise
-// the executor forwards or redirects it: on a drained replica, for a client that asks only
-// primaries, and wherever a local read would not follow the connection's earlier requests.
-func (r *router) shouldReadOnReplica(call *command.Call, hasToken bool) bool {
-	hasKeys, stream := call.Slot() != command.NoSlot, &r.pipeline.stream
-	if call.RequiresPrimary() || hasKeys && !hasToken && !r.session.isReadOnly || stream.IsResumable() || r.getProgress().LeaderEpoch != 0 {
-		return false
-	}
-	// The node may be promoted, and execute the connection's held writes, meanwhile.
-	r.pipeline.drain()
-	progress := r.getProgress()
-	return progress.LeaderEpoch == 0 && (!hasKeys || !r.view.isDrained && !stream.HasRefusedWrite()) &&
-		!stream.IsRefusing() && !progress.CurrentAt.Before(r.pipeline.forwardQueue.getLastReplyTime())
 }
 
 // checkReadable reports whether this replica's committed prefix is recent enough

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/network"
@@ -85,6 +86,7 @@ type Server struct {
 	executor   *executor.Executor
 	metrics    *metrics
 	clock      clock
+	logLimiter rate.Sometimes
 	localSpecs []command.Spec
 	tlsConfig  *tls.Config
 	newPoller  func() (eventloop.Poller, error)
@@ -117,6 +119,7 @@ func New(options Options) *Server {
 		options:     options,
 		executor:    options.Executor,
 		clock:       clock{time.Now()},
+		logLimiter:  rate.Sometimes{Interval: time.Second},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
 		newPoller:   eventloop.NewPoller,

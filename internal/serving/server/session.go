@@ -83,7 +83,7 @@ func (s *session) Authenticate(user, password string) bool {
 	account, ok := users.Authenticate(user, password)
 	if !ok {
 		s.FailedLoginCount++
-		s.server.executor.WriteRefusal(s.replies, "authentication", errorcode.WrongPassword.Sprintf("invalid username-password pair or user is disabled."))
+		s.server.writeError(s.replies, "authentication", errorcode.WrongPassword.Sprintf("invalid username-password pair or user is disabled."))
 		return false
 	}
 	s.role, s.user, s.password = account.Role, user, password

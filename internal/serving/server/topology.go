@@ -37,9 +37,9 @@ const (
 type topologyView struct{ options *Options }
 
 // checkRoutes reports whether routes is known, and otherwise replies.
-func (t *topologyView) checkRoutes(replies *resp.Writer, routes *topology.Routes) bool {
+func (s *Server) checkRoutes(replies *resp.Writer, routes *topology.Routes) bool {
 	if routes == nil {
-		t.options.Executor.WriteRefusal(replies, "loading", errorcode.Loading.Sprintf("The node has not yet read the cluster's routes from the store"))
+		s.writeError(replies, "loading", errorcode.Loading.Sprintf("The node has not yet read the cluster's routes from the store"))
 	}
 	return routes != nil
 }
@@ -57,7 +57,7 @@ func (t *topologyView) findShardMember(routes *topology.Routes, nodeID string) t
 	return node
 }
 
-// findPeerAddress implements executor.Stream.FindAddress.
+// findPeerAddress returns the client address of another node of the shard, or "".
 func (t *topologyView) findPeerAddress(nodeID string) string {
 	if nodeID == t.options.NodeID {
 		return ""
@@ -65,7 +65,8 @@ func (t *topologyView) findPeerAddress(nodeID string) string {
 	return t.findShardMember(t.options.Routes(), nodeID).ClientAddress
 }
 
-// getOwnAddress implements executor.Stream.GetOwnAddress.
+func (t *topologyView) knowsPeer(nodeID string) bool { return t.findPeerAddress(nodeID) != "" }
+
 func (t *topologyView) getOwnAddress() string { return t.findSelf(t.options.Routes()).ClientAddress }
 
 // shardView is one shard as a client is told about it.

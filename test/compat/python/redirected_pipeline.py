@@ -1,4 +1,4 @@
-"""Prints the round trips of one pipeline for each line of input. See test/compat/knownissues_test.go."""
+"""For each line of input, prints the round trips of the first redirected pipeline. See test/compat/knownissues_test.go."""
 
 import sys
 from typing import Any
@@ -31,4 +31,7 @@ if __name__ == "__main__":
     cluster = RedisCluster.from_url(f"redis://{sys.argv[1]}", connection_class=CountingConnection)
     print("connected", flush=True)
     for _ in sys.stdin:
-        print(count_round_trips(cluster), flush=True)
+        former_port = cluster.get_primaries()[0].port
+        while cluster.get_primaries()[0].port == former_port:
+            round_trip_count = count_round_trips(cluster)
+        print(round_trip_count, flush=True)
