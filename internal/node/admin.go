@@ -94,6 +94,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	status.ClusterID, status.Certificate = n.Cluster.ID, n.Network.GetOwnCertificate()
 	n.viewFilter.describeViews(&status)
+	status.SignedRecoveryEpoch = n.evidence.get().Proof.GetHistory().OriginEpoch
 	status.IsSyncStalled = n.syncStall.isStalled.Load()
 	status.OutdatedReader = n.outdatedReader.getBuild()
 	status.Disk, status.Clock = n.diskReport.get(), n.shardClock.Read()
@@ -168,6 +169,7 @@ func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	storeID := request.StoreID
+	defer n.offerRecovery(request.SignedRecovery, "controller") // Any earlier, the node would fence itself instead.
 	var asked *instance
 	for ticker := time.Tick(pollInterval); ; {
 		// An instance that is already stopping for another reason ignores the request.

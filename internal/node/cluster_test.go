@@ -41,7 +41,6 @@ func openInstance(t testing.TB, fileSystem vfs.FS, root, id string, dial network
 	settings := config.Settings{MemoryBudget: 64 << 20, LogRetention: 64 << 30}
 	n := &node{Options: Options{Cluster: &config.Cluster{ID: "test", Settings: settings}, NodeID: id, FS: fileSystem, Logger: slog.New(slog.DiscardHandler)}}
 	n.startedAt, n.routesKnown, n.limiter = time.Now(), make(chan struct{}), rate.NewLimiter(100<<20, catchUpBurstSize)
-	n.generationCheckDue, n.peerChecks = wakeup.New(), peerChecks{isChecked: make(map[string]bool), due: wakeup.New()}
 	n.metrics, n.routes = newMetrics(n), discovery.NewTable("test", 0, nil)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	var err error

@@ -125,9 +125,6 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		Log:              d.log,
 		Effects:          effects{i.transport, i},
 		IsRebuildBlocked: func() bool { return n.diskReport.get().RebuildError != "" },
-		MayInherit:       n.requestGenerationCheck,
-		MayElectWith:     n.peerChecks.requestCheck,
-		MayServeReads:    n.readCheck.PermitsReads,
 		ReadClock:        func() time.Duration { return time.Since(n.startedAt) + i.suspensions.GetTotal() },
 		ShardClock:       n.shardClock,
 		GetService:       i.getService,
@@ -235,6 +232,7 @@ func (i *instance) applyView() {
 	}
 	i.step(func(replica *protocol.Replica) {
 		i.updatePeers(view)
+		replica.HandleEvidence(i.evidence.get())
 		replica.HandleRecord(view.Record)
 		plan := view.Plan
 		plan.Peers = countHostPrimaries(view, i.routes.Load(), i.spec.Shard)

@@ -19,9 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/network"
-	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/metadata"
-	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/config"
@@ -71,11 +69,7 @@ type node struct {
 	routesKnown chan struct{}
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
 	isContactOverdue atomic.Bool
-	// isGenerationChecked is set once watchGeneration has found no later recovery. generationCheckDue wakes it.
-	isGenerationChecked atomic.Bool
-	generationCheckDue  wakeup.Signal
-	peerChecks          peerChecks
-	readCheck           nodeapi.ReadCheck
+	evidence         evidenceKeeper
 	// isFetchingSnapshot is set during fetchSnapshot.
 	isFetchingSnapshot atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
@@ -112,8 +106,6 @@ func Run(ctx context.Context, options Options) error {
 		routesKnown: make(chan struct{}),
 		limiter:     rate.NewLimiter(rate.Limit(options.Cluster.Settings.CatchUpBandwidth), catchUpBurstSize),
 	}
-	n.generationCheckDue = wakeup.New()
-	n.peerChecks = peerChecks{isChecked: make(map[string]bool), due: wakeup.New()}
 	n.metrics = newMetrics(n)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
@@ -160,7 +152,6 @@ func (n *node) serve(ctx context.Context) (err error) {
 	goroutines.Go(func() { n.synchronizeShardClock(background) })
 	goroutines.Go(func() { n.routes.Run(background) })
 	goroutines.Go(func() { n.watchContact(background) })
-	goroutines.Go(func() { n.watchGeneration(background) })
 	return n.runInstances(ctx)
 }
 

@@ -59,7 +59,7 @@ func (n *node) mayLackMembers() bool {
 	if i == nil || members == nil || !i.getProgress().IsVoter {
 		return false
 	}
-	if !n.readCheck.HasReadStore() || n.store.GetWatchError() != nil {
+	if evidence := n.evidence.get(); !evidence.HasReadStore(new(n.directory.State())) || n.store.GetWatchError() != nil {
 		return true
 	}
 	var memberIDs []string

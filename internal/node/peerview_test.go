@@ -49,9 +49,7 @@ func expectRequestsUntilStoreIsRead(t *testing.T, v *testVoter) {
 	if !v.mayLackMembers() {
 		t.Errorf("node=%s has is_asking=false before it has read the store, expected true", v.NodeID)
 	}
-	record := v.view.Load().Record
-	v.readCheck.ObserveRecord(record)
-	v.readCheck.PermitsReads(record.StoreID, record.Origin)
+	v.evidence.setRecord(v.view.Load().Record)
 	if v.mayLackMembers() {
 		t.Errorf("node=%s has is_asking=true while it follows the store, expected false", v.NodeID)
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/serving/server"
 )
 
@@ -59,16 +60,15 @@ func (n *node) getConnectivity() server.Connectivity {
 }
 
 // serveRoute also answers while the node opens its data, since old voters must learn of a forced failover then too (S3).
-func (n *node) serveRoute(*http.Request) (nodeapi.Route, error) {
-	route := nodeapi.DescribeRecoveries(n.directory.State())
-	route.ClusterID, route.Shard = n.Cluster.ID, n.spec.Shard
+func (n *node) serveRoute(*http.Request) (nodeapi.HistoryReport, error) {
+	route := nodeapi.Route{ClusterID: n.Cluster.ID, Shard: n.spec.Shard}
 	if i := n.instance.Load(); i != nil && i.ctx.Err() == nil {
 		progress := i.executor.Progress()
 		route.Epoch, route.Primary = progress.PrimaryEpoch, progress.Primary
 		// Until its first timeout, a restarted node does not suspect the primary that its log names.
 		route.IsCurrent = progress.Primary != "" && !progress.PrimaryLost && !n.hasLostShard() && progress.CurrentAt.After(n.startedAt)
 	}
-	return route, nil
+	return nodeapi.HistoryReport{Route: route, Claims: lineage.BuildClaims(n.directory.State()), SignedRecovery: n.evidence.get().Proof.GetSigned()}, nil
 }
 
 func (n *node) queryRoute(ctx context.Context, address string) (nodeapi.Route, error) {

@@ -72,6 +72,8 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 		n.viewFilter.filter = *saved
 		n.view.Store(saved.GetView())
 	}
+	recoveryFile := n.loadRecovery()
+	goroutines.Go(func() { recoveryFile.runWriter(ctx) })
 	goroutines.Go(func() { routesFile.runWriter(ctx) })
 	goroutines.Go(func() { viewFile.runWriter(ctx) })
 	goroutines.Go(func() {
@@ -86,7 +88,9 @@ func (n *node) followStore(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() {
 		defer close(views)
 		n.store.WatchShard(ctx, n.spec.Shard, func(view topology.ShardView) {
-			n.readCheck.ObserveRecord(view.Record)
+			n.offerRecovery(view.SignedRecovery, "store")
+			n.evidence.setRecord(view.Record)
+			n.notifyViewChange()
 			views <- view
 		})
 	})

@@ -200,7 +200,7 @@ func (c *controller) fenceReturningNode(ctx context.Context, shard planner.Shard
 	if !planner.MissedRecovery(shard, node.ID) || c.isBeingRecovered(shard.Health[node.ID].Status.Durable.StoreID) {
 		return nil
 	}
-	status, err := c.adoptStore(ctx, node, newAdoption(shard))
+	status, err := c.adoptStore(ctx, node, planner.BuildAdoption(shard, node.ID))
 	if err == nil {
 		c.report(shard, adminapi.EventNodeFenced, fmt.Sprintf("%s adopted the store with gtid_set=%s", node.ID, status.History), "it missed the last recovery")
 	}

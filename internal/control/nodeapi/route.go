@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/base/jsonhttp"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // RoutePath serves a Route to any process of the cluster.
@@ -19,16 +20,22 @@ type Route struct {
 	Primary   string     `json:"primary"`
 	// IsCurrent is true if the node is a working primary or hears from one.
 	IsCurrent bool `json:"is_current"`
-	// OriginEpoch and OriginStoreID identify the node's shard.Origin, if it has one.
-	OriginEpoch   gtid.Epoch `json:"origin_epoch,omitempty"`
-	OriginStoreID string     `json:"origin_store_id,omitempty"`
-	// RecoveryEpoch is an epoch of the latest forced failover that the node's disk knows of, even if that has fenced it.
-	RecoveryEpoch gtid.Epoch `json:"recovery_epoch,omitempty"`
-	// ConflictStoreID is the shard.FormatConflictStoreID with which the node has fenced itself, if it has.
-	ConflictStoreID string `json:"conflict_store_id,omitempty"`
+}
+
+// HistoryReport is the whole reply at RoutePath. It tells the members of a shard, and removed ones, of forced failovers.
+type HistoryReport struct {
+	Route
+	lineage.Claims
+	// SignedRecovery is a controller's statement of the latest recovery that the node knows, if any.
+	SignedRecovery []byte `json:"signed_recovery,omitempty"`
 }
 
 // GetRoute returns the Route of the node at address.
 func (c *Client) GetRoute(ctx context.Context, address string) (Route, error) {
 	return jsonhttp.Call[Route](ctx, c.httpClient, http.MethodGet, c.formatURL(address)+RoutePath, nil)
+}
+
+// GetHistoryReport returns the HistoryReport of the node at address.
+func (c *Client) GetHistoryReport(ctx context.Context, address string) (HistoryReport, error) {
+	return jsonhttp.Call[HistoryReport](ctx, c.httpClient, http.MethodGet, c.formatURL(address)+RoutePath, nil)
 }

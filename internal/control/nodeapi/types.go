@@ -73,6 +73,8 @@ type NodeStatus struct {
 	AdmittedKeys  map[string][]string          `json:"admitted_keys,omitempty"`
 	// RestoredStoreID names a store that the node ignores, because it has gone back in time (S3).
 	RestoredStoreID string `json:"restored_store_id,omitempty"`
+	// SignedRecoveryEpoch is the epoch of Route.SignedRecovery, with which the node fences voters of earlier histories.
+	SignedRecoveryEpoch gtid.Epoch `json:"signed_recovery_epoch,omitempty"`
 	// LoggedRule is the rule of the last configuration frame in the node's log, if it has one.
 	LoggedRule durability.Rule `json:"logged_rule,omitempty"`
 	// IsLogUnopened is true while the node waits for storage, after which it continues with its own log.
@@ -153,6 +155,8 @@ type AdoptStoreRequest struct {
 	StoreID string `json:"store_id"`
 	// Origin is that of the shard's record in that store, if it has one (E13).
 	Origin *shard.Origin `json:"origin,omitempty"`
+	// SignedRecovery is that of the shard, for a node that may not read the store. Release 0.4.0 refuses the field.
+	SignedRecovery []byte `json:"signed_recovery,omitempty"`
 }
 
 // NeedsRestart reports whether a node with state must be fenced to adopt the store.

@@ -58,7 +58,7 @@ func (s Shard) findLatestUsedEpoch(marks shard.Marks) (epoch gtid.Epoch) {
 	}
 	for _, health := range slices.AppendSeq(slices.Collect(maps.Values(s.Health)), maps.Values(s.Unlisted)) {
 		seen := health.Status.Durable
-		epoch = max(epoch, seen.GetSupersedingEpoch(), seen.GetOriginEpoch())
+		epoch = max(epoch, seen.GetSupersedingEpoch(), seen.GetOriginEpoch(), health.Status.SignedRecoveryEpoch)
 		// A node that has booted from a recovery's record has only a promise of it, until it learns the origin.
 		// The promise of a restored disk is the first epoch of a generation that no recovery may ever have started.
 		isUnrecorded := !s.IsStoreCurrent() || seen.PromisedEpoch.Generation() > s.Record.Epoch.Generation()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cascade/internal/control/adminapi"
+	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
@@ -136,7 +137,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	plan.Report.Revocation = shardView.assessRevocation(plan.Report, request.ConfirmStopped)
 	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
-		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch, health.Status.Durable.GetSupersedingEpoch())
+		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch, health.Status.Durable.GetSupersedingEpoch(), health.Status.SignedRecoveryEpoch)
 		format = max(format, health.Status.Durable.FormatVersion)
 	}
 	if risk := describeRisk(plan.Report); risk != "" {
@@ -317,4 +318,13 @@ func buildRecoveryStages(target string, getCost successorCost) []Stage {
 		{describePending: waitForNodes(matchNode(target), Shard.describePendingNode)},
 		buildSwitchover(target, 0, getCost),
 	}
+}
+
+// BuildAdoption returns the request that makes node id, which has missed a recovery, adopt the store and pass the recovery on.
+func BuildAdoption(shardView Shard, id string) nodeapi.AdoptStoreRequest {
+	request := nodeapi.AdoptStoreRequest{StoreID: shardView.Record.StoreID, Origin: shardView.Record.Origin}
+	if shardView.Health[id].Status.CheckFormat(id, shard.FormatVersion5) == nil {
+		request.SignedRecovery = shardView.SignedRecovery
+	}
+	return request
 }

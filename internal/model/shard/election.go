@@ -22,10 +22,6 @@ func (o Origin) IsSame(other *Origin) bool {
 	return other != nil && o.Epoch == other.Epoch && o.StoreID == other.StoreID
 }
 
-// Supersedes reports whether o is from a later recovery than other. Origins of one
-// generation have no order, because their epochs are drawn at random.
-func (o Origin) Supersedes(other Origin) bool { return o.Epoch.Generation() > other.Epoch.Generation() }
-
 // GetMembership returns the membership in force at the end of log (E1).
 func (o Origin) GetMembership(log gtid.Checkpoint) (durability.Membership, error) {
 	if log.Configuration != "" {

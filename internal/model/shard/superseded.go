@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -52,18 +51,8 @@ func (s DurableState) IsSuperseded() bool {
 	return s.Election != nil && s.PromisedEpoch.Generation() > s.Election.Origin.Epoch.Generation()
 }
 
-// Overrides reports whether o and other are from recoveries in separate stores that chose the same
-// generation, and o's started later. The controllers' clocks decide only which of the two is fenced (S3).
-func (o Origin) Overrides(other Origin) bool {
-	// A store identity is an etcd cluster ID, a hyphen, and the start time of its operation in 16 hexadecimal digits.
-	_, startTime, _ := strings.Cut(o.StoreID, "-")
-	_, otherStartTime, _ := strings.Cut(other.StoreID, "-")
-	isSameGeneration := o.Epoch.Generation() > 0 && o.Epoch.Generation() == other.Epoch.Generation()
-	return isSameGeneration && cmp.Or(cmp.Compare(startTime, otherStartTime), cmp.Compare(o.Epoch, other.Epoch)) > 0
-}
-
 // FormatConflictStoreID returns the DurableState.StoreID of a node that has fenced itself,
-// because another origin overrides its own.
+// because a conflicting history replaces its own.
 func FormatConflictStoreID(own Origin) string {
 	return fmt.Sprintf(conflictFormat, uint64(own.Epoch), own.StoreID)
 }

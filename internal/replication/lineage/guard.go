@@ -14,6 +14,9 @@ const (
 	SampleSize = 4
 	// QueryTimeout is the silence after which a member counts as knowing nothing.
 	QueryTimeout = 2 * time.Second
+	// nearbyTimeout replaces QueryTimeout for a vote if only one zone of the node's own region is silent.
+	// A later history has voters in two zones, so a member that has answered would normally know it.
+	nearbyTimeout = 200 * time.Millisecond
 )
 
 // State is a Guard's verdict on the history of its node's origin.
@@ -37,9 +40,9 @@ type Effects interface {
 	// QueryHistory asks a member in a way that it answers even after this node's removal.
 	// It leads to exactly one HandleReport, within QueryTimeout.
 	QueryHistory(poll PollID, memberID string)
-	// Fence restarts the replica with storeID, an identity that no store has.
+	// Fence restarts the replica of origin with storeID, an identity that no store has.
 	// It then takes part in nothing until a controller makes it adopt one.
-	Fence(storeID string)
+	Fence(storeID string, origin shard.Origin)
 }
 
 // View is what a Guard reads of its replica, which has booted and has an origin.
@@ -83,7 +86,8 @@ type Guard struct {
 
 type poll struct {
 	id                     PollID
-	pendingCount           int
+	startedAt              time.Duration
+	pending                []shard.Peer
 	isPeriodic, isComplete bool
 	// contactCount is the length of Guard.contactIDs at the start.
 	contactCount int
@@ -124,13 +128,13 @@ func (g *Guard) HandleEvidence(evidence Evidence) {
 }
 
 // HandleReport takes the result of Effects.QueryHistory. Advance must follow before any other call.
-func (g *Guard) HandleReport(view View, id PollID, report Report) {
+func (g *Guard) HandleReport(view View, id PollID, memberID string, report Report) {
 	g.evidence.AddProof(report.Proof)
 	if report.chooseUnsignedFence(&view.Durable.Election.Origin) != "" {
 		g.unsignedReport = report
 	}
 	if index := slices.IndexFunc(g.polls, func(p poll) bool { return p.id == id }); index >= 0 {
-		g.polls[index].pendingCount--
+		g.polls[index].pending = slices.DeleteFunc(g.polls[index].pending, func(peer shard.Peer) bool { return peer.ID == memberID })
 	}
 }
 
@@ -145,7 +149,7 @@ func (g *Guard) Advance(view View, effects Effects) {
 	if view.Now-g.idleSince >= PollInterval && (view.IsVoter || !g.hasReadStore) && !slices.ContainsFunc(g.polls, func(p poll) bool { return p.isPeriodic }) {
 		g.startPoll(view, effects, poll{isPeriodic: true, isComplete: !g.hasCheckedReads || view.IsVoter && !view.HasBeenCurrent})
 	}
-	g.polls = slices.DeleteFunc(g.polls, func(p poll) bool { return g.finishPoll(view, p) })
+	g.polls = slices.DeleteFunc(g.polls, func(p poll) bool { return g.advancePoll(view, p) })
 	if view.HasBeenCurrent { // Its history has a working primary, so an election changes nothing that a poll could prevent.
 		g.checkedContactCount = len(g.contactIDs)
 	}
@@ -161,7 +165,7 @@ func (g *Guard) Advance(view View, effects Effects) {
 	}
 	if storeID != "" && (view.IsVoter || g.isNeeded) && !g.isFenced {
 		g.isFenced = true
-		effects.Fence(storeID)
+		effects.Fence(storeID, view.Durable.Election.Origin)
 	}
 }
 
@@ -181,37 +185,38 @@ func (g *Guard) chooseFence(state *shard.DurableState) string {
 }
 
 func (g *Guard) startPoll(view View, effects Effects, started poll) {
-	var memberIDs []string
-	for _, peer := range view.Peers {
-		if peer.ID == view.SelfID && g.lastPollID == 0 {
-			g.sampleIndex = len(memberIDs) * SampleSize // The nodes of a shard start with different samples.
-		} else if peer.ID != view.SelfID {
-			memberIDs = append(memberIDs, peer.ID)
-		}
+	if g.lastPollID == 0 { // The nodes of a shard start with different samples.
+		g.sampleIndex = SampleSize * max(slices.IndexFunc(view.Peers, view.isSelf), 0)
 	}
-	if !started.isComplete {
-		memberIDs = TakeSample(memberIDs, &g.sampleIndex)
+	if started.pending = slices.DeleteFunc(slices.Clone(view.Peers), view.isSelf); !started.isComplete {
+		started.pending = TakeSample(started.pending, &g.sampleIndex)
 	}
 	g.lastPollID++
-	started.id, started.pendingCount, started.contactCount = g.lastPollID, len(memberIDs), len(g.contactIDs)
+	started.id, started.startedAt, started.contactCount = g.lastPollID, view.Now, len(g.contactIDs)
 	g.polls = append(g.polls, started)
-	for _, id := range memberIDs {
-		effects.QueryHistory(started.id, id)
+	for _, peer := range started.pending {
+		effects.QueryHistory(started.id, peer.ID)
 	}
 }
 
-// finishPoll records the result of p if it has all its reports, and reports whether it has.
-func (g *Guard) finishPoll(view View, p poll) bool {
-	if p.pendingCount > 0 {
-		return false
-	}
-	if p.isComplete {
+// advancePoll records what p has shown so far, and reports whether it has all its reports.
+func (g *Guard) advancePoll(view View, p poll) (isFinished bool) {
+	isFinished = len(p.pending) == 0
+	if p.isComplete && (isFinished || view.Now-p.startedAt >= nearbyTimeout && view.isNearbyZone(p.pending)) {
 		g.hasCheckedAll, g.checkedContactCount = true, max(g.checkedContactCount, p.contactCount)
 	}
-	if p.isPeriodic {
+	if p.isPeriodic && isFinished {
 		g.idleSince, g.hasCheckedReads = view.Now, g.hasCheckedReads || p.isComplete
 	}
-	return true
+	return isFinished
+}
+
+func (v View) isSelf(peer shard.Peer) bool { return peer.ID == v.SelfID }
+
+// isNearbyZone reports whether peers share one zone of the node's own region.
+func (v View) isNearbyZone(peers []shard.Peer) bool {
+	index := slices.IndexFunc(v.Peers, v.isSelf)
+	return index >= 0 && !slices.ContainsFunc(peers, func(peer shard.Peer) bool { return peer.Region != v.Peers[index].Region || peer.Zone != peers[0].Zone })
 }
 
 // TakeSample returns up to SampleSize of members, from *nextIndex on, and advances that. Repeated calls return each in turn.

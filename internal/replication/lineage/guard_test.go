@@ -37,12 +37,12 @@ func (n *testNode) QueryHistory(poll PollID, memberID string) {
 	n.pendingPolls, n.askedIDs = append(n.pendingPolls, poll), append(n.askedIDs, memberID)
 }
 
-func (n *testNode) Fence(storeID string) { n.fencedStoreID = storeID }
+func (n *testNode) Fence(storeID string, _ shard.Origin) { n.fencedStoreID = storeID }
 
 // answerQueries answers the oldest count queries with report.
 func (n *testNode) answerQueries(count int, report Report) {
 	for range count {
-		n.HandleReport(n.view, n.pendingPolls[0], report)
+		n.HandleReport(n.view, n.pendingPolls[0], n.askedIDs[len(n.askedIDs)-len(n.pendingPolls)], report)
 		n.pendingPolls = n.pendingPolls[1:]
 		n.Advance(n.view, n)
 	}
@@ -122,6 +122,29 @@ func TestRestartedVoterCountsOnlyAfterCheckOfAllMembers(t *testing.T) {
 		n.Advance(n.view, n)
 		if expectChecks(false, false); n.fencedStoreID == "" {
 			t.Errorf("with is_voter=%t, the node is not fenced", isVoter)
+		}
+	}
+}
+
+func TestCheckWaitsBrieflyOnlyForOneNearbyZone(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		secondSilent shard.Peer
+		isChecked    bool
+	}{"one zone": {shard.Peer{}, true}, "two zones": {shard.Peer{Zone: "b"}, false}, "another region": {shard.Peer{Region: "east"}, false}} {
+		n := newTestNode(shard.MaxFormatVersion, true)
+		last := &n.view.Peers[testMemberCount-1]
+		last.Zone, last.Region = testCase.secondSilent.Zone, testCase.secondSilent.Region
+		n.RequestCheck()
+		n.Advance(n.view, n)
+		if n.answerQueries(testMemberCount-3, Report{}); n.RequestCheck() {
+			t.Errorf("%s: the check passes at once", name)
+		}
+		n.view.Now += nearbyTimeout
+		if n.Advance(n.view, n); n.RequestCheck() != testCase.isChecked {
+			t.Errorf("%s: after timeout=%v, expected is_checked=%t", name, nearbyTimeout, testCase.isChecked)
+		}
+		if n.answerQueries(1, Report{Proof: newProof(t, nextHistory)}); n.fencedStoreID == "" {
+			t.Errorf("%s: a late proof fences nobody", name)
 		}
 	}
 }

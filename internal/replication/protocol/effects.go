@@ -6,6 +6,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // Log is the replication log as the protocol sees it. The caller syncs it in
@@ -33,6 +34,8 @@ type Log interface {
 // Effects carries out a Replica's decisions. No method may block or call back
 // into the Replica. A message or store request may be lost, delayed or repeated.
 type Effects interface {
+	lineage.Effects
+
 	// Send delivers a message to HandleMessage of another node.
 	Send(to string, message Message)
 	// SetHeartbeat sends message to receivers at every interval, also while Tick is

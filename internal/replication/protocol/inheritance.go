@@ -132,7 +132,7 @@ func (r *Replica) advanceInheritance() {
 	if !i.query.HasStoreAnswered() && i.askStore.tryAcquire(r.now, StoreTimeout) {
 		r.effects.ReadBoot()
 	}
-	if mayInherit := r.options.MayInherit; mayInherit != nil && !mayInherit() {
+	if !r.lineage.RequestCheck() {
 		return
 	}
 	if !i.isGranted && i.refusedBy == "" && i.query.IsComplete(r.now, r.plan.Peers, r.membership.ListMembers()) {
@@ -152,9 +152,9 @@ func (r *Replica) isAwaitingMarks(id string) bool {
 	return len(r.inherited) > 0 && !r.inheritance.query.HasAnswered(id)
 }
 
-// requestPeerCheck returns the result of Options.MayElectWith for node id.
+// requestPeerCheck reports whether this restarted voter may elect together with node id (G4).
 func (r *Replica) requestPeerCheck(id string) bool {
-	return r.options.MayElectWith == nil || id == r.options.ID || r.options.MayElectWith(id)
+	return id == r.options.ID || r.lineage.RequestContactCheck(id)
 }
 
 // describeInheritance returns a clause about the mark stores that this voter awaits, or "".

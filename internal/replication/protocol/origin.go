@@ -1,6 +1,9 @@
 package protocol
 
-import "example.com/cascade/internal/model/shard"
+import (
+	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/lineage"
+)
 
 func (r *Replica) getOrigin() *shard.Origin {
 	if r.state.Election == nil {
@@ -18,14 +21,14 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 		if r.adoptOrigin(*origin) {
 			r.adoptStore(message.StoreID)
 		}
-	case r.getOrigin() != nil && origin.Supersedes(*r.getOrigin()):
+	case r.getOrigin() != nil && lineage.CompareOrigins(*r.getOrigin(), *origin) == lineage.Older:
 		// A reader may not say who the voters are. As a mark store, it may refuse.
 		r.inheritance.refusedBy = "node=" + from
 	}
 	switch own := r.getOrigin(); {
 	case own == nil:
 		return message.Origin == nil && message.StoreID == r.state.StoreID
-	case message.Origin == nil || own.Supersedes(*message.Origin):
+	case message.Origin == nil || lineage.CompareOrigins(*own, *message.Origin) == lineage.Newer:
 		r.send(from, Message{})
 		return false
 	default:
@@ -37,7 +40,7 @@ func (r *Replica) reconcileOrigin(from string, message Message) bool {
 func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 	state := shard.ElectionState{}
 	if r.state.Election != nil {
-		if state = *r.state.Election; !origin.Supersedes(state.Origin) {
+		if state = *r.state.Election; lineage.CompareOrigins(state.Origin, origin) != lineage.Older {
 			return false
 		}
 	}

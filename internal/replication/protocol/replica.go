@@ -21,6 +21,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // Options configures a Replica.
@@ -37,14 +38,6 @@ type Options struct {
 	GetService func() election.Service
 	// IsRebuildBlocked, unless nil, reports whether the node has no room for the snapshot that it needs.
 	IsRebuildBlocked func() bool
-	// MayInherit, unless nil, is false until the node has asked the members for a later recovery
-	// in a way that they answer even after its removal (E13). It must not block.
-	MayInherit func() bool
-	// MayElectWith, unless nil, is like MayInherit, but counts only a check that started after its
-	// first call with id. An earlier one may have run without a network.
-	MayElectWith func(id string) bool
-	// MayServeReads, unless nil, is false while a forced failover may have replaced the history of origin (D4). It must not block.
-	MayServeReads func(storeID string, origin *shard.Origin) bool
 	// ReadClock returns the time on a monotonic clock that also runs while the process is paused.
 	ReadClock func() time.Duration
 	// ShardClock, unless nil, is read for each vote and raised by each received one. No decision depends on it.
@@ -106,7 +99,7 @@ type Replica struct {
 	// isChosen is true once a failover has chosen this log, or the log has matched that one (F3).
 	isChosen       bool
 	isReadable     bool
-	hasLed         bool // An election has then checked the origin, in place of Options.MayServeReads.
+	hasLed         bool // The process has been the leader of an epoch.
 	readableFrom   gtid.Sequence
 	isRebuilding   bool
 	isComparingLog bool
@@ -119,6 +112,7 @@ type Replica struct {
 	membershipEnd     gtid.Sequence
 	membershipPayload string
 
+	lineage      lineage.Guard
 	bootstrapper bootstrapper
 	elector      elector
 	primary      primaryState
@@ -248,6 +242,7 @@ func (r *Replica) advance() {
 	}
 	r.advanceRebuild()
 	r.advanceFeeds()
+	r.advanceLineage()
 	if r.state != r.savedState && !r.isSaving {
 		r.isSaving = true
 		r.effects.SaveState(r.state)
@@ -271,7 +266,7 @@ func (r *Replica) dispatch(from string, message Message) {
 	case message.isPartOfElection() && r.isAwaitingMarks(from):
 		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.isPartOfElection() && len(r.inherited) > 0 && r.isVoter() && !r.requestPeerCheck(from):
-		// The sender repeats the message (E13).
+		// The sender repeats the message (G4).
 	case message.Suspicion != nil:
 		r.handleSuspicion(from, *message.Suspicion)
 	case message.VoteRequest != nil:

@@ -38,8 +38,7 @@ func (r *Replica) publish() {
 }
 
 func (r *Replica) servesReads() bool {
-	isPermitted := r.options.MayServeReads == nil || r.options.MayServeReads(r.state.StoreID, r.getOrigin())
-	return r.isReadable && (isPermitted || r.hasLed)
+	return r.isReadable && r.lineage.PermitsReads(r.hasLed)
 }
 
 // GetStatus describes the replica to an operator.

@@ -33,6 +33,8 @@ type checker struct {
 	lostCopy lostCopy
 	// origin is that of the last record written, which a restore of the store does not undo.
 	origin *shard.Origin
+	// highestRecoveryEpoch is the highest that a recovery has stored.
+	highestRecoveryEpoch gtid.Epoch
 }
 
 // epochOwner is the process that built an epoch's first frame.

@@ -66,14 +66,10 @@ func (s *simulation) startController(absent ...*node) {
 	}
 	s.controller, c.layout.FormatVersion = c, s.store.plan.FormatVersion
 	c.generation = max(s.store.record.Epoch, s.checker.commitEpoch).Generation()
+	s.checker.highestRecoveryEpoch = max(s.store.record.Epoch, s.checker.commitEpoch)
 	s.store.revision = max(s.store.revision, s.store.plan.LayoutRevision)
 	c.writeLayout(c.layout)
 	c.schedule(monitorInterval, c.monitorShard)
-	for _, n := range s.nodes {
-		if p := n.getRunningProcess(); p != nil {
-			p.schedule(generationCheckInterval, p.watchGeneration)
-		}
-	}
 }
 
 func (c *controller) isMember(id string) bool { return c.layout.Nodes[id].ID != "" }
@@ -125,7 +121,7 @@ func (p *process) getNodeStatus() nodeapi.NodeStatus {
 		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
 		Unfenced: p.savedLayout.Unfenced, MinIssueTimes: p.savedLayout.MinIssueTimes,
 	}
-	status.Clock.Wall = p.getWallTime()
+	status.Clock.Wall, status.Build, status.SignedRecoveryEpoch = p.getWallTime(), shard.CurrentBuild, p.evidence.Proof.GetHistory().OriginEpoch
 	if p.replica != nil {
 		status.Status = p.replica.GetStatus()
 	}
@@ -138,7 +134,7 @@ func (p *process) getNodeStatus() nodeapi.NodeStatus {
 // observeShard reads the store and polls the nodes.
 func (c *controller) observeShard() planner.Shard {
 	view := planner.Shard{
-		Shard:  topology.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored},
+		Shard:  topology.Shard{Record: c.store.record, Layout: c.layout, Restored: c.store.isRestored, SignedRecovery: c.store.signedRecovery},
 		Health: map[string]planner.Health{}, MinAckSetSize: c.config.minAckSetSize,
 	}
 	now, members := startTime.Add(c.now), c.listMembers()
@@ -191,7 +187,7 @@ func (c *controller) monitorShard() {
 			delete(layout.Unfenced, n.id)
 		} else if planner.MissedRecovery(view, n.id) && !isBeingRecovered {
 			c.statistics["fenced_returning_node"]++
-			c.requestAdoption(n, nodeapi.AdoptStoreRequest{StoreID: view.Record.StoreID, Origin: view.Record.Origin})
+			c.requestAdoption(n, planner.BuildAdoption(view, n.id))
 		}
 	}
 	c.swapLayout(layout)
@@ -204,7 +200,7 @@ func (c *controller) requestAdoption(n *node, request nodeapi.AdoptStoreRequest)
 		return
 	}
 	p.schedule(c.network.drawLatency(c.network.getStoreIndex(), n.index), func() {
-		if request.NeedsRestart(p.directory.State()) {
+		if p.offerRecovery(request.SignedRecovery); request.NeedsRestart(p.directory.State()) {
 			p.syncAndStop(lifecycle.RestartWithStore(request.StoreID, request.Origin, shard.NewIncarnation(nil, c.random.Uint64())))
 		} else {
 			p.replica.AdoptStore(request.StoreID)

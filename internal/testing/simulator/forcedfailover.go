@@ -43,7 +43,7 @@ func (c *controller) startRecovery(request adminapi.Request) {
 		return
 	}
 	c.recoveryCount++
-	request.ID = fmt.Sprintf("recovery%03d", c.recoveryCount)
+	request.ID = fmt.Sprintf("recovery-%03d", c.recoveryCount)
 	o := c.startOperation(request, adminapi.Step{Recovery: &plan.Report})
 	o.storeID = request.ID
 	c.recoverShard(o)
@@ -161,6 +161,7 @@ func (c *controller) replaceShard(plan planner.RecoveryPlan, observe func()) {
 		}
 		observe()
 		s.resetEvidence(plan, plan.Record.StoreID)
+		s.signedRecovery, c.checker.highestRecoveryEpoch = mustSign(signer.SignRecovery(0, plan.Record)), max(c.checker.highestRecoveryEpoch, plan.Record.Epoch)
 		s.writeRecord(plan.Record)
 		c.writeLayout(plan.Layout)
 	})

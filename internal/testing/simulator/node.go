@@ -39,6 +39,7 @@ type node struct {
 	clockOffset               time.Duration
 	service                   election.Service
 
+	forgesReportsUntil time.Duration
 	// isSnapshotStalled keeps the transfer of a snapshot to this node from ending.
 	isSnapshotStalled bool
 	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).

@@ -47,6 +47,7 @@ var memberChanges = []fault{
 
 var recoveryFaults = []fault{
 	{"force_failover", func(n *node, _ time.Duration) { n.forceFailover() }},
+	{"forge_reports", (*node).forgeReports},
 	{"lose_voters", (*node).loseVoters},
 	{"lose_disk", func(n *node, duration time.Duration) { n.emptyDisk(duration) }},
 	{"store_restore", (*node).restoreStoreAndLayout},

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/wal"
@@ -13,6 +12,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -35,7 +35,7 @@ type process struct {
 	progress  shard.Progress
 	feedState protocol.FeedState
 
-	readCheck nodeapi.ReadCheck
+	evidence lineage.Evidence
 
 	logWorker, stateWorker, maintenanceWorker *worker
 
@@ -62,6 +62,7 @@ type process struct {
 // startProcess opens the node's data, after the change of restart if that is not nil.
 func startProcess(n *node, restart *lifecycle.RestartError) *process {
 	p := &process{node: n, lowestParentCommit: math.MaxUint64}
+	p.loadRecovery()
 	p.logWorker, p.stateWorker, p.maintenanceWorker = newWorker(p), newWorker(p), newWorker(p)
 	p.logWorker.submit(func() error { return p.openData(restart) }, func() { p.startReplica(restart != nil && restart.KeepsIncarnation) })
 	return p
@@ -167,23 +168,18 @@ func (p *process) openData(restart *lifecycle.RestartError) (err error) {
 func (p *process) startReplica(ownsIncarnation bool) {
 	p.replica = protocol.New(protocol.Options{
 		ID: p.id, Identity: clusterID, Log: checkedLog{p.log, p}, Effects: p, SkipsSharedEpochs: p.config.skipsSharedEpochs,
-		ReadClock: func() time.Duration { return p.convertToClock(p.now) },
-		MayServeReads: func(storeID string, origin *shard.Origin) bool {
-			return p.readCheck.PermitsReads(storeID, origin) || p.controller == nil
-		},
+		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
 		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
+	p.replica.HandleEvidence(p.evidence)
 	if p.directory.State().Election != nil {
 		p.replica.HandleRecord(p.savedRecord)
 		p.replica.HandlePlan(p.savedPlan)
 	}
 	p.watchStore()
-	if p.controller != nil {
-		p.schedule(generationCheckInterval, p.watchGeneration)
-	}
 	var tick func()
 	tick = func() {
 		p.tick()

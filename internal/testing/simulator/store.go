@@ -33,6 +33,8 @@ type storeContents struct {
 	marks      shard.StoredMarks
 	// expectedMarks merges those of the processes that have raised marks.
 	expectedMarks shard.Marks
+	// signedRecovery is the statement of the last recovery under a controller.
+	signedRecovery []byte
 	// recoveryEpoch is the layout's RecoveryEpoch.
 	recoveryEpoch gtid.Epoch
 }
@@ -78,7 +80,9 @@ func (p *process) watchStore() {
 	deliver = func() {
 		isAnswered := p.network.isConnected(p.index, p.network.getStoreIndex()) && !p.store.isRecordAbsent
 		if isAnswered && p.hasStoreAccess() && !p.store.isRestored {
-			p.readCheck.ObserveRecord(p.store.record)
+			p.evidence.Record = p.store.record
+			p.offerRecovery(p.store.signedRecovery)
+			p.replica.HandleEvidence(p.evidence)
 		}
 		if !isAnswered || !p.acceptsView() {
 			p.schedule(retransmitInterval, deliver)

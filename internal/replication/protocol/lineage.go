@@ -1,0 +1,30 @@
+package protocol
+
+import "example.com/cascade/internal/replication/lineage"
+
+// HandleEvidence takes what the process knows of forced failovers. It must precede the record and the plan of the same view.
+func (r *Replica) HandleEvidence(evidence lineage.Evidence) {
+	r.lineage.HandleEvidence(evidence)
+	r.advanceLineage()
+	r.advance()
+}
+
+// HandleHistoryReport takes the result of QueryHistory.
+func (r *Replica) HandleHistoryReport(poll lineage.PollID, memberID string, report lineage.Report) {
+	r.lineage.HandleReport(r.buildLineageView(), poll, memberID, report)
+	r.advanceLineage()
+	r.advance()
+}
+
+func (r *Replica) advanceLineage() {
+	if r.boot.phase == bootDone && r.getOrigin() != nil {
+		r.lineage.Advance(r.buildLineageView(), r.effects)
+	}
+}
+
+func (r *Replica) buildLineageView() lineage.View {
+	return lineage.View{
+		Now: r.now, Durable: &r.state, SelfID: r.options.ID, Peers: r.plan.Peers,
+		IsVoter: r.isVoter(), HasBeenCurrent: r.freshness.currentAt > r.startedAt,
+	}
+}
