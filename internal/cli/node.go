@@ -11,16 +11,21 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	return addServeFlags(&cobra.Command{
+	var hasOwnMemoryLimit bool
+	command := addServeFlags(&cobra.Command{
 		Use:   "node --id ID",
 		Short: "Run one replica of one shard",
 		Long:  "Run one replica of one shard. On SIGINT or SIGTERM a primary hands over its role, then exits.",
-	}, serveNode)
+	}, func(ctx context.Context, process serveContext) error {
+		return serveNode(ctx, process, hasOwnMemoryLimit)
+	})
+	command.Flags().BoolVar(&hasOwnMemoryLimit, "own-memory-limit", false, "do not divide the container's memory limit among the nodes of this host")
+	return command
 }
 
-func serveNode(ctx context.Context, process serveContext) error {
+func serveNode(ctx context.Context, process serveContext, hasOwnMemoryLimit bool) error {
 	options := node.Options{Cluster: process.cluster, NodeID: process.id, Network: process.network, FS: vfs.Default, Logger: process.logger}
-	options.HostMarkPath = hostmark.GetPath(process.cluster.ID, process.id)
+	options.HostMarkPath, options.HasOwnMemoryLimit = hostmark.GetPath(process.cluster.ID, process.id), hasOwnMemoryLimit
 	if process.emulation != nil {
 		emulatedFS := process.emulation.NewFS(process.id)
 		emulatedFS.HandlePowerLoss(process.logger)

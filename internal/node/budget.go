@@ -48,8 +48,8 @@ func readMachineMemorySize(procPath string) int64 {
 	return math.MaxInt64
 }
 
-// getMemoryBudget lowers memory_budget if the nodes of this host, or this node in its
-// container, would otherwise leave less than an eighth to the kernel and its page cache.
+// getMemoryBudget lowers memory_budget if the nodes of this host would otherwise leave less than an eighth of the machine
+// or their container to the kernel and its page cache. A node cannot see which of them will join its container later.
 func (n *node) getMemoryBudget(limits memoryLimits) int64 {
 	nodeCount := int64(1)
 	for _, other := range n.Cluster.Nodes {
@@ -57,9 +57,15 @@ func (n *node) getMemoryBudget(limits memoryLimits) int64 {
 			nodeCount++
 		}
 	}
+	if !n.HasOwnMemoryLimit {
+		limits.controlGroup /= nodeCount
+	}
 	budget, limit := n.Cluster.Settings.MemoryBudget, config.Size(min(limits.machine/nodeCount, limits.controlGroup)/8*7)
 	if limit < budget {
 		n.Logger.Warn("this host or container cannot give each of its nodes memory_budget; using less", "memory_budget", budget, "node_count", nodeCount, "limit", limit)
+		if limits.controlGroup < limits.machine/nodeCount && nodeCount > 1 && !n.HasOwnMemoryLimit {
+			n.Logger.Warn("if no other node runs in this container, start the node with --own-memory-limit")
+		}
 	}
 	return int64(min(budget, limit))
 }

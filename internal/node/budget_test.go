@@ -33,6 +33,18 @@ func TestBudgetFitsContainer(t *testing.T) {
 	}
 }
 
+func TestNodesOfHostShareContainerUnlessEachHasItsOwn(t *testing.T) {
+	for hasOwnLimit, expectedMiB := range map[bool]int64{false: 224, true: 896} {
+		n := &node{Options: Options{Cluster: config.NewCluster(), NodeID: "node0", HasOwnMemoryLimit: hasOwnLimit, Logger: slog.New(slog.DiscardHandler)}}
+		for index := range 4 {
+			n.Cluster.Nodes = append(n.Cluster.Nodes, config.Node{Process: config.Process{ID: fmt.Sprint("node", index)}})
+		}
+		if actualMiB := n.getMemoryBudget(memoryLimits{machine: 64 << 30, controlGroup: 1 << 30}) >> 20; actualMiB != expectedMiB {
+			t.Errorf("budget=%d MiB in a container of 1 GiB with has_own_limit=%t, expected %d", actualMiB, hasOwnLimit, expectedMiB)
+		}
+	}
+}
+
 func TestMeminfoWithoutTotalSetsNoLimit(t *testing.T) {
 	procPath := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(procPath, "meminfo"), []byte("MemFree: 1024 kB\n"), 0o600))

@@ -20,7 +20,6 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
@@ -46,8 +45,7 @@ func openInstance(t testing.TB, fileSystem vfs.FS, root, id string, dial network
 	var err error
 	n.Network, err = network.New(network.Options{Dial: dial})
 	requireNoError(t, err)
-	n.directory, err = datadir.Open(datadir.Options{FS: n.FS, Path: filepath.Join(root, id), ClusterID: "test", NodeID: id})
-	requireNoError(t, err)
+	requireNoError(t, n.openDirectory(filepath.Join(root, id)))
 	n.shardClock = n.loadShardClock()
 	d, err := n.openDisk()
 	requireNoError(t, err)

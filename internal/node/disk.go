@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/disk/storage"
 	"example.com/cascade/internal/disk/wal"
@@ -23,6 +22,8 @@ const (
 	// number of logs thus converge on equal shares, and shrink as the data grows.
 	logAvailableShare = 3
 	logTotalShare     = 32
+	// maxSegmentSize is the most that a log chooses by itself.
+	maxSegmentSize = 32 << 20
 )
 
 // disk is a replica's open data.
@@ -44,12 +45,25 @@ type diskUse struct {
 	logFS                               fsutil.SpaceWaiter
 }
 
+// openDirectory opens and locks the data directory at path.
+func (n *node) openDirectory(path string) (err error) {
+	n.spaceMeter.layout = datadir.Layout{FS: n.FS, Path: path}
+	n.stateWaiter.FS, n.stateWaiter.Logger, n.stateWaiter.ObserveFailure = n.FS, n.Logger, n.spaceMeter.observeFailure
+	if err := n.releaseStartSpace(); err != nil {
+		return err
+	}
+	n.directory, err = datadir.Open(datadir.Options{
+		FS: stateFS{n.FS, &n.stateWaiter}, Path: path, ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Logger: n.Logger,
+	})
+	return err
+}
+
 // openDisk opens the storage engine and a log that contains what it has applied.
 func (n *node) openDisk() (disk, error) {
 	if err := n.releaseStartSpace(); err != nil {
 		return disk{}, err
 	}
-	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	usage, err := n.spaceMeter.measure()
 	if err != nil {
 		return disk{}, err
 	}
@@ -61,8 +75,12 @@ func (n *node) openDisk() (disk, error) {
 	if err != nil {
 		return disk{}, err
 	}
-	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: n.FS, Logger: n.Logger, MustYield: engine.IsReclaimUrgent}}
+	use := &diskUse{logFS: fsutil.SpaceWaiter{FS: n.FS, Logger: n.Logger, MustYield: engine.IsReclaimUrgent, ObserveFailure: n.spaceMeter.observeFailure}}
 	logOptions := wal.Options{FS: &use.logFS, CacheSize: getLogTailSize(budget), RetentionSize: n.getLogRetention(usage.TotalBytes, usage.AvailBytes)}
+	// A segment's first batch may exceed its size.
+	if limit := fsutil.GetMaxFileSize() / 4; limit < min(logOptions.RetentionSize, maxSegmentSize) {
+		logOptions.SegmentSize = limit
+	}
 	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
 		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
 	})
@@ -73,11 +91,11 @@ func (n *node) openDisk() (disk, error) {
 }
 
 // newStorageOptions returns the options of an engine in directory, on a disk with usage, for the node's memory budget.
-func (n *node) newStorageOptions(directory string, usage vfs.DiskUsage, budget int64) storage.Options {
+func (n *node) newStorageOptions(directory string, usage fsutil.Space, budget int64) storage.Options {
 	return storage.Options{
 		FS: n.FS, Directory: directory, MemoryBudget: budget - getHeapReserve(budget), Logger: n.Logger,
-		DiskSize: int64(usage.UsedBytes + usage.AvailBytes), GetAvailableSize: n.measureAvailableSize,
-		GetFormatVersion: n.FormatVersion,
+		DiskSize: int64(usage.GetSize()), GetAvailableSize: n.measureAvailableSize,
+		ObserveOutOfSpace: n.spaceMeter.observeFailure, GetFormatVersion: n.FormatVersion,
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/disk/datadir"
@@ -42,6 +43,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// HostMarkPath, unless empty, is a file in memory for package hostmark.
 	HostMarkPath string
+	// HasOwnMemoryLimit says that no other node shares the memory limit of this process's control group.
+	HasOwnMemoryLimit bool
 }
 
 type node struct {
@@ -82,6 +85,8 @@ type node struct {
 	snapshotCount atomic.Uint64
 	backup        backupState
 	diskReport    diskReport
+	spaceMeter    spaceMeter
+	stateWaiter   fsutil.SpaceWaiter
 	diskMetrics   diskMetrics
 
 	// stopRefill ends the latest refillStorage, which returns a cause that is a restart.
@@ -109,13 +114,7 @@ func Run(ctx context.Context, options Options) error {
 	n.metrics = newMetrics(n)
 	n.diskMetrics = newDiskMetrics(n.metrics.registry, &n.diskReport)
 	n.routes = discovery.NewTable(n.Cluster.ID, spec.Shard, n.queryRoute)
-	if err := n.releaseStartSpace(); err != nil {
-		return err
-	}
-	n.directory, err = datadir.Open(datadir.Options{
-		FS: n.FS, Path: spec.DataDirectory, ClusterID: n.Cluster.ID, Shard: spec.Shard, NodeID: spec.ID, Logger: n.Logger,
-	})
-	if err != nil {
+	if err := n.openDirectory(spec.DataDirectory); err != nil {
 		return err
 	}
 	n.openHostMark()

@@ -56,7 +56,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 	}
 	defer func() { _ = report(nil) }()
 	for {
-		usage, err := n.FS.GetDiskUsage(n.directory.Path)
+		usage, err := n.spaceMeter.measure()
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +66,7 @@ func (n *node) fetchSnapshot(ctx context.Context, client *http.Client, listDonor
 			OpenStorage: func(directory string) (*storage.Engine, error) {
 				return storage.Open(n.newStorageOptions(directory, usage, n.getMemoryBudget(readMemoryLimits())))
 			},
-			ReserveSize: int64(getReserveSize(usage.UsedBytes + usage.AvailBytes)),
+			ReserveSize: int64(getReserveSize(usage.GetSize())),
 			MakeRoom:    func(missingSize int64) error { return report(checkRoom(missingSize)) },
 		})
 		if err == nil {
@@ -105,14 +105,14 @@ func (n *node) listDonors() (ids []string) {
 // checkRoom returns errNoRoom unless size bytes are available, if need be
 // without the storage in quarantine.
 func (n *node) checkRoom(size int64) error {
-	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	usage, err := n.spaceMeter.measure()
 	if err != nil || int64(usage.AvailBytes) >= size {
 		return err
 	}
 	if err := n.directory.RemoveQuarantinedStorage(); err != nil {
 		return err
 	}
-	if usage, err = n.FS.GetDiskUsage(n.directory.Path); err != nil || int64(usage.AvailBytes) >= size {
+	if usage, err = n.spaceMeter.measure(); err != nil || int64(usage.AvailBytes) >= size {
 		return err
 	}
 	return fmt.Errorf("%w: free or add missing_bytes=%d", errNoRoom, size-int64(usage.AvailBytes))
@@ -239,11 +239,11 @@ func (n *node) refillStorage(ctx context.Context) error {
 // checkRefillRoom is checkRoom, but keeps the storage in quarantine only if the reserve stays available too.
 // The snapshot of a full shard may take the reserve, since deletions may need this vote, but not the space for a start and the log.
 func (n *node) checkRefillRoom(missingSize int64) error {
-	usage, err := n.FS.GetDiskUsage(n.directory.Path)
+	usage, err := n.spaceMeter.measure()
 	if err != nil {
 		return err
 	}
-	if err := n.checkRoom(addSnapshotReserve(missingSize, usage.UsedBytes+usage.AvailBytes)); !errors.Is(err, errNoRoom) {
+	if err := n.checkRoom(addSnapshotReserve(missingSize, usage.GetSize())); !errors.Is(err, errNoRoom) {
 		return err
 	}
 	return n.checkRoom(missingSize + getBallastSize(usage))

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/serving/executor"
@@ -57,14 +59,16 @@ func isExhausted(status nodeapi.DiskStatus) bool {
 
 // measureAvailableSize returns the space that storage may use. That is 0 after an error, which also ends runSpaceMonitor.
 func (n *node) measureAvailableSize() int64 {
-	usage, _ := n.FS.GetDiskUsage(n.directory.Path)
+	usage, _ := n.spaceMeter.measure()
 	return int64(usage.AvailBytes) - getLogReserveSize(usage)
 }
 
-// waitForLogSpace makes the log's writes wait for space until ctx ends. The node then counts as one whose disk hangs.
+// waitForLogSpace makes the writes of the log and the state wait for space until ctx ends. The node then counts as one whose disk hangs.
 func (i *instance) waitForLogSpace(ctx context.Context) error {
-	i.logFS.IsEnabled.Store(true)
-	defer i.logFS.IsEnabled.Store(false)
+	for _, waiter := range []*fsutil.SpaceWaiter{&i.logFS, &i.stateWaiter} {
+		waiter.IsEnabled.Store(true)
+		defer waiter.IsEnabled.Store(false)
+	}
 	<-ctx.Done()
 	return nil
 }
@@ -91,21 +95,23 @@ func classifySpace(usage vfs.DiskUsage, pendingSize uint64, previous nodeapi.Spa
 func (i *instance) runSpaceMonitor(ctx context.Context) error {
 	var ballastWarning sync.Once
 	for previous := nodeapi.SpaceOK; ctx.Err() == nil; wakeup.Sleep(ctx, spaceInterval) {
-		usage, err := i.FS.GetDiskUsage(i.directory.Path)
+		i.spaceMeter.recheckRefusal()
+		usage, err := i.spaceMeter.measure()
 		if err != nil {
 			return fmt.Errorf("measure the space of data_directory=%s: %w", i.directory.Path, err)
 		}
-		space := classifySpace(usage, i.engine.PendingSize(), previous)
+		space := classifySpace(usage.DiskUsage, i.engine.PendingSize(), previous)
 		i.isDiskFull.Store(space == nodeapi.SpaceFull)
 		i.diskReport.update(func(status *nodeapi.DiskStatus) {
-			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.UsedBytes+usage.AvailBytes, usage.AvailBytes
+			status.Space, status.TotalBytes, status.AvailableBytes = space, usage.GetSize(), usage.AvailBytes
+			status.SpaceLimit = usage.Limit
 		})
 		i.isDiskExhausted.Store(isExhausted(i.diskReport.get()))
 		if err := i.adjustBallasts(usage, space, i.engine.ManifestSize()); err != nil {
 			ballastWarning.Do(func() { i.Logger.Warn("cannot reserve space for a start on a full disk", "error", err) })
 		}
 		if space != previous {
-			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes)
+			i.Logger.Warn("the disk's space has changed state", "space", space, "available_bytes", usage.AvailBytes, "limit", cmp.Or(usage.Limit, "free blocks"))
 			previous = space
 		}
 	}
@@ -141,12 +147,18 @@ var (
 // checkSpace returns the reason to refuse writes that add data, or nil.
 func (i *instance) checkSpace() error {
 	switch {
-	case i.isDiskExhausted.Load() || i.areVotersExhausted.Load():
+	case i.isDiskExhausted.Load():
+		return i.nameSpaceLimit(executor.ErrNoSpaceForRemovals)
+	case i.areVotersExhausted.Load():
 		return executor.ErrNoSpaceForRemovals
 	case i.isDiskFull.Load():
-		return errDiskFull
+		return i.nameSpaceLimit(errDiskFull)
 	case i.areVotersFull.Load():
 		return errVotersFull
 	}
 	return nil
+}
+
+func (n *node) nameSpaceLimit(err error) error {
+	return fmt.Errorf("%w%s", err, n.diskReport.get().FormatSpaceLimit())
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/cascade/internal/base/fsutil"
+	"example.com/cascade/internal/control/nodeapi"
+	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/serving/executor"
 )
@@ -55,4 +57,53 @@ func TestRemovalsAreRefusedBeforeTheDiskRunsOut(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestUnreportedLimitActsAsFullDisk(t *testing.T) {
+	for _, cause := range []syscall.Errno{syscall.EDQUOT, syscall.EFBIG, syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			var isLimited atomic.Bool
+			i := openInstance(t, errorfs.Wrap(sizedFS{vfs.NewMem()}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isLimited.Load() && (operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite) {
+					return cause
+				}
+				return nil
+			})), "/", "node", nil)
+			for _, task := range []func(context.Context) error{i.runSyncer, i.waitForLogSpace, i.runSpaceMonitor} {
+				i.spawn(task)
+			}
+			synctest.Wait()
+			isLimited.Store(true)
+			appendFrame(t, i, 10, shard.Progress{})
+			i.spawn(func(context.Context) error { return i.directory.SaveState(shard.DurableState{PromisedEpoch: 7}) })
+			for range 100 {
+				time.Sleep(time.Second)
+				if err := i.checkSpace(); err == nil || !strings.Contains(err.Error(), cause.Error()) || i.diskReport.get().Space != nodeapi.SpaceFull {
+					t.Fatalf("checkSpace() = %v with disk=%+v, expected a full disk with cause=%v", err, i.diskReport.get(), cause)
+				}
+			}
+			isLimited.Store(false)
+			time.Sleep(3 * time.Second)
+			if err := errors.Join(i.checkSpace(), context.Cause(i.ctx)); err != nil || i.log.Synced() != 1 || i.directory.State().PromisedEpoch != 7 {
+				t.Errorf("error=%v synced=%d state=%+v after the limit was raised, expected both writes", err, i.log.Synced(), i.directory.State())
+			}
+			i.stop(nil)
+			requireNoError(t, i.close())
+		})
+	}
+}
+
+func TestStartFreesBallastsAtUnreportedLimit(t *testing.T) {
+	fileSystem := sizedFS{vfs.NewMem()}
+	i := openInstance(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if hasBallast, _ := fsutil.Exists(fileSystem, "/node/"+string(datadir.StartBallast)); hasBallast && operation.Kind == errorfs.OpCreate {
+			return syscall.EDQUOT
+		}
+		return nil
+	})), "/", "node", nil)
+	i.stop(nil)
+	requireNoError(t, errors.Join(i.close(), i.spaceMeter.layout.CreateBallast(datadir.StartBallast, 1)))
+	reopened, err := i.openDisk()
+	requireNoError(t, err)
+	requireNoError(t, reopened.close())
 }

@@ -47,9 +47,9 @@ func startWithSmallTables(t *testing.T) *faulttest.Run {
 }
 
 // moveToSmallDisk restarts a node on an empty disk of smallDiskSize.
-func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string) smallDisk {
+func moveToSmallDisk(t *testing.T, r *faulttest.Run, id string, mountOptions ...string) smallDisk {
 	mountPoint := t.TempDir()
-	script := fmt.Sprintf(`mount -t tmpfs -o size=%d small "$0" && echo && exec sleep 600`, smallDiskSize)
+	script := fmt.Sprintf(`mount -t tmpfs -o size=%d,%s small "$0" && echo && exec sleep 600`, smallDiskSize, strings.Join(mountOptions, ","))
 	holder := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "sh", "-c", script, mountPoint)
 	output, err := holder.StdoutPipe()
 	r.Require(err)

@@ -25,3 +25,6 @@ func GetFingerprint(file vfs.File) (string, error) {
 	}
 	return "", nil
 }
+
+// applySystemLimits knows no further limit on this operating system.
+func (*Space) applySystemLimits(int) {}

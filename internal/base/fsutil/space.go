@@ -1,10 +1,8 @@
 package fsutil
 
 import (
-	"errors"
 	"log/slog"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,8 +18,10 @@ type SpaceWaiter struct {
 	Logger    *slog.Logger
 	IsEnabled atomic.Bool
 	// MustYield, unless nil, makes operations wait while it reports that another writer needs the space more.
-	MustYield    func() bool
-	waitingCount atomic.Int32
+	MustYield func() bool
+	// ObserveFailure, unless nil, gets the error of each attempt that waits.
+	ObserveFailure func(error)
+	waitingCount   atomic.Int32
 }
 
 // IsWaiting reports whether an operation waits for space, and so may have left a partial write.
@@ -41,7 +41,7 @@ func (w *SpaceWaiter) waitWhileYielding() {
 
 func (w *SpaceWaiter) repeatWhileFull(operation func() error) error {
 	w.waitWhileYielding()
-	mustWait := func(err error) bool { return errors.Is(err, syscall.ENOSPC) && w.IsEnabled.Load() }
+	mustWait := func(err error) bool { return IsOutOfSpace(err) && w.IsEnabled.Load() }
 	err := operation()
 	if !mustWait(err) {
 		return err
@@ -50,6 +50,9 @@ func (w *SpaceWaiter) repeatWhileFull(operation func() error) error {
 	w.waitingCount.Add(1)
 	defer w.waitingCount.Add(-1)
 	for ; mustWait(err); err = operation() {
+		if w.ObserveFailure != nil {
+			w.ObserveFailure(err)
+		}
 		time.Sleep(SpaceRetryInterval)
 	}
 	return err

@@ -52,7 +52,7 @@ func listSpaceWarnings(shards []adminapi.ShardStatus) []string {
 	for _, shardStatus := range shards {
 		for _, node := range shardStatus.Nodes {
 			if node.Disk.Space == nodeapi.SpaceLow {
-				hosts[node.Host] = true
+				hosts[node.Host+node.Disk.FormatSpaceLimit()] = true
 			}
 		}
 	}

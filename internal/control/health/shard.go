@@ -127,9 +127,9 @@ func (o Observation) listAddressFaults(view planner.Shard) []string {
 
 func listDiskFaults(node adminapi.NodeStatus) (faults []string) {
 	if node.Disk.Space == nodeapi.SpaceFull && node.Role == shard.RolePrimary {
-		faults = append(faults, fmt.Sprintf("writes other than deletions are refused: the disk of %s is full", node.ID))
+		faults = append(faults, fmt.Sprintf("writes other than deletions are refused: the disk of %s is full%s", node.ID, node.Disk.FormatSpaceLimit()))
 	} else if node.Disk.Space == nodeapi.SpaceFull {
-		faults = append(faults, fmt.Sprintf("the disk of %s is full", node.ID))
+		faults = append(faults, fmt.Sprintf("the disk of %s is full%s", node.ID, node.Disk.FormatSpaceLimit()))
 	}
 	if node.Disk.Damage != "" {
 		faults = append(faults, fmt.Sprintf("the storage of %s is damaged: %s", node.ID, node.Disk.Damage))

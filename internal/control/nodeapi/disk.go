@@ -24,6 +24,8 @@ type DiskStatus struct {
 	Space          SpaceState `json:"space"`
 	TotalBytes     uint64     `json:"total_bytes"`
 	AvailableBytes uint64     `json:"available_bytes"`
+	// SpaceLimit names what bounds AvailableBytes, such as a quota. It is empty for the free blocks of the file system.
+	SpaceLimit string `json:"space_limit,omitempty"`
 	// Damage describes damaged storage that has not been repaired yet.
 	Damage string `json:"damage,omitempty"`
 	// RebuildError says why a snapshot cannot be received now.
@@ -57,4 +59,12 @@ type RecordRequest struct {
 // FindRecord returns a node's copy of a record, or nil if it has none.
 func (c *Client) FindRecord(ctx context.Context, address string, request RecordRequest) ([]byte, error) {
 	return jsonhttp.Call[[]byte](ctx, c.httpClient, http.MethodPost, c.formatURL(address)+RecordPath, request)
+}
+
+// FormatSpaceLimit returns SpaceLimit as the end of a message about the disk's space.
+func (s DiskStatus) FormatSpaceLimit() string {
+	if s.SpaceLimit == "" {
+		return ""
+	}
+	return " (limit: " + s.SpaceLimit + ")"
 }

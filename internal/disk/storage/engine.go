@@ -79,6 +79,7 @@ func newEngine(options Options) *Engine {
 	e.gaps = make(chan elementGaps, gapQueueLength)
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.spaceWaiter.FS, e.spaceWaiter.Logger, e.options.FS = e.options.FS, e.options.Logger, &e.spaceWaiter
+	e.spaceWaiter.ObserveFailure = e.options.ObserveOutOfSpace
 	e.spaceWaiter.MustYield = func() bool { return e.options.GetAvailableSize() < 0 }
 	e.files = &fileStore{fs: e.options.FS, directory: options.Directory, logger: e.options.Logger, damageFound: wakeup.New()}
 	e.changed.L = &e.mutex

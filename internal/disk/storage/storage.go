@@ -35,6 +35,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
@@ -48,6 +49,8 @@ const (
 	diskSizeShare    = 400
 	minFileSizeLimit = 64 << 10
 	maxFileSizeLimit = 256 << 20
+	// It also takes at most 1/processLimitShare of the process's limit on a file's size, because a compaction merges many.
+	processLimitShare = 64
 )
 
 var (
@@ -73,6 +76,8 @@ type Options struct {
 	DiskSize int64
 	// GetAvailableSize returns the free bytes that the engine may use. Under Supervise, writes wait while that is negative. The default is no limit.
 	GetAvailableSize func() int64
+	// ObserveOutOfSpace, unless nil, gets each error of a write that waits for space.
+	ObserveOutOfSpace func(error)
 	// SyncLog, unless nil, returns once the log is durable up to sequence. A flush
 	// calls it first, because a log that ends before storage cannot be continued.
 	SyncLog func(sequence gtid.Sequence) error
@@ -131,7 +136,8 @@ func (o Options) withDefaults() Options {
 }
 
 func (o *Options) getMaxFileSize() int64 {
-	return min(max(cmp.Or(o.DiskSize, math.MaxInt64)/diskSizeShare, minFileSizeLimit), maxFileSizeLimit)
+	size := min(cmp.Or(o.DiskSize, math.MaxInt64)/diskSizeShare, fsutil.GetMaxFileSize()/processLimitShare)
+	return min(max(size, minFileSizeLimit), maxFileSizeLimit)
 }
 
 // getSharedSize returns the part of the budget that the cache and the summaries share.

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/cascade/internal/base/fsutil"
 	"example.com/cascade/internal/base/wakeup"
 )
 
@@ -76,7 +76,7 @@ func (g *compactionGuard) Create(path string, category vfs.DiskWriteCategory) (v
 }
 
 func (g *compactionGuard) cancelIfFull(err error) error {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !fsutil.IsOutOfSpace(err) {
 		return err
 	}
 	g.isStarved.Store(true)

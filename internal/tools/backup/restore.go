@@ -161,14 +161,14 @@ func (r *restorer) stageSnapshot(ctx context.Context, source Snapshot) error {
 
 // openStorage opens the staged storage, and limits its background work to the disk's free space.
 func (r *restorer) openStorage() (*storage.Engine, error) {
-	usage, err := r.staging.FS.GetDiskUsage(r.staging.Path)
+	usage, err := fsutil.MeasureSpace(r.staging.FS, r.staging.Path)
 	if err != nil {
 		return nil, err
 	}
 	return storage.Open(storage.Options{
 		FS: r.staging.FS, Directory: r.staging.StoragePath(), MemoryBudget: r.memoryBudget, DiskSize: int64(usage.UsedBytes + usage.AvailBytes),
 		GetAvailableSize: func() int64 {
-			current, _ := r.staging.FS.GetDiskUsage(r.staging.Path) // A failure counts as no free space.
+			current, _ := fsutil.MeasureSpace(r.staging.FS, r.staging.Path) // A failure counts as no free space.
 			return int64(current.AvailBytes)
 		},
 	})
