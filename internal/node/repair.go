@@ -42,7 +42,8 @@ func (i *instance) repairStorage(ctx context.Context) {
 	defer replacement.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for delay := minRepairDelay; ; delay = min(2*delay, maxRepairDelay) {
+	startReplacement := sync.OnceFunc(func() { replacement.Go(func() { i.replaceStorage(ctx) }) })
+	for delays := wakeup.NewBackoff(minRepairDelay, maxRepairDelay); ; {
 		damage := i.engine.Damage()
 		i.diskReport.update(func(status *nodeapi.DiskStatus) { status.Damage = formatError(damage) })
 		err := i.engine.Repair(ctx, i.fetchRecord)
@@ -51,10 +52,7 @@ func (i *instance) repairStorage(ctx context.Context) {
 			return
 		}
 		i.Logger.Error("the storage could not be repaired in place, and needs a snapshot", "error", err)
-		if delay == minRepairDelay {
-			replacement.Go(func() { i.replaceStorage(ctx) })
-		}
-		if !wakeup.Sleep(ctx, delay) {
+		if startReplacement(); !wakeup.Sleep(ctx, delays.NextBackOff()) {
 			return
 		}
 	}

@@ -74,12 +74,13 @@ func (n *node) serveClock(*http.Request) (shardclock.Reading, error) {
 // saves its clocks for its next start, since a forced failover can make it a voter.
 func (n *node) synchronizeShardClock(ctx context.Context) {
 	client := n.newMemberClient()
-	for interval := minClockSyncInterval; wakeup.Sleep(ctx, interval); {
+	delays := wakeup.NewBackoff(minClockSyncInterval, maxClockSyncInterval)
+	for interval := delays.NextBackOff(); wakeup.Sleep(ctx, interval); {
 		own, isMember := n.getMembers()[n.NodeID]
 		if !isMember {
 			continue
 		}
-		interval = min(2*interval, maxClockSyncInterval)
+		interval = delays.NextBackOff()
 		isVoter := own.Role == shard.RoleVoter
 		if isVoter || !n.shardClock.IsStarted() {
 			n.applyClockReadings(queryOtherVoters(ctx, n, func(ctx context.Context, voter topology.NodeSpec) shardclock.Reading {
@@ -91,8 +92,9 @@ func (n *node) synchronizeShardClock(ctx context.Context) {
 			if err := n.directory.WriteMetadata(datadir.ClockFile, n.shardClock.Read()); err != nil {
 				n.Logger.Warn("cannot save the steady clock", "error", err)
 			}
-		} else if isVoter {
-			interval = min(interval, clockStartInterval)
+		} else if isVoter && interval > clockStartInterval {
+			delays = wakeup.NewBackoff(clockStartInterval, maxClockSyncInterval)
+			interval = delays.NextBackOff()
 		}
 	}
 }

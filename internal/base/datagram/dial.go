@@ -89,11 +89,11 @@ func requestID(ctx context.Context, socket net.Conn) (connectionID, error) {
 	hello := packet{kind: kindHello}
 	_, _ = rand.Read(hello.id[:nonceSize]) // It never fails.
 	go func() {
-		for interval := firstHelloInterval; ctx.Err() == nil; interval = min(2*interval, keepaliveInterval) {
+		for delays := wakeup.NewBackoff(firstHelloInterval, keepaliveInterval); ctx.Err() == nil; {
 			if _, err := socket.Write(hello.encode(nil)); err != nil {
 				cancel(err)
 			}
-			wakeup.Sleep(ctx, interval)
+			wakeup.Sleep(ctx, delays.NextBackOff())
 		}
 	}()
 	for buffer := make([]byte, maxPacketSize); ; {

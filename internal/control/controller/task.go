@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/adminapi"
 	"example.com/cascade/internal/control/nodeapi"
@@ -71,7 +73,8 @@ type attempt func(ctx context.Context, shard planner.Shard) (pending string, ref
 // refused for planner.RefusalTimeout, or ctx ends.
 func (t *task) repeat(ctx context.Context, try attempt) error {
 	acceptedAt := time.Now()
-	for interval := minCheckInterval; ; interval = min(interval*5/4, maxCheckInterval) {
+	delays := backoff.ExponentialBackOff{InitialInterval: minCheckInterval, MaxInterval: maxCheckInterval, Multiplier: 1.25}
+	for {
 		shard, err := t.observeShard(ctx)
 		pending := describeError(err)
 		var refusal error
@@ -91,7 +94,7 @@ func (t *task) repeat(ctx context.Context, try attempt) error {
 		default:
 			t.setDetail(refusal.Error())
 		}
-		if !wakeup.Sleep(ctx, interval) {
+		if !wakeup.Sleep(ctx, delays.NextBackOff()) {
 			return ctx.Err()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/jsonhttp"
+	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -48,7 +49,7 @@ type candidate struct {
 	// isBusy is true if its last answer was that it serves other receivers.
 	isBusy       bool
 	failureCount int
-	delays       backoff.ExponentialBackOff
+	delays       backoff.BackOff
 	warnings     rate.Sometimes
 }
 
@@ -80,7 +81,7 @@ func (s *donorSearch) getCandidate(url string) *candidate {
 	if s.candidates[url] == nil {
 		s.candidates[url] = &candidate{
 			client:   Client{HTTPClient: s.HTTPClient, URL: url, ClusterID: s.ClusterID, Shard: s.Shard},
-			delays:   backoff.ExponentialBackOff{InitialInterval: minSessionDelay, MaxInterval: maxSessionDelay, Multiplier: 2},
+			delays:   wakeup.NewBackoff(minSessionDelay, maxSessionDelay),
 			warnings: rate.Sometimes{Interval: warningInterval},
 		}
 	}
