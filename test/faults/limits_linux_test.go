@@ -7,26 +7,27 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/gomodule/redigo/redis"
 	"golang.org/x/sys/unix"
 
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/test/faulttest"
 )
 
-// expectOnlyReads waits until a write is refused because of limit, and then reads.
-func expectOnlyReads(t *testing.T, r *faulttest.Run, limit string) {
-	t.Helper()
-	r.WaitUntil("a write is refused with limit="+limit, func() bool {
-		_, err := r.Connect(r.WaitForPrimary().ID).Do("SET", "{limit}refused", "value")
-		return strings.Contains(fmt.Sprint(err), "cause=diskfull") && strings.Contains(fmt.Sprint(err), limit)
+// waitForReply sends command to each voter until a reply or an error contains text. It needs no load, unlike SendToPrimary.
+func waitForReply(r *faulttest.Run, voters []string, text, command string, arguments ...any) {
+	r.WaitUntil(command+" gets a reply with text="+text, func() bool {
+		return slices.ContainsFunc(voters, func(id string) bool {
+			connection := r.Connect(id)
+			defer connection.Close()
+			return strings.Contains(fmt.Sprint(redis.String(connection.Do(command, arguments...))), text)
+		})
 	})
-	if value, _ := r.SendToPrimary("GET", "{limit}stored").([]byte); string(value) != "value" {
-		t.Errorf("value=%q, expected the stored one", value)
-	}
 }
 
 func TestVotersWithoutInodesServeReadsAndStartAgain(t *testing.T) {
@@ -35,7 +36,7 @@ func TestVotersWithoutInodesServeReadsAndStartAgain(t *testing.T) {
 	for _, id := range voters {
 		fillers = append(fillers, filepath.Join(string(moveToSmallDisk(t, r, id, "nr_inodes=500")), "filler"))
 	}
-	r.SendToPrimary("SET", "{limit}stored", "value")
+	r.SendToPrimary("SET", "{limit}stored", "stored value")
 	r.StopLoad()
 	takeInodes := func() {
 		for _, filler := range fillers {
@@ -48,16 +49,20 @@ func TestVotersWithoutInodesServeReadsAndStartAgain(t *testing.T) {
 			}
 		}
 	}
+	expectOnlyReads := func() {
+		waitForReply(r, voters, "(limit: the file system's inodes)", "SET", "{limit}refused", "value")
+		waitForReply(r, voters, "stored value", "GET", "{limit}stored")
+	}
 	takeInodes()
-	expectOnlyReads(t, r, "inodes")
+	expectOnlyReads()
 	r.Require(r.Kill(voters...))
 	takeInodes()
 	r.Require(r.StartProcesses(voters...))
-	expectOnlyReads(t, r, "inodes")
+	expectOnlyReads()
 	for _, filler := range fillers {
 		r.Require(os.RemoveAll(filler))
 	}
-	r.SendToPrimary("SET", "{limit}accepted", "value")
+	waitForReply(r, voters, "OK", "SET", "{limit}accepted", "value")
 	r.Require(r.WaitUntilHealthy(r.NewContext(faulttest.RecoveryTimeout)))
 	r.RunCommand("verify", "--dir", r.Directory)
 }
