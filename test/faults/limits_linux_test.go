@@ -23,7 +23,10 @@ import (
 func waitForReply(r *faulttest.Run, voters []string, text, command string, arguments ...any) {
 	r.WaitUntil(command+" gets a reply with text="+text, func() bool {
 		return slices.ContainsFunc(voters, func(id string) bool {
-			connection := r.Connect(id)
+			connection, err := redis.Dial("tcp", r.GetNode(id).Client.Address, redis.DialReadTimeout(faulttest.RecoveryTimeout))
+			if err != nil {
+				return false // The voter is starting.
+			}
 			defer connection.Close()
 			return strings.Contains(fmt.Sprint(redis.String(connection.Do(command, arguments...))), text)
 		})

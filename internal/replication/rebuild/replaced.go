@@ -72,6 +72,7 @@ func getStaging(directory *datadir.Directory) datadir.Layout {
 // does not exclude is in it, because no summary spans a recovery.
 func findFork(directory *datadir.Directory, kept, staged *wal.Log, commit gtid.Sequence, epochs []gtid.EpochRange) gtid.ForkRange {
 	own := kept.History()
+	commit = max(commit, kept.GetVerifiedCommit().Sequence)
 	if election := directory.State().Election; election != nil && own.MayContain(election.VerifiedCommit) {
 		commit = max(commit, election.VerifiedCommit.Sequence)
 	}
