@@ -75,10 +75,11 @@ func (c *Client) ExecuteAtomic(ctx context.Context, transaction Atomic) (AtomicR
 }
 
 func (a Atomic) buildCommand() []string {
-	if a.ID == (RequestID{}) {
-		a.ID = NewRequestID()
+	id := a.ID
+	if id == (RequestID{}) {
+		id = NewRequestID()
 	}
-	command := []string{"ATOMIC", a.Commands[0][1], strconv.FormatInt(a.ID.IssuedAt.UnixMilli(), 10), a.ID.Name}
+	command := []string{"ATOMIC", a.Commands[0][1], strconv.FormatInt(id.IssuedAt.UnixMilli(), 10), id.Name}
 	for _, condition := range a.Conditions {
 		command = append(command, condition.arguments...)
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
-	commands "example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -35,8 +35,9 @@ func (r *request) addCommand(c *Client, command []string) {
 		r.sizeErr = fmt.Errorf("a command of size=%d and argument_count=%d exceeds the limit of %d bytes or %d arguments",
 			size, len(command), resp.MaxRequestSize, resp.MaxArgumentCount)
 	} else if !lacksKey(command) {
-		r.VerifiesFraming = commands.IteratesElements(command[0])
-		r.IsWrite, r.IsIdempotent, r.shard = r.IsWrite || commands.IsWrite(command[0]), true, c.shards[c.ShardIndex(command[1])]
+		flags := commandspec.GetFlags(command[0])
+		r.VerifiesFraming = flags&commandspec.FlagElementRange != 0
+		r.IsWrite, r.IsIdempotent, r.shard = r.IsWrite || flags&commandspec.FlagWrite != 0, true, c.shards[c.ShardIndex(command[1])]
 		r.AppendStrings(command...)
 	}
 }

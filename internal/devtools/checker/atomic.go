@@ -77,10 +77,10 @@ func (w *workload) decodeAtomicResult(operation *Operation, reply any) error {
 	if err != nil || operation.Outcome == OutcomeDuplicate {
 		return err
 	}
-	switch {
-	case operation.Kind == KindSetRegister:
+	if operation.Kind == KindSetRegister {
 		return nil
-	case operation.Kind == KindTransfer:
+	}
+	if operation.Kind == KindTransfer {
 		outer := *operation
 		if err := w.decodePlainResult(operation, results, true); err != nil || *operation == outer {
 			return err

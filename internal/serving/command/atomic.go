@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
@@ -27,7 +28,7 @@ func parseAtomic(call *Call) (err error) {
 		return err
 	}
 	remaining := call.operands[3:]
-	for len(remaining) > 0 && !isKeyword(remaining[0], "do") {
+	for len(remaining) > 0 && !commandspec.IsKeyword(remaining[0], "do") {
 		if remaining, err = call.addCondition(remaining); err != nil {
 			return addIndex(err, call.conditionCount, errorcode.ConditionSubject)
 		}
@@ -49,7 +50,7 @@ func addIndex(err error, index int, subject string) error {
 
 // addCommand queues the "DO argument_count command args..." that starts arguments, and returns the rest.
 func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
-	if len(arguments) < 2 || !isKeyword(arguments[0], "do") {
+	if len(arguments) < 2 || !commandspec.IsKeyword(arguments[0], "do") {
 		return nil, replyError("ERR expected DO argument_count command args...; argument_count includes the command's name")
 	}
 	count, ok := resp.ParseInteger(arguments[1])
@@ -61,7 +62,7 @@ func (c *Call) addCommand(arguments [][]byte) (remaining [][]byte, err error) {
 	if err := command.resolve(); err != nil {
 		return nil, err
 	}
-	if spec := command.spec; command.wrapper != nil || command.UsesSession() || spec == atomicSpec || spec.Flags&(FlagWrite|FlagReadOnly|flagStateless) == 0 {
+	if spec := command.spec; command.wrapper != nil || command.UsesSession() || spec == atomicSpec || spec.Flags&(commandspec.FlagWrite|commandspec.FlagReadOnly|commandspec.FlagStateless) == 0 {
 		return nil, newReplyError("ERR ATOMIC takes only plain data commands, got '%s'", truncateForError(command.Arguments[0]))
 	}
 	if err := command.parseOperands(); err != nil {

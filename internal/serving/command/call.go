@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
@@ -17,15 +18,15 @@ type Call struct {
 	resp.Request
 
 	// spec and operands describe the innermost command, after FCALL and the wrapper are removed.
-	spec     *Spec
+	spec     *definition
 	operands [][]byte
 	// wrapper is WITHGTID, IDEMPOTENT, READAFTER or nil.
-	wrapper *Spec
+	wrapper *definition
 
 	keys                [][]byte
 	slot                int
 	size, argumentCount int
-	flags               Flags // For a transaction, the union over the queued calls.
+	flags               commandspec.Flags // For a transaction, the union over the queued calls.
 	// isRestricted is set by RestrictToPayments.
 	isRestricted bool
 	// account is set by SetAccount.
@@ -67,10 +68,10 @@ func (c *Call) TouchMemory() int {
 }
 
 // IsWrite reports whether the call may write.
-func (c *Call) IsWrite() bool { return c.flags&FlagWrite != 0 }
+func (c *Call) IsWrite() bool { return c.flags&commandspec.FlagWrite != 0 }
 
 // HasPayment reports whether the call is a TRANSFER, or a transaction with one.
-func (c *Call) HasPayment() bool { return c.flags&flagPayment != 0 }
+func (c *Call) HasPayment() bool { return c.flags&commandspec.FlagPayment != 0 }
 
 // IsIdempotent reports whether the call can be re-sent after an unknown outcome.
 // An EXEC after WATCH cannot: its retry would report an abort even if it had committed.
@@ -84,7 +85,7 @@ func (c *Call) IsIdempotent() bool {
 // MayBeResent reports whether the call is a write whose repetition by a library changes nothing. The
 // payments role allows only those, so the refusal of one attempt says nothing about the application's request.
 func (c *Call) MayBeResent() bool {
-	return c.IsWrite() && (c.IsIdempotent() || c.spec.Flags&flagCreatesString != 0)
+	return c.IsWrite() && (c.IsIdempotent() || c.spec.Flags&commandspec.FlagCreatesString != 0)
 }
 
 func (c *Call) isTransaction() bool { return c.spec == execSpec || c.spec == atomicSpec }
@@ -98,7 +99,7 @@ func (c *Call) IsWrapped() bool { return c.wrapper != nil }
 // MayBeLarge reports whether the call has many or long arguments, or may iterate over elements or keys.
 func (c *Call) MayBeLarge() bool {
 	const maxSmallArgumentCount, maxSmallSize = 128, 256 << 10
-	return c.flags&(flagElementRange|flagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount || c.size > maxSmallSize
+	return c.flags&(commandspec.FlagElementRange|commandspec.FlagKeyScan) != 0 || c.argumentCount > maxSmallArgumentCount || c.size > maxSmallSize
 }
 
 // MayReturnValues reports whether the reply can contain stored values, and so can be of any size.
@@ -107,17 +108,17 @@ func (c *Call) MayReturnValues() bool {
 	case "exec", "atomic":
 		return slices.ContainsFunc(c.queued[c.conditionCount:], (*Call).MayReturnValues)
 	case "set":
-		return slices.ContainsFunc(c.operands[2:], func(option []byte) bool { return isKeyword(option, "get") })
+		return slices.ContainsFunc(c.operands[2:], func(option []byte) bool { return commandspec.IsKeyword(option, "get") })
 	case "getset", "getdel":
 		return true
 	default:
-		return c.spec.Flags&(FlagReadOnly|flagElementRange) != 0
+		return c.spec.Flags&(commandspec.FlagReadOnly|commandspec.FlagElementRange) != 0
 	}
 }
 
 // MayRemoveData reports whether the call has a removal of a client's data.
 func (c *Call) MayRemoveData() bool {
-	return c.spec.Flags&(flagRemoves|flagSession) == flagRemoves || slices.ContainsFunc(c.queued, (*Call).MayRemoveData)
+	return c.spec.Flags&(commandspec.FlagRemoves|commandspec.FlagSession) == commandspec.FlagRemoves || slices.ContainsFunc(c.queued, (*Call).MayRemoveData)
 }
 
 // MayAddData reports whether the call has a write other than a removal.
@@ -125,14 +126,14 @@ func (c *Call) MayAddData() bool {
 	if c.spec == atomicSpec { // Its record counts as data, unless it serves a removal.
 		return !c.MayRemoveData() || slices.ContainsFunc(c.queued, (*Call).MayAddData)
 	}
-	return c.spec.Flags&(FlagWrite|flagRemoves) == FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)
+	return c.spec.Flags&(commandspec.FlagWrite|commandspec.FlagRemoves) == commandspec.FlagWrite || slices.ContainsFunc(c.queued, (*Call).MayAddData)
 }
 
 // ArgumentCount returns the number of arguments; for EXEC, of those queued.
 func (c *Call) ArgumentCount() int { return c.argumentCount }
 
 // IsKeyScan reports whether the call uses Reader.ScanKeys.
-func (c *Call) IsKeyScan() bool { return c.flags&flagKeyScan != 0 }
+func (c *Call) IsKeyScan() bool { return c.flags&commandspec.FlagKeyScan != 0 }
 
 // Size returns the total size in bytes of the arguments; for EXEC, of those queued.
 func (c *Call) Size() int { return c.size }
@@ -190,7 +191,7 @@ func (c *Call) resolve() error {
 			return err
 		}
 	}
-	if c.spec.Flags&flagCountedKeys != 0 {
+	if c.spec.Flags&commandspec.FlagCountedKeys != 0 {
 		if err := c.resolveFunction(); err != nil {
 			return err
 		}
@@ -205,9 +206,9 @@ func (c *Call) resolve() error {
 func (c *Call) parseOperands() error {
 	c.size, c.argumentCount = c.Request.Size(), len(c.Arguments)
 	if c.flags = c.spec.Flags; c.isNumbered() {
-		c.flags |= FlagWrite
+		c.flags |= commandspec.FlagWrite
 	}
-	c.keys = c.spec.appendKeys(c.keys, c.operands)
+	c.keys = c.spec.AppendKeys(c.keys, c.operands)
 	for _, key := range c.keys {
 		if err := checkKeySize(key); err != nil {
 			return err
@@ -270,7 +271,7 @@ func (c *Call) resolveFunction() error {
 		return newReplyError("ERR function '%s' requires numkeys=%d, got '%s'",
 			function.Name, function.LastKey, truncateForError(c.operands[1]))
 	}
-	if c.spec == fcallReadOnlySpec && function.Flags&FlagWrite != 0 {
+	if c.spec == fcallReadOnlySpec && function.Flags&commandspec.FlagWrite != 0 {
 		return newReplyError("ERR function '%s' writes; call it with FCALL", function.Name)
 	}
 	c.spec, c.operands = function, c.operands[2:]

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -211,7 +212,7 @@ func getCommandReply(request string) string {
 		call.AppendArgument([]byte(word))
 	}
 	var reply resp.Writer
-	command.WriteCommandReply(call.Arguments, []command.Spec{{Name: "info", Arity: -1}}, &reply)
+	commandspec.WriteCommandReply(call.Arguments, []commandspec.Spec{{Name: "info", Arity: -1}}, &reply)
 	return strings.Join(strings.Fields(string(reply.Buffer)), " ")
 }
 

@@ -2,7 +2,9 @@ package command
 
 import (
 	"bytes"
+	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -10,21 +12,27 @@ import (
 
 const errConditionFalse replyError = "CONDITION"
 
-var conditionSpecs = []*Spec{
-	newSingleKeySpec("ifeq", 3, FlagReadOnly, newConditionHandler(isStringEqual)),
-	newSingleKeySpec("nx", 2, FlagReadOnly, newConditionHandler(isKeyAbsent)),
-	newSingleKeySpec("xx", 2, FlagReadOnly, newConditionHandler(isKeyPresent)),
-	newMemberSpec("membereq", 4, FlagReadOnly, locateFirstMember, newConditionHandler(isMemberEqual)),
-	newMemberSpec("membernx", 3, FlagReadOnly, locateFirstMember, newConditionHandler(isMemberAbsent)),
+var conditionSpecs = []*definition{
+	newCondition("ifeq", 3, nil, isStringEqual),
+	newCondition("nx", 2, nil, isKeyAbsent),
+	newCondition("xx", 2, nil, isKeyPresent),
+	newCondition("membereq", 4, locateFirstMember, isMemberEqual),
+	newCondition("membernx", 3, locateFirstMember, isMemberAbsent),
+}
+
+func newCondition(name string, arity int, locateMembers memberLocator, evaluate predicate) *definition {
+	spec := commandspec.Spec{Name: name, Arity: arity, Flags: commandspec.FlagReadOnly, FirstKey: 1, LastKey: 1, KeyStep: 1}
+	return &definition{spec, implementation{locateMembers: locateMembers, run: newConditionHandler(evaluate)}}
 }
 
 // addCondition queues the condition that starts arguments, and returns the rest.
 func (c *Call) addCondition(arguments [][]byte) (remaining [][]byte, err error) {
-	spec := findSpecIn(conditionSpecs, arguments[0])
-	switch {
-	case spec == nil:
+	index := slices.IndexFunc(conditionSpecs, func(spec *definition) bool { return commandspec.IsKeyword(arguments[0], spec.Name) })
+	if index < 0 {
 		return nil, newReplyError("ERR '%s' is unknown; expected IFEQ, NX, XX, MEMBEREQ, MEMBERNX or DO", truncateForError(arguments[0]))
-	case len(arguments) < spec.Arity:
+	}
+	spec := conditionSpecs[index]
+	if len(arguments) < spec.Arity {
 		return nil, newReplyError("ERR '%s' takes %d arguments, got %d", spec.Name, spec.Arity-1, len(arguments)-1)
 	}
 	condition := &Call{Request: resp.Request{Arguments: arguments[:spec.Arity]}, spec: spec, operands: arguments[1:spec.Arity], slot: NoSlot}

@@ -42,15 +42,3 @@ func (c *Call) IsPastDeadline() bool { return c.IsDeadlineWithin(0) }
 func (c *Call) IsDeadlineWithin(delay time.Duration) bool {
 	return c.HasDeadline() && readClock()+delay.Microseconds() >= c.fence.deadline
 }
-
-// IteratesElements reports whether the named command may reply with a range of a collection.
-func IteratesElements(name string) bool {
-	spec := findSpec([]byte(name))
-	return spec != nil && spec.Flags&flagElementRange != 0
-}
-
-// IsWrite reports whether a node treats the named command as a write, so that it needs a deadline.
-func IsWrite(name string) bool {
-	spec := findSpec([]byte(name))
-	return spec != nil && spec.Flags&FlagWrite != 0
-}

@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 )
@@ -106,7 +107,7 @@ func (e *execution) computeCommand(call *Call) error {
 	if err := e.checkReplySize(); err != nil {
 		return err
 	}
-	if call.spec.Flags&FlagWrite != 0 {
+	if call.spec.Flags&commandspec.FlagWrite != 0 {
 		// ZADD has the largest write set per byte of input: it writes each member three times.
 		const copyCount, overheadPerArgument = 3, 64
 		if err := e.reserveWriteSize(copyCount*call.size + overheadPerArgument*len(call.Arguments) + call.computeRepeatedKeySize()); err != nil {

@@ -49,7 +49,7 @@ type idempotencyKey struct {
 	digest      [requestDigestSize]byte
 }
 
-func parseIdempotencyKey(issuedAt, requestID []byte, spec *Spec, operands [][]byte) (idempotencyKey, error) {
+func parseIdempotencyKey(issuedAt, requestID []byte, spec *definition, operands [][]byte) (idempotencyKey, error) {
 	issuedAtMs, ok := resp.ParseInteger(issuedAt)
 	if !ok || issuedAtMs <= 0 {
 		return idempotencyKey{}, newReplyError("ERR issued_at_ms '%s' is not a Unix time in milliseconds", truncateForError(issuedAt))

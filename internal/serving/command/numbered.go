@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/shard"
@@ -58,7 +59,7 @@ func hashAccount(name string) uint64 { return xxh3.HashString(name) | 1 }
 func (c *Call) isNumbered() bool { return c.number.sessionID != 0 }
 
 // UsesSession reports whether the call is CASCADE.SESSION, CASCADE.NUMBERED or CASCADE.FENCE.
-func (c *Call) UsesSession() bool { return c.isNumbered() || c.spec.Flags&flagSession != 0 }
+func (c *Call) UsesSession() bool { return c.isNumbered() || c.spec.Flags&commandspec.FlagSession != 0 }
 
 // resolveNumbered replaces "CASCADE.NUMBERED session_id reply_index number command..." by its command.
 func (c *Call) resolveNumbered() error {
@@ -75,7 +76,7 @@ func (c *Call) resolveNumbered() error {
 	if err := c.resolveCommand(c.operands[3:]); err != nil {
 		return err
 	}
-	if c.spec.Flags&flagSession != 0 || c.spec != execSpec && c.spec.Flags&(FlagWrite|FlagReadOnly) == 0 {
+	if c.spec.Flags&commandspec.FlagSession != 0 || c.spec != execSpec && c.spec.Flags&(commandspec.FlagWrite|commandspec.FlagReadOnly) == 0 {
 		return newReplyError("ERR '%s' requires a data command or EXEC, got '%s'", numberedSpec.Name, c.spec.Name)
 	}
 	return nil

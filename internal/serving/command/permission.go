@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -47,7 +48,7 @@ func (c *Call) checkIdentity() error {
 		return errWatchForbidden
 	case c.spec == execSpec && c.hasQueuedWrite():
 		return errMultiForbidden
-	case c.spec.Flags&FlagWrite == 0, c.spec.Flags&(flagPayment|flagCreatesString|flagEditsString|flagSession) != 0, c.hasRequestID():
+	case c.spec.Flags&commandspec.FlagWrite == 0, c.spec.Flags&(commandspec.FlagPayment|commandspec.FlagCreatesString|commandspec.FlagEditsString|commandspec.FlagSession) != 0, c.hasRequestID():
 		return nil
 	default:
 		return c.newIdentityError()
@@ -74,7 +75,7 @@ func (c *Call) restrict(isInAtomic bool) error {
 		}
 	}
 	switch {
-	case c.spec.Flags&flagEditsString != 0:
+	case c.spec.Flags&commandspec.FlagEditsString != 0:
 		return newReplyError("NOPERM the payments role cannot run '%s'; keep a counter in a hash and update it in ATOMIC, %s", c.spec.Name, remedyTransfer)
 	case c.isCumulative() && !c.hasRequestID() && !isInAtomic:
 		return c.newIdentityError()
@@ -85,7 +86,7 @@ func (c *Call) restrict(isInAtomic bool) error {
 
 func (c *Call) isCumulative() bool {
 	if c.spec.Name != "zadd" {
-		return c.spec.Flags&flagCumulative != 0
+		return c.spec.Flags&commandspec.FlagCumulative != 0
 	}
 	var options addOptions
 	options.parseOptions(c.operands[1:])

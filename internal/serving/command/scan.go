@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
 )
@@ -44,7 +45,7 @@ func parseScanOptions(arguments [][]byte, extraOption string) (scanOptions, erro
 	options := scanOptions{cursor: cursor, count: defaultScanCount}
 	for rest := arguments[1:]; err == nil && len(rest) > 0; {
 		switch {
-		case extraOption != "type" && isKeyword(rest[0], extraOption):
+		case extraOption != "type" && commandspec.IsKeyword(rest[0], extraOption):
 			options.omitsValues, rest = true, rest[1:]
 		case len(rest) < 2:
 			err = errSyntax
@@ -57,22 +58,22 @@ func parseScanOptions(arguments [][]byte, extraOption string) (scanOptions, erro
 
 func (o *scanOptions) setOption(name, value []byte, extraOption string) error {
 	switch {
-	case isKeyword(name, "count"):
+	case commandspec.IsKeyword(name, "count"):
 		count, err := parseInteger(value)
 		if err == nil && count < 1 {
 			err = errSyntax
 		}
 		o.count = int(min(count, maxScanCount))
 		return err
-	case isKeyword(name, "match"):
+	case commandspec.IsKeyword(name, "match"):
 		if len(value) > maxPatternSize {
 			return newReplyError("ERR pattern_size=%d exceeds the limit of %d bytes", len(value), maxPatternSize)
 		}
 		o.pattern = value
 		return nil
-	case isKeyword(name, "type") && extraOption == "type":
+	case commandspec.IsKeyword(name, "type") && extraOption == "type":
 		typeNames := []string{"string", "hash", "zset", "list", "set", "stream"}
-		index := slices.IndexFunc(typeNames, func(typeName string) bool { return isKeyword(value, typeName) })
+		index := slices.IndexFunc(typeNames, func(typeName string) bool { return commandspec.IsKeyword(value, typeName) })
 		if index < 0 {
 			return newReplyError("ERR unknown type name '%s'", truncateForError(value))
 		}

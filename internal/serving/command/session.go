@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -69,7 +70,7 @@ func (s *Session) Prepare(call *Call, reply *resp.Writer) (needsExecution bool) 
 		reply.WriteError(err.Error())
 	case status != "":
 		reply.WriteSimpleString(status)
-	case call.spec.Flags&flagStateless != 0:
+	case call.spec.Flags&commandspec.FlagStateless != 0:
 		_ = ExecuteRead(call, nil, reply) // Only a Reader can fail.
 	default:
 		return true
@@ -125,7 +126,7 @@ func (s *Session) queueCall(call *Call) error {
 	switch {
 	case call.isNumbered():
 		return newReplyError("ERR Command '%s' not allowed inside a transaction, except around EXEC", numberedSpec.Name)
-	case call.spec == multiSpec || call.spec == watchSpec || call.spec == atomicSpec || call.spec.Flags&flagSession != 0:
+	case call.spec == multiSpec || call.spec == watchSpec || call.spec == atomicSpec || call.spec.Flags&commandspec.FlagSession != 0:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.spec.Name)
 	case call.wrapper == readAfterSpec:
 		return newReplyError("ERR Command '%s' not allowed inside a transaction", call.wrapper.Name)

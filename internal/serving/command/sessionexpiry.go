@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 )
 
@@ -15,7 +16,7 @@ const sessionExpiryBatchSize = 256
 func ListSessionExpiries(lastUse gtid.Sequence) iter.Seq[*Call] {
 	return func(yield func(*Call) bool) {
 		for first := uint32(0); first < sessionTableSize; first += sessionExpiryBatchSize {
-			spec := &Spec{Name: "cascade.expiresessions", Flags: FlagWrite | flagRemoves | flagSession}
+			spec := &definition{Spec: commandspec.Spec{Name: "cascade.expiresessions", Flags: commandspec.FlagWrite | commandspec.FlagRemoves | commandspec.FlagSession}}
 			spec.run = func(e *execution, _ *Call) error { return e.expireSessions(first, lastUse) }
 			call := &Call{spec: spec, flags: spec.Flags, slot: NoSlot}
 			if call.AppendArgument([]byte(spec.Name)); !yield(call) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -129,17 +130,17 @@ type addOptions struct {
 func (o *addOptions) parseOptions(arguments [][]byte) [][]byte {
 	for index, argument := range arguments {
 		switch {
-		case isKeyword(argument, "nx"):
+		case commandspec.IsKeyword(argument, "nx"):
 			o.onlyAbsent = true
-		case isKeyword(argument, "xx"):
+		case commandspec.IsKeyword(argument, "xx"):
 			o.onlyPresent = true
-		case isKeyword(argument, "gt"):
+		case commandspec.IsKeyword(argument, "gt"):
 			o.onlyGreater = true
-		case isKeyword(argument, "lt"):
+		case commandspec.IsKeyword(argument, "lt"):
 			o.onlyLess = true
-		case isKeyword(argument, "ch"):
+		case commandspec.IsKeyword(argument, "ch"):
 			o.countsChanged = true
-		case isKeyword(argument, "incr"):
+		case commandspec.IsKeyword(argument, "incr"):
 			o.increments = true
 		default:
 			return arguments[index:]

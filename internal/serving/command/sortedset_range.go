@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/resp"
 )
 
@@ -48,16 +49,16 @@ func (q *rangeQuery) parseOptions(options [][]byte) (err error) {
 	q.limit = unlimited
 	for ; err == nil && len(options) > 0; options = options[1:] {
 		switch option := options[0]; {
-		case isKeyword(option, "withscores"):
+		case commandspec.IsKeyword(option, "withscores"):
 			q.includesScores = true
-		case isKeyword(option, "limit") && len(options) > 2:
+		case commandspec.IsKeyword(option, "limit") && len(options) > 2:
 			q.offset, q.limit, err = parseIntegerPair(options[1], options[2])
 			options = options[2:]
-		case q.acceptsModeOptions && isKeyword(option, "rev") && q.order == ascending:
+		case q.acceptsModeOptions && commandspec.IsKeyword(option, "rev") && q.order == ascending:
 			q.order = descending
-		case q.acceptsModeOptions && isKeyword(option, "byscore") && !q.isByScore:
+		case q.acceptsModeOptions && commandspec.IsKeyword(option, "byscore") && !q.isByScore:
 			q.isByScore = true
-		case q.acceptsModeOptions && isKeyword(option, "bylex"):
+		case q.acceptsModeOptions && commandspec.IsKeyword(option, "bylex"):
 			err = newUnsupportedOptionError(option, "select by score or by rank")
 		default:
 			err = errSyntax
@@ -257,7 +258,7 @@ func newRankHandler(order sortOrder) handler {
 		if len(call.operands) > 3 {
 			return newArityError(call.spec.Name)
 		}
-		if includesScore && !isKeyword(call.operands[2], "withscore") {
+		if includesScore && !commandspec.IsKeyword(call.operands[2], "withscore") {
 			return errSyntax
 		}
 		set, err := e.openSortedSet(call.operands[0])

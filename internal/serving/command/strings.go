@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"example.com/cascade/internal/base/bulk"
+	"example.com/cascade/internal/model/commandspec"
 )
 
 func runGet(e *execution, call *Call) error {
@@ -53,17 +54,17 @@ func parseSetOptions(arguments [][]byte) (setOptions, error) {
 	for index := 0; index < len(arguments); index++ {
 		option, condition := arguments[index], options.condition
 		switch {
-		case isKeyword(option, "nx") && (condition == setAlways || condition == setIfAbsent):
+		case commandspec.IsKeyword(option, "nx") && (condition == setAlways || condition == setIfAbsent):
 			options.condition = setIfAbsent
-		case isKeyword(option, "xx") && (condition == setAlways || condition == setIfPresent):
+		case commandspec.IsKeyword(option, "xx") && (condition == setAlways || condition == setIfPresent):
 			options.condition = setIfPresent
-		case isKeyword(option, "ifeq") && condition == setAlways && index+1 < len(arguments):
+		case commandspec.IsKeyword(option, "ifeq") && condition == setAlways && index+1 < len(arguments):
 			index++
 			options.condition, options.comparison = setIfEqual, arguments[index]
-		case isKeyword(option, "get"):
+		case commandspec.IsKeyword(option, "get"):
 			options.returnsPrevious = true
-		case isKeyword(option, "ex"), isKeyword(option, "px"), isKeyword(option, "exat"),
-			isKeyword(option, "pxat"), isKeyword(option, "keepttl"):
+		case commandspec.IsKeyword(option, "ex"), commandspec.IsKeyword(option, "px"), commandspec.IsKeyword(option, "exat"),
+			commandspec.IsKeyword(option, "pxat"), commandspec.IsKeyword(option, "keepttl"):
 			return options, newUnsupportedOptionError(option, reasonNoExpiry)
 		default:
 			return options, errSyntax

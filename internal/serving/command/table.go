@@ -1,125 +1,118 @@
 package command
 
-import "strings"
+import (
+	"slices"
+	"strings"
+
+	"example.com/cascade/internal/model/commandspec"
+)
 
 // Commands that Session or Call treats specially.
 var (
-	multiSpec   = &Spec{Name: "multi", Arity: 1}
-	execSpec    = &Spec{Name: "exec", Arity: 1, run: runExec}
-	discardSpec = &Spec{Name: "discard", Arity: 1}
-	watchSpec   = &Spec{Name: "watch", Arity: -2, FirstKey: 1, LastKey: -1, KeyStep: 1, run: runWatch}
-	unwatchSpec = &Spec{Name: "unwatch", Arity: 1, run: runQueuedUnwatch}
-
-	tokenWatchSpec = &Spec{Name: "cascade.watch", Arity: -2, Flags: flagSession, FirstKey: 1, LastKey: -1, KeyStep: 1, parse: parseTokenWatch, run: runTokenWatch}
-	requireSpec    = &Spec{Name: "cascade.require", Arity: 2, Flags: flagSession}
-
-	transferSpec = &Spec{
-		Name: "transfer", Arity: -5, Flags: FlagWrite | flagPayment, FirstKey: 1, LastKey: 3, KeyStep: 1,
-		parse: parseTransfer, run: runTransfer,
-	}
-	atomicSpec     = newSingleKeySpec("atomic", -4, FlagWrite, nil)
-	withGTIDSpec   = newSingleKeySpec("withgtid", -3, FlagWrite, runWithGTID)
-	idempotentSpec = newSingleKeySpec("idempotent", -5, FlagWrite, runIdempotent)
-	readAfterSpec  = newSingleKeySpec("readafter", -4, FlagReadOnly, nil)
-
-	sessionSpec  = &Spec{Name: "cascade.session", Arity: 1, Flags: FlagWrite | flagRemoves | flagSession, run: runOpenSession}
-	numberedSpec = &Spec{Name: "cascade.numbered", Arity: -4, Flags: FlagWrite | flagRemoves | flagSession, run: runAbortedExec}
-	fenceSpec    = &Spec{Name: "cascade.fence", Arity: 3, Flags: FlagWrite | flagRemoves | flagSession, parse: parseFence, run: runFence}
-
-	// Every function has a first key, and that suffices for routing. Told of movable keys,
-	// redis-py would ask one fixed node for them before each call, even after it has died.
-	fcallSpec         = &Spec{Name: "fcall", Arity: -3, Flags: FlagWrite | flagCountedKeys, FirstKey: 3, LastKey: 3, KeyStep: 1}
-	fcallReadOnlySpec = &Spec{Name: "fcall_ro", Arity: -3, Flags: FlagReadOnly | flagCountedKeys, FirstKey: 3, LastKey: 3, KeyStep: 1}
+	multiSpec         = define("multi", implementation{})
+	execSpec          = define("exec", implementation{run: runExec})
+	discardSpec       = define("discard", implementation{})
+	watchSpec         = define("watch", implementation{run: runWatch})
+	unwatchSpec       = define("unwatch", implementation{run: runQueuedUnwatch})
+	tokenWatchSpec    = define("cascade.watch", implementation{parse: parseTokenWatch, run: runTokenWatch})
+	requireSpec       = define("cascade.require", implementation{})
+	transferSpec      = define("transfer", implementation{parse: parseTransfer, run: runTransfer})
+	atomicSpec        = define("atomic", implementation{})
+	withGTIDSpec      = define("withgtid", implementation{run: runWithGTID})
+	idempotentSpec    = define("idempotent", implementation{run: runIdempotent})
+	readAfterSpec     = define("readafter", implementation{})
+	sessionSpec       = define("cascade.session", implementation{run: runOpenSession})
+	numberedSpec      = define("cascade.numbered", implementation{run: runAbortedExec})
+	fenceSpec         = define("cascade.fence", implementation{parse: parseFence, run: runFence})
+	fcallSpec         = define("fcall", implementation{})
+	fcallReadOnlySpec = define("fcall_ro", implementation{})
 )
 
-// specs lists every data command. docs/commands.md must list the same.
-var specs = []*Spec{
-	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, fcallSpec, fcallReadOnlySpec,
-	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec, sessionSpec, numberedSpec, fenceSpec,
-	{Name: "ping", Arity: -1, Flags: flagStateless, run: runPing},
-	{Name: "cascade.deadline", Arity: 2, Flags: flagStateless | flagSession, parse: parseDeadline, run: runDeadline},
-	{Name: "echo", Arity: 2, Flags: flagStateless, run: runEcho},
+// definitions is parallel to commandspec.List.
+var definitions = orderDefinitions([]*definition{
+	multiSpec, execSpec, discardSpec, watchSpec, unwatchSpec, tokenWatchSpec, requireSpec,
+	transferSpec, atomicSpec, withGTIDSpec, idempotentSpec, readAfterSpec, sessionSpec, numberedSpec, fenceSpec, fcallSpec, fcallReadOnlySpec,
+	define("ping", implementation{run: runPing}),
+	define("cascade.deadline", implementation{parse: parseDeadline, run: runDeadline}),
+	define("echo", implementation{run: runEcho}),
 
-	newMultiKeySpec("del", -2, FlagWrite|flagRemoves, 1, runDelete),
-	newMultiKeySpec("unlink", -2, FlagWrite|flagRemoves, 1, runDelete),
-	newMultiKeySpec("exists", -2, FlagReadOnly, 1, runExists),
-	newSingleKeySpec("type", 2, FlagReadOnly, runType),
-	{Name: "scan", Arity: -2, Flags: FlagReadOnly | flagKeyScan, run: runScan},
+	define("del", implementation{run: runDelete}),
+	define("unlink", implementation{run: runDelete}),
+	define("exists", implementation{run: runExists}),
+	define("type", implementation{run: runType}),
+	define("scan", implementation{run: runScan}),
 
-	newSingleKeySpec("get", 2, FlagReadOnly, runGet),
-	newSingleKeySpec("strlen", 2, FlagReadOnly, runStringLength),
-	newMultiKeySpec("mget", -2, FlagReadOnly, 1, runMultiGet),
-	newSingleKeySpec("set", -3, FlagWrite|flagCreatesString, runSet),
-	newSingleKeySpec("setnx", 3, FlagWrite|flagCreatesString, runSetIfAbsent),
-	newSingleKeySpec("getset", 3, FlagWrite|flagCreatesString, runGetSet),
-	newSingleKeySpec("getdel", 2, FlagWrite|flagRemoves|flagEditsString, runGetDelete),
-	newSingleKeySpec("append", 3, FlagWrite|flagCumulative|flagEditsString, runAppend),
-	newMultiKeySpec("mset", -3, FlagWrite|flagCreatesString, 2, runMultiSet),
-	newMultiKeySpec("msetnx", -3, FlagWrite|flagCreatesString, 2, runMultiSetIfAbsent),
-	newSingleKeySpec("incr", 2, FlagWrite|flagCumulative|flagEditsString, runIncrement),
-	newSingleKeySpec("decr", 2, FlagWrite|flagCumulative|flagEditsString, runDecrement),
-	newSingleKeySpec("incrby", 3, FlagWrite|flagCumulative|flagEditsString, runIncrementBy),
-	newSingleKeySpec("decrby", 3, FlagWrite|flagCumulative|flagEditsString, runDecrementBy),
-	newSingleKeySpec("incrbyfloat", 3, FlagWrite|flagCumulative|flagEditsString, runIncrementByFloat),
+	define("get", implementation{run: runGet}),
+	define("strlen", implementation{run: runStringLength}),
+	define("mget", implementation{run: runMultiGet}),
+	define("set", implementation{run: runSet}),
+	define("setnx", implementation{run: runSetIfAbsent}),
+	define("getset", implementation{run: runGetSet}),
+	define("getdel", implementation{run: runGetDelete}),
+	define("append", implementation{run: runAppend}),
+	define("mset", implementation{run: runMultiSet}),
+	define("msetnx", implementation{run: runMultiSetIfAbsent}),
+	define("incr", implementation{run: runIncrement}),
+	define("decr", implementation{run: runDecrement}),
+	define("incrby", implementation{run: runIncrementBy}),
+	define("decrby", implementation{run: runDecrementBy}),
+	define("incrbyfloat", implementation{run: runIncrementByFloat}),
 
-	newMemberSpec("hget", 3, FlagReadOnly, locateFirstMember, runHashGet),
-	newMemberSpec("hmget", -3, FlagReadOnly, locateAllMembers, runHashMultiGet),
-	newMemberSpec("hexists", 3, FlagReadOnly, locateFirstMember, runHashExists),
-	newMemberSpec("hstrlen", 3, FlagReadOnly, locateFirstMember, runHashStringLength),
-	newSingleKeySpec("hlen", 2, FlagReadOnly, runHashLength),
-	newSingleKeySpec("hgetall", 2, FlagReadOnly|flagElementRange, runHashGetAll),
-	newSingleKeySpec("hkeys", 2, FlagReadOnly|flagElementRange, runHashKeys),
-	newSingleKeySpec("hvals", 2, FlagReadOnly|flagElementRange, runHashValues),
-	newSingleKeySpec("hscan", -3, FlagReadOnly|flagElementRange, runHashScan),
-	newMemberSpec("hset", -4, FlagWrite, locatePairedFields, runHashSet),
-	newMemberSpec("hmset", -4, FlagWrite, locatePairedFields, runHashMultiSet),
-	newMemberSpec("hsetnx", 4, FlagWrite, locateFirstMember, runHashSetIfAbsent),
-	newMemberSpec("hdel", -3, FlagWrite|flagRemoves, locateAllMembers, runHashDelete),
-	newMemberSpec("hincrby", 4, FlagWrite|flagCumulative, locateFirstMember, runHashIncrementBy),
-	newMemberSpec("hincrbyfloat", 4, FlagWrite|flagCumulative, locateFirstMember, runHashIncrementByFloat),
+	define("hget", implementation{locateMembers: locateFirstMember, run: runHashGet}),
+	define("hmget", implementation{locateMembers: locateAllMembers, run: runHashMultiGet}),
+	define("hexists", implementation{locateMembers: locateFirstMember, run: runHashExists}),
+	define("hstrlen", implementation{locateMembers: locateFirstMember, run: runHashStringLength}),
+	define("hlen", implementation{run: runHashLength}),
+	define("hgetall", implementation{run: runHashGetAll}),
+	define("hkeys", implementation{run: runHashKeys}),
+	define("hvals", implementation{run: runHashValues}),
+	define("hscan", implementation{run: runHashScan}),
+	define("hset", implementation{locateMembers: locatePairedFields, run: runHashSet}),
+	define("hmset", implementation{locateMembers: locatePairedFields, run: runHashMultiSet}),
+	define("hsetnx", implementation{locateMembers: locateFirstMember, run: runHashSetIfAbsent}),
+	define("hdel", implementation{locateMembers: locateAllMembers, run: runHashDelete}),
+	define("hincrby", implementation{locateMembers: locateFirstMember, run: runHashIncrementBy}),
+	define("hincrbyfloat", implementation{locateMembers: locateFirstMember, run: runHashIncrementByFloat}),
 
-	newMemberSpec("zscore", 3, FlagReadOnly, locateFirstMember, runSortedSetScore),
-	newMemberSpec("zmscore", -3, FlagReadOnly, locateAllMembers, runSortedSetMultiScore),
-	newSingleKeySpec("zcard", 2, FlagReadOnly, runSortedSetCardinality),
-	newSingleKeySpec("zcount", 4, FlagReadOnly|flagElementRange, runSortedSetCount),
-	newSingleKeySpec("zrank", -3, FlagReadOnly|flagElementRange, newRankHandler(ascending)),
-	newSingleKeySpec("zrevrank", -3, FlagReadOnly|flagElementRange, newRankHandler(descending)),
-	newSingleKeySpec("zrange", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{acceptsModeOptions: true})),
-	newSingleKeySpec("zrevrange", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{order: descending})),
-	newSingleKeySpec("zrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true})),
-	newSingleKeySpec("zrevrangebyscore", -4, FlagReadOnly|flagElementRange, newRangeHandler(rangeQuery{isByScore: true, order: descending})),
-	newSingleKeySpec("zscan", -3, FlagReadOnly|flagElementRange, runSortedSetScan),
-	newMemberSpec("zadd", -4, FlagWrite, locateScoredMembers, runSortedSetAdd),
-	newMemberSpec("zincrby", 4, FlagWrite|flagCumulative, locateScoredMembers, runSortedSetIncrementBy),
-	newMemberSpec("zrem", -3, FlagWrite|flagRemoves, locateAllMembers, runSortedSetRemove),
-	newSingleKeySpec("zremrangebyrank", 4, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newRemoveRangeHandler(rangeQuery{})),
-	newSingleKeySpec("zremrangebyscore", 4, FlagWrite|flagElementRange|flagRemoves, newRemoveRangeHandler(rangeQuery{isByScore: true})),
-	newSingleKeySpec("zpopmin", -2, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newPopHandler(ascending)),
-	newSingleKeySpec("zpopmax", -2, FlagWrite|flagElementRange|flagRemoves|flagCumulative, newPopHandler(descending)),
-}
+	define("zscore", implementation{locateMembers: locateFirstMember, run: runSortedSetScore}),
+	define("zmscore", implementation{locateMembers: locateAllMembers, run: runSortedSetMultiScore}),
+	define("zcard", implementation{run: runSortedSetCardinality}),
+	define("zcount", implementation{run: runSortedSetCount}),
+	define("zrank", implementation{run: newRankHandler(ascending)}),
+	define("zrevrank", implementation{run: newRankHandler(descending)}),
+	define("zrange", implementation{run: newRangeHandler(rangeQuery{acceptsModeOptions: true})}),
+	define("zrevrange", implementation{run: newRangeHandler(rangeQuery{order: descending})}),
+	define("zrangebyscore", implementation{run: newRangeHandler(rangeQuery{isByScore: true})}),
+	define("zrevrangebyscore", implementation{run: newRangeHandler(rangeQuery{isByScore: true, order: descending})}),
+	define("zscan", implementation{run: runSortedSetScan}),
+	define("zadd", implementation{locateMembers: locateScoredMembers, run: runSortedSetAdd}),
+	define("zincrby", implementation{locateMembers: locateScoredMembers, run: runSortedSetIncrementBy}),
+	define("zrem", implementation{locateMembers: locateAllMembers, run: runSortedSetRemove}),
+	define("zremrangebyrank", implementation{run: newRemoveRangeHandler(rangeQuery{})}),
+	define("zremrangebyscore", implementation{run: newRemoveRangeHandler(rangeQuery{isByScore: true})}),
+	define("zpopmin", implementation{run: newPopHandler(ascending)}),
+	define("zpopmax", implementation{run: newPopHandler(descending)}),
+})
 
-var specsByName = indexSpecs()
-
-func indexSpecs() map[string]*Spec {
-	index := make(map[string]*Spec, len(specs))
-	for _, spec := range specs {
-		index[spec.Name] = spec
+// define panics unless commandspec has the command name.
+func define(name string, implementation implementation) *definition {
+	index, isFound := commandspec.FindIndex([]byte(name))
+	if !isFound {
+		panic("commandspec lacks command=" + name)
 	}
-	return index
+	return &definition{commandspec.List()[index], implementation}
 }
 
-func newSingleKeySpec(name string, arity int, flags Flags, run handler) *Spec {
-	return &Spec{Name: name, Arity: arity, Flags: flags, FirstKey: 1, LastKey: 1, KeyStep: 1, run: run}
-}
-
-func newMemberSpec(name string, arity int, flags Flags, locateMembers memberLocator, run handler) *Spec {
-	spec := newSingleKeySpec(name, arity, flags, run)
-	spec.locateMembers = locateMembers
-	return spec
-}
-
-func newMultiKeySpec(name string, arity int, flags Flags, keyStep int, run handler) *Spec {
-	return &Spec{Name: name, Arity: arity, Flags: flags, FirstKey: 1, LastKey: -1, KeyStep: keyStep, run: run}
+// orderDefinitions panics unless defined has every command of commandspec.
+func orderDefinitions(defined []*definition) (ordered []*definition) {
+	for _, spec := range commandspec.List() {
+		index := slices.IndexFunc(defined, func(candidate *definition) bool { return candidate.Name == spec.Name })
+		if index < 0 {
+			panic("no implementation of command=" + spec.Name)
+		}
+		ordered = append(ordered, defined[index])
+	}
+	return ordered
 }
 
 const reasonNoExpiry = "keys do not expire"
@@ -136,7 +129,7 @@ var unsupportedCommands = []struct{ names, reason string }{
 func newUnknownCommandError(name []byte, operands [][]byte) error {
 	for _, group := range unsupportedCommands {
 		for candidate := range strings.FieldsSeq(group.names) {
-			if isKeyword(name, candidate) {
+			if commandspec.IsKeyword(name, candidate) {
 				return newReplyError("ERR command '%s' is not supported: %s", candidate, group.reason)
 			}
 		}

@@ -1,5 +1,7 @@
 package command
 
+import "example.com/cascade/internal/model/commandspec"
+
 // Target is a key, or one member of its collection, that a command may write.
 type Target struct {
 	Key, Member []byte
@@ -16,13 +18,13 @@ func (c *Call) MayOverwrite() (mayOverwrite bool) {
 
 // VisitTargets visits what the call may write; for EXEC, what its queued calls may.
 func (c *Call) VisitTargets(visit func(Target)) {
-	isAdditive := c.isCumulative() && c.spec.Flags&flagRemoves == 0
+	isAdditive := c.isCumulative() && c.spec.Flags&commandspec.FlagRemoves == 0
 	switch {
 	case c.isTransaction():
 		for _, queued := range c.queued {
 			queued.VisitTargets(visit)
 		}
-	case c.spec.Flags&FlagWrite == 0:
+	case c.spec.Flags&commandspec.FlagWrite == 0:
 	case c.spec.locateMembers != nil:
 		members, step := c.spec.locateMembers(c.operands)
 		for index := 0; index < len(members); index += step {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/resp"
 	"example.com/cascade/internal/model/writeset"
@@ -61,9 +62,9 @@ func (o *transferOperands) parseOptions(options [][]byte) (memo []byte, err erro
 		switch {
 		case len(options) < 2:
 			return nil, errSyntax
-		case isKeyword(options[0], "memo") && !hasMemo:
+		case commandspec.IsKeyword(options[0], "memo") && !hasMemo:
 			memo, hasMemo = options[1], true
-		case isKeyword(options[0], "minbalance") && !hasMinBalance:
+		case commandspec.IsKeyword(options[0], "minbalance") && !hasMinBalance:
 			if o.minBalance, hasMinBalance = resp.ParseInteger(options[1]); !hasMinBalance {
 				return nil, newReplyError("ERR MINBALANCE '%s' is not a 64-bit integer", truncateForError(options[1]))
 			}

@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/hashslot"
 )
@@ -10,7 +11,7 @@ import (
 // A wrapper has the form "NAME key parameters... command operands...". Clients
 // route by its key and cannot see the wrapped keys, so the slots are compared here.
 
-func isWrapper(spec *Spec) bool {
+func isWrapper(spec *definition) bool {
 	return spec == withGTIDSpec || spec == idempotentSpec || spec == readAfterSpec
 }
 
@@ -27,9 +28,9 @@ func (c *Call) unwrap() error {
 	if err := c.resolveCommand(wrapped); err != nil {
 		return err
 	}
-	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&(flagCountedKeys|flagSession) != 0 || isWrapper(c.spec) || c.spec == atomicSpec {
+	if c.spec.Flags&c.wrapper.Flags == 0 || c.spec.Flags&(commandspec.FlagCountedKeys|commandspec.FlagSession) != 0 || isWrapper(c.spec) || c.spec == atomicSpec {
 		expectedKind := "write"
-		if c.wrapper.Flags == FlagReadOnly {
+		if c.wrapper.Flags == commandspec.FlagReadOnly {
 			expectedKind = "read"
 		}
 		return newReplyError("ERR '%s' requires a plain %s command, got '%s'", c.wrapper.Name, expectedKind, c.spec.Name)

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unique"
 
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/errorcode"
 	"example.com/cascade/internal/model/hashslot"
 	"example.com/cascade/internal/model/resp"
@@ -59,7 +60,7 @@ func findLocalCommand(name []byte) *localCommand {
 }
 
 func (s *session) runLocalCommand(local *localCommand) {
-	if spec := (command.Spec{Arity: local.arity}); spec.AcceptsArgumentCount(len(s.call.Arguments)) {
+	if spec := (commandspec.Spec{Arity: local.arity}); spec.AcceptsArgumentCount(len(s.call.Arguments)) {
 		local.run(s, s.call.Arguments[1:])
 	} else {
 		s.Replies.WriteError(errorcode.Generic.Sprintf("wrong number of arguments for '%s' command", local.name))

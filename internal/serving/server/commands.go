@@ -3,7 +3,7 @@ package server
 import (
 	"strings"
 
-	"example.com/cascade/internal/serving/command"
+	"example.com/cascade/internal/model/commandspec"
 )
 
 // localCommand is a command that the connection answers without reading data.
@@ -52,16 +52,16 @@ func isKeyword(argument []byte, keyword string) bool {
 	return len(argument) == len(keyword) && strings.EqualFold(string(argument), keyword)
 }
 
-func listLocalSpecs() []command.Spec {
-	specs := make([]command.Spec, len(localCommands))
+func listLocalSpecs() []commandspec.Spec {
+	specs := make([]commandspec.Spec, len(localCommands))
 	for index, local := range localCommands {
-		specs[index] = command.Spec{Name: local.name, Arity: local.arity}
+		specs[index] = commandspec.Spec{Name: local.name, Arity: local.arity}
 	}
 	return specs
 }
 
 func (local *localCommand) execute(c *connection, arguments [][]byte) {
-	if spec := (command.Spec{Arity: local.arity}); !spec.AcceptsArgumentCount(len(arguments)) {
+	if spec := (commandspec.Spec{Arity: local.arity}); !spec.AcceptsArgumentCount(len(arguments)) {
 		c.session.Abort()
 		writeErrorf(&c.replies, "wrong number of arguments for '%s' command", local.name)
 		return
@@ -83,5 +83,5 @@ func runResume(c *connection, _ [][]byte) {
 }
 
 func runCommand(c *connection, _ [][]byte) {
-	command.WriteCommandReply(c.pipeline.call.Arguments, c.server.localSpecs, &c.replies)
+	commandspec.WriteCommandReply(c.pipeline.call.Arguments, c.server.localSpecs, &c.replies)
 }

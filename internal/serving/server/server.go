@@ -24,10 +24,10 @@ import (
 	"example.com/cascade/internal/base/suspension"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/disk/wal"
+	"example.com/cascade/internal/model/commandspec"
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/topology"
-	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
 )
 
@@ -87,7 +87,7 @@ type Server struct {
 	metrics    *metrics
 	clock      clock
 	logLimiter rate.Sometimes
-	localSpecs []command.Spec
+	localSpecs []commandspec.Spec
 	tlsConfig  *tls.Config
 	newPoller  func() (eventloop.Poller, error)
 

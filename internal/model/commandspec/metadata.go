@@ -1,4 +1,4 @@
-package command
+package commandspec
 
 import (
 	"slices"
@@ -10,38 +10,39 @@ import (
 // and GETKEYS, from which clients learn how to route. arguments starts with the
 // name COMMAND. serverSpecs describes the commands that the caller implements.
 func WriteCommandReply(arguments [][]byte, serverSpecs []Spec, reply *resp.Writer) {
-	allSpecs := slices.Clone(specs)
-	for index := range serverSpecs {
-		allSpecs = append(allSpecs, &serverSpecs[index])
+	const maxQuotedSize = 128
+	var allSpecs []*Spec
+	for _, spec := range slices.Concat(specs, serverSpecs) {
+		allSpecs = append(allSpecs, &spec)
 	}
 	subcommand, operands := []byte("info"), arguments[min(len(arguments), 2):]
 	if len(arguments) > 1 {
 		subcommand = arguments[1]
 	}
 	switch {
-	case isKeyword(subcommand, "info"):
+	case IsKeyword(subcommand, "info"):
 		writeSpecs(allSpecs, operands, reply)
-	case isKeyword(subcommand, "count") && len(operands) == 0:
+	case IsKeyword(subcommand, "count") && len(operands) == 0:
 		reply.WriteInteger(int64(len(allSpecs)))
-	case isKeyword(subcommand, "list") && len(operands) == 0:
+	case IsKeyword(subcommand, "list") && len(operands) == 0:
 		reply.WriteArray(len(allSpecs))
 		for _, spec := range allSpecs {
 			reply.WriteBulkString(spec.Name)
 		}
-	case isKeyword(subcommand, "docs"):
+	case IsKeyword(subcommand, "docs"):
 		reply.WriteMap(0)
-	case isKeyword(subcommand, "getkeys") && len(operands) > 0:
-		if err := writeKeys(findSpecIn(allSpecs, operands[0]), operands[1:], reply); err != nil {
-			reply.WriteError(err.Error())
+	case IsKeyword(subcommand, "getkeys") && len(operands) > 0:
+		if refusal := writeKeys(findSpecIn(allSpecs, operands[0]), operands[1:], reply); refusal != "" {
+			reply.WriteError(refusal)
 		}
 	default:
-		reply.WriteError("ERR unknown subcommand or wrong number of arguments for 'command|" + string(truncateForError(subcommand)) + "'")
+		reply.WriteError("ERR unknown subcommand or wrong number of arguments for 'command|" + string(subcommand[:min(len(subcommand), maxQuotedSize)]) + "'")
 	}
 }
 
 func findSpecIn(candidates []*Spec, name []byte) *Spec {
 	for _, spec := range candidates {
-		if isKeyword(name, spec.Name) {
+		if IsKeyword(name, spec.Name) {
 			return spec
 		}
 	}
@@ -91,26 +92,27 @@ func writeSpec(spec *Spec, reply *resp.Writer) {
 	reply.WriteArray(0) // Subcommands.
 }
 
-func writeKeys(spec *Spec, operands [][]byte, reply *resp.Writer) error {
+// writeKeys returns an error reply instead, unless the command has keys.
+func writeKeys(spec *Spec, operands [][]byte, reply *resp.Writer) (refusal string) {
 	if spec == nil {
-		return replyError("ERR Invalid command specified")
+		return "ERR Invalid command specified"
 	}
 	if !spec.AcceptsArgumentCount(len(operands) + 1) {
-		return replyError("ERR Invalid number of arguments specified for command")
+		return "ERR Invalid number of arguments specified for command"
 	}
 	var keys [][]byte
-	if spec.Flags&flagCountedKeys == 0 {
-		keys = spec.appendKeys(nil, operands)
+	if spec.Flags&FlagCountedKeys == 0 {
+		keys = spec.AppendKeys(nil, operands)
 	} else {
 		keyCount, ok := resp.ParseInteger(operands[1])
 		if !ok || keyCount < 0 || keyCount > int64(len(operands)-2) {
-			return replyError("ERR Invalid arguments specified for command")
+			return "ERR Invalid arguments specified for command"
 		}
 		keys = operands[2 : 2+keyCount]
 	}
 	if len(keys) == 0 {
-		return replyError("ERR The command has no key arguments")
+		return "ERR The command has no key arguments"
 	}
 	reply.WriteRequest(keys)
-	return nil
+	return ""
 }
