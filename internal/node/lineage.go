@@ -72,7 +72,7 @@ func (e effects) QueryHistory(poll lineage.PollID, memberID string) {
 		var report lineage.Report
 		route, err := i.newMemberClient().GetHistoryReport(ctx, i.getMembers()[memberID].AdminAddress)
 		if err == nil && route.ClusterID == i.Cluster.ID && route.Shard == i.spec.Shard {
-			report = lineage.Report{Proof: i.offerRecovery(route.SignedRecovery, memberID), Claims: route.Claims, PrimaryEpoch: route.Epoch}
+			report = lineage.Report{IsAnswer: true, Proof: i.offerRecovery(route.SignedRecovery, memberID), Claims: route.Claims, PrimaryEpoch: route.Epoch}
 		}
 		i.step(func(replica *protocol.Replica) { replica.HandleHistoryReport(poll, memberID, report) })
 		return nil

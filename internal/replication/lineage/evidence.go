@@ -29,7 +29,8 @@ func (e *Evidence) HasReadStore(state *shard.DurableState) bool {
 
 // Report is a member's answer to Effects.QueryHistory. It is zero for a member that does not answer.
 type Report struct {
-	Proof Proof
+	IsAnswer bool
+	Proof    Proof
 	// Claims and PrimaryEpoch have no signature. They count only before format version 5 is active (G3).
 	Claims       Claims
 	PrimaryEpoch gtid.Epoch

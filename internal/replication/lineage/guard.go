@@ -75,7 +75,7 @@ type Guard struct {
 
 	// isNeeded is true once an election has needed this node's check. isCheckDue is true until that check starts.
 	isNeeded, isCheckDue bool
-	// hasCheckedAll is true once a poll of all members has ended.
+	// hasCheckedAll is true once a poll of all members has ended, which did not run without a network.
 	hasCheckedAll bool
 	// contactIDs lists the voters in the order of their first contact. A check has followed that of the first checkedContactCount.
 	contactIDs          []string
@@ -89,6 +89,8 @@ type poll struct {
 	startedAt              time.Duration
 	pending                []shard.Peer
 	isPeriodic, isComplete bool
+	// hasAnswer is true once a member has answered.
+	hasAnswer bool
 	// contactCount is the length of Guard.contactIDs at the start.
 	contactCount int
 }
@@ -134,7 +136,8 @@ func (g *Guard) HandleReport(view View, id PollID, memberID string, report Repor
 		g.unsignedReport = report
 	}
 	if index := slices.IndexFunc(g.polls, func(p poll) bool { return p.id == id }); index >= 0 {
-		g.polls[index].pending = slices.DeleteFunc(g.polls[index].pending, func(peer shard.Peer) bool { return peer.ID == memberID })
+		p := &g.polls[index]
+		p.pending, p.hasAnswer = slices.DeleteFunc(p.pending, func(peer shard.Peer) bool { return peer.ID == memberID }), p.hasAnswer || report.IsAnswer
 	}
 }
 
@@ -144,10 +147,11 @@ func (g *Guard) Advance(view View, effects Effects) {
 		g.startPoll(view, effects, poll{isComplete: true}) // It does not queue behind a poll that waits for a silent member.
 	}
 	g.isCheckDue = false
+	mayVote := view.IsVoter || g.isNeeded && !view.HasBeenCurrent
 	g.hasReadStore = g.hasReadStore || g.evidence.HasReadStore(view.Durable)
 	g.hasCheckedReads = g.hasCheckedReads || g.hasReadStore
-	if view.Now-g.idleSince >= PollInterval && (view.IsVoter || !g.hasReadStore) && !slices.ContainsFunc(g.polls, func(p poll) bool { return p.isPeriodic }) {
-		g.startPoll(view, effects, poll{isPeriodic: true, isComplete: !g.hasCheckedReads || view.IsVoter && !view.HasBeenCurrent})
+	if view.Now-g.idleSince >= PollInterval && (mayVote || !g.hasReadStore) && !slices.ContainsFunc(g.polls, func(p poll) bool { return p.isPeriodic }) {
+		g.startPoll(view, effects, poll{isPeriodic: true, isComplete: !g.hasCheckedReads || mayVote && !view.HasBeenCurrent})
 	}
 	g.polls = slices.DeleteFunc(g.polls, func(p poll) bool { return g.advancePoll(view, p) })
 	if view.HasBeenCurrent { // Its history has a working primary, so an election changes nothing that a poll could prevent.
@@ -163,7 +167,7 @@ func (g *Guard) Advance(view View, effects Effects) {
 	default:
 		g.state = Unchecked
 	}
-	if storeID != "" && (view.IsVoter || g.isNeeded) && !g.isFenced {
+	if storeID != "" && mayVote && !g.isFenced {
 		g.isFenced = true
 		effects.Fence(storeID, view.Durable.Election.Origin)
 	}
@@ -202,7 +206,8 @@ func (g *Guard) startPoll(view View, effects Effects, started poll) {
 // advancePoll records what p has shown so far, and reports whether it has all its reports.
 func (g *Guard) advancePoll(view View, p poll) (isFinished bool) {
 	isFinished = len(p.pending) == 0
-	if p.isComplete && (isFinished || view.Now-p.startedAt >= nearbyTimeout && view.isNearbyZone(p.pending)) {
+	hasNetwork := p.hasAnswer || p.contactCount > 0
+	if p.isComplete && hasNetwork && (isFinished || view.Now-p.startedAt >= nearbyTimeout && view.isNearbyZone(p.pending)) {
 		g.hasCheckedAll, g.checkedContactCount = true, max(g.checkedContactCount, p.contactCount)
 	}
 	if p.isPeriodic && isFinished {

@@ -112,7 +112,12 @@ func TestRestartedVoterCountsOnlyAfterCheckOfAllMembers(t *testing.T) {
 		}
 		n.RequestCheck()
 		n.Advance(n.view, n)
-		n.answerQueries(testMemberCount-2, Report{})
+		if n.answerQueries(testMemberCount-1, Report{}); n.RequestCheck() {
+			t.Fatalf("with is_voter=%t, a check without any answer passes", isVoter)
+		}
+		n.view.Now += PollInterval
+		n.Advance(n.view, n)
+		n.answerQueries(testMemberCount-2, Report{IsAnswer: true})
 		expectChecks(false, false)
 		n.answerQueries(1, Report{})
 		expectChecks(true, false) // The first check started before the contact.
@@ -136,7 +141,7 @@ func TestCheckWaitsBrieflyOnlyForOneNearbyZone(t *testing.T) {
 		last.Zone, last.Region = testCase.secondSilent.Zone, testCase.secondSilent.Region
 		n.RequestCheck()
 		n.Advance(n.view, n)
-		if n.answerQueries(testMemberCount-3, Report{}); n.RequestCheck() {
+		if n.answerQueries(testMemberCount-3, Report{IsAnswer: true}); n.RequestCheck() {
 			t.Errorf("%s: the check passes at once", name)
 		}
 		n.view.Now += nearbyTimeout

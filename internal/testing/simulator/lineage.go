@@ -74,7 +74,7 @@ func (p *process) QueryHistory(poll lineage.PollID, memberID string) {
 
 // reportHistory returns the node's route: a report without its Proof, and the statement for that.
 func (p *process) reportHistory() (lineage.Report, []byte) {
-	report := lineage.Report{Claims: lineage.BuildClaims(p.directory.State()), PrimaryEpoch: p.progress.PrimaryEpoch}
+	report := lineage.Report{IsAnswer: true, Claims: lineage.BuildClaims(p.directory.State()), PrimaryEpoch: p.progress.PrimaryEpoch}
 	if p.now >= p.forgesReportsUntil {
 		return report, p.evidence.Proof.GetSigned()
 	}
