@@ -82,7 +82,7 @@ func (n *node) openDisk() (disk, error) {
 		logOptions.SegmentSize = limit
 	}
 	log, err = lifecycle.OpenLog(n.directory, engine.Applied(), logOptions, func() {
-		n.Logger.Error("a synced frame of the log is damaged; the node takes a new incarnation")
+		n.Logger.Error("a synced frame of the log is damaged; the node votes only for logs that have it, if its seal is intact, and otherwise not until a primary adds it again")
 	})
 	if err != nil {
 		return disk{}, errors.Join(err, engine.Close())
