@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/control/nodeapi"
-	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/protocol"
@@ -34,16 +32,8 @@ func (n *node) watchPeerViews(ctx context.Context) {
 		if !n.mayLackMembers() {
 			continue
 		}
-		var voters, replicas []topology.NodeSpec
 		view := n.view.Load()
-		for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
-			if member := view.Nodes[id]; member.Role != shard.RoleVoter {
-				replicas = append(replicas, member)
-			} else if id != n.NodeID {
-				voters = append(voters, member)
-			}
-		}
-		queryMembers(ctx, append(voters, lineage.TakeSample(replicas, &sampleIndex)...), func(ctx context.Context, member topology.NodeSpec) bool {
+		queryMembers(ctx, lineage.ChooseViewSources(view, n.NodeID, &sampleIndex), func(ctx context.Context, member topology.NodeSpec) bool {
 			later, err := n.newMemberClient().GetLaterView(ctx, member.AdminAddress, view.Plan.LayoutRevision)
 			return err == nil && n.offerView(func(filter *lineage.ViewFilter) bool {
 				return filter.OfferPeerView(n.NodeID, member.ID, later, n.newVerifier())

@@ -4,11 +4,13 @@ package operations
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,19 +23,25 @@ import (
 const lostKey = "lost"
 
 // readLocally returns the first line of the reply of node id to a GET of key that it may not forward.
+// A node closes its clients' connections while it restarts its replica, which gives an error reply here.
 func (h *harness) readLocally(id, key string) string {
 	h.Helper()
 	node, err := h.Config.FindNode(id)
 	h.check(err)
 	connection, err := net.Dial("tcp", node.Client.Address)
+	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) {
+		return "-" + err.Error()
+	}
 	h.check(err)
 	defer connection.Close()
 	h.check(connection.SetDeadline(time.Now().Add(time.Minute)))
-	_, err = fmt.Fprintf(connection, "*1\r\n$8\r\nREADONLY\r\n*2\r\n$3\r\nGET\r\n$%d\r\n%s\r\n", len(key), key)
-	h.check(err)
+	_, _ = fmt.Fprintf(connection, "*1\r\n$8\r\nREADONLY\r\n*2\r\n$3\r\nGET\r\n$%d\r\n%s\r\n", len(key), key) // The read shows a failure.
 	lines := bufio.NewScanner(connection)
 	if lines.Scan(); !lines.Scan() { // The first line answers READONLY.
-		h.Fatalf("node=%s sent no reply: error=%v", id, lines.Err())
+		if errors.Is(lines.Err(), os.ErrDeadlineExceeded) {
+			h.Fatalf("node=%s sent no reply: error=%v", id, lines.Err())
+		}
+		return "-the connection is closed"
 	}
 	return lines.Text()
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 // ErrLogUnknown reports a node that runs, but cannot say yet what its log holds.
@@ -36,7 +37,7 @@ func (s Shard) followsLaterStore(id string) bool {
 		return false
 	}
 	isSameHistory := origin.IsSame(s.Record.Origin) || origin.StoreID == s.Record.StoreID
-	return origin.Epoch.Generation() > s.Record.Epoch.Generation() || isSameHistory && getRebuildNumber(storeID) > getRebuildNumber(s.Record.StoreID)
+	return s.compareWithRecord(*origin) == lineage.Newer || isSameHistory && getRebuildNumber(storeID) > getRebuildNumber(s.Record.StoreID)
 }
 
 // isOldCopy reports whether the nodes know a later state of the shard than the store has.
@@ -162,7 +163,17 @@ func (s Shard) getDataOrigin(id string) *shard.Origin {
 // neither describes nor has replaced by a recovery.
 func (s Shard) hasUnrecordedHistory(node topology.NodeSpec) bool {
 	origin := s.getDataOrigin(node.ID)
-	return origin != nil && origin.StoreID != s.Record.StoreID && !origin.IsSame(s.Record.Origin) && origin.Epoch.Generation() >= s.Record.Epoch.Generation()
+	return origin != nil && origin.StoreID != s.Record.StoreID && slices.Contains([]lineage.Order{lineage.Newer, lineage.Conflicting}, s.compareWithRecord(*origin))
+}
+
+// compareWithRecord returns how a node's origin relates to the history of the shard's record.
+func (s Shard) compareWithRecord(origin shard.Origin) lineage.Order {
+	return lineage.Compare(lineage.IdentifyOrigin(origin), lineage.IdentifyRecord(s.Record))
+}
+
+// getLatestKnownEpoch returns an epoch of the latest generation that the node has promised, has fenced itself for, or can prove.
+func (h Health) getLatestKnownEpoch() gtid.Epoch {
+	return max(h.Status.Durable.PromisedEpoch, h.Status.Durable.GetSupersedingEpoch(), h.Status.SignedRecoveryEpoch)
 }
 
 // checkSingleHistory refuses nodes whose latest generation has two origins. Nothing

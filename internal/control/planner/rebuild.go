@@ -26,7 +26,7 @@ func (s Shard) FindElectedPrimary() (id string, found bool) {
 		}
 	}
 	for _, health := range s.Health {
-		if seen := health.Status.Durable; max(seen.PromisedEpoch, seen.GetSupersedingEpoch(), health.Status.SignedRecoveryEpoch).Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
+		if health.getLatestKnownEpoch().Generation() > s.Health[id].Status.PrimaryEpoch.Generation() {
 			return "", false // It has missed a forced failover.
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 const (
@@ -85,21 +86,24 @@ func RebindSource(shardView Shard, history gtid.Set) (shard.Record, bool) {
 // nodes back.
 func MissedRecovery(shard Shard, id string) bool {
 	health := shard.Health[id]
-	seen := health.Status.Durable
-	if origin := seen.GetConflictingOrigin(); origin != nil && origin.Epoch.Generation() >= shard.Record.Epoch.Generation() {
+	seen, conflicting := health.Status.Durable, health.Status.Durable.GetConflictingOrigin()
+	switch {
+	case !health.Reachable || shard.Restored || seen.StoreID == "" || seen.StoreID == shard.Record.StoreID:
+		return false
+	case conflicting != nil && shard.compareWithRecord(*conflicting) != lineage.Older:
 		return false // Only an operator's recovery chooses between two histories.
+	case shard.hasUnrecordedHistory(shard.Layout.Nodes[id]) || seen.GetSupersedingEpoch().Generation() > shard.Record.Epoch.Generation():
+		return false // It is the store that has missed a recovery.
 	}
-	return health.Reachable && !shard.Restored && seen.StoreID != "" && seen.StoreID != shard.Record.StoreID &&
-		!shard.hasUnrecordedHistory(shard.Layout.Nodes[id]) && seen.GetSupersedingEpoch().Generation() <= shard.Record.Epoch.Generation() &&
-		(max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.hasEarlierOrigin(id) || shard.missedRebuild(id))
+	return max(seen.PromisedEpoch, health.Status.History.Last().Epoch) < shard.Layout.RecoveryEpoch || shard.hasEarlierOrigin(id) || shard.missedRebuild(id)
 }
 
 // hasEarlierOrigin reports whether node id has, or has fenced itself with, an origin from before the record's
 // generation. Its epochs do not tell: a stream from the present primary raises them.
 func (s Shard) hasEarlierOrigin(id string) bool {
-	seen, generation := s.Health[id].Status.Durable, s.Record.Epoch.Generation()
-	isEarlier := seen.GetSupersedingEpoch() != 0 || seen.Election != nil && seen.Election.Origin.Epoch.Generation() < generation
-	return isEarlier && seen.PromisedEpoch.Generation() <= generation
+	seen := s.Health[id].Status.Durable
+	isEarlier := seen.GetSupersedingEpoch() != 0 || seen.Election != nil && s.compareWithRecord(seen.Election.Origin) == lineage.Older
+	return isEarlier && seen.PromisedEpoch.Generation() <= s.Record.Epoch.Generation()
 }
 
 // KeepEvidence returns the status of a fenced node, with what it knew before
@@ -137,7 +141,7 @@ func PlanRecovery(request adminapi.Request, shardView Shard, marks shard.Marks) 
 	plan.Report.Revocation = shardView.assessRevocation(plan.Report, request.ConfirmStopped)
 	epoch, format := shardView.Record.Epoch, shardView.Layout.FormatVersion
 	for _, health := range shardView.Health {
-		epoch = max(epoch, health.Status.Durable.PromisedEpoch, health.Status.History.Last().Epoch, health.Status.Durable.GetSupersedingEpoch(), health.Status.SignedRecoveryEpoch)
+		epoch = max(epoch, health.getLatestKnownEpoch(), health.Status.History.Last().Epoch)
 		format = max(format, health.Status.Durable.FormatVersion)
 	}
 	if risk := describeRisk(plan.Report); risk != "" {

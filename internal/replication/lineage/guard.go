@@ -193,7 +193,7 @@ func (g *Guard) startPoll(view View, effects Effects, started poll) {
 		g.sampleIndex = SampleSize * max(slices.IndexFunc(view.Peers, view.isSelf), 0)
 	}
 	if started.pending = slices.DeleteFunc(slices.Clone(view.Peers), view.isSelf); !started.isComplete {
-		started.pending = TakeSample(started.pending, &g.sampleIndex)
+		started.pending = takeSample(started.pending, &g.sampleIndex)
 	}
 	g.lastPollID++
 	started.id, started.startedAt, started.contactCount = g.lastPollID, view.Now, len(g.contactIDs)
@@ -224,8 +224,8 @@ func (v View) isNearbyZone(peers []shard.Peer) bool {
 	return index >= 0 && !slices.ContainsFunc(peers, func(peer shard.Peer) bool { return peer.Region != v.Peers[index].Region || peer.Zone != peers[0].Zone })
 }
 
-// TakeSample returns up to SampleSize of members, from *nextIndex on, and advances that. Repeated calls return each in turn.
-func TakeSample[Member any](members []Member, nextIndex *int) (sample []Member) {
+// takeSample returns up to SampleSize of members, from *nextIndex on, and advances that. Repeated calls return each in turn.
+func takeSample[Member any](members []Member, nextIndex *int) (sample []Member) {
 	for range min(len(members), SampleSize) {
 		sample = append(sample, members[*nextIndex%len(members)])
 		*nextIndex++

@@ -2,6 +2,8 @@ package lineage
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
@@ -47,6 +49,19 @@ func (f *ViewFilter) OfferStoreView(view topology.ShardView, state shard.Durable
 		f.PeerView = nil
 	}
 	return true
+}
+
+// ChooseViewSources returns the members that node selfID asks for a later view: every other voter, and a sample of the rest.
+func ChooseViewSources(view *topology.ShardView, selfID string, sampleIndex *int) []topology.NodeSpec {
+	var voters, replicas []topology.NodeSpec
+	for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
+		if member := view.Nodes[id]; id != selfID && member.Role == shard.RoleVoter {
+			voters = append(voters, member)
+		} else if id != selfID {
+			replicas = append(replicas, member)
+		}
+	}
+	return append(voters, takeSample(replicas, sampleIndex)...)
 }
 
 // OfferPeerView takes the view of member senderID, and reports whether node selfID now follows a later layout.
