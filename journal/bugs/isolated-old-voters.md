@@ -42,3 +42,4 @@ A cluster that prefers to stop when its region is isolated has the rule `cross_r
 ## Ending
 
 The third design above was dismissed too early: the refusal can yield to the operator's word. See [revocation before recovery](../revocation-before-recovery.md).
+The exception for one contradicted survivor ended with [signed recoveries](../history-identity.md).
