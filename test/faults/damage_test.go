@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -165,5 +166,36 @@ func TestVotersWithDamagedManifestsKeepTheirVotes(t *testing.T) {
 		if lines := r.SearchLog(id, "storage to quarantine"); len(lines) != 1 {
 			t.Errorf("node=%s logged %q, expected it to find the damage once", id, lines)
 		}
+	}
+}
+
+// Only three voters return, and two of them have lost a committed frame that their storage lacks.
+func TestVotersWithDamagedFramesElectVoterThatHasThem(t *testing.T) {
+	const key = "key-in-damaged-frame"
+	r := faulttest.Start(t, faulttest.Options{})
+	voters := listVoters(r)
+	checkIncarnations := expectSameIncarnations(t, r, voters...)
+	r.Require(r.Kill(voters[3:]...))
+	r.SendToPrimary("SET", key, "kept")
+	primary := r.WaitForPrimary().ID
+	damaged := slices.DeleteFunc(slices.Clone(voters[:3]), func(id string) bool { return id == primary })
+	r.Require(r.Kill(damaged...))
+	r.ExpectOutage(outageDuration)
+	r.Require(r.Kill(primary))
+	for _, id := range damaged {
+		paths, err := filepath.Glob(filepath.Join(r.GetNode(id).DataDirectory, "log", "*.log"))
+		r.Require(err)
+		for _, path := range paths {
+			contents, err := os.ReadFile(path)
+			r.Require(err)
+			r.Require(os.WriteFile(path, bytes.ReplaceAll(contents, []byte(key), make([]byte, len(key))), 0o600))
+		}
+	}
+	r.Require(r.StartProcesses(append(damaged, primary)...))
+	r.SendToPrimary("SET", "later-key", "kept")
+	r.Finish()
+	checkIncarnations()
+	if !slices.ContainsFunc(damaged, func(id string) bool { return len(r.SearchLog(id, "a synced frame of the log is damaged")) > 0 }) {
+		t.Errorf("none of nodes=%v has found its damage", damaged)
 	}
 }
