@@ -72,3 +72,11 @@ Measured on 4 cores of a shared machine with a load average of 70, so difference
 
 A small `ATOMIC` reaches 55% to 60% of the rate of the unprotected `MULTI`. It looks up, stores and replicates a record that `MULTI` lacks; that was not profiled.
 A lone payment should stay a `TRANSFER`.
+
+## Under faults
+
+On the same 4 cores, with the small topology and the default role:
+
+- `cascade bench churn --duration 150s --rate 3000 --atomic-rate 300 --large-write-rate 0.5`, with 3 switchovers, 6 faults and 138 re-parents: no request failed, and 456,000 payments,
+  45,676 transactions and 8 replicas were verified. The median payment took 6.9 ms, a small transaction 7.3 ms and a large one 142 ms. 0.5% of the payments waited over 50 ms.
+- `cascade check` for 45 s with a gateway, and three switchovers, pauses and kills each: all promises held, under `payments` and under `read_write`. About 5,000 conditions were false in the first run.
