@@ -19,7 +19,9 @@ That lost writes in the first case, and did not protect a shard of one region in
 
 ## Signatures
 
-A controller signs with its TLS key, and attaches its chain. No new key or configuration is needed, and a controller that was certified after the region's loss is accepted, as long as it keeps its id.
+A controller signs with its TLS key, and attaches its chain. No new key or configuration is needed.
+The first version accepted only the ids in the node's cluster file. A deployment test replaces the lost controller under a new id, which removed voters would then have ignored.
+So `init` now marks controllers' certificates with an organizational unit. It counts for recoveries only: a retired controller's key must not be able to name a member.
 
 | question | choice | rejected |
 |---|---|---|

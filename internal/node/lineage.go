@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/disk/lifecycle"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/lineage"
@@ -50,7 +51,8 @@ func (n *node) offerRecovery(signed []byte, source string) lineage.Proof {
 	if known := k.get().Proof; bytes.Equal(signed, known.GetSigned()) {
 		return known
 	}
-	proof, err := n.newVerifier().VerifyRecovery(signed)
+	// The controllers that replace those of a lost region may have IDs that an old voter's cluster file lacks.
+	proof, err := n.newVerifier(network.ControllerUnit).VerifyRecovery(signed)
 	if err != nil {
 		n.Logger.Debug("ignoring a report of a forced failover", "source", source, "error", err)
 	}

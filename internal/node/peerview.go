@@ -36,7 +36,7 @@ func (n *node) watchPeerViews(ctx context.Context) {
 		queryMembers(ctx, lineage.ChooseViewSources(view, n.NodeID, &sampleIndex), func(ctx context.Context, member topology.NodeSpec) bool {
 			later, err := n.newMemberClient().GetLaterView(ctx, member.AdminAddress, view.Plan.LayoutRevision)
 			return err == nil && n.offerView(func(filter *lineage.ViewFilter) bool {
-				return filter.OfferPeerView(n.NodeID, member.ID, later, n.newVerifier())
+				return filter.OfferPeerView(n.NodeID, member.ID, later, n.newVerifier(""))
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/control/nodeapi"
 	"example.com/cascade/internal/model/shard"
@@ -54,9 +55,10 @@ func (n *node) offerView(offer func(*lineage.ViewFilter) bool) bool {
 }
 
 // newVerifier returns a verifier of what the controllers in the node's cluster file have signed.
-func (n *node) newVerifier() lineage.Verifier {
+// signerUnit is that of network.Signers.
+func (n *node) newVerifier(signerUnit string) lineage.Verifier {
 	return lineage.Verifier{ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Verify: func(signed []byte) ([]byte, error) {
-		return n.Network.Verify(signed, n.Cluster.ListControllerIDs())
+		return n.Network.Verify(signed, network.Signers{Identities: n.Cluster.ListControllerIDs(), Unit: signerUnit})
 	}}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +23,12 @@ const twoRegions = "--voter home/a/db1=@11,home/b/db2=@12,home/c/db3=@13 --reade
 
 // The runbook for a lost region is followed, and then that region's power returns:
 // its controller and voters start with their old disks and the old cluster file.
-func TestReturningHomeRegionDoesNotElect(t *testing.T) {
+func TestReturningHomeRegionDoesNotElect(t *testing.T) { returnHomeRegion(t, false) }
+
+// Only the signature of the new controller, whose ID the old cluster file lacks, can fence the removed voters.
+func TestRemovedHomeRegionDoesNotElect(t *testing.T) { returnHomeRegion(t, true) }
+
+func returnHomeRegion(t *testing.T, isRemoved bool) {
 	t.Parallel()
 	const observedDuration = 12 * time.Second // Twice a restarted voter's wait for mark stores, and more.
 	subnet := chooseSubnet()
@@ -30,7 +36,11 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 	d.createKey(t, "before")
 	d.waitUntilHealthy(t)
 	d.run(t, "verify", "all 5 replicas match")
-	d.killMatching(t, "")
+	d.killMatching(t, "home")
+	for _, id := range d.listMatching([]string{"east"}) { // A kill would lose what a reader has not synced yet.
+		requireNoError(t, d.processes[id].Process.Signal(syscall.SIGTERM))
+		_ = d.processes[id].Wait()
+	}
 	oldPath := filepath.Join(d.directory, "old.yaml")
 	contents, err := os.ReadFile(d.getConfigPath())
 	requireNoError(t, err)
@@ -44,6 +54,10 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 	})
 	d.run(t, "recover-store --accept-data-loss --confirm-stopped home", "may be lost")
 	d.createKey(t, "during", "before")
+	if isRemoved {
+		d.run(t, "remove-node s0-voter1 s0-voter2 s0-voter3", "")
+		d.killMatching(t, "k2")
+	}
 
 	startCascade(t, "controller", "--config", oldPath, "--id", "c1")
 	for _, id := range d.listMatching([]string{"db"}) {
@@ -59,6 +73,9 @@ func TestReturningHomeRegionDoesNotElect(t *testing.T) {
 		for _, node := range d.cluster.Nodes[:3] {
 			d.expectWriteRefused(t, node)
 		}
+	}
+	if isRemoved {
+		return
 	}
 
 	d.killMatching(t, "db")

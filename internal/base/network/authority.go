@@ -72,9 +72,10 @@ func encodeCertificate(der []byte) []byte {
 }
 
 // Issue writes a new key and certificate for identity, valid for the given host
-// names and IP addresses, in place of any existing ones.
-func (a *Authority) Issue(identity string, hosts []string) error {
+// names and IP addresses, in place of any existing ones. units are its organizational units.
+func (a *Authority) Issue(identity string, hosts []string, units ...string) error {
 	template := newTemplate(identity, certificateValidity)
+	template.Subject.OrganizationalUnit = units
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	for _, host := range hosts {

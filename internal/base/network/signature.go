@@ -15,6 +15,16 @@ import (
 // signatureContext precedes every signed message, so that no TLS handshake can yield its signature.
 const signatureContext = "Cascade signed statement 1\x00"
 
+// ControllerUnit is the organizational unit in a controller's certificate.
+const ControllerUnit = "controller"
+
+// Signers says whose signature counts.
+type Signers struct {
+	Identities []string
+	// Unit, unless empty, admits each certificate with that organizational unit too.
+	Unit string
+}
+
 // signedStatement is encoded in DER. Without TLS it has neither Chain nor Signature.
 type signedStatement struct {
 	Content statementContent
@@ -57,22 +67,22 @@ func (n *Network) Sign(statement []byte) (signed []byte, err error) {
 	return asn1.Marshal(envelope)
 }
 
-// Verify returns the statement in a result of Sign if one of signerIdentities has signed it, with a certificate
+// Verify returns the statement in a result of Sign if one of signers has signed it, with a certificate
 // that was valid then. Without TLS no process has an identity, and Verify accepts every statement.
-func (n *Network) Verify(signed []byte, signerIdentities []string) (statement []byte, err error) {
+func (n *Network) Verify(signed []byte, signers Signers) (statement []byte, err error) {
 	var envelope signedStatement
 	if _, err := asn1.Unmarshal(signed, &envelope); err != nil {
 		return nil, fmt.Errorf("decode a signed statement: %w", err)
 	}
 	if n.credentials != nil {
-		if err := envelope.verify(n.credentials.load().authorities, signerIdentities); err != nil {
+		if err := envelope.verify(n.credentials.load().authorities, signers); err != nil {
 			return nil, fmt.Errorf("verify a signed statement: %w", err)
 		}
 	}
 	return envelope.Content.Statement, nil
 }
 
-func (s signedStatement) verify(authorities *x509.CertPool, signerIdentities []string) error {
+func (s signedStatement) verify(authorities *x509.CertPool, signers Signers) error {
 	chain, err := x509.ParseCertificates(bytes.Join(s.Chain, nil))
 	if err != nil {
 		return err
@@ -80,8 +90,9 @@ func (s signedStatement) verify(authorities *x509.CertPool, signerIdentities []s
 		return errors.New("it has no certificate")
 	}
 	leaf := chain[0]
-	if identity := leaf.Subject.CommonName; !slices.Contains(signerIdentities, identity) {
-		return fmt.Errorf("it has the certificate of identity=%.128q; expected one of %q", identity, signerIdentities)
+	isInUnit := signers.Unit != "" && slices.Contains(leaf.Subject.OrganizationalUnit, signers.Unit)
+	if identity := leaf.Subject.CommonName; !isInUnit && !slices.Contains(signers.Identities, identity) {
+		return fmt.Errorf("it has the certificate of identity=%.128q; expected one of %q", identity, signers.Identities)
 	}
 	if _, err := leaf.Verify(x509.VerifyOptions{Roots: authorities, Intermediates: newPool(chain[1:]), CurrentTime: time.Unix(s.Content.SignedAt, 0)}); err != nil {
 		return err

@@ -53,12 +53,21 @@ func TestVerifyAcceptsOnlyStatementsOfNamedSigners(t *testing.T) {
 		t.Fatal(err)
 	}
 	edwardsKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	statement, verifier, signerIDs := []byte("epoch=7"), open("voter"), []string{"c1", "rsa", "ed25519", "expired"}
+	if err := authority.Issue("c9", nil, ControllerUnit); err != nil {
+		t.Fatal(err)
+	}
+	statement, verifier, signers := []byte("epoch=7"), open("voter"), Signers{[]string{"c1", "rsa", "ed25519", "expired"}, ControllerUnit}
+	if signed, err := open("c9").Sign(statement); err != nil {
+		t.Fatal(err)
+	} else if _, err := verifier.Verify(signed, Signers{Identities: signers.Identities}); err == nil {
+		t.Error("Verify() accepts an unknown controller without Signers.Unit")
+	}
 	for name, testCase := range map[string]struct {
 		signer     *Network
 		isAccepted bool
 	}{
 		"controller":          {open("c1"), true},
+		"unknown controller":  {open("c9"), true},
 		"RSA key":             {issue("rsa", rsaKey, time.Hour), true},
 		"Ed25519 key":         {issue("ed25519", edwardsKey, time.Hour), true},
 		"expired certificate": {issue("expired", edwardsKey, -time.Minute), false},
@@ -70,15 +79,15 @@ func TestVerifyAcceptsOnlyStatementsOfNamedSigners(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if verified, err := verifier.Verify(signed, signerIDs); (err == nil) != testCase.isAccepted || err == nil && !bytes.Equal(verified, statement) {
+		if verified, err := verifier.Verify(signed, signers); (err == nil) != testCase.isAccepted || err == nil && !bytes.Equal(verified, statement) {
 			t.Errorf("%s: Verify() = %q, %v; expected is_accepted=%t", name, verified, err, testCase.isAccepted)
 		}
 		for _, changed := range [][]byte{bytes.Replace(signed, statement, []byte("epoch=8"), 1), signed[:len(signed)-1], nil} {
-			if _, err := verifier.Verify(changed, signerIDs); err == nil {
+			if _, err := verifier.Verify(changed, signers); err == nil {
 				t.Errorf("%s: Verify() accepts a changed statement of size=%d", name, len(changed))
 			}
 		}
-		if verified, err := new(Network).Verify(signed, nil); err != nil || !bytes.Equal(verified, statement) {
+		if verified, err := new(Network).Verify(signed, Signers{}); err != nil || !bytes.Equal(verified, statement) {
 			t.Errorf("%s: without TLS, Verify() = %q, %v; expected the statement", name, verified, err)
 		}
 	}

@@ -90,7 +90,11 @@ func IssueCertificates(cluster *config.Cluster, renewAll bool) ([]string, error)
 		if !renewAll && authority.HasIssued(identity, hosts, time.Now().Add(renewalMargin)) {
 			continue
 		}
-		if err := authority.Issue(identity, hosts); err != nil {
+		var units []string
+		if slices.Contains(cluster.ListControllerIDs(), identity) {
+			units = []string{network.ControllerUnit}
+		}
+		if err := authority.Issue(identity, hosts, units...); err != nil {
 			return nil, err
 		}
 		issued = append(issued, identity)
