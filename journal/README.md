@@ -25,6 +25,7 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [The processor time of replication](replication-io.md)
 - [An event loop for client connections](event-loop.md)
 - [The primary's serving pipeline](serving-pipeline.md)
+- [One owner for how a request runs](serving-structure.md)
 - [Thousands of connections with one payment each](unpipelined-requests.md)
 - [Large requests beside payments](large-requests.md)
 - [Keeping bursts away from payments and heartbeats](client-isolation.md)
@@ -49,6 +50,8 @@ An entry describes the code at the time of its writing. The [manual](../README.m
 - [Stock clients and the gateway](stock-clients.md)
 - [The streaming gateway](streaming-gateway.md)
 - [Stock clients at a change of primary](forwarding.md)
+- [Deleting the guesses about libraries](no-library-guesses.md)
+- [Bounding a gateway's connections to a node](gateway-connections.md)
 - [Numbered sessions](numbered-sessions.md)
 - [How the Go client finds a new primary](client-discovery.md)
 

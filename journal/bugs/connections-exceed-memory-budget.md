@@ -18,3 +18,6 @@
 A [soft limit on the heap](../memory-budget.md) frees nothing that is live. The peaks of a repair and of `cascade verify` were not measured.
 
 **Test.** `TestIdleConnectionsFitMemoryBudget` is an expected failure.
+
+**Fixed for buffers.** Before it waits for input, a connection returns its request, its local replies and its send buffer to pools, unless they are below 1 KiB (`TestIdleConnectionsKeepNoLargeBuffers`, which allows 4 KiB of growth).
+The read buffer of 16 KiB stays: with TLS, only a blocking read shows whether a record is complete, and that read needs its buffer.

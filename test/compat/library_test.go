@@ -188,11 +188,12 @@ func connectValkeyCLI(t *testing.T, _ settings, addresses []string) sendFunc {
 			commands = []string{"WATCH " + strings.Fields(commands[0])[1], "MULTI", commands[0], "EXEC"}
 		}
 		tool := exec.CommandContext(t.Context(), "valkey-cli", "-c", "--csv", "-u", "valkey://"+addresses[0])
-		tool.Stdin = strings.NewReader(strings.Join(commands, "\n"))
-		output, err := tool.CombinedOutput()
+		var diagnostics bytes.Buffer
+		tool.Stdin, tool.Stderr = strings.NewReader(strings.Join(commands, "\n")), &diagnostics
+		output, err := tool.Output()
 		reply := strings.TrimSpace(strings.NewReplacer(`"`, "", ",", " ", "\n", " ").Replace(redirectNotice.ReplaceAllString(string(output), "")))
-		if err != nil || strings.Contains(strings.ToUpper(reply), "ERROR") {
-			return "", fmt.Errorf("output=%s exit=%w", reply, err)
+		if err != nil || diagnostics.Len() > 0 || strings.Contains(reply, "ERROR") {
+			return "", fmt.Errorf("output=%s diagnostics=%s exit=%w", reply, &diagnostics, err)
 		}
 		return reply, nil
 	}

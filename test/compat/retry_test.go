@@ -35,7 +35,7 @@ type incrementer struct {
 	successCount atomic.Int64
 }
 
-// workload is how the incrementers write.
+// workload is how an incrementer writes.
 type workload int
 
 const (
@@ -50,6 +50,8 @@ func (a *incrementer) runPipelines(ctx context.Context, t *testing.T, kind workl
 	key, count := "{b}"+a.name, incrementsPerPipeline
 	if strings.HasPrefix(a.name, "valkey-cli") {
 		count = 10 // It waits for each reply.
+	} else if kind == workloadAtomic {
+		count /= 5 // The requests are five times as long.
 	}
 	for lowest, highest := 0, 0; ctx.Err() == nil; time.Sleep(paymentInterval) {
 		var commands []string

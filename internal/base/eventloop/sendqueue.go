@@ -12,14 +12,6 @@ import (
 // A larger buffer is handed over without a copy.
 const chunkSize = 32 << 10
 
-// RecycleBuffer empties buffer for reuse, or drops it if it is large.
-func RecycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > 2*chunkSize {
-		return nil
-	}
-	return buffer[:0]
-}
-
 // SendQueue holds any amount of a socket's output until the peer takes it. It is not safe for concurrent use.
 type SendQueue struct {
 	Socket *Socket
@@ -32,6 +24,8 @@ type SendQueue struct {
 	chunks      [][]byte
 	writtenSize int
 	spareChunk  []byte
+	// hadLargeChunk predicts that the next chunk will outgrow maxIdleBufferSize too.
+	hadLargeChunk bool
 	// The peer has delayed the first stalledCount chunks from stalledSince on.
 	stalledCount int
 	stalledSince time.Time
@@ -48,6 +42,9 @@ func (q *SendQueue) Append(data []byte) []byte {
 	case last >= 0 && len(q.chunks[last]) < chunkSize:
 		q.chunks[last] = append(q.chunks[last], data...)
 	default:
+		if len(data) > max(cap(q.spareChunk), maxIdleBufferSize) || q.spareChunk == nil && q.hadLargeChunk {
+			q.spareChunk = AcquireBuffer()
+		}
 		q.chunks, q.spareChunk = append(q.chunks, bulk.Append(q.spareChunk, data)), nil
 	}
 	return RecycleBuffer(data)
@@ -82,9 +79,11 @@ func (q *SendQueue) Send() (hasMore bool, err error) {
 
 func (q *SendQueue) removeChunk() {
 	q.Account.Add(-len(q.chunks[0]))
+	q.hadLargeChunk = len(q.chunks[0]) > maxIdleBufferSize
 	q.spareChunk, q.chunks[0], q.writtenSize = RecycleBuffer(q.chunks[0]), nil, 0
 	if len(q.chunks) == 1 {
 		q.chunks = q.chunks[:0]
+		ReleaseBuffer(&q.spareChunk)
 	} else {
 		q.chunks = q.chunks[1:]
 	}

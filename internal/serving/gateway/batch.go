@@ -21,7 +21,7 @@ func (b *batchState) add(added *operation) {
 		b.current = new(routing.Batch)
 	}
 	b.burstIndex, b.receivedAt = added.burstIndex, added.receivedAt
-	b.current.Add(added.Request)
+	b.current.Add(added.Request.Request)
 }
 
 func (b *batchState) endsBefore(next *operation) bool {

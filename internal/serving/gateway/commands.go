@@ -9,7 +9,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"time"
 	"unique"
 
 	"example.com/cascade/internal/model/commandspec"
@@ -70,7 +69,7 @@ func (s *session) runLocalCommand(local *localCommand) {
 func (s *session) forwardKeyless([][]byte) {
 	keyless := newOperation()
 	keyless.shard, keyless.class, keyless.isKeyless = int(s.gateway.upstreams.keylessShard.Load()), classSharedRead, true
-	keyless.mayBeResent = true // A library raises the error of its handshake as the result of the request for which it has reconnected.
+	keyless.MayBeResent = true // A library raises the error of its handshake as the result of the request for which it has reconnected.
 	keyless.AppendCommand(s.call.Arguments)
 	s.addOperation(keyless)
 }
@@ -90,8 +89,7 @@ func (s *session) runReset([][]byte) {
 	s.Session, s.transaction, s.Name, s.replies.Version = command.Session{}, nil, "", resp.Version2
 	s.watch = nil
 	s.setIdentity("", "")
-	s.resetAt.Store(new(time.Now()))
-	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
+	s.isAuthenticated = !s.gateway.RequiresAuthentication
 	s.Replies.WriteSimpleString("RESET")
 }
 
@@ -120,13 +118,13 @@ func (s *session) Authenticate(user, password string) bool {
 		s.Replies.WriteError(errorcode.Uncertain.Sprintf("no node has checked the credentials, and a request of an earlier connection may have been executed; see the gateway's log"))
 	default:
 		s.setIdentity(user, password)
-		s.isAuthenticated.Store(true)
+		s.isAuthenticated = true
 	}
 	return err == nil
 }
 
-// IsAuthenticated implements handshake.Server. Any goroutine may call it.
-func (s *session) IsAuthenticated() bool { return s.isAuthenticated.Load() }
+// IsAuthenticated implements handshake.Server.
+func (s *session) IsAuthenticated() bool { return s.isAuthenticated }
 
 // IsPrimary implements handshake.Server.
 func (*session) IsPrimary() bool { return true }
@@ -134,7 +132,7 @@ func (*session) IsPrimary() bool { return true }
 // DescribeClient implements handshake.Server.
 func (s *session) DescribeClient() string {
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 watch=%d tot-mem=%d resp=%d\n",
-		s.ID, s.socket.RemoteAddr(), s.socket.LocalAddr(), s.Name, s.WatchCount(), s.pipeline.quota.account.Used(), s.Replies.Version)
+		s.ID, s.socket.RemoteAddr(), s.socket.LocalAddr(), s.Name, s.WatchCount(), s.pipeline.quota.Account.Used(), s.Replies.Version)
 }
 
 // getAdvertisedAddress returns where this client reaches the gateway.

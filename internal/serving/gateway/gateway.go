@@ -3,7 +3,7 @@
 // Each client is a stream that passes through three parts, none of which waits for the next
 // until a bound is reached:
 //
-//	connection (reads and validates) -> pipeline (routes, and restores the order) -> output (writes)
+//	session (validates) -> pipeline (routes) -> frontend.Output (restores the order, and writes)
 //
 // The pipeline submits requests to routing streams, which clients with the same account
 // share, and relays replies without decoding them.
@@ -25,10 +25,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/cascade/internal/base/eventloop"
-	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/timeouts"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -40,6 +40,8 @@ const (
 	DefaultBufferSize = 256 << 20
 	// DefaultMaxConnections is the default of Options.MaxConnections.
 	DefaultMaxConnections = 10_000
+	// guaranteedSize is the memory that a client gets whatever the others hold.
+	guaranteedSize = 32 << 10
 	// timeoutCheckInterval is the resolution of every timeout of a connection.
 	timeoutCheckInterval = 50 * time.Millisecond
 	// catchUpDuration is how long no timeout is checked after a long pause of the process.
@@ -72,8 +74,7 @@ type Options struct {
 type gateway struct {
 	Options
 	loop          *eventloop.Loop
-	memory        *memorybudget.Budget
-	admission     sync.Mutex
+	memory        *frontend.Memory
 	upstreams     *upstreamPool
 	authenticator *authenticator
 	acceptedCount atomic.Int64
@@ -102,11 +103,13 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		Options:       options,
 		logLimiter:    rate.Sometimes{Interval: time.Second},
 		loop:          eventloop.Start(poller),
-		memory:        memorybudget.NewBudget(cmp.Or(options.BufferSize, DefaultBufferSize)),
 		upstreams:     newUpstreamPool(lifetime, options.Cluster),
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
+	g.memory = frontend.NewMemory(frontend.MemoryOptions{
+		Size: cmp.Or(options.BufferSize, DefaultBufferSize), GuaranteedSize: guaranteedSize, OnEviction: g.reportEviction,
+	})
 	checking.Go(func() { scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts) })
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.
@@ -173,9 +176,20 @@ func (l boundedListener) Accept() (net.Conn, error) {
 
 // checkTimeouts spares each request a timer of its own.
 func (g *gateway) checkTimeouts(now time.Time) {
+	g.memory.RelievePressure()
 	for c := range g.connections.Range {
 		c.(*connection).checkTimeouts(now)
 	}
+}
+
+func (g *gateway) reportEviction(evicted *frontend.Connection, size int) {
+	g.logWarning(evicted, "disconnected a stalled client under memory pressure", "buffer_bytes", size)
+}
+
+func (g *gateway) logWarning(client *frontend.Connection, message string, attributes ...any) {
+	g.logLimiter.Do(func() {
+		g.Logger.Warn(message, append(attributes, "client_address", client.Socket.RemoteAddr().String())...)
+	})
 }
 
 // scheduleTimeoutChecks calls check until ctx ends. If a pause of this process has used up

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -24,13 +25,10 @@ type shardState struct {
 	unsent []*operation
 	// largeWriteCount counts the unfinished ones. Streams read it without the mutex.
 	largeWriteCount atomic.Int32
-	// current has all of the client's submittedCount unanswered operations, which keeps
-	// them in order. It is nil if there are none.
-	current        *upstream
-	submittedCount int
-	// unrecordedReadCount counts those that a retry would move after any later write.
-	unrecordedReadCount, unrecordedPaymentCount int
-	// repeatedCount counts the reads at the start of unsent that a shared upstream has given back, until submittedCount is 0.
+	// current has all of the client's operations in flight, which order counts. It is nil if there are none.
+	current *upstream
+	order   frontend.SendOrder
+	// repeatedCount counts the reads at the start of unsent that a shared upstream has given back, until none is in flight.
 	repeatedCount int
 	// loan is set while acceptLoan submits to it. hasReply is set once current has answered.
 	loan     *upstream
@@ -60,8 +58,7 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	}
 	state, key := &p.shards[next.shard], p.selectUpstreamLocked(next)
 	switch current := state.current; {
-	case next.hasFixedPosition() && state.unrecordedReadCount > 0, state.repeatedCount > 0,
-		next.IsWrite && !next.isPayment && state.unrecordedPaymentCount > 0:
+	case !state.order.MaySend(&next.Request), state.repeatedCount > 0:
 		return false
 	case current == nil && key.class == classDedicated:
 		if state.current = p.borrowLocked(key); state.current == nil {
@@ -74,15 +71,9 @@ func (p *pipeline) trySubmitLocked(next *operation) bool {
 	case current.class == classDedicated && state.hasReply && p.upstreams.listLenders()[next.shard].hasWaiters.Load():
 		return false // An endless pipeline must not keep the loan.
 	}
-	state.submittedCount++
-	if next.mayExecuteAgain() {
-		state.unrecordedReadCount++
-	}
-	if next.isUnrecordedPayment() {
-		state.unrecordedPaymentCount++
-	}
+	state.order.Add(&next.Request)
 	next.upstream = state.current
-	next.upstream.Submit(next.Request)
+	next.upstream.Submit(next.Request.Request)
 	return true
 }
 
@@ -136,9 +127,9 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	}
 	state := &p.shards[answered.shard]
 	// A reply from before the repetition of an earlier read would be older than that read's.
-	isOutdated := state.repeatedCount > 0 && answered.mayExecuteAgain()
+	isOutdated := state.repeatedCount > 0 && answered.MayReadAgain()
 	switch {
-	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.canHold(len(answered.Reply))):
+	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.CanHold(len(answered.Reply))):
 	case answered.IsWrite || answered.RecordsReply:
 		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
 			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
@@ -146,7 +137,7 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 		p.queueLocked(answered, state.repeatedCount)
 		state.repeatedCount++
 		p.releaseUpstreamLocked(answered)
-		p.hasSlowReads, answered.upstream, answered.Request = true, nil, answered.CloneRead()
+		p.hasSlowReads, answered.upstream, answered.Request.Request = true, nil, answered.CloneRead()
 		return false
 	}
 	return true
@@ -154,12 +145,12 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 
 // canTakeReply reports whether the dedicated upstream to shard may read more.
 func (p *pipeline) canTakeReply(shard int) bool {
-	if !p.quota.isAtLimit() {
-		return !p.quota.budget.IsExhausted()
+	if !p.quota.IsAtLimit() {
+		return !p.memory.IsExhausted()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.output.isEmpty() {
+	if p.output.HasUnsent() {
 		p.throttledAt.Store(new(time.Now()))
 		return false
 	}

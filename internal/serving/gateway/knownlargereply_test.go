@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/base/knownissuetest"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 // The test in this file shows a known issue of the README, and is expected to fail.
@@ -33,7 +34,7 @@ func TestSlowReaderGetsEveryUnrepeatableReply(t *testing.T) {
 					requests += fmt.Sprintf(testCase.format, index) + ";"
 				}
 				slow := f.connect().send(requests + "SET a last")
-				time.Sleep(stallTimeout / 2)
+				time.Sleep(frontend.StallTimeout / 2)
 				replies = slow.readReplies(strings.Count(requests, ";") + 1)
 			})
 			droppedCount := strings.Count(replies, "-EXECUTED")

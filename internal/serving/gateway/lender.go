@@ -85,8 +85,8 @@ func (u *upstream) Reserve(size int) (release func()) {
 	if borrower == nil {
 		return func() {}
 	}
-	borrower.quota.account.Add(size)
-	return func() { borrower.quota.account.Add(-size) }
+	borrower.quota.Account.Add(size)
+	return func() { borrower.quota.Account.Add(-size) }
 }
 
 // WaitForCapacity implements routing.Memory.

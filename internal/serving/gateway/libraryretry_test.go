@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
 
@@ -28,7 +29,7 @@ func TestWatchedKeysCountAtTheirSize(t *testing.T) {
 	runGateway(t, Options{BufferSize: 8 << 20}, func(f *fixture) {
 		client := f.connect()
 		client.expectReplies("WATCH"+request.String(), "+OK")
-		time.Sleep(2 * stallTimeout)
+		time.Sleep(2 * frontend.StallTimeout)
 		client.expectReplies("MULTI;INCR a;EXEC", "+OK +QUEUED *1 :1")
 	})
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"example.com/cascade/internal/base/eventloop"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -11,23 +13,18 @@ const operationOverhead = 512
 
 // operation is one request of a client, from its arrival until its reply reaches the output.
 type operation struct {
-	*routing.Request
+	frontend.Request
+	entry    frontend.Entry
 	identity identity
 	shard    int
 	class    trafficClass
-	// isRecordable is set on a data read that is cheap enough to run as a write.
-	isDataRead, isRecordable bool
 
 	receivedAt time.Time
 	burstIndex uint64
-	// isPayment marks a TRANSFER outside a transaction.
-	isPayment bool
 	// isLargeWrite is the result of IsLargeWrite. Any shard can answer an operation that isKeyless.
 	isLargeWrite, isKeyless bool
 	// redirectCount counts the moves of a keyless operation to another shard.
 	redirectCount int
-	// mayBeResent marks an idempotent write, or a command that may precede a re-sent one.
-	mayBeResent bool
 	// startsWatch is set on each WATCH. requiresWatch is set on the transaction that follows them, until that has its EXEC.
 	startsWatch, requiresWatch *watch
 	addsWatchedKeys            bool
@@ -38,20 +35,12 @@ type operation struct {
 	isFinished bool
 }
 
-func newOperation() *operation { return &operation{Request: new(routing.Request)} }
+func newOperation() *operation {
+	return &operation{Request: frontend.Request{Request: new(routing.Request)}}
+}
 
-// hasFixedPosition reports whether a retry gets the result of the first execution.
-func (o *operation) hasFixedPosition() bool { return o.IsWrite || o.RecordsReply }
-
-// mayExecuteAgain reports whether a retry reads later data.
-func (o *operation) mayExecuteAgain() bool { return o.isDataRead && !o.RecordsReply }
-
-// isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
-func (o *operation) isUnrecordedPayment() bool { return o.isPayment && !o.RecordsReply }
-
-// reportPossibleResend replaces an UNAVAILABLE that the application would also apply to an earlier attempt of its library.
-func (o *operation) reportPossibleResend() {
-	if o.mayBeResent {
-		o.QualifyReplyForResend()
-	}
+// DeliverReplies implements frontend.ReplySource.
+func (o *operation) DeliverReplies(queue *eventloop.SendQueue) {
+	queue.Account.Add(-o.size)
+	queue.Append(o.Reply)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/serving/command/commandtest"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
@@ -76,7 +77,7 @@ func TestReadsKeepTheirOrderAtTheMemoryLimit(t *testing.T) {
 			return faultNone
 		})
 		client.send(repeatRequest("GET a;STRLEN a", pairCount))
-		time.Sleep(stallTimeout / 2)
+		time.Sleep(frontend.StallTimeout / 2)
 		for index, previous := 0, 0; index < 2*pairCount; index++ {
 			header, _, _ := strings.Cut(client.readReplies(1), " ")
 			length, _ := strconv.Atoi(header[1:])

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/errorcode"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -29,11 +30,12 @@ const (
 )
 
 // pipeline submits one client's operations to upstreams, and passes their replies to the
-// output in the order of the requests. It never blocks, and is safe for concurrent use.
+// output. It never blocks, and is safe for concurrent use.
 type pipeline struct {
 	upstreams      *upstreamPool
-	quota          *quota
-	output         *output
+	memory         *frontend.Memory
+	quota          *frontend.Quota
+	output         *frontend.Output
 	requestTimeout time.Duration
 	// progressed is notified when an operation finishes while isAwaited is set.
 	progressed wakeup.Signal
@@ -60,26 +62,6 @@ type pipeline struct {
 	throttledAt atomic.Pointer[time.Time]
 }
 
-// addReply adds a request that the gateway has answered itself. It takes over reply.
-func (p *pipeline) addReply(reply []byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.operations) == 0 {
-		p.output.add(reply)
-		return
-	}
-	answered := &operation{Request: &routing.Request{Reply: reply}, isFinished: true}
-	p.chargeLocked(answered, operationOverhead+len(reply))
-	p.operations = append(p.operations, answered)
-}
-
-// isIdle reports whether the kernel has taken the reply of every request.
-func (p *pipeline) isIdle() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.operations) == 0 && p.output.isEmpty()
-}
-
 // add queues an operation for the next dispatch.
 func (p *pipeline) add(added *operation) {
 	added.OnComplete = func() { p.handleReply(added) }
@@ -96,15 +78,17 @@ func (p *pipeline) add(added *operation) {
 	}
 	if added.IsWrite {
 		added.GetDeadline = func() time.Time { return p.computeDeadline(added) }
-		p.recordUnsentReadsLocked(added.shard)
-		if !added.isPayment {
-			p.recordUnsentPaymentsLocked(added.shard)
+		for _, earlier := range slices.Backward(p.shards[added.shard].unsent) {
+			if !added.RecordReplyOf(&earlier.Request) {
+				break
+			}
 		}
 	}
 	p.operations = append(p.operations, added)
 	p.queueLocked(added, math.MaxInt)
 	p.chargeLocked(added, operationOverhead+added.Size())
 	p.countLocked(added, 1)
+	p.output.AddEntry(&added.entry, added, added.size)
 	state := &p.shards[added.shard]
 	if !added.isKeyless {
 		state.batch.add(added)
@@ -123,30 +107,6 @@ func (p *pipeline) queueLocked(queued *operation, index int) {
 		p.waitingShards = append(p.waitingShards, queued.shard)
 	}
 	state.unsent = slices.Insert(state.unsent, min(index, len(state.unsent)), queued)
-}
-
-// recordUnsentReadsLocked makes shard record the replies of the reads before a new write, which then need not wait for them.
-func (p *pipeline) recordUnsentReadsLocked(shard int) {
-	for _, earlier := range slices.Backward(p.shards[shard].unsent) {
-		switch {
-		case earlier.IsWrite:
-			return
-		case earlier.isRecordable:
-			earlier.RecordsReply = true
-		}
-	}
-}
-
-// recordUnsentPaymentsLocked is the same for the payments before a new write of another kind.
-func (p *pipeline) recordUnsentPaymentsLocked(shard int) {
-	for _, earlier := range slices.Backward(p.shards[shard].unsent) {
-		switch {
-		case earlier.isPayment:
-			earlier.RecordsReply = true
-		case earlier.IsWrite:
-			return
-		}
-	}
 }
 
 // computeDeadline needs no mutex. Behind the large writes of other clients, one must keep its place in the node's queue.
@@ -194,7 +154,7 @@ func (p *pipeline) confirmBusyShardsLocked(now time.Time) {
 }
 
 func (p *pipeline) chargeLocked(charged *operation, size int) {
-	p.quota.account.Add(size)
+	p.quota.Account.Add(size)
 	charged.size += size
 }
 
@@ -216,7 +176,7 @@ func (p *pipeline) dispatch() (hasCapacity bool) {
 	return !p.isAwaited
 }
 
-// advanceLocked submits the operations of each shard until one has to wait, and passes on the leading replies.
+// advanceLocked submits the operations of each shard until one has to wait, and forgets the leading finished ones.
 func (p *pipeline) advanceLocked() {
 	p.waitingShards = slices.DeleteFunc(p.waitingShards, func(shard int) bool {
 		state := &p.shards[shard]
@@ -226,10 +186,7 @@ func (p *pipeline) advanceLocked() {
 		return len(state.unsent) == 0
 	})
 	for len(p.operations) > 0 && p.operations[0].isFinished {
-		answered := p.operations[0]
-		p.quota.account.Add(-answered.size)
-		p.output.add(answered.Reply)
-		answered.Reply, p.operations[0], p.operations = nil, nil, p.operations[1:]
+		p.operations[0], p.operations = nil, p.operations[1:]
 	}
 }
 
@@ -268,9 +225,10 @@ func (p *pipeline) finishLocked(finished *operation) {
 	if finished.isFinished = true; finished.startsWatch != nil {
 		finished.startsWatch.recordReply(finished)
 	}
-	finished.reportPossibleResend()
+	finished.QualifyReply()
 	p.countLocked(finished, -1)
 	p.chargeLocked(finished, len(finished.Reply))
+	p.output.CompleteEntry(&finished.entry)
 	if p.releaseUpstreamLocked(finished); p.isAwaited {
 		p.progressed.Notify()
 	}
@@ -281,16 +239,10 @@ func (p *pipeline) releaseUpstreamLocked(finished *operation) {
 	if used == nil {
 		return
 	}
-	if finished.mayExecuteAgain() {
-		state.unrecordedReadCount--
-	}
-	if finished.isUnrecordedPayment() {
-		state.unrecordedPaymentCount--
-	}
 	if used.class == classDedicated && finished.IsAbandoned() {
 		used.isRetired.Store(true) // Its reply would delay the next borrower.
 	}
-	if state.submittedCount--; state.submittedCount > 0 {
+	if state.order.Remove(&finished.Request); state.order.Count > 0 {
 		return
 	}
 	if state.current, state.repeatedCount, state.hasReply = nil, 0, false; used.class == classDedicated {
@@ -307,9 +259,9 @@ func (p *pipeline) redirectKeylessLocked(now time.Time) {
 		if !waiting.isKeyless || waiting.isFinished || waiting.upstream == nil || !isDue || waiting.redirectCount >= len(p.shards)-1 {
 			continue
 		}
-		if repeated := waiting.CloneRead(); waiting.upstream.Cancel(waiting.Request, errorcode.Unavailable, "another shard answers it") {
+		if repeated := waiting.CloneRead(); waiting.upstream.Cancel(waiting.Request.Request, errorcode.Unavailable, "another shard answers it") {
 			p.releaseUpstreamLocked(waiting)
-			waiting.Request, waiting.upstream, waiting.shard = repeated, nil, (waiting.shard+1)%len(p.shards)
+			waiting.Request.Request, waiting.upstream, waiting.shard = repeated, nil, (waiting.shard+1)%len(p.shards)
 			waiting.redirectCount++
 			p.upstreams.keylessShard.Store(int32(waiting.shard))
 			p.queueLocked(waiting, math.MaxInt)
@@ -323,7 +275,7 @@ func (p *pipeline) cancelLocked(canceled *operation, reason string) bool {
 	const code = errorcode.Unavailable
 	if canceled.upstream == nil {
 		canceled.Abandon(code, reason)
-	} else if !canceled.upstream.Cancel(canceled.Request, code, reason) {
+	} else if !canceled.upstream.Cancel(canceled.Request.Request, code, reason) {
 		return false
 	}
 	p.finishLocked(canceled)

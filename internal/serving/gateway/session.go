@@ -3,8 +3,6 @@ package gateway
 import (
 	"math/rand/v2"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/eventloop"
@@ -37,10 +35,8 @@ type session struct {
 	handshake.Client
 	replies         resp.Writer
 	identity        identity
-	isAuthenticated atomic.Bool
-	// resetAt is the time of the connection's start or last RESET.
-	resetAt    atomic.Pointer[time.Time]
-	isQuitting bool
+	isAuthenticated bool
+	isQuitting      bool
 	// shardCount is 0 until the gateway has reached a node. homeShard answers the data commands that have no key.
 	shardCount, homeShard int
 
@@ -52,32 +48,15 @@ type session struct {
 	watchedShard int
 }
 
-// callPool lets a client borrow memory that is already in the processor's cache.
-var callPool = sync.Pool{New: func() any { return new(command.Call) }}
-
 func (s *session) initialize() {
 	s.Client = handshake.Client{Server: s, Replies: &s.replies, ID: s.gateway.acceptedCount.Add(1)}
 	s.replies.Version = resp.Version2
 	s.setIdentity("", "")
-	s.resetAt.Store(new(time.Now()))
-	s.isAuthenticated.Store(!s.gateway.RequiresAuthentication)
+	s.isAuthenticated = !s.gateway.RequiresAuthentication
 }
 
-// serveRequest reads and handles one request.
-func (s *session) serveRequest(reader *resp.Reader) error {
-	s.call = callPool.Get().(*command.Call)
-	if err := reader.ReadRequest(&s.call.Request); err != nil {
-		return err
-	}
-	s.handleRequest()
-	s.call.Reset()
-	s.call.Request.Reset()
-	callPool.Put(s.call)
-	return nil
-}
-
-func (s *session) handleRequest() {
-	if s.shardCount == 0 {
+func (s *session) handleRequest(call *command.Call) {
+	if s.call = call; s.shardCount == 0 {
 		s.shardCount = s.gateway.Cluster.ShardCount()
 		s.homeShard = rand.N(max(s.shardCount, 1))
 	}
@@ -93,8 +72,10 @@ func (s *session) handleRequest() {
 		s.handleDataCommand()
 	}
 	if len(s.Replies.Buffer) > 0 {
-		s.pipeline.addReply(s.Replies.Buffer)
-		s.Replies.Buffer = nil
+		s.Replies.Buffer = s.pipeline.output.QueueReplies(s.Replies.Buffer)
+	}
+	if s.call = nil; s.watch == nil {
+		s.pipeline.quota.ReleaseWatches()
 	}
 }
 
@@ -117,8 +98,7 @@ func (s *session) handleDataCommand() {
 		s.pipeline.invalidateWatch(s.watch)
 		s.Replies.WriteError(errorcode.CrossSlot.Sprintf("Keys in request don't hash to the same slot"))
 	case wasQueueing:
-		// A retry of an idempotent transaction would repeat its reads after its writes.
-		s.transaction.requiresWatch, s.transaction.RecordsReply = s.watch, s.call.IsWrite()
+		s.transaction.requiresWatch = s.watch
 		s.addCall(s.transaction)
 	case s.call.Name() == "watch":
 		s.addWatch(s.WatchCount() > watchCount)
@@ -136,6 +116,12 @@ func (s *session) handleDataCommand() {
 func (s *session) addWatch(addsKeys bool) {
 	if s.watch == nil {
 		s.watch, s.watchedShard = new(watch), s.findShard()
+	}
+	if err := s.pipeline.quota.ReserveWatches(s.Size()); err != nil {
+		s.InvalidateWatches()
+		s.pipeline.invalidateWatch(s.watch)
+		s.Replies.WriteError(errorcode.OutOfMemory.Sprintf("the request was not executed: %v", err))
+		return
 	}
 	added := newOperation()
 	added.startsWatch, added.addsWatchedKeys = s.watch, addsKeys
@@ -158,7 +144,8 @@ func (s *session) addCall(added *operation) {
 	case added.requiresWatch == nil:
 		added.AppendCommand(call.Arguments)
 	}
-	added.IsWrite, added.IsIdempotent, added.shard = call.IsWrite(), call.IsIdempotent(), s.findShard()
+	added.Describe(call)
+	added.shard = s.findShard()
 	switch {
 	// HGETALL is how a payment is read back. Other ranges can be long.
 	case added.Size() > maxSharedRequestSize, call.MayBeLarge() && call.Name() != "hgetall":
@@ -169,11 +156,8 @@ func (s *session) addCall(added *operation) {
 		added.class = classSharedWrite
 	}
 	added.isLargeWrite = added.IsLargeWrite()
-	added.mayBeResent = call.MayBeResent()
-	added.isPayment, added.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
 	_, hasToken := call.ReadAfter()
-	added.isDataRead = !added.IsWrite
-	added.isRecordable = added.isDataRead && added.class != classDedicated && !hasToken && !call.UsesWatch()
+	added.IsRecordable = added.IsDataRead && added.class != classDedicated && !hasToken && !call.UsesWatch()
 	s.addOperation(added)
 }
 
@@ -188,8 +172,8 @@ func (s *session) addOperation(added *operation) {
 		s.pipeline.add(added)
 		return
 	}
-	if added.reportPossibleResend(); added.startsWatch != nil {
+	if added.QualifyReply(); added.startsWatch != nil {
 		s.pipeline.invalidateWatch(added.startsWatch)
 	}
-	s.pipeline.addReply(added.Reply)
+	s.pipeline.output.QueueReplies(added.Reply)
 }

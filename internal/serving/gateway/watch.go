@@ -14,6 +14,8 @@ type watch struct {
 	tokens          [][]byte
 	// isInvalid makes the transaction abort.
 	isInvalid bool
+	// isAccepted is set once a WATCH has succeeded.
+	isAccepted bool
 }
 
 // recordReply takes the finished operation of a WATCH, and replaces a token in its reply by OK.
@@ -24,8 +26,7 @@ func (w *watch) recordReply(finished *operation) {
 		w.isInvalid = true
 		return
 	}
-	finished.Reply = []byte("+OK\r\n")
-	if finished.addsWatchedKeys { // A repeated WATCH must not grow the connection's memory.
+	if finished.Reply, w.isAccepted = []byte("+OK\r\n"), true; finished.addsWatchedKeys && !w.isInvalid { // A repeated WATCH must not grow the connection's memory.
 		w.tokens = append(w.tokens, bytes.Clone(token))
 	}
 }
@@ -49,12 +50,12 @@ func (w *watch) appendExec(transaction *operation) bool {
 func (p *pipeline) invalidateWatch(w *watch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	w.isInvalid = true
+	w.isInvalid, w.tokens = true, nil
 }
 
 // isWatchRefused reports whether every WATCH of w has failed.
 func (p *pipeline) isWatchRefused(w *watch) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return w.unansweredCount == 0 && len(w.tokens) == 0
+	return w.unansweredCount == 0 && !w.isAccepted
 }

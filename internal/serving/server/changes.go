@@ -110,15 +110,15 @@ func runChanges(c *connection, operands [][]byte) {
 
 // sendLongLine encodes each part of line once the client has taken the previous one.
 func sendLongLine(c *connection, line *changefeed.LongLine) {
-	memory := memorybudget.Reservation{Account: c.quota.account}
+	memory := memorybudget.Reservation{Account: c.Quota.Account}
 	memory.Resize(line.MemorySize)
 	defer memory.Resize(0)
 	c.replies.Buffer = fmt.Appendf(c.replies.Buffer, "$%d\r\n", line.Size)
 	line.VisitParts(func(part []byte) bool {
 		c.replies.Buffer = append(c.replies.Buffer, part...)
 		c.pipeline.detach()
-		c.output.waitUntilIdle()
-		return c.ctx.Err() == nil
+		c.Output.WaitUntilIdle()
+		return c.Context.Err() == nil
 	})
 	c.replies.Buffer = append(c.replies.Buffer, "\r\n"...)
 }
@@ -133,7 +133,7 @@ func waitForChanges(c *connection, request changefeed.Request, timeout time.Dura
 		return
 	}
 	c.pipeline.detach()
-	ctx, cancel := context.WithTimeout(c.socket.InputContext(), timeout)
+	ctx, cancel := context.WithTimeout(c.Socket.InputContext(), timeout)
 	defer cancel()
 	c.server.executor.WaitUntilApplied(ctx, after+1)
 }

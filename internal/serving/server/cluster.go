@@ -53,7 +53,7 @@ func runCluster(c *connection, operands [][]byte) {
 		writeSubcommandError(&c.replies, "cluster", operands[0])
 	case c.server.checkRoutes(&c.replies, routes):
 		// Clients take an empty list for the truth, whereas an error makes them ask another node.
-		if shards := topology.listShards(routes, c.session.Name, c.socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
+		if shards := topology.listShards(routes, c.session.Name, c.Socket.RemoteAddr()); len(shards) > 0 || subcommand == "info" {
 			writeTopology(topology, &c.replies, shards)
 		} else {
 			c.router.refuse("no_primary", errorcode.ClusterDown, "This node knows no working primary; ask another node")
@@ -168,7 +168,7 @@ func runWaitPrimary(c *connection, operands [][]byte) {
 	}
 	s := c.server
 	c.pipeline.detach()
-	ctx, cancel := context.WithTimeout(c.socket.InputContext(), time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
+	ctx, cancel := context.WithTimeout(c.Socket.InputContext(), time.Duration(min(timeoutMs, maxWaitPrimaryTimeout.Milliseconds()))*time.Millisecond)
 	s.executor.WaitForPrimary(ctx, gtid.Epoch(epoch))
 	cancel()
 	progress := s.executor.Progress()

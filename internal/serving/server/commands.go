@@ -76,12 +76,12 @@ func bindSession(run func(*session, [][]byte)) func(*connection, [][]byte) {
 func runResume(c *connection, _ [][]byte) {
 	c.pipeline.flush()
 	c.pipeline.stream.Resume()
-	if c.ctx.Err() != nil {
+	if c.Context.Err() != nil {
 		c.pipeline.stream.RefuseBurst() // The rest of an aborted connection's input must not execute.
 	}
 	writeOK(&c.replies)
 }
 
 func runCommand(c *connection, _ [][]byte) {
-	commandspec.WriteCommandReply(c.pipeline.call.Arguments, c.server.localSpecs, &c.replies)
+	commandspec.WriteCommandReply(c.Call.Arguments, c.server.localSpecs, &c.replies)
 }

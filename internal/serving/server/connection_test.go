@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/serving/executor/executortest"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 func TestLocalRepliesWaitForEarlierWrites(t *testing.T) {
@@ -156,7 +157,7 @@ func TestAuthentication(t *testing.T) {
 		large.expectClosed(true)
 
 		idle, authenticated := f.connect(), f.connect().send("AUTH write")
-		time.Sleep(authenticationTimeout)
+		time.Sleep(frontend.AuthenticationTimeout)
 		idle.expectClosed(true)
 		authenticated.expectClosed(false)
 	})

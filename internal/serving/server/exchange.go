@@ -2,31 +2,26 @@ package server
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
 // exchange is a group on its way through the executor, in its connection's queue.
 type exchange struct {
 	executor.Group
-	output  *output
-	refuser *refuser
-	next    *exchange
-	// forwardQueue is nil unless the group may be forwarded, with identity.
-	forwardQueue *forwardQueue
-	identity     routing.Identity
+	entry    frontend.Entry
+	pipeline *pipeline
+	// mayForward is set if a former primary may forward the group, with identity.
+	mayForward bool
+	identity   routing.Identity
 	// class filled the group, and counts classSize bytes of it as pending and delayedSize as delayed.
 	class                  *trafficClass
 	classSize, delayedSize int
-	// submittedSize and usesOverlay describe the group when it was submitted.
-	submittedSize int
-	usesOverlay   bool
-	isComplete    atomic.Bool
-	// trailer holds the local replies that follow the group's.
-	trailer []byte
+	// usesOverlay describes the group when it was submitted.
+	usesOverlay bool
 }
 
 var exchangePool sync.Pool
@@ -37,25 +32,27 @@ func newExchange(p *pipeline) *exchange {
 		x = new(exchange)
 		x.OnComplete, x.OnDelay = x.handleOutcomes, x.markDelayed
 	}
-	x.output, x.Stream, x.Memory.Account, x.Replies.Version = p.output, &p.stream, p.quota.account, p.replies.Version
-	if x.refuser = &p.refuser; p.session.mayForward() {
-		x.forwardQueue, x.identity = &p.forwardQueue, p.session.getIdentity()
+	x.pipeline, x.Stream, x.Memory.Account, x.Replies.Version = p, &p.stream, p.client.Quota.Account, p.replies.Version
+	if x.mayForward = p.session.mayForward(); x.mayForward {
+		x.identity = p.session.getIdentity()
 	}
 	return x
 }
 
 // submit queues x in its connection's output and in target.
 func (x *exchange) submit(target *executor.Executor, class *trafficClass) {
-	x.class, x.submittedSize, x.usesOverlay = class, x.Memory.Size(), !x.IsCommittedRead()
-	if x.classSize = x.submittedSize; x.IsLargeWrite() {
+	if x.class, x.usesOverlay = class, !x.IsCommittedRead(); x.usesOverlay {
+		x.pipeline.overlayCount.Add(1)
+	}
+	if x.classSize = x.Memory.Size(); x.IsLargeWrite() {
 		x.classSize = 0 // It waits behind the others in the executor, so it must not keep them out.
 	}
-	if q := x.forwardQueue; q != nil && !q.hasStandby && x.HasPayment() && target.IsServing() {
+	if q := &x.pipeline.forwardQueue; x.mayForward && !q.hasStandby && x.HasPayment() && target.IsServing() {
 		q.hasStandby = true
 		q.forwarder.getStream(streamKey{identity: x.identity, hasPayment: true}) // Forwarding will then wait for no handshake.
 	}
 	class.addPending(x.classSize)
-	x.output.addExchange(x)
+	x.pipeline.client.Output.AddEntry(&x.entry, x, x.Memory.Size())
 	target.Submit(&x.Group)
 }
 
@@ -75,13 +72,13 @@ func (x *exchange) handleOutcomes() {
 		return
 	}
 	if x.Failures[0].Reason == executor.ReasonOtherPrimary {
-		if x.forwardQueue != nil && x.forwardQueue.tryForward(x) {
+		if x.mayForward && x.pipeline.forwardQueue.tryForward(x) {
 			return
 		}
 		x.Stream.RefuseBurst()
 		x.Stream.EndSuspension()
 	}
-	x.refuser.insertReplies(&x.Group)
+	x.pipeline.refuser.insertReplies(&x.Group)
 	x.complete()
 }
 
@@ -91,16 +88,21 @@ func (x *exchange) complete() {
 		x.class.delayedSize.Add(int64(-x.delayedSize))
 		x.delayedSize = 0
 	}
-	output := x.output // Once it is complete, x can be recycled at any time.
-	x.isComplete.Store(true)
-	output.schedule()
+	if x.usesOverlay {
+		x.pipeline.overlayCount.Add(-1)
+	}
+	x.pipeline.client.Output.CompleteEntry(&x.entry)
+}
+
+// DeliverReplies implements frontend.ReplySource.
+func (x *exchange) DeliverReplies(queue *eventloop.SendQueue) {
+	x.Replies.Buffer = queue.Append(x.Replies.Buffer)
+	x.recycle()
 }
 
 func (x *exchange) recycle() {
 	x.Memory.Resize(0)
 	x.Reset()
-	x.isComplete.Store(false)
-	x.output, x.Stream, x.next, x.trailer = nil, nil, nil, eventloop.RecycleBuffer(x.trailer)
-	x.refuser, x.forwardQueue, x.identity = nil, nil, routing.Identity{}
+	x.pipeline, x.Stream, x.identity = nil, nil, routing.Identity{}
 	exchangePool.Put(x)
 }

@@ -102,7 +102,7 @@ func startServices(t testing.TB, executor *executor.Executor, server *Server, li
 		if err := services.Wait(); err != nil {
 			t.Error(err)
 		}
-		if used := server.memory.Used(); used != 0 || server.memory.isOvercommitted.Load() {
+		if used := server.memory.Used(); !server.memory.IsUnused() {
 			t.Errorf("after shutdown: buffer_bytes=%d, expected 0 and no overcommit", used)
 		}
 		if size := server.scheduler.data.pendingSize.Load() + server.scheduler.pipelinedPayment.pendingSize.Load(); size != 0 {

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -28,6 +29,7 @@ type forwardQueue struct {
 	// The first sentCount requests have been submitted to their stream.
 	requests  []*forwardedRequest
 	sentCount int
+	order     frontend.SendOrder
 	// batch has all of requests.
 	batch *routing.Batch
 	// lastReplyAt is when the new primary last answered a request.
@@ -36,28 +38,26 @@ type forwardQueue struct {
 }
 
 type forwardedRequest struct {
-	routing.Request
-	exchange  *exchange
-	call      *command.Call
-	stream    *routing.Stream
-	queuedAt  time.Time
-	isPayment bool
+	frontend.Request
+	exchange *exchange
+	call     *command.Call
+	stream   *routing.Stream
+	queuedAt time.Time
 	// outlivesInput is set if the request continues after a half-close.
 	outlivesInput bool
 	// A request that isAnswered without a Reply is refused by this node.
 	isAnswered bool
+	// isSent is set if order counts the request.
+	isSent bool
 	// timer is set on the last request of exchange.
 	timer *time.Timer
 }
-
-// isUnrecordedPayment reports whether a later write other than a payment could change the result of a retry.
-func (r *forwardedRequest) isUnrecordedPayment() bool { return r.isPayment && !r.RecordsReply }
 
 // tryForward takes a group with executor.ReasonOtherPrimary, in the order of its stream. If it returns true, it completes x later.
 func (q *forwardQueue) tryForward(x *exchange) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || !x.refuser.mayForward() {
+	if q.forwarder.recordRequest(); q.isAborted || x.FollowsRefusal() || !x.pipeline.refuser.mayForward() {
 		return false
 	}
 	hasTransaction := false
@@ -79,16 +79,17 @@ func (q *forwardQueue) tryForward(x *exchange) bool {
 	}
 	for call := range x.Calls() {
 		request := &forwardedRequest{exchange: x, call: call, stream: stream, queuedAt: now}
-		request.IsWrite, request.IsIdempotent, request.RecordsReply = call.IsWrite(), call.IsIdempotent(), call.IsWrite() && call.Name() == "exec"
-		request.isPayment, request.VerifiesFraming = call.Name() == "transfer", call.MayBeLarge()
-		request.outlivesInput = request.isPayment || !call.MayOverwrite()
-		request.GetDeadline = func() time.Time { return now.Add(forwardTimeout) }
-		if request.IsWrite && !request.isPayment {
-			q.recordUnsentPaymentsLocked()
+		request.Request.Request = &routing.Request{GetDeadline: func() time.Time { return now.Add(forwardTimeout) }}
+		request.Describe(call)
+		request.outlivesInput = call.Name() == "transfer" || !call.MayOverwrite()
+		for _, earlier := range slices.Backward(q.requests[q.sentCount:]) {
+			if !request.IsWrite || !request.RecordReplyOf(&earlier.Request) {
+				break
+			}
 		}
 		request.OnComplete = func() { q.handleReply(request) }
 		call.VisitCommands(request.AppendCommand)
-		q.batch.Add(&request.Request)
+		q.batch.Add(request.Request.Request)
 		q.requests = append(q.requests, request)
 	}
 	last := q.requests[len(q.requests)-1]
@@ -97,18 +98,7 @@ func (q *forwardQueue) tryForward(x *exchange) bool {
 	return true
 }
 
-// recordUnsentPaymentsLocked makes the primary store the replies of the payments that a new write of another kind would otherwise wait for.
-func (q *forwardQueue) recordUnsentPaymentsLocked() {
-	for _, earlier := range slices.Backward(q.requests[q.sentCount:]) {
-		if !earlier.isUnrecordedPayment() {
-			return
-		}
-		earlier.RecordsReply = true
-	}
-}
-
-// sendRequests keeps the connection's order. A request waits for earlier ones on another
-// stream, and a write for earlier reads and unrecorded payments, which would see it if they were sent again.
+// sendRequests keeps the connection's order. A request also waits for earlier ones on another stream.
 func (q *forwardQueue) sendRequests() {
 	for ; q.sentCount < len(q.requests); q.sentCount++ {
 		next := q.requests[q.sentCount]
@@ -116,24 +106,13 @@ func (q *forwardQueue) sendRequests() {
 			q.cancelRequests("it waited too long for earlier requests")
 			return
 		}
-		if q.sentCount > 0 {
-			previous := q.requests[q.sentCount-1]
-			if next.stream != previous.stream || next.IsWrite && !previous.IsWrite ||
-				next.IsWrite && !next.isPayment && q.hasUnrecordedPaymentInFlight() {
-				return
-			}
+		if q.sentCount > 0 && (next.stream != q.requests[q.sentCount-1].stream || !q.order.MaySend(&next.Request)) {
+			return
 		}
-		next.stream.Submit(&next.Request)
+		next.isSent = true
+		q.order.Add(&next.Request)
+		next.stream.Submit(next.Request.Request)
 	}
-}
-
-func (q *forwardQueue) hasUnrecordedPaymentInFlight() bool {
-	for _, sent := range slices.Backward(q.requests[:q.sentCount]) {
-		if sent.isUnrecordedPayment() || sent.IsWrite && !sent.isPayment {
-			return sent.isPayment // Any other write has waited for the earlier payments.
-		}
-	}
-	return false
 }
 
 func (q *forwardQueue) handleReply(request *forwardedRequest) {
@@ -193,7 +172,7 @@ func (q *forwardQueue) cancelRequests(reason string) {
 	q.requests[0].exchange.Stream.RefuseBurst()
 	canRedirect := true
 	for index, request := range slices.Backward(q.requests) {
-		if request.isAnswered || index < q.sentCount && !request.stream.Cancel(&request.Request, errorcode.Unavailable, reason) {
+		if request.isAnswered || index < q.sentCount && !request.stream.Cancel(request.Request.Request, errorcode.Unavailable, reason) {
 			canRedirect = false
 			continue
 		}
@@ -209,7 +188,9 @@ func (q *forwardQueue) cancelRequests(reason string) {
 func (q *forwardQueue) deliverReplies() {
 	for ; len(q.requests) > 0 && q.requests[0].isAnswered; q.sentCount-- {
 		request := q.requests[0]
-		q.requests[0], q.requests = nil, q.requests[1:]
+		if q.requests[0], q.requests = nil, q.requests[1:]; request.isSent {
+			q.order.Remove(&request.Request)
+		}
 		if q.writeReply(request); request.timer != nil {
 			request.timer.Stop()
 			request.exchange.Stream.EndSuspension()
@@ -222,15 +203,13 @@ func (q *forwardQueue) deliverReplies() {
 func (q *forwardQueue) writeReply(request *forwardedRequest) {
 	x := request.exchange
 	if request.Reply == nil {
-		x.refuser.writeUnexecuted(&x.Replies, request.call, executor.ReasonOtherPrimary)
+		x.pipeline.refuser.writeUnexecuted(&x.Replies, request.call, executor.ReasonOtherPrimary)
 		return
 	}
 	if request.IsWrite && (request.IsAbandoned() || routing.ParseErrorCode(request.Reply) == errorcode.Uncertain) {
-		x.refuser.recordRefusal(request.call)
+		x.pipeline.refuser.recordRefusal(request.call)
 	}
-	if request.call.MayBeResent() {
-		request.QualifyReplyForResend()
-	}
+	request.QualifyReply()
 	// Nothing has predicted the size of the reply, and the stream cannot wait for one client.
 	if err := x.Memory.Grow(len(x.Replies.Buffer)+len(request.Reply), false); err != nil {
 		dropped := routing.Request{IsWrite: request.IsWrite, MayHaveExecuted: true}

@@ -39,7 +39,7 @@ func runInfo(c *connection, operands [][]byte) {
 	}
 	sections := []struct{ name, lines string }{
 		{"Server", formatLines("redis_version", handshake.CompatibleVersion, "server_name", "cascade", "redis_mode", "cluster",
-			"process_id", os.Getpid(), "uptime_in_seconds", int(s.clock.getUptime().Seconds()), "node_id", s.options.NodeID,
+			"process_id", os.Getpid(), "uptime_in_seconds", int(s.memory.GetUptime().Seconds()), "node_id", s.options.NodeID,
 			"cascade_version", shard.CurrentBuild.Version, "max_format_version", shard.MaxFormatVersion,
 			"format_version", max(progress.FormatVersion, shard.FormatVersion1))},
 		{"Clients", formatLines("connected_clients", s.connections.count(), "maxclients", s.connections.limit.Load(), "has_large_requests", hasLargeRequests)},

@@ -2,7 +2,6 @@ package server
 
 import (
 	"net"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -11,33 +10,6 @@ import (
 )
 
 // The tests in this file show known issues, and are expected to fail.
-
-// A connection keeps its buffers for reuse, outside client_buffer_size.
-func TestIdleConnectionsFitMemoryBudget(t *testing.T) {
-	const connectionCount, heapBudget = 200, 1 << 30
-	measureHeap := func() int {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.GC() // The second cycle empties the pools.
-		runtime.ReadMemStats(&statistics)
-		return int(statistics.HeapAlloc)
-	}
-	var connectionSize int
-	runServer(t, Options{}, func(f *fixture) {
-		clients := make([]*client, connectionCount)
-		for index := range clients {
-			clients[index] = f.connect()
-			clients[index].send("PING").expectReplies("PONG")
-		}
-		initialSize := measureHeap() // It includes the buffers of the in-memory sockets.
-		for _, c := range clients {
-			c.send("ECHO " + strings.Repeat("x", 50_000)).takeReplies()
-		}
-		connectionSize = (measureHeap() - initialSize) / connectionCount
-	})
-	knownissuetest.ExpectFailure(t, connectionSize*DefaultMaxConnections > heapBudget,
-		"an idle connection has grown by size=%d, expected at most %d", connectionSize, heapBudget/DefaultMaxConnections)
-}
 
 // The client half-closes its connection, and reads on.
 func TestForwardedSetSucceedsAfterHalfClose(t *testing.T) {

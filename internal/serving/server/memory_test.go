@@ -1,10 +1,13 @@
 package server
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cascade/internal/serving/frontend"
 )
 
 const testBufferSize = 8 << 20
@@ -23,11 +26,11 @@ func TestSlowReaderIsBackPressured(t *testing.T) {
 		const readCount = 100
 		f.connect().send("SET {a} " + largeValue).expectReplies("OK")
 		slow := f.connectWithoutReading().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
-		time.Sleep(10 * stallTimeout)
+		time.Sleep(10 * frontend.StallTimeout)
 		f.checkMemoryBound()
 
 		slow.startReading()
-		time.Sleep(stallTimeout)
+		time.Sleep(frontend.StallTimeout)
 		slow.expectReplies(slices.Repeat([]string{largeValue}, readCount)...)
 	})
 }
@@ -39,7 +42,7 @@ func TestLargeReadsHeldDuringElectionAreAnswered(t *testing.T) {
 		f.Depose()
 		c := f.connect().send(slices.Repeat([]string{"GET {a}"}, readCount)...)
 		f.Promote(2)
-		time.Sleep(stallTimeout)
+		time.Sleep(frontend.StallTimeout)
 		c.expectReplies(slices.Repeat([]string{largeValue}, readCount)...)
 	})
 }
@@ -73,7 +76,7 @@ func TestStalledClientsAreEvictedUnderPressure(t *testing.T) {
 				healthy.send("EXISTS {a}small").expectReplies("0")
 
 				healthy.send("GET {a}")
-				time.Sleep(memoryTimeout)
+				time.Sleep(frontend.MemoryTimeout)
 				healthy.expectReplies(largeValue)
 				f.checkMemoryBound()
 				if count := f.server.connections.count(); count > 12 {
@@ -96,7 +99,7 @@ func TestConcurrentLargeRequestsAllFinish(t *testing.T) {
 			c.sendBytes(request[len(request)/2:])
 			f.checkMemoryBound()
 		}
-		time.Sleep(10 * stallTimeout)
+		time.Sleep(10 * frontend.StallTimeout)
 		for _, c := range clients {
 			c.expectReplies("OK")
 		}
@@ -128,21 +131,33 @@ func TestOversizedReplyIsRefused(t *testing.T) {
 	})
 }
 
-func TestOneQuotaAtATimeOvercommits(t *testing.T) {
-	pool := newMemoryPool(testBufferSize, clock{time.Now()}, nil)
-	var first, second, idle quota
-	for _, q := range []*quota{&first, &second, &idle} {
-		q.initialize(pool, nil)
+func TestIdleConnectionsKeepNoLargeBuffers(t *testing.T) {
+	const connectionCount, maxGrowth = 200, 4 << 10
+	measureHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second cycle empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
 	}
-	first.reserveInput(testBufferSize/2, 0)
-	second.reserveInput(testBufferSize/2, 0)
-	if !first.hasCapacity() || second.hasCapacity() || idle.hasCapacity() {
-		t.Fatal("expected only the first unfinished request to proceed")
-	}
-	if !first.releaseInput(0) {
-		t.Fatal("releaseInput reported no overcommit")
-	}
-	if first.releaseOvercommit(); !second.hasCapacity() {
-		t.Error("the overcommit did not pass to the second request")
+	var connectionSize int
+	runServer(t, Options{}, func(f *fixture) {
+		f.connect().send("SET {a} " + strings.Repeat("x", 20_000)).expectReplies("OK")
+		clients := make([]*client, connectionCount)
+		for index := range clients {
+			clients[index] = f.connect()
+			clients[index].send("PING").expectReplies("PONG")
+		}
+		initialSize := measureHeap() // It includes the buffers of the in-memory sockets.
+		for _, c := range clients {
+			c.send("ECHO "+strings.Repeat("x", 50_000), "PING").takeReplies()
+			c.send("GET {a}").takeReplies()
+			c.send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 50)}, 500)...).takeReplies()
+			c.send("PING").takeReplies() // The client's own goroutines keep its last request.
+		}
+		connectionSize = (measureHeap() - initialSize) / connectionCount
+	})
+	if connectionSize > maxGrowth {
+		t.Errorf("an idle connection has grown by size=%d, expected at most %d", connectionSize, maxGrowth)
 	}
 }

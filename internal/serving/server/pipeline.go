@@ -1,15 +1,16 @@
 package server
 
 import (
-	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/cascade/internal/base/eventloop"
 	"example.com/cascade/internal/base/memorybudget"
 	"example.com/cascade/internal/model/resp"
-	"example.com/cascade/internal/serving/command"
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 const (
@@ -22,18 +23,15 @@ const (
 )
 
 // pipeline collects a connection's requests in groups for the executor. The
-// replies of all requests before call are in output, then in group, then in replies.
+// replies of all requests before client.Call are in client.Output, then in group, then in replies.
 type pipeline struct {
-	ctx      context.Context
+	client   *frontend.Connection
 	executor *executor.Executor
 	requests prometheus.Counter
 	session  *session
 	replies  *resp.Writer
-	output   *output
-	quota    *quota
+	memory   *frontend.Memory
 
-	// call is the request being read.
-	call         *command.Call
 	group        *exchange
 	stream       executor.Stream
 	refuser      refuser
@@ -42,25 +40,25 @@ type pipeline struct {
 	// replyMemory covers replies.
 	replyMemory  memorybudget.Reservation
 	requestCount int
+	// overlayCount counts the unanswered groups that run on the executor's goroutine.
+	overlayCount atomic.Int32
 	// flushCount tells others whether the task may have waited.
 	flushCount uint64
 	// hasSubmitted is set by each group, and cleared once the engine holds all that its replies showed.
 	hasSubmitted bool
 }
 
-func (p *pipeline) initialize(c *connection) {
-	p.ctx, p.executor, p.requests = c.ctx, c.server.executor, c.server.metrics.requests
-	p.forwardQueue.forwarder = c.server.forwarder
-	p.session, p.replies, p.output, p.quota = &c.session, &c.replies, &c.output, &c.quota
-	p.call, p.permit = new(command.Call), permit{scheduler: c.server.scheduler, socket: c.socket}
-	p.replyMemory.Account, p.stream.KnowsPeer = c.quota.account, c.server.topology.knowsPeer
+func (p *pipeline) initialize(c *connection, socket *eventloop.Socket) {
+	p.client, p.executor, p.requests, p.memory = &c.Connection, c.server.executor, c.server.metrics.requests, c.server.memory
+	p.session, p.replies, p.permit = &c.session, &c.replies, permit{scheduler: c.server.scheduler, socket: socket}
+	p.forwardQueue.forwarder, p.stream.KnowsPeer = c.server.forwarder, c.server.topology.knowsPeer
 	p.refuser.server, p.refuser.stream = c.server, &p.stream
 }
 
 // beginRequest follows the parsing of call, behind which bufferedSize bytes of input are buffered.
 func (p *pipeline) beginRequest(bufferedSize int) {
 	p.requestCount++
-	p.permit.observeRequest(p.call.Arguments, bufferedSize)
+	p.permit.observeRequest(p.client.Call.Arguments, bufferedSize)
 }
 
 // acquirePermit returns once the connection may work on a request of class requested.
@@ -76,7 +74,7 @@ func (p *pipeline) acquirePermit(requested *trafficClass, mayBlock bool) {
 }
 
 // mayBlock reports whether adding the prepared call to a group reads storage. A TRANSFER's keys are read at the flush.
-func (p *pipeline) mayBlock() bool { return p.call.Name() != "transfer" }
+func (p *pipeline) mayBlock() bool { return p.client.Call.Name() != "transfer" }
 
 func (p *pipeline) isFull() bool {
 	return len(p.replies.Buffer) >= maxLocalReplySize || p.group != nil && p.group.IsFull()
@@ -101,7 +99,7 @@ func (p *pipeline) flush() {
 		}
 	}
 	if len(p.replies.Buffer) > 0 {
-		p.replies.Buffer = p.output.addReplies(p.replies.Buffer)
+		p.replies.Buffer = p.client.Output.SendReplies(p.replies.Buffer)
 	}
 	p.replyMemory.Resize(0)
 	p.permit.release()
@@ -123,32 +121,18 @@ func (p *pipeline) detach() {
 
 // drain waits until the executor has answered every earlier request.
 func (p *pipeline) drain() {
-	if p.group != nil || p.output.hasPending() {
+	if p.group != nil || p.client.Output.HasPending() {
 		p.flush()
-		p.output.waitForPendingSize(0)
+		p.client.Output.WaitForPendingSize(0)
 	}
-}
-
-// waitForCapacity flushes, then applies back-pressure: it blocks until the
-// connection may take on more requests.
-func (p *pipeline) waitForCapacity() error {
-	p.flush()
-	p.output.waitForPendingSize(maxPendingSize)
-	return p.quota.waitForCapacity(p.ctx)
-}
-
-// close flushes, and drops the unfinished request.
-func (p *pipeline) close() {
-	p.flush()
-	p.call = nil
 }
 
 // readStorage runs attempt with a permit, and repeats it while it lacks memory.
 func (p *pipeline) readStorage(mayBlock bool, attempt func() error) error {
 	isRetry := false
-	return p.quota.retry(p.ctx, func() error {
+	return p.client.Quota.Retry(p.client.Context, func() error {
 		// An attempt reads a value before it finds that there is no memory for it.
-		if p.acquirePermit(p.permit.scheduler.data, mayBlock); isRetry && p.quota.pool.IsUnderPressure() {
+		if p.acquirePermit(p.permit.scheduler.data, mayBlock); isRetry && p.memory.IsUnderPressure() {
 			return memorybudget.ErrExhausted
 		}
 		isRetry = true
@@ -158,7 +142,7 @@ func (p *pipeline) readStorage(mayBlock bool, attempt func() error) error {
 
 // readCommitted answers call from the engine, without the executor's goroutine.
 func (p *pipeline) readCommitted() error {
-	return p.readStorage(true, func() error { return p.executor.ReadCommitted(p.call, p.replies, &p.replyMemory) })
+	return p.readStorage(true, func() error { return p.executor.ReadCommitted(p.client.Call, p.replies, &p.replyMemory) })
 }
 
 // submit adds call to the open group.
@@ -173,11 +157,11 @@ func (p *pipeline) submit(path executionPath) error {
 
 // hasOverlayRequests reports whether an unanswered request runs on the executor's goroutine.
 func (p *pipeline) hasOverlayRequests() bool {
-	return p.group != nil && !p.group.IsCommittedRead() || p.output.hasOverlayRequests()
+	return p.group != nil && !p.group.IsCommittedRead() || p.overlayCount.Load() > 0
 }
 
 func (p *pipeline) addToGroup(isCommittedRead bool) error {
-	if len(p.replies.Buffer) > 0 || p.group != nil && (p.group.IsCommittedRead() != isCommittedRead || !isCommittedRead && p.call.MayBeLarge()) {
+	if len(p.replies.Buffer) > 0 || p.group != nil && (p.group.IsCommittedRead() != isCommittedRead || !isCommittedRead && p.client.Call.MayBeLarge()) {
 		p.flush()
 	}
 	return p.readStorage(p.mayBlock(), func() (err error) {
@@ -185,9 +169,9 @@ func (p *pipeline) addToGroup(isCommittedRead bool) error {
 			p.group = newExchange(p)
 		}
 		if isCommittedRead {
-			p.call, err = p.executor.AddCommittedRead(&p.group.Group, p.call)
+			p.client.Call, err = p.executor.AddCommittedRead(&p.group.Group, p.client.Call)
 		} else {
-			p.call, err = p.executor.Add(&p.group.Group, p.call)
+			p.client.Call, err = p.executor.Add(&p.group.Group, p.client.Call)
 		}
 		return err
 	})

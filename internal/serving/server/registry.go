@@ -2,15 +2,14 @@ package server
 
 import (
 	"container/list"
-	"maps"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 const (
@@ -26,8 +25,8 @@ const (
 // registry is the set of open connections, and the limit on its size. A connection counts towards the
 // limit once it is admitted, with its first authenticated request. Until then any new one may replace it.
 type registry struct {
-	clock clock
-	limit atomic.Int64
+	getUptime func() time.Duration
+	limit     atomic.Int64
 	// socketCount also counts the sockets that are not registered yet, or are being refused.
 	socketCount    atomic.Int64
 	socketReleased wakeup.Signal
@@ -93,7 +92,7 @@ func (r *registry) isFull() bool {
 }
 
 func (r *registry) findIdleLocked() (idle *connection, since int64) {
-	now := r.clock.getUptime()
+	now := r.getUptime()
 	if now < r.nextIdleAt {
 		return nil, 0
 	}
@@ -103,7 +102,7 @@ func (r *registry) findIdleLocked() (idle *connection, since int64) {
 		case element != nil || since <= 0:
 		case now-time.Duration(since) < minEvictedIdleTime:
 			oldest = min(oldest, time.Duration(since))
-		case c.output.isIdle():
+		case c.Output.IsIdle():
 			return c, since
 		}
 	}
@@ -125,7 +124,7 @@ func (r *registry) evictPending() bool {
 func (r *registry) evictLocked(c *connection) {
 	r.removeLocked(c)
 	c.server.metrics.closedConnections.WithLabelValues("evicted").Inc()
-	c.abort()
+	c.Abort()
 }
 
 func (r *registry) remove(c *connection) {
@@ -154,7 +153,7 @@ func (r *registry) reserveSocket() bool {
 		if !r.evictPending() {
 			return false
 		}
-		for timeout := time.After(closeTimeout); r.socketCount.Load() >= count; {
+		for timeout := time.After(frontend.CloseTimeout); r.socketCount.Load() >= count; {
 			select {
 			case <-r.socketReleased:
 			case <-timeout:
@@ -167,12 +166,6 @@ func (r *registry) reserveSocket() bool {
 func (r *registry) releaseSocket() {
 	r.socketCount.Add(-1)
 	r.socketReleased.Notify()
-}
-
-func (r *registry) list() []*connection {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Collect(maps.Keys(r.members))
 }
 
 func (r *registry) count() int {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/config"
 	"example.com/cascade/internal/model/resp"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 var operatorAccounts = config.Accounts{{Name: "operator", Role: config.RoleReadWrite, PasswordSHA256: config.HashPassword("all")}}
@@ -26,7 +27,7 @@ func TestUnauthenticatedConnectionsDoNotLockOutClients(t *testing.T) {
 func TestUnauthenticatedConnectionWithUnreadRepliesIsClosed(t *testing.T) {
 	runServer(t, Options{Users: operatorAccounts}, func(f *fixture) {
 		f.connectWithoutReading().send(append(formatEach(20_000, "GET %d"), "QUIT")...)
-		time.Sleep(authenticationTimeout + closeTimeout)
+		time.Sleep(frontend.AuthenticationTimeout + frontend.CloseTimeout)
 		synctest.Wait()
 		if count := f.server.CountSockets(); count != 0 {
 			f.t.Errorf("socket_count=%d, expected 0", count)

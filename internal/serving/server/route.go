@@ -143,7 +143,7 @@ func (r *router) checkWatchSize(call *command.Call) bool {
 	if call.Name() != "watch" {
 		return true
 	}
-	err := r.pipeline.quota.reserveWatches(r.session.Size())
+	err := r.pipeline.client.Quota.ReserveWatches(r.session.Size())
 	if err != nil {
 		r.session.InvalidateWatches()
 		r.pipeline.refuser.writeFailure(r.replies, executor.NewFailure(call, err))

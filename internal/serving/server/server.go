@@ -29,6 +29,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/serving/executor"
+	"example.com/cascade/internal/serving/frontend"
 )
 
 // The defaults of Options.
@@ -37,9 +38,6 @@ const (
 	DefaultBufferSize     = 256 << 20
 	DefaultMaxStaleness   = 10 * time.Second
 )
-
-// closeTimeout bounds the wait for a client to take its last replies.
-const closeTimeout = time.Second
 
 // Options configures a Server.
 type Options struct {
@@ -85,14 +83,13 @@ type Server struct {
 	options    Options
 	executor   *executor.Executor
 	metrics    *metrics
-	clock      clock
 	logLimiter rate.Sometimes
 	localSpecs []commandspec.Spec
 	tlsConfig  *tls.Config
 	newPoller  func() (eventloop.Poller, error)
 
 	topology    *topologyView
-	memory      *memoryPool
+	memory      *frontend.Memory
 	scheduler   *scheduler
 	forwarder   *forwarder
 	connections registry
@@ -118,23 +115,27 @@ func New(options Options) *Server {
 	s := &Server{
 		options:     options,
 		executor:    options.Executor,
-		clock:       clock{time.Now()},
 		logLimiter:  rate.Sometimes{Interval: time.Second},
 		localSpecs:  listLocalSpecs(),
 		scheduler:   newScheduler(),
 		newPoller:   eventloop.NewPoller,
 		connections: registry{members: make(map[*connection]*list.Element), socketReleased: wakeup.New()},
 	}
-	s.connections.clock = s.clock
 	s.connections.limit.Store(int64(options.MaxConnections))
 	s.topology = &topologyView{&s.options}
-	s.memory = newMemoryPool(options.BufferSize, s.clock, s.evictStalledClients)
+	s.memory = frontend.NewMemory(frontend.MemoryOptions{Size: options.BufferSize, OnEviction: s.reportEviction})
+	s.connections.getUptime = s.memory.GetUptime
 	s.metrics = newMetrics(s)
 	s.forwarder = newForwarder(s)
 	if options.GetTLSConfig != nil {
 		s.tlsConfig = &tls.Config{GetConfigForClient: s.startHandshake}
 	}
 	return s
+}
+
+func (s *Server) reportEviction(evicted *frontend.Connection, size int) {
+	s.metrics.closedConnections.WithLabelValues("stalled").Inc()
+	s.options.Logger.Warn("disconnected a stalled client under memory pressure", "client_address", evicted.Socket.RemoteAddr().String(), "buffer_bytes", size)
 }
 
 // startHandshake runs between the arrival of hello and the computation of the answer.

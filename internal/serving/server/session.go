@@ -38,14 +38,6 @@ func (s *session) reset() {
 	}
 }
 
-// getQueuedSize returns the memory of an open transaction.
-func (s *session) getQueuedSize() int {
-	if s.InTransaction() {
-		return s.Size()
-	}
-	return 0
-}
-
 // mayForward reports whether a former primary may forward the client's requests.
 func (s *session) mayForward() bool { return !s.AcceptsRedirect && s.server.options.Dial != nil }
 

@@ -22,14 +22,21 @@ async def send_commands(cluster: RedisCluster, batching: str, *commands: str) ->
         return await pipeline.execute()
 
 
-async def serve_requests(settings: str, addresses: list[str]) -> None:
+def connect_cluster(settings: str, addresses: list[str]) -> RedisCluster:
     nodes = [ClusterNode(host, int(port)) for host, port in (address.split(":") for address in addresses)]
-    cluster = RedisCluster(startup_nodes=nodes, decode_responses=True, **(TUNED_OPTIONS if settings == "tuned" else {}))
+    return RedisCluster(startup_nodes=nodes, decode_responses=True, **(TUNED_OPTIONS if settings == "tuned" else {}))
+
+
+async def serve_requests(settings: str, addresses: list[str]) -> None:
+    cluster = connect_cluster(settings, addresses)
     while line := await asyncio.to_thread(sys.stdin.readline):
         try:
             print("+" + format_reply(await send_commands(cluster, *line.split(";"))), flush=True)
         except (RedisError, RedisClusterException) as error:
             print(f"-{error!r}: {error}", flush=True)
+        except IndexError as error:  # The library keeps a promoted replica's old role, and then knows no primary.
+            cluster = connect_cluster(settings, addresses)
+            print(f"-{error!r}", flush=True)
 
 
 if __name__ == "__main__":
