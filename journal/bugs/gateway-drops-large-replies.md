@@ -12,3 +12,6 @@ All had to connect to the new primary at once, and one planned switchover failed
 Keeping all 32 replies would let one client fill the gateway's budget, and fail the replies of others.
 
 **Tests.** `TestSlowReaderGetsEveryUnrepeatableReply` is the expected failure. `TestSmallPipelinesShareTheirConnections` fails with the undone fix.
+
+**Fixed.** The reply is in memory anyway by the time its size is known, so it is kept. What had been missing was a bound: the shared connection that delivered it now reads on only while the gateway's budget has room, and a stalled reader is disconnected after 1 s as before.
+Other clients' reads on that connection can wait that long. Their payments use another one (`TestUnrepeatableRepliesOfStalledReadersStayWithinBudget`).

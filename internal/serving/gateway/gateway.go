@@ -103,13 +103,13 @@ func serve(ctx context.Context, listener net.Listener, poller eventloop.Poller, 
 		Options:       options,
 		logLimiter:    rate.Sometimes{Interval: time.Second},
 		loop:          eventloop.Start(poller),
-		upstreams:     newUpstreamPool(lifetime, options.Cluster),
 		authenticator: newAuthenticator(lifetime, options.Cluster, options.RequestTimeout),
 	}
 	defer g.loop.Close()
 	g.memory = frontend.NewMemory(frontend.MemoryOptions{
 		Size: cmp.Or(options.BufferSize, DefaultBufferSize), GuaranteedSize: guaranteedSize, OnEviction: g.reportEviction,
 	})
+	g.upstreams = newUpstreamPool(lifetime, options.Cluster, g.memory)
 	checking.Go(func() { scheduleTimeoutChecks(lifetime, options.RequestTimeout, g.checkTimeouts) })
 	services, ctx := errgroup.WithContext(ctx)
 	// Clients wait in the kernel's backlog during the first attempt, so a restart in a healthy cluster fails no request.

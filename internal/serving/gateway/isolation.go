@@ -117,8 +117,8 @@ func (p *pipeline) acceptLoan(lent *upstream) {
 	}
 }
 
-// acceptSharedReplyLocked protects the other clients of a shared upstream, which cannot wait
-// for memory. It returns false if it has queued the request again for a dedicated one, which can.
+// acceptSharedReplyLocked protects the other clients of a shared upstream, which must not wait
+// for this client to read. It returns false if it has queued the request again for a dedicated one.
 func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	// STALE ends a wait of a second for a token.
 	if len(answered.Reply) > maxSharedReplySize || routing.ParseErrorCode(answered.Reply) == errorcode.Stale {
@@ -131,8 +131,8 @@ func (p *pipeline) acceptSharedReplyLocked(answered *operation) bool {
 	switch {
 	case !isOutdated && (len(answered.Reply) <= answered.size || p.quota.CanHold(len(answered.Reply))):
 	case answered.IsWrite || answered.RecordsReply:
-		answered.Reply = routing.EncodeError(errorcode.Executed.Sprintf(
-			"the request was executed, but the gateway has no memory for reply_size=%d", len(answered.Reply)))
+		// It cannot be repeated, so it is kept beyond the limit. The upstream then reads on only within the budget.
+		answered.upstream.isCongested.Store(true)
 	default:
 		p.queueLocked(answered, state.repeatedCount)
 		state.repeatedCount++

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 	"example.com/cascade/internal/serving/routing/routingtest"
 )
@@ -198,5 +200,56 @@ func TestSmallPipelinesShareTheirConnections(t *testing.T) {
 		if dialCounts[1] != dialCounts[0] {
 			t.Errorf("dial_counts=%v, expected none for the second client", dialCounts)
 		}
+	})
+}
+
+// The replies exceed the client's share of the budget, and their requests cannot be repeated.
+func TestSlowReaderGetsEveryUnrepeatableReply(t *testing.T) {
+	const bufferSize, valueSize = 16 << 20, 512 << 10
+	value := strings.Repeat("v", valueSize)
+	for name, testCase := range map[string]struct {
+		format            string
+		count, valueCount int
+	}{
+		"writes":                 {"GETDEL {a}%d", maxSharedReadCount, maxSharedReadCount},
+		"reads before a write":   {"GET {a}%d", maxSharedReadCount, maxSharedReadCount},
+		"writes of large values": {"MULTI;MGET" + strings.Repeat(" {a}%[1]d", 4) + ";DEL {a}%[1]d;EXEC", 4, 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var replies string
+			runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+				var requests string
+				writer := f.connect()
+				for index := range testCase.count {
+					writer.expectReplies(fmt.Sprintf("SET {a}%d %s", index, value), "+OK")
+					requests += fmt.Sprintf(testCase.format, index) + ";"
+				}
+				slow := f.connect().send(requests + "SET a last")
+				time.Sleep(frontend.StallTimeout / 2)
+				replies = slow.readReplies(strings.Count(requests, ";") + 1)
+			})
+			if count := strings.Count(replies, value); count != testCase.valueCount || !strings.HasSuffix(replies, "+OK") {
+				t.Errorf("value_count=%d, expected %d and a final OK", count, testCase.valueCount)
+			}
+		})
+	}
+}
+
+func TestUnrepeatableRepliesOfStalledReadersStayWithinBudget(t *testing.T) {
+	const bufferSize, valueSize, clientCount = 16 << 20, 512 << 10, 8
+	runGateway(t, Options{BufferSize: bufferSize}, func(f *fixture) {
+		f.connect().expectReplies("SET a "+strings.Repeat("v", valueSize), "+OK")
+		f.connect().expectReplies("STRLEN a", ":") // The shared upstream is connected from here on.
+		countReads := f.countExecutions("GET")
+		for range clientCount {
+			f.connect().send(repeatRequest("GET a", maxSharedReadCount) + ";INCR {a}count")
+		}
+		time.Sleep(frontend.StallTimeout / 2)
+		if heldSize := countReads() * valueSize; heldSize > bufferSize*5/4 {
+			f.t.Errorf("the gateway has read reply_bytes=%d, expected about %d", heldSize, bufferSize)
+		}
+		f.connect().expectReplies("INCR {a}other", ":1")
+		time.Sleep(time.Minute)
+		f.connect().expectReplies("STRLEN a", ":524288")
 	})
 }

@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/cascade/internal/base/wakeup"
 )
 
 // maxDedicatedCount bounds the dedicated upstreams to one shard, and so the connections that any requests can open to its primary.
@@ -77,22 +74,4 @@ func (p *upstreamPool) endLoan(returned *upstream) {
 		l.hasWaiters.Store(len(l.waiters) > 0)
 		go next.borrower.acceptLoan(p.lendLocked(l, next)) // The caller holds the mutex of its own pipeline.
 	}
-}
-
-// Reserve implements routing.Memory for a dedicated upstream, whose replies belong to its borrower.
-func (u *upstream) Reserve(size int) (release func()) {
-	borrower := u.borrower.Load()
-	if borrower == nil {
-		return func() {}
-	}
-	borrower.quota.Account.Add(size)
-	return func() { borrower.quota.Account.Add(-size) }
-}
-
-// WaitForCapacity implements routing.Memory.
-func (u *upstream) WaitForCapacity(ctx context.Context) {
-	wakeup.PollUntil(ctx, func() bool {
-		borrower := u.borrower.Load()
-		return borrower == nil || borrower.canTakeReply(u.shard)
-	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 	"unique"
 
+	"example.com/cascade/internal/base/wakeup"
+	"example.com/cascade/internal/serving/frontend"
 	"example.com/cascade/internal/serving/routing"
 )
 
@@ -49,6 +51,9 @@ type upstream struct {
 	referenceCount atomic.Int64
 	// isRetired keeps further requests away.
 	isRetired atomic.Bool
+	// isCongested is set from a reply that exceeds the memory of its client until the budget has room.
+	isCongested atomic.Bool
+	memory      *frontend.Memory
 	// borrower is the client of a dedicated upstream, or nil.
 	borrower atomic.Pointer[pipeline]
 }
@@ -61,6 +66,28 @@ func (u *upstream) acquire() *upstream {
 func (u *upstream) release() {
 	if u.referenceCount.Add(-1) == 0 {
 		u.close()
+	}
+}
+
+// Reserve implements routing.Memory. The replies of a dedicated upstream belong to its borrower.
+func (u *upstream) Reserve(size int) (release func()) {
+	borrower := u.borrower.Load()
+	if borrower == nil {
+		return func() {}
+	}
+	borrower.quota.Account.Add(size)
+	return func() { borrower.quota.Account.Add(-size) }
+}
+
+// WaitForCapacity implements routing.Memory.
+func (u *upstream) WaitForCapacity(ctx context.Context) {
+	if u.class == classDedicated {
+		wakeup.PollUntil(ctx, func() bool {
+			borrower := u.borrower.Load()
+			return borrower == nil || borrower.canTakeReply(u.shard)
+		})
+	} else if u.isCongested.Swap(false) {
+		wakeup.PollUntil(ctx, func() bool { return !u.memory.IsExhausted() })
 	}
 }
 
@@ -84,6 +111,7 @@ func (q *largeWriteQueue) wasActiveSince(start time.Time, ownCount int32) bool {
 type upstreamPool struct {
 	ctx          context.Context
 	cluster      *routing.Cluster
+	memory       *frontend.Memory
 	retiredCount atomic.Int32
 
 	// keylessShard is asked first for the commands of a handshake.
@@ -96,24 +124,22 @@ type upstreamPool struct {
 	shared map[upstreamKey]*upstream
 }
 
-func newUpstreamPool(ctx context.Context, cluster *routing.Cluster) *upstreamPool {
+func newUpstreamPool(ctx context.Context, cluster *routing.Cluster, memory *frontend.Memory) *upstreamPool {
 	return &upstreamPool{
-		ctx: ctx, cluster: cluster, shared: map[upstreamKey]*upstream{},
+		ctx: ctx, cluster: cluster, memory: memory, shared: map[upstreamKey]*upstream{},
 		listLargeWriteQueues: sync.OnceValue(func() []largeWriteQueue { return make([]largeWriteQueue, cluster.ShardCount()) }),
 		listLenders:          sync.OnceValue(func() []lender { return make([]lender, cluster.ShardCount()) }),
 	}
 }
 
-// open returns a new upstream. A shared one connects to every voter, and the replies of a dedicated one wait for memory.
+// open returns a new upstream. A shared one connects to every voter.
 func (p *upstreamPool) open(key upstreamKey) *upstream {
 	ctx, cancel := context.WithCancel(p.ctx)
-	opened := &upstream{upstreamKey: key, close: cancel}
-	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval}
+	opened := &upstream{upstreamKey: key, close: cancel, memory: p.memory}
+	options := routing.StreamOptions{Identity: key.identity.Value(), HasStandby: key.class != classDedicated, WriteInterval: routing.BatchingInterval, Memory: opened}
 	if options.HasStandby {
 		opened.acquire()
 		context.AfterFunc(ctx, func() { p.retiredCount.Add(-1) })
-	} else {
-		options.Memory = opened
 	}
 	opened.Stream = p.cluster.GetShard(key.shard).OpenStream(ctx, options)
 	return opened
