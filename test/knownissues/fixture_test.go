@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -68,15 +66,6 @@ func (f *fixture) getPrimary() config.Node {
 	return primary
 }
 
-// switchOver returns once the controller names another primary.
-func (f *fixture) switchOver() {
-	f.t.Helper()
-	former := f.getPrimary()
-	f.runOperation(adminapi.KindSwitchover)
-	_, err := f.WaitForShard(f.ctx, 0, func(status adminapi.ShardStatus) bool { return status.Writable && status.Primary != former.ID })
-	requireNoError(f.t, err)
-}
-
 func (f *fixture) connectClient(options client.Options) *client.Client {
 	f.t.Helper()
 	options.Addresses = f.ListClientAddresses()
@@ -100,8 +89,6 @@ func (f *fixture) dialAddress(address string, options ...redis.DialOption) conne
 	return connection{dialed, f.t}
 }
 
-func (f *fixture) dialPrimary() connection { return f.dialAddress(f.getPrimary().Client.Address) }
-
 // sendCommand takes arguments that are separated by spaces, and returns the text of the reply, which may be an error.
 func (c connection) sendCommand(command string) string {
 	c.t.Helper()
@@ -115,34 +102,4 @@ func (c connection) sendCommand(command string) string {
 		return string(value)
 	}
 	return fmt.Sprint(reply)
-}
-
-func (c connection) expectReply(expected, command string) {
-	c.t.Helper()
-	if actual := c.sendCommand(command); actual != expected {
-		c.t.Fatalf("command=%.60q got reply=%q, expected %q", command, actual, expected)
-	}
-}
-
-// sendTransaction returns the text of the reply to EXEC.
-func (c connection) sendTransaction(command string) string {
-	c.t.Helper()
-	c.expectReply("OK", "MULTI")
-	c.expectReply("QUEUED", command)
-	return c.sendCommand("EXEC")
-}
-
-// lossyConnection discards the reply to a counter's first increment, calls onLoss, and ends.
-type lossyConnection struct {
-	net.Conn
-	onLoss func()
-}
-
-func (c lossyConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if string(buffer[:count]) == ":1\r\n" {
-		c.onLoss()
-		return 0, io.EOF
-	}
-	return count, err
 }
