@@ -38,6 +38,9 @@ type connection struct {
 	lifetime context.Context
 	// inputAt is the time of the last input, or nil.
 	inputAt atomic.Pointer[time.Time]
+	// callCount counts the calls in flight. There have been some since busySince.
+	callCount atomic.Int32
+	busySince atomic.Pointer[time.Time]
 }
 
 // timedSocket records the time of each input.
@@ -54,23 +57,38 @@ func (s timedSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// silenceLimitedSocket closes itself once no input has arrived for maxSilence.
+// silenceLimitedSocket reports errSilent once limitSilence has closed it.
 type silenceLimitedSocket struct {
 	net.Conn
-	maxSilence time.Duration
-	timer      *time.Timer
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
-func limitSilence(socket net.Conn, maxSilence time.Duration) net.Conn {
-	return silenceLimitedSocket{socket, maxSilence, time.AfterFunc(maxSilence, func() { _ = socket.Close() })}
+// limitSilence closes socket once no input has arrived for maxSilence, or for responseTimeout while calls are in flight.
+func (n *connection) limitSilence(socket net.Conn, responseTimeout, maxSilence time.Duration) net.Conn {
+	ctx, cancel := context.WithCancelCause(n.lifetime)
+	n.inputAt.Store(new(time.Now()))
+	go func() {
+		for delay := responseTimeout; wakeup.Sleep(ctx, min(delay, responseTimeout)); {
+			silence := time.Since(*n.inputAt.Load())
+			if delay = maxSilence - silence; n.callCount.Load() > 0 {
+				delay = min(delay, responseTimeout-min(silence, time.Since(*n.busySince.Load())))
+			}
+			if delay <= 0 {
+				cancel(fmt.Errorf("%w for timeout=%s: %w", errSilent, responseTimeout, os.ErrDeadlineExceeded))
+				_ = socket.Close() // It fails only if it is closed.
+			}
+		}
+	}()
+	return silenceLimitedSocket{timedSocket{socket, &n.inputAt}, ctx, cancel}
 }
 
 func (s silenceLimitedSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	if count > 0 {
-		s.timer.Reset(s.maxSilence)
-	} else if err != nil && !s.timer.Stop() {
-		err = fmt.Errorf("%w for timeout=%s: %w", errSilent, s.maxSilence, os.ErrDeadlineExceeded)
+	if err != nil {
+		if s.cancel(err); errors.Is(context.Cause(s.ctx), errSilent) {
+			err = context.Cause(s.ctx)
+		}
 	}
 	return count, err
 }
@@ -109,7 +127,7 @@ func (c *Client) openConnection(address string, scale int, pingInterval time.Dur
 					return nil, err
 				}
 				if pingInterval > 0 {
-					return limitSilence(socket, c.options.ResponseTimeout+2*pingInterval), nil
+					return n.limitSilence(socket, c.options.ResponseTimeout, c.options.ResponseTimeout+2*pingInterval), nil
 				}
 				return timedSocket{socket, &n.inputAt}, nil
 			},
@@ -131,6 +149,11 @@ func (n *connection) send(ctx context.Context, commands ...[]string) []Reply {
 	for index, command := range commands {
 		completed[index] = n.pipeline.B().Arbitrary(command...).Build()
 	}
+	if n.callCount.Load() == 0 {
+		n.busySince.Store(new(time.Now()))
+	}
+	n.callCount.Add(1)
+	defer n.callCount.Add(-1)
 	return n.pipeline.DoMulti(ctx, completed...)
 }
 

@@ -118,3 +118,23 @@ func TestBatchSendsNoPaymentAfterUnsentOne(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicaReadLeavesSilentReplicaAfterResponseTimeout(t *testing.T) {
+	const responseTimeout, tolerance = 5 * time.Second, 100 * time.Millisecond
+	var err error
+	var elapsed time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := connectToFake(t, Options{ResponseTimeout: responseTimeout}, func(_ string, command []string) string {
+			if command[0] == "GET" {
+				return routingtest.StaySilent
+			}
+			return "+OK\r\n"
+		})
+		startedAt := time.Now()
+		err = client.ReadAfterOn(t.Context(), "reader1:1", Token{}, "GET", "key").Error()
+		elapsed = time.Since(startedAt)
+	})
+	if !errors.Is(err, errSilent) || elapsed > responseTimeout+tolerance {
+		t.Errorf("error=%v came after elapsed=%s, expected errSilent after %s", err, elapsed, responseTimeout)
+	}
+}

@@ -11,3 +11,5 @@
 **Test.** `TestReplicaReadPassesSlowReplyAndLeavesSilentReplica`, seen to fail without the fix. The tester's script now holds.
 
 **Cost.** A silent replica is left after 7 s, where it took 6 to 7 s. That is 2 s beyond `ResponseTimeout`, so `TestReplicaReadLeavesSilentReplicaAfterResponseTimeout` is expected to fail.
+
+**Fixed.** While calls are in flight, the limit is `ResponseTimeout`. A first attempt started that timeout at each write, and failed the test: the reply to the `READONLY` before the read ended it.
