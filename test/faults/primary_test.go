@@ -159,7 +159,7 @@ func TestIncident08MembershipChangeInsidePartition(t *testing.T) {
 
 // etcd issues 20418 and 7331: a paused or new leader served stale reads.
 func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
-	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
+	r := faulttest.Start(t, faulttest.Options{})
 	primary := r.WaitForPrimary()
 	r.Require(r.Pause(primary.ID))
 	successor := r.WaitForSuccessor(primary)
@@ -186,7 +186,7 @@ func TestIncident09StaleReadsAroundLeaderChange(t *testing.T) {
 // an idle one, only the confirmation of its epoch (C5) prevents a stale read.
 func TestIncident09IdlePrimaryServesNoStaleRead(t *testing.T) {
 	const key = "{idle}key"
-	r := faulttest.Start(t, faulttest.Options{})
+	r := faulttest.Start(t, faulttest.Options{Cluster: devcluster.Options{Role: config.RoleReadWrite}})
 	r.SendToPrimary("SET", key, "old")
 	primary := r.WaitForPrimary()
 	r.StopLoad()
