@@ -21,6 +21,17 @@ will vote for (D7). E12 already had that field, so candidates needed no change.
 **What stays.** If only the damaged voter and a dead primary had the last frame, the shard waits, even if that frame was never committed. The survivors cannot tell.
 A voter learns of a commit after it has synced the frame, so in an idle shard its last commit still reaches the disk by the periodic save.
 
+## The cost of the second page
+
+`BenchmarkSync/payload_size=4096/filled`, alternating, on four cores of a busy virtual machine. The figures are each run's median, in µs for a whole sync of the log.
+
+| | runs | median |
+|---|---|---|
+| one record | 704, 641, 633, 484, 537, 592, 524, 805 | 613 |
+| two records | 640, 707, 663, 534, 539, 583, 561, 628 | 606 |
+
+The second page was slower in five pairs of eight, by 2 to 66 µs, and faster in three. The runs differ by more than that, so its cost is below what this machine can show. It adds 4 KiB to each sync.
+
 ## With one fsync
 
 A commit with one fsync would overwrite this record in the segment's own file, in the same `fdatasync` as the batch. The record is self-contained and of fixed size, and `syncpoint.go` alone knows where it is.
