@@ -19,6 +19,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/rebuild"
 )
 
 const (
@@ -62,16 +63,6 @@ func (n *node) serveAdmin(ctx context.Context, listener net.Listener) {
 	}
 }
 
-// serveDonor refuses while the node's own data may be errant (T4), unless the reader can check it or an earlier process has.
-func (n *node) serveDonor(writer http.ResponseWriter, request *http.Request) {
-	i := n.instance.Load()
-	if i == nil || !i.getProgress().CanDonate && !i.isWithinReaderLog(request) && !i.isVerifiedForReader(n.directory.State(), request) {
-		http.Error(writer, "the node has not caught up with the shard's history", http.StatusServiceUnavailable)
-		return
-	}
-	i.donor.ServeHTTP(writer, request)
-}
-
 // serveReadiness succeeds if the node can answer clients in its present role.
 func (n *node) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	status := n.GetStatus()
@@ -89,7 +80,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 		ID:     n.NodeID, Shard: n.spec.Shard, StartedAt: n.startedAt, PID: os.Getpid(), DataDirectory: n.spec.DataDirectory,
 		Addresses: []string{n.spec.Client.Address, n.spec.Peer.Address, n.spec.Admin.Address}, Events: n.events.list(), Backup: n.backup.progress.Load(),
 		Counters: nodeapi.Counters{
-			Snapshots: n.snapshotCount.Load(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
+			Snapshots: n.rebuilder.GetSnapshotCount(), StreamOpens: n.counters.StreamOpens.Load(), BytesSent: n.counters.BytesSent.Load(),
 		},
 	}
 	status.ClusterID, status.Certificate = n.Cluster.ID, n.Network.GetOwnCertificate()
@@ -103,7 +94,7 @@ func (n *node) GetStatus() nodeapi.NodeStatus {
 	}
 	if n.directory.IsStorageRemoved() {
 		status.State, status.Detail = shard.StateRebuilding, "the node has no storage, because it was damaged or took the room for a snapshot, and waits for a snapshot"
-		status.IsLogUnopened = !n.mustReplaceLog()
+		status.IsLogUnopened = !rebuild.MustReplaceLog(n.directory.State())
 	}
 	status.Counters.CPUSeconds, status.Counters.RSSBytes = readProcessUsage()
 	if i := n.instance.Load(); i != nil {
@@ -163,9 +154,8 @@ func (n *node) GetChecksum(ctx context.Context, sequence gtid.Sequence) (nodeapi
 // AdoptStore implements nodeapi.Node. A restart ends any primary role (C6),
 // and the new replica takes part in nothing until it has booted from that store.
 func (n *node) AdoptStore(ctx context.Context, request nodeapi.AdoptStoreRequest) (nodeapi.NodeStatus, error) {
-	if stop := n.stopRefill.Load(); stop != nil && request.Origin == nil && request.NeedsRestart(n.directory.State()) {
-		(*stop)(errAbandonRefill)
-	} else if n.instance.Load() == nil {
+	isAbandoned := request.Origin == nil && request.NeedsRestart(n.directory.State()) && n.rebuilder.AbandonReinstallation()
+	if !isAbandoned && n.instance.Load() == nil {
 		return nodeapi.NodeStatus{}, errOpening
 	}
 	storeID := request.StoreID

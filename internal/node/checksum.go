@@ -63,7 +63,7 @@ func (i *instance) startChecksum(id gtid.GTID) error {
 	i.spawn(func(context.Context) error {
 		defer close(job.done)
 		defer cancel()
-		checksum, err := i.computeChecksum(ctx, state)
+		checksum, err := i.repairs.ComputeChecksum(ctx, state)
 		job.result.Hash, job.result.KeyCount, job.err = checksum.Hash, checksum.KeyCount, err
 		if err == nil {
 			job.err = findDamagedCollections(ctx, state, &job.result)

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,10 +34,6 @@ type disk struct {
 
 // diskUse coordinates the tasks that use a disk.
 type diskUse struct {
-	// stagingMutex is held while a snapshot is fetched.
-	stagingMutex sync.Mutex
-	// heldSequence, unless nil, is the last sequence that the log may purge.
-	heldSequence              atomic.Pointer[gtid.Sequence]
 	isDiskFull, areVotersFull atomic.Bool
 	// The next two imply those.
 	isDiskExhausted, areVotersExhausted atomic.Bool
@@ -55,6 +50,7 @@ func (n *node) openDirectory(path string) (err error) {
 	n.directory, err = datadir.Open(datadir.Options{
 		FS: stateFS{n.FS, &n.stateWaiter}, Path: path, ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Logger: n.Logger,
 	})
+	n.rebuilder = n.newRebuilder()
 	return err
 }
 
@@ -110,8 +106,8 @@ func (d disk) close() error { return errors.Join(d.log.Close(), d.engine.Close()
 // purges the log to its retention (T6) and settles discards (F6).
 func (i *instance) runMaintenance(ctx context.Context) error {
 	for _, task := range []func(context.Context) error{
-		i.runRetention, i.runScrubs, i.runBudgetForecasts, i.runRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor, i.waitForLogSpace,
-		i.runStagingCleanup,
+		i.runRetention, i.runScrubs, i.runBudgetForecasts, i.repairs.RunRepairs, i.runSpaceMonitor, i.runVoterSpaceMonitor, i.waitForLogSpace,
+		i.repairs.RunStagingCleanup,
 	} {
 		i.spawn(task)
 	}
@@ -126,10 +122,7 @@ func (i *instance) runMaintenance(ctx context.Context) error {
 		if err := lifecycle.CheckUnappliedLog(i.log, i.engine.AppliedSequence()); err != nil {
 			return err
 		}
-		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence())
-		if held := i.heldSequence.Load(); held != nil {
-			purgeLimit = min(purgeLimit, *held)
-		}
+		purgeLimit := min(i.engine.Durable(), i.donor.RetainedSequence(), i.repairs.GetPurgeLimit())
 		if report := i.diskReport.get(); report.TotalBytes > 0 {
 			i.log.SetRetentionSize(i.getLogRetention(report.TotalBytes, report.AvailableBytes))
 		}

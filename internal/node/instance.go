@@ -24,6 +24,7 @@ import (
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/serving/executor"
 	"example.com/cascade/internal/serving/server"
@@ -61,6 +62,7 @@ type instance struct {
 	executor  *executor.Executor
 	server    *server.Server
 	donor     *snapshot.Donor
+	repairs   *rebuild.Replica
 	applier   applier
 	registry  *prometheus.Registry
 
@@ -115,6 +117,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		urgentSync: wakeup.New(), lazySync: wakeup.New(), committed: wakeup.New(), viewChanged: wakeup.New(),
 	}
 	i.ctx, i.stop = context.WithCancelCause(ctx)
+	i.repairs = i.newRepairs()
 	i.transport = peer.New(i.ctx, peer.Options{
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, NodeID: n.NodeID, Log: d.log, Dial: n.Network.Dial, DialDistant: n.Network.DialDistant,
 		Format: n, Step: i.step, StepAndSync: i.stepAndSync, CatchUpLimiter: n.limiter, Counters: &n.counters, Logger: n.Logger,
@@ -155,7 +158,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		BufferSize: int(settings.ClientBufferSize), Registerer: i.registry, Logger: n.Logger,
 	})
 	i.donor = snapshot.NewDonor(snapshot.DonorOptions{
-		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit, GetSavedCommit: i.getCommitForReader,
+		FS: n.FS, Directory: n.directory.ExportsPath(), Engine: d.engine, Log: d.log, Commit: i.getCommit, GetSavedCommit: i.getCommitForReceiver,
 		ClusterID: n.Cluster.ID, Shard: n.spec.Shard, Limiter: n.limiter, Logger: n.Logger,
 	})
 	return i

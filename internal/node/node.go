@@ -28,6 +28,7 @@ import (
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/hostmark"
 	"example.com/cascade/internal/replication/peer"
+	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/serving/discovery"
 )
 
@@ -52,6 +53,7 @@ type node struct {
 	spec      config.Node
 	startedAt time.Time
 	directory *datadir.Directory
+	rebuilder *rebuild.Rebuilder
 	store     *metadata.Store
 	records   recordStore
 	limiter   *rate.Limiter
@@ -73,24 +75,18 @@ type node struct {
 	// isContactOverdue is set if, at the last check, the node had had no working primary for contactTimeout.
 	isContactOverdue atomic.Bool
 	evidence         evidenceKeeper
-	// isFetchingSnapshot is set during fetchSnapshot.
-	isFetchingSnapshot atomic.Bool
 	// currentAtFence is Status.CurrentAt from before AdoptStore restarted the replica.
 	// It shows a repeated recovery that the disk is not an old copy.
 	currentAtFence atomic.Pointer[time.Time]
 
-	metrics       *metrics
-	events        eventLog
-	counters      peer.Counters
-	snapshotCount atomic.Uint64
-	backup        backupState
-	diskReport    diskReport
-	spaceMeter    spaceMeter
-	stateWaiter   fsutil.SpaceWaiter
-	diskMetrics   diskMetrics
-
-	// stopRefill ends the latest refillStorage, which returns a cause that is a restart.
-	stopRefill atomic.Pointer[context.CancelCauseFunc]
+	metrics     *metrics
+	events      eventLog
+	counters    peer.Counters
+	backup      backupState
+	diskReport  diskReport
+	spaceMeter  spaceMeter
+	stateWaiter fsutil.SpaceWaiter
+	diskMetrics diskMetrics
 
 	outdatedReader outdatedReader
 	// ownsIncarnation is that of protocol.Options, for the next instance.
@@ -158,7 +154,7 @@ func (n *node) runInstances(ctx context.Context) error {
 	for ctx.Err() == nil {
 		run := n.runInstance
 		if n.directory.IsStorageRemoved() {
-			run = n.refillStorage
+			run = n.rebuilder.ReinstallStorage
 		}
 		err := run(ctx)
 		if restart := lifecycle.FindRestart(err); restart != nil {

@@ -39,7 +39,7 @@ func newOldFork(t *testing.T, replacedCount int, epochCount gtid.Epoch) *oldFork
 	for offset := range epochCount {
 		f.donor.Replicate(frame.Build(f.donor.Log.Last(), frame.Header{Kind: frame.KindConfiguration, Epoch: 3 + offset, Count: 1, Time: time.Now()}, []byte("{}")))
 	}
-	f.node = newRefillingNode(t, f.donor, f.common[0])
+	f.node = newNodeWithoutStorage(t, f.donor, f.common[0])
 	log, err := wal.Open(wal.Options{FS: f.FS, Directory: f.directory.LogPath()})
 	requireNoError(t, err)
 	for _, next := range slices.Concat(f.common[1:], f.replaced) {
@@ -69,7 +69,7 @@ func (f *oldFork) requireListed(t *testing.T, replaced disk, expectedExcluded, e
 }
 
 // The summary hides none of the replaced frames, all of them, or the first ones. No donor has the hashes.
-func TestRefillKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
+func TestReinstallKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
 	for _, epochCount := range []gtid.Epoch{10, 2 * gtid.RecentEpochCount} {
 		for _, replacedCount := range []int{0, 1, 5, 15, 30} {
 			f := newOldFork(t, replacedCount, epochCount)
@@ -80,7 +80,7 @@ func TestRefillKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
 					next.ServeHTTP(writer, request)
 				}
 			})
-			f.requireListed(t, refillAndOpen(t, f.node), f.replaced, nil)
+			f.requireListed(t, reinstallAndOpen(t, f.node), f.replaced, nil)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func TestRebuildKeepsReplacedSuffixOfPurgedFork(t *testing.T) {
 		for _, replacedCount := range []int{0, 5, 30} {
 			f := newOldFork(t, replacedCount, epochCount)
 			requireNoError(t, f.directory.SaveState(shard.DurableState{Incarnation: "original", SnapshotFrom: 1000}))
-			epochs, err := f.fetchSnapshot(t.Context(), f.newDonorClient(), f.listDonors, f.checkRefillRoom, nil)
+			epochs, err := f.rebuilder.StageStorage(t.Context())
 			requireNoError(t, err)
 			last := slices.Concat(f.common, f.replaced)[len(f.common)+replacedCount-1].Position()
 			requireNoError(t, lifecycle.FindRestart(rebuild.RestartWithSnapshot(last.GTID, 10, epochs)).Change(f.directory))

@@ -23,7 +23,7 @@ func (n *node) probePrimary(httpRequest *http.Request) (nodeapi.ProbeResult, err
 		return nodeapi.ProbeResult{}, err
 	}
 	timeout := memberTimeout
-	if n.isFetchingSnapshot.Load() {
+	if n.rebuilder.IsFetching() {
 		timeout = congestedProbeTimeout
 	}
 	ctx, cancel := context.WithTimeout(httpRequest.Context(), timeout)

@@ -34,7 +34,7 @@ func TestReaderFetchesNoSnapshotThatItsLogCovers(t *testing.T) {
 	i.view.Store(&topology.ShardView{Nodes: map[string]topology.NodeSpec{"donor": {ID: "donor", AdminAddress: strings.TrimPrefix(donor.URL, "http://")}}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, i.rebuild(ctx, []string{"donor"}))
+	i.repairs.Rebuild(ctx, []string{"donor"})
 	_ = i.close() // It returns the restart that installs the snapshot.
 
 	checkpoint, err := storage.ReadCheckpoint(i.FS, datadir.Layout{FS: i.FS, Path: i.directory.StagingPath()}.StoragePath())

@@ -24,7 +24,7 @@ const (
 )
 
 // runScrubs reads the storage and the retained log again and again, so that
-// damage is found while other replicas still have good copies. runRepairs then
+// damage is found while other replicas still have good copies. RunRepairs then
 // repairs the storage, and runMaintenance purges a damaged part of the log.
 func (i *instance) runScrubs(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, scrubBurstSize)

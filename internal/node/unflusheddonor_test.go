@@ -22,8 +22,8 @@ import (
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
-// unflushedRefill is a receiver without storage, and a restarted donor whose storage precedes the receiver's log.
-type unflushedRefill struct {
+// unflushedReinstall is a receiver without storage, and a restarted donor whose storage precedes the receiver's log.
+type unflushedReinstall struct {
 	receiver *node
 	donor    *instance
 	url      string
@@ -35,13 +35,13 @@ type unflushedRefill struct {
 	intercept func(http.ResponseWriter, *http.Request) bool
 }
 
-// newUnflushedRefill gives the donor a saved verified commit at frames[verifiedIndex].
-func newUnflushedRefill(t *testing.T, verifiedIndex int) *unflushedRefill {
+// newUnflushedReinstall gives the donor a saved verified commit at frames[verifiedIndex].
+func newUnflushedReinstall(t *testing.T, verifiedIndex int) *unflushedReinstall {
 	source := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	// The second frame fills a batch.
-	r := &unflushedRefill{frames: []frame.Frame{source.Commit(2, 10), source.Commit(2, 1100), source.Commit(2, 10)}}
+	r := &unflushedReinstall{frames: []frame.Frame{source.Commit(2, 10), source.Commit(2, 1100), source.Commit(2, 10)}}
 	r.baseChecksum = snapshottest.ComputeChecksum(t, source.Engine)
-	r.receiver, r.donor = newRefillingNode(t, source, r.frames...), startDiskTasks(t, vfs.NewMem(), "donor")
+	r.receiver, r.donor = newNodeWithoutStorage(t, source, r.frames...), startDiskTasks(t, vfs.NewMem(), "donor")
 	r.frames = append(r.frames, source.Commit(2, 10), source.Commit(2, 10))
 	log, err := wal.Open(wal.Options{FS: r.receiver.FS, Directory: r.receiver.directory.LogPath()})
 	requireNoError(t, err)
@@ -66,15 +66,15 @@ func newUnflushedRefill(t *testing.T, verifiedIndex int) *unflushedRefill {
 	return r
 }
 
-// requireRefill checks that a refill gives the receiver the state at its log's base, and changes nothing that either node votes with.
-func (r *unflushedRefill) requireRefill(t *testing.T) {
+// requireReinstall checks that a reinstallation gives the receiver the state at its log's base, and changes nothing that either node votes with.
+func (r *unflushedReinstall) requireReinstall(t *testing.T) {
 	t.Helper()
-	refilled, base, last := refillAndOpen(t, r.receiver), r.frames[2].Position(), r.frames[3].Position()
-	if applied, checksum := refilled.engine.Applied().Position(), snapshottest.ComputeChecksum(t, refilled.engine); applied != base || checksum != r.baseChecksum {
+	reinstalled, base, last := reinstallAndOpen(t, r.receiver), r.frames[2].Position(), r.frames[3].Position()
+	if applied, checksum := reinstalled.engine.Applied().Position(), snapshottest.ComputeChecksum(t, reinstalled.engine); applied != base || checksum != r.baseChecksum {
 		t.Errorf("applied=%s checksum=%+v, expected %s and %+v", applied, checksum, base, r.baseChecksum)
 	}
-	if state := r.receiver.directory.State(); refilled.log.Last() != last || state.Incarnation != "original" || state.UnsealedFrom != 0 {
-		t.Errorf("last=%s state=%+v, expected last=%s, the original incarnation and a sealed log", refilled.log.Last(), state, last)
+	if state := r.receiver.directory.State(); reinstalled.log.Last() != last || state.Incarnation != "original" || state.UnsealedFrom != 0 {
+		t.Errorf("last=%s state=%+v, expected last=%s, the original incarnation and a sealed log", reinstalled.log.Last(), state, last)
 	}
 	if applied := r.donor.engine.Applied().Position(); applied != r.frames[0].Position() {
 		t.Errorf("the donor has applied=%s, expected %s", applied, r.frames[0].Position())
@@ -82,7 +82,7 @@ func (r *unflushedRefill) requireRefill(t *testing.T) {
 }
 
 // runFirstSession returns once the receiver has asked for a second session. It reports whether the first one has transferred any file.
-func (r *unflushedRefill) runFirstSession(t *testing.T) (hasTransfer bool) {
+func (r *unflushedReinstall) runFirstSession(t *testing.T) (hasTransfer bool) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -96,19 +96,19 @@ func (r *unflushedRefill) runFirstSession(t *testing.T) (hasTransfer bool) {
 		}
 		return ctx.Err() != nil
 	}
-	requireNoError(t, r.receiver.refillStorage(ctx))
+	requireNoError(t, r.receiver.rebuilder.ReinstallStorage(ctx))
 	return partCount.Load() > 0
 }
 
-func TestRefillAcceptsDonorWhoseFlushPrecedesItsLog(t *testing.T) {
+func TestReinstallAcceptsDonorWhoseFlushPrecedesItsLog(t *testing.T) {
 	for name, verifiedIndex := range map[string]int{"verified at the base": 2, "verified beyond the receiver's log": 4} {
-		t.Run(name, func(t *testing.T) { newUnflushedRefill(t, verifiedIndex).requireRefill(t) })
+		t.Run(name, func(t *testing.T) { newUnflushedReinstall(t, verifiedIndex).requireReinstall(t) })
 	}
 }
 
 // The last read of a session's log may fail without failing the snapshot.
-func TestRefillRepeatsSessionWhoseSpoolEndsBeforeItsLog(t *testing.T) {
-	r := newUnflushedRefill(t, 4)
+func TestReinstallRepeatsSessionWhoseSpoolEndsBeforeItsLog(t *testing.T) {
+	r := newUnflushedReinstall(t, 4)
 	var sessionCount atomic.Int32
 	r.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
 		if strings.HasSuffix(request.URL.Path, "/sessions") {
@@ -116,24 +116,24 @@ func TestRefillRepeatsSessionWhoseSpoolEndsBeforeItsLog(t *testing.T) {
 		}
 		return request.URL.Query().Get("session") != "" && sessionCount.Load() == 1 // The response has no frame.
 	}
-	r.requireRefill(t)
+	r.requireReinstall(t)
 	if sessionCount.Load() < 2 {
 		t.Errorf("session_count=%d, expected a second session", sessionCount.Load())
 	}
 }
 
 // A crash after the staged storage was advanced leaves files that no donor has.
-func TestRefillResumesAfterAdvancingStagedStorage(t *testing.T) {
-	r := newUnflushedRefill(t, 4)
+func TestReinstallResumesAfterAdvancingStagedStorage(t *testing.T) {
+	r := newUnflushedReinstall(t, 4)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, err := r.receiver.fetchSnapshot(ctx, r.receiver.newRefillClient(), r.receiver.listDonors, r.receiver.checkRefillRoom, r.receiver.validateRefillCheckpoint)
+	_, err := r.receiver.rebuilder.StageStorage(ctx)
 	requireNoError(t, err)
-	r.requireRefill(t)
+	r.requireReinstall(t)
 }
 
-func TestRefillSkipsUnflushedDonorWithOtherHashAtItsBase(t *testing.T) {
-	r := newUnflushedRefill(t, 4)
+func TestReinstallSkipsUnflushedDonorWithOtherHashAtItsBase(t *testing.T) {
+	r := newUnflushedReinstall(t, 4)
 	requireNoError(t, r.donor.log.Truncate(r.frames[1].Position().Sequence))
 	for _, replaced := range r.frames[2:] {
 		header := frame.Header{Kind: replaced.Kind(), Epoch: replaced.Epoch(), Count: 10, Time: replaced.Time().Add(time.Second)}
@@ -147,9 +147,9 @@ func TestRefillSkipsUnflushedDonorWithOtherHashAtItsBase(t *testing.T) {
 // Only committed frames may reach storage (C4), and damage can move a log's base beyond them.
 func TestRestartedDonorServesNoLogBeyondVerifiedCommitOrReaderBase(t *testing.T) {
 	for verifiedIndex, expectedIndex := range map[int]int{1: 0, 2: 2, 4: 2} {
-		r := newUnflushedRefill(t, verifiedIndex)
+		r := newUnflushedReinstall(t, verifiedIndex)
 		last := r.frames[0].Position()
-		client := snapshot.Client{HTTPClient: r.receiver.newRefillClient(), URL: r.url, ClusterID: r.donor.Cluster.ID}
+		client := snapshot.Client{HTTPClient: newKeptLogClient(r.receiver), URL: r.url, ClusterID: r.donor.Cluster.ID}
 		requireNoError(t, client.ReadLog(t.Context(), last, func(next frame.Frame) error {
 			last = next.Position()
 			return nil
@@ -161,13 +161,13 @@ func TestRestartedDonorServesNoLogBeyondVerifiedCommitOrReaderBase(t *testing.T)
 }
 
 // The commit in the donor's state precedes the receiver's log, or a crash has left it beyond the donor's own.
-func TestRefillAcceptsDonorBySealedCommit(t *testing.T) {
+func TestReinstallAcceptsDonorBySealedCommit(t *testing.T) {
 	for _, addedSequenceCount := range []gtid.Sequence{0, 1000} {
-		r := newUnflushedRefill(t, 1)
+		r := newUnflushedReinstall(t, 1)
 		state, sealed := r.donor.directory.State(), r.frames[3].Position()
 		state.Election.VerifiedCommit.Sequence += addedSequenceCount
 		r.donor.log.SetVerifiedCommit(sealed.GTID)
 		requireNoError(t, errors.Join(r.donor.directory.SaveState(state), r.donor.log.SyncThrough(sealed.Sequence)))
-		r.requireRefill(t)
+		r.requireReinstall(t)
 	}
 }

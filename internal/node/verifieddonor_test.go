@@ -22,7 +22,7 @@ import (
 func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 	source := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	frames := []frame.Frame{source.Commit(2, 10), source.Commit(2, 1)}
-	reader, donor := newRefillingNode(t, source, frames[0]), startDiskTasks(t, vfs.NewMem(), "donor")
+	reader, donor := newNodeWithoutStorage(t, source, frames[0]), startDiskTasks(t, vfs.NewMem(), "donor")
 	requireNoError(t, errors.Join(donor.log.Append(frames[0]), donor.log.Append(frames[1]), donor.log.Sync(), donor.engine.Apply(frames)))
 	server := httptest.NewServer(http.HandlerFunc(donor.serveDonor))
 	t.Cleanup(server.Close)
@@ -39,7 +39,7 @@ func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 	errant.Errant, copied.Incarnation, unsealed.UnsealedFrom, purged.HasUnverifiedBase = true, "", last.Sequence, true
 	requestLog := func(readerState, donorState shard.DurableState) error {
 		requireNoError(t, errors.Join(reader.directory.SaveState(readerState), donor.directory.SaveState(donorState)))
-		_, err := snapshot.Client{HTTPClient: reader.newRefillClient(), URL: server.URL, ClusterID: donor.Cluster.ID}.Contains(t.Context(), last)
+		_, err := snapshot.Client{HTTPClient: newKeptLogClient(reader), URL: server.URL, ClusterID: donor.Cluster.ID}.Contains(t.Context(), last)
 		return err
 	}
 	for name, states := range map[string]struct{ reader, donor shard.DurableState }{
@@ -59,7 +59,7 @@ func TestRestartedNodeDonatesToVoterWithShorterLog(t *testing.T) {
 		}
 	}
 	requireNoError(t, errors.Join(requestLog(verified, trailing), requestLog(newState(1, gtid.GTID{}), verified)))
-	applied := refillAndOpen(t, reader).engine.Applied().Position()
+	applied := reinstallAndOpen(t, reader).engine.Applied().Position()
 	if incarnation := reader.directory.State().Incarnation; applied != last || incarnation == "" {
 		t.Errorf("applied=%s incarnation=%q, expected %s and the original incarnation", applied, incarnation, last)
 	}

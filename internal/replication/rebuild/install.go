@@ -1,6 +1,3 @@
-// Package rebuild decides how a replica gets new data from another one: which donor may
-// serve it, which snapshot it accepts, and what becomes of its own log. It opens no socket
-// and starts no goroutine, so a node and the simulator both run it.
 package rebuild
 
 import (

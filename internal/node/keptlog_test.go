@@ -3,11 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/cascade/internal/disk/audit"
 	"example.com/cascade/internal/disk/lifecycle"
@@ -19,22 +16,22 @@ import (
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
-// refillForkedLog refills a node whose log ends in the returned frame of 5 transactions,
+// reinstallForkedLog reinstalls the storage of a node whose log ends in the returned frame of 5 transactions,
 // from a donor that has transactionCount others of donorEpoch in their place.
-func refillForkedLog(t *testing.T, ownEpoch, donorEpoch gtid.Epoch, transactionCount int) (*node, disk, frame.Frame) {
+func reinstallForkedLog(t *testing.T, ownEpoch, donorEpoch gtid.Epoch, transactionCount int) (*node, disk, frame.Frame) {
 	deposed, donor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	common := donor.Commit(1, 10)
 	deposed.Replicate(common)
 	donor.Commit(donorEpoch, transactionCount)
-	n, replaced := newRefillingNode(t, donor, common), deposed.Commit(ownEpoch, 5)
+	n, replaced := newNodeWithoutStorage(t, donor, common), deposed.Commit(ownEpoch, 5)
 	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(log.Append(replaced), log.Sync(), log.Close()))
-	refilled := refillAndOpen(t, n)
-	if last := refilled.log.Last(); last != donor.Log.Last() {
+	reinstalled := reinstallAndOpen(t, n)
+	if last := reinstalled.log.Last(); last != donor.Log.Last() {
 		t.Fatalf("last=%s, expected %s", last, donor.Log.Last())
 	}
-	return n, refilled, replaced
+	return n, reinstalled, replaced
 }
 
 func requireOnlyFrame(t *testing.T, expected frame.Frame, visitFrames func(visit func(frame.Frame) error) error) {
@@ -49,68 +46,45 @@ func requireOnlyFrame(t *testing.T, expected frame.Frame, visitFrames func(visit
 	}
 }
 
-func TestRefillDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
+func TestReinstallDiscardsReplacedSuffixAndKeepsIncarnation(t *testing.T) {
 	for _, transactionCount := range []int{2, 5, 20} {
-		n, refilled, replaced := refillForkedLog(t, 1, 2, transactionCount)
+		n, reinstalled, replaced := reinstallForkedLog(t, 1, 2, transactionCount)
 		if n.directory.State().Incarnation == "" {
 			t.Errorf("the node has lost its incarnation with transaction_count=%d", transactionCount)
 		}
-		refilled.log.SetVerified(true)
-		requireNoError(t, lifecycle.MaintainLog(refilled.log, shard.Progress{Verified: true, Commit: refilled.log.Last().Sequence}, 0))
+		reinstalled.log.SetVerified(true)
+		requireNoError(t, lifecycle.MaintainLog(reinstalled.log, shard.Progress{Verified: true, Commit: reinstalled.log.Last().Sequence}, 0))
 		requireOnlyFrame(t, replaced, func(visit func(frame.Frame) error) error {
 			return wal.ReadFinalDiscards(n.FS, n.directory.DiscardPath(), visit)
 		})
 	}
 }
 
-func TestRefillKeepsLogOfLostBranchForAudit(t *testing.T) {
+func TestReinstallKeepsLogOfLostBranchForAudit(t *testing.T) {
 	recovered := gtid.Epoch(1).NextGeneration()
 	for _, epochs := range [][2]gtid.Epoch{{1, recovered}, {1, 1 + gtid.RecoveryEpochGap}, {recovered, recovered + 1}} {
-		n, refilled, lost := refillForkedLog(t, epochs[0], epochs[1], 20)
+		n, reinstalled, lost := reinstallForkedLog(t, epochs[0], epochs[1], 20)
 		if incarnation := n.directory.State().Incarnation; incarnation != "" {
 			t.Errorf("incarnation=%q with epochs=%v, expected none", incarnation, epochs)
 		}
 		requireOnlyFrame(t, lost, func(visit func(frame.Frame) error) error {
-			return audit.VisitErrant(n.directory.Layout, audit.NewHistory(refilled.log, nil), visit)
+			return audit.VisitErrant(n.directory.Layout, audit.NewHistory(reinstalled.log, nil), visit)
 		})
 	}
 }
 
-func TestUnverifiedDonorReplacesLogOnlyWithItsOwnFrames(t *testing.T) {
-	i := startDiskTasks(t, vfs.NewMem(), "node")
-	applied := snapshottest.NewReplica(t, snapshot.DonorOptions{}).Commit(2, 10)
-	requireNoError(t, errors.Join(i.log.Append(applied), i.log.Sync(), i.engine.Apply([]frame.Frame{applied})))
-	for _, test := range []struct {
-		readerEpoch gtid.Epoch
-		state       shard.DurableState
-		expected    bool
-	}{
-		{1, shard.DurableState{}, true},
-		{1, shard.DurableState{UnsealedFrom: 11}, true},
-		{1, shard.DurableState{UnsealedFrom: 10}, false},
-		{1, shard.DurableState{HasUnverifiedBase: true}, false},
-		{2, shard.DurableState{UnsealedFrom: 10}, true},
-	} {
-		requireNoError(t, i.directory.SaveState(test.state))
-		request := &http.Request{Header: http.Header{logRangeHeader: {fmt.Sprintf(logRangeFormat, 0, 20, test.readerEpoch)}}}
-		if actual := i.isWithinReaderLog(request); actual != test.expected {
-			t.Errorf("isWithinReaderLog() = %t for %+v", actual, test)
-		}
-	}
-}
-
-func TestRefillSavesSealedEndOfKeptLog(t *testing.T) {
+func TestReinstallSavesSealedEndOfKeptLog(t *testing.T) {
 	for name, state := range map[string]shard.DurableState{"extended": {SealsLog: true}, "replaced": {SealsLog: true, SnapshotFrom: 21}} {
 		t.Run(name, func(t *testing.T) {
 			donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 			sealed := donor.Commit(1, 10)
-			n := newRefillingNode(t, donor, sealed)
+			n := newNodeWithoutStorage(t, donor, sealed)
 			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
 			requireNoError(t, err)
 			requireNoError(t, errors.Join(log.Append(donor.Commit(1, 10)), log.Sync(), log.Close(), n.directory.SaveState(state)))
-			for range 2 { // No replica starts between the refills.
+			for range 2 { // No replica starts between the reinstallations.
 				donor.Commit(2, 10)
-				requireNoError(t, n.refillStorage(t.Context()))
+				requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
 				saved, err := n.directory.ReadState()
 				if end := saved.EndBeforeRefill; err != nil || end == nil || *end != sealed.Position().GTID {
 					t.Fatalf("end_before_refill=%v, expected %s: %v", end, sealed.Position().GTID, err)
@@ -120,25 +94,25 @@ func TestRefillSavesSealedEndOfKeptLog(t *testing.T) {
 	}
 }
 
-func TestRefillOfEmptyLogSavesZeroEnd(t *testing.T) {
+func TestReinstallOfEmptyLogSavesZeroEnd(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	donor.Commit(1, 10)
-	n := newRefillingNode(t, donor)
-	requireNoError(t, n.refillStorage(t.Context()))
+	n := newNodeWithoutStorage(t, donor)
+	requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
 	if saved, err := n.directory.ReadState(); err != nil || saved.EndBeforeRefill == nil || *saved.EndBeforeRefill != (gtid.GTID{}) {
 		t.Fatalf("end_before_refill=%v, expected the zero GTID: %v", saved.EndBeforeRefill, err)
 	}
 }
 
-func TestAuditListsLostFramesOfAbandonedRefill(t *testing.T) {
+func TestAuditListsLostFramesOfAbandonedReinstall(t *testing.T) {
 	old, survivor := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	common := old.Commit(1, 10)
 	survivor.Replicate(common)
-	n, lost := newRefillingNode(t, old, common), old.Commit(1, 5)
+	n, lost := newNodeWithoutStorage(t, old, common), old.Commit(1, 5)
 	log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
 	requireNoError(t, err)
 	createQuarantinedStorage(t, n, 1)
-	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), errAbandonRefill.Change(n.directory)))
+	requireNoError(t, errors.Join(log.Append(lost), log.Sync(), log.Close(), n.directory.Quarantine("fenced")))
 	for _, current := range []*wal.Log{old.Log, survivor.Log} {
 		requireNoError(t, audit.VisitErrant(n.directory.Layout, audit.NewHistory(current, nil), func(next frame.Frame) error {
 			return fmt.Errorf("position=%s is listed before any recovery", next.Position())

@@ -22,12 +22,13 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
+	"example.com/cascade/internal/replication/rebuild"
 	"example.com/cascade/internal/replication/snapshot"
 	"example.com/cascade/internal/replication/snapshot/snapshottest"
 )
 
-// newRefillingNode returns a node without storage whose log ends at last and has no earlier frame.
-func newRefillingNode(t *testing.T, donor *snapshottest.Replica, frames ...frame.Frame) *node {
+// newNodeWithoutStorage returns a node without storage whose log ends at last and has no earlier frame.
+func newNodeWithoutStorage(t *testing.T, donor *snapshottest.Replica, frames ...frame.Frame) *node {
 	i := openInstance(t, sizedFS{vfs.NewMem()}, "/", "node", nil)
 	checkpoint := i.log.Checkpoint()
 	for _, next := range frames {
@@ -43,23 +44,28 @@ func newRefillingNode(t *testing.T, donor *snapshottest.Replica, frames ...frame
 	return i.node
 }
 
-func TestRefillFinishesAnInterruptedRemoval(t *testing.T) {
+// newKeptLogClient returns the client with which n would ask for a snapshot.
+func newKeptLogClient(n *node) *http.Client {
+	return rebuild.ReadKeptLog(n.directory).WrapClient(n.newDonorClient())
+}
+
+func TestReinstallFinishesAnInterruptedRemoval(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newRefillingNode(t, donor, donor.Commit(1, 2000))
+	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 2000))
 	requireNoError(t, fsutil.CreateDirectory(n.FS, n.directory.StoragePath()))
 	requireNoError(t, fsutil.WriteFile(n.FS, n.directory.StoragePath()+"/00000001.records", make([]byte, testDiskSize-1<<20)))
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if err := n.refillStorage(ctx); err != nil || n.directory.IsStorageRemoved() {
-		t.Fatalf("refillStorage() = %v with is_storage_removed=%t, expected new storage", err, n.directory.IsStorageRemoved())
+	if err := n.rebuilder.ReinstallStorage(ctx); err != nil || n.directory.IsStorageRemoved() {
+		t.Fatalf("ReinstallStorage() = %v with is_storage_removed=%t, expected new storage", err, n.directory.IsStorageRemoved())
 	}
 }
 
-func TestRefillRefusesSnapshotFromBeforeItsLog(t *testing.T) {
+func TestReinstallRefusesSnapshotFromBeforeItsLog(t *testing.T) {
 	donor, primary := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
 	first, second := primary.Commit(1, 10), primary.Commit(1, 10)
 	donor.Replicate(first)
-	n := newRefillingNode(t, donor, first, second)
+	n := newNodeWithoutStorage(t, donor, first, second)
 	var sessionCount atomic.Int32
 	donor.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if strings.HasSuffix(request.URL.Path, "/sessions") && sessionCount.Add(1) == 2 {
@@ -67,10 +73,10 @@ func TestRefillRefusesSnapshotFromBeforeItsLog(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	requireNoError(t, n.refillStorage(t.Context()))
-	refilled, err := n.openDisk()
+	requireNoError(t, n.rebuilder.ReinstallStorage(t.Context()))
+	reinstalled, err := n.openDisk()
 	requireNoError(t, err)
-	requireNoError(t, refilled.close())
+	requireNoError(t, reinstalled.close())
 }
 
 func TestAbandonedSnapshotIsRemovedOnceTheNodeIsCurrent(t *testing.T) {
@@ -114,14 +120,14 @@ func TestPromotedVoterKeepsItsStorageWhileAnotherIsDown(t *testing.T) {
 		}
 		cancel()
 	}()
-	if err := i.stageStorage(ctx); !errors.Is(err, errNoRoom) || !strings.Contains(err.Error(), "voter=donor") {
-		t.Errorf("stageStorage() = %v, expected it to wait for the other voter", err)
+	if err := i.repairs.StageStorage(ctx); !errors.Is(err, rebuild.ErrNoRoom) || !strings.Contains(err.Error(), "voter=donor") {
+		t.Errorf("StageStorage() = %v, expected it to wait for the other voter", err)
 	}
 }
 
-func TestFenceEndsARefillWithoutDonor(t *testing.T) {
+func TestFenceEndsAReinstallWithoutDonor(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	donor.Intercept(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		ended, cancel := context.WithCancel(t.Context())
 		cancel()
@@ -132,31 +138,31 @@ func TestFenceEndsARefillWithoutDonor(t *testing.T) {
 	n.store = new(metadata.Store)
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	restart := lifecycle.FindRestart(n.refillStorage(ctx))
+	restart := lifecycle.FindRestart(n.rebuilder.ReinstallStorage(ctx))
 	if restart == nil {
-		t.Fatal("refillStorage() returned no restart after a fence")
+		t.Fatal("ReinstallStorage() returned no restart after a fence")
 	}
 	if err := restart.Change(n.directory); err != nil || n.directory.IsStorageRemoved() {
 		t.Errorf("is_storage_removed=%t with error %v, expected an empty node", n.directory.IsStorageRemoved(), err)
 	}
 }
 
-// refillAndOpen returns the log and the storage after a refill of n, which had an incarnation before.
-func refillAndOpen(t *testing.T, n *node) disk {
+// reinstallAndOpen returns the log and the storage after a reinstallation of n, which had an incarnation before.
+func reinstallAndOpen(t *testing.T, n *node) disk {
 	t.Helper()
 	state := n.directory.State()
 	state.Incarnation = "original"
 	requireNoError(t, n.directory.SaveState(state))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(t, errors.Join(n.refillStorage(ctx), ctx.Err()))
-	refilled, err := n.openDisk()
+	requireNoError(t, errors.Join(n.rebuilder.ReinstallStorage(ctx), ctx.Err()))
+	reinstalled, err := n.openDisk()
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, refilled.close()) })
-	return refilled
+	t.Cleanup(func() { requireNoError(t, reinstalled.close()) })
+	return reinstalled
 }
 
-func TestRefillSkipsDonorFromLostBranch(t *testing.T) {
+func TestReinstallSkipsDonorFromLostBranch(t *testing.T) {
 	for name, lostCount := range map[string]int{"shorter": 5, "longer": 50} {
 		t.Run(name, func(t *testing.T) {
 			lost, primary := snapshottest.NewReplica(t, snapshot.DonorOptions{}), snapshottest.NewReplica(t, snapshot.DonorOptions{})
@@ -164,14 +170,14 @@ func TestRefillSkipsDonorFromLostBranch(t *testing.T) {
 			lost.Replicate(common)
 			lost.Commit(1, lostCount)
 			last := primary.Commit(gtid.Epoch(1).NextGeneration(), 20)
-			n := newRefillingNode(t, lost, common)
+			n := newNodeWithoutStorage(t, lost, common)
 			log, err := wal.Open(wal.Options{FS: n.FS, Directory: n.directory.LogPath()})
 			requireNoError(t, err)
 			requireNoError(t, errors.Join(log.Append(last), log.Sync(), log.Close()))
 			view := n.view.Load()
 			view.Record.Primary = "primary" // The primary is the last donor.
 			view.Nodes["primary"] = topology.NodeSpec{ID: "primary", AdminAddress: strings.TrimPrefix(primary.URL, "http://")}
-			if applied := refillAndOpen(t, n).engine.Applied().Position(); applied != last.Position() {
+			if applied := reinstallAndOpen(t, n).engine.Applied().Position(); applied != last.Position() {
 				t.Errorf("applied=%s, expected %s", applied, last.Position())
 			}
 		})
@@ -189,22 +195,22 @@ func commitAfterExport(donor *snapshottest.Replica) {
 	})
 }
 
-func TestRefillInstallsSpooledLogAndKeepsIncarnation(t *testing.T) {
+func TestReinstallInstallsSpooledLogAndKeepsIncarnation(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	commitAfterExport(donor)
-	last := refillAndOpen(t, n).log.Last()
+	last := reinstallAndOpen(t, n).log.Last()
 	if incarnation := n.directory.State().Incarnation; last.Sequence != 20 || last != donor.Log.Last() || incarnation == "" {
 		t.Errorf("last=%s incarnation=%q, expected last=%s and the original incarnation", last, incarnation, donor.Log.Last())
 	}
 }
 
-func TestRefillDoesNotHideLostLog(t *testing.T) {
+func TestReinstallDoesNotHideLostLog(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	commitAfterExport(donor)
 	requireNoError(t, errors.Join(n.FS.RemoveAll(n.directory.LogPath()), fsutil.CreateDirectory(n.FS, n.directory.LogPath())))
-	refillAndOpen(t, n)
+	reinstallAndOpen(t, n)
 	if incarnation := n.directory.State().Incarnation; incarnation != "" {
 		t.Errorf("incarnation=%q, expected none after the loss of the log", incarnation)
 	}
@@ -218,14 +224,14 @@ func createQuarantinedStorage(t *testing.T, n *node, size uint64) string {
 	return path
 }
 
-func TestRefillKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
+func TestReinstallKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
 	for availableSize, isExpected := range map[uint64]bool{getReserveSize(testDiskSize) / 2: false, testDiskSize / 2: true} {
 		donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-		n := newRefillingNode(t, donor, donor.Commit(1, 10))
+		n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 		usage, err := n.FS.GetDiskUsage("/")
 		requireNoError(t, err)
 		path := createQuarantinedStorage(t, n, usage.AvailBytes-availableSize)
-		refillAndOpen(t, n)
+		reinstallAndOpen(t, n)
 		if exists, err := fsutil.Exists(n.FS, path); err != nil || exists != isExpected {
 			t.Errorf("quarantined storage exists=%t with available_size=%d: %v", exists, availableSize, err)
 		}
@@ -234,7 +240,8 @@ func TestRefillKeepsQuarantinedStorageOnlyBesideReserve(t *testing.T) {
 
 func TestOnlyCurrentNodeOnFullDiskRemovesQuarantinedStorage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i := startDiskTasks(t, vfs.NewMem(), "node", (*instance).runStagingCleanup)
+		i := startDiskTasks(t, vfs.NewMem(), "node")
+		i.spawn(i.repairs.RunStagingCleanup)
 		path := createQuarantinedStorage(t, i.node, 1)
 		for _, step := range []struct{ isCurrent, isFull bool }{{false, true}, {true, false}, {true, true}} {
 			synctest.Wait()
@@ -260,9 +267,9 @@ func fillDisk(t *testing.T, n *node, availableSize uint64) {
 	requireNoError(t, errors.Join(err, fsutil.WriteFile(n.FS, "/filler", make([]byte, usage.AvailBytes-availableSize))))
 }
 
-func TestRefillLeavesRoomToApplySpooledLog(t *testing.T) {
+func TestReinstallLeavesRoomToApplySpooledLog(t *testing.T) {
 	donor := snapshottest.NewReplica(t, snapshot.DonorOptions{})
-	n := newRefillingNode(t, donor, donor.Commit(1, 10))
+	n := newNodeWithoutStorage(t, donor, donor.Commit(1, 10))
 	fillDisk(t, n, 9<<20)
 	// These frames take 8 MiB of the log, and nothing of the storage.
 	commitOnce := sync.OnceFunc(func() {
@@ -277,7 +284,7 @@ func TestRefillLeavesRoomToApplySpooledLog(t *testing.T) {
 		}
 		next.ServeHTTP(writer, request)
 	})
-	last := refillAndOpen(t, n).log.Last()
+	last := reinstallAndOpen(t, n).log.Last()
 	if usage, err := n.FS.GetDiskUsage("/"); err != nil || usage.AvailBytes < getReserveSize(testDiskSize) || last != donor.Log.Last() {
 		t.Errorf("available_size=%d last=%s, expected the reserve and last=%s: %v", usage.AvailBytes, last, donor.Log.Last(), err)
 	}
