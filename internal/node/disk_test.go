@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 const testDiskSize = 64 << 20
@@ -62,7 +63,7 @@ func appendFrame(t *testing.T, i *instance, payloadSize int, progress shard.Prog
 	i.step(func(*protocol.Replica) {
 		requireNoError(t, i.log.Append(frame.Build(i.log.Last(), header, make([]byte, payloadSize))))
 		progress.Last, progress.Synced, progress.Verified = i.log.Last().Sequence, i.log.Synced(), true
-		effects{i.transport, i}.Publish(progress, protocol.FeedState{})
+		effects{i.transport, i}.Publish(progress, tree.ParentState{})
 	})
 	synctest.Wait()
 }

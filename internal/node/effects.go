@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // recordStore is the part of the store that a replica reads and writes.
@@ -111,8 +112,8 @@ func callStore[T any](i *instance, handle func(*protocol.Replica, T), request fu
 	})
 }
 
-func (e effects) Publish(progress shard.Progress, state protocol.FeedState) {
-	e.PublishFeedState(state)
+func (e effects) Publish(progress shard.Progress, state tree.ParentState) {
+	e.PublishParentState(state)
 	if progress == e.i.progress {
 		return
 	}

@@ -22,13 +22,13 @@ func (i *instance) step(input func(*protocol.Replica)) {
 	if i.runExclusively(input) {
 		i.urgentSync.Notify()
 	}
-	i.transport.ShipDueFeeds()
+	i.transport.ShipDueDownstreams()
 }
 
 // stepAndSync is step for a caller that can wait for the disk, which saves waking runSyncer.
 func (i *instance) stepAndSync(input func(*protocol.Replica)) {
 	mustSync := i.runExclusively(input)
-	if i.transport.ShipDueFeeds(); mustSync && i.syncStall.isSlow.Load() {
+	if i.transport.ShipDueDownstreams(); mustSync && i.syncStall.isSlow.Load() {
 		i.urgentSync.Notify()
 	} else if mustSync {
 		i.syncLog(true)

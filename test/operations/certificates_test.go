@@ -25,7 +25,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 	"example.com/cascade/internal/tools/provision"
 )
 
@@ -71,7 +71,7 @@ func (h *harness) isAllowedInStore(identity string, operation clientv3.Op) bool 
 
 // subscribeAs opens a stream from parent in the name of childID, and sends acks. The function
 // that it returns discards up to byteCount bytes, and reports whether the stream is still open.
-func (h *harness) subscribeAs(identity, childID string, parent config.Node, mode protocol.Mode, acks ...any) (receive func(byteCount int64) bool) {
+func (h *harness) subscribeAs(identity, childID string, parent config.Node, mode tree.Mode, acks ...any) (receive func(byteCount int64) bool) {
 	h.Helper()
 	const readTimeout = 10 * time.Second
 	child, err := h.Config.FindNode(childID)
@@ -116,14 +116,14 @@ func TestCertificatePermitsOnlyItsPresentRole(t *testing.T) {
 		t.Error("a promoted reader may not write the shard record")
 	}
 
-	receive := h.subscribeAs("s0-reader1", "s0-reader1", voter, protocol.ModeCommitted)
+	receive := h.subscribeAs("s0-reader1", "s0-reader1", voter, tree.ModeCommitted)
 	if !receive(1) {
 		t.Error("a member's stream was refused")
 	}
 	h.run("remove-node s0-reader1")
 	for access, isAllowed := range map[string]bool{
 		"keep its stream": receive(1 << 40),
-		"open a stream":   h.subscribeAs("s0-reader1", "s0-reader1", voter, protocol.ModeCommitted)(1),
+		"open a stream":   h.subscribeAs("s0-reader1", "s0-reader1", voter, tree.ModeCommitted)(1),
 		"read the log":    h.requestAs("s0-reader1", http.MethodGet, voter.Admin.Address+"/v1/log") != http.StatusForbidden,
 		"read the store":  h.isAllowedInStore("s0-reader1", clientv3.OpGet(prefix+"shards/0/record")),
 	} {
@@ -143,7 +143,7 @@ func TestAcknowledgementBeyondTheLogClosesTheStream(t *testing.T) {
 	voterID := slices.DeleteFunc(h.getShard(0).AckSet, func(id string) bool { return id == primary.ID })[0]
 	h.check(h.Kill(voterID))
 	for _, synced := range []gtid.Sequence{1, 1 << 40} {
-		if isOpen := h.subscribeAs(voterID, voterID, primary, protocol.ModeTail, protocol.Ack{Synced: synced})(100_000); isOpen != (synced == 1) {
+		if isOpen := h.subscribeAs(voterID, voterID, primary, tree.ModeTail, tree.Ack{Synced: synced})(100_000); isOpen != (synced == 1) {
 			t.Errorf("after an acknowledgement of sequence=%d the stream has is_open=%t", synced, isOpen)
 		}
 	}
@@ -153,18 +153,18 @@ func TestAcknowledgementBeyondTheLogClosesTheStream(t *testing.T) {
 func (h *harness) checkPeerPermissions(parent config.Node) {
 	for _, testCase := range []struct {
 		identity, childID string
-		mode              protocol.Mode
+		mode              tree.Mode
 		expected          bool
 	}{
-		{"s0-reader1", "s0-reader1", protocol.ModeCommitted, true},
-		{"s0-voter2", "s0-voter2", protocol.ModeTail, true},
-		{"s0-reader1", "s0-reader1", protocol.ModeTail, false},
-		{"s0-reader1", "s0-voter2", protocol.ModeTail, false},
-		{"s0-voter3", "s0-voter2", protocol.ModeTail, false},
-		{"s1-reader1", "s0-voter2", protocol.ModeTail, false},
-		{"s1-voter1", "s1-voter1", protocol.ModeCommitted, false},
-		{"c1", "s0-reader1", protocol.ModeCommitted, false},
-		{network.AdminIdentity, "s0-voter2", protocol.ModeTail, false},
+		{"s0-reader1", "s0-reader1", tree.ModeCommitted, true},
+		{"s0-voter2", "s0-voter2", tree.ModeTail, true},
+		{"s0-reader1", "s0-reader1", tree.ModeTail, false},
+		{"s0-reader1", "s0-voter2", tree.ModeTail, false},
+		{"s0-voter3", "s0-voter2", tree.ModeTail, false},
+		{"s1-reader1", "s0-voter2", tree.ModeTail, false},
+		{"s1-voter1", "s1-voter1", tree.ModeCommitted, false},
+		{"c1", "s0-reader1", tree.ModeCommitted, false},
+		{network.AdminIdentity, "s0-voter2", tree.ModeTail, false},
 	} {
 		if isAnswered := h.subscribeAs(testCase.identity, testCase.childID, parent, testCase.mode)(1); isAnswered != testCase.expected {
 			h.Errorf("subscription %+v: is_answered=%t", testCase, isAnswered)
@@ -283,7 +283,7 @@ func (h *harness) expectRevocation(id, leakedDirectory string) {
 	for _, directory := range []string{tlsDirectory, leakedDirectory} {
 		h.Config.Security.TLSDirectory = directory
 		for access, isAllowed := range map[string]bool{
-			"open a stream":  h.subscribeAs(id, id, voter, protocol.ModeCommitted)(1),
+			"open a stream":  h.subscribeAs(id, id, voter, tree.ModeCommitted)(1),
 			"read status":    h.requestAs(id, http.MethodGet, voter.Admin.Address+"/v1/status") == http.StatusOK,
 			"read the store": h.isAllowedInStore(id, clientv3.OpGet("/cascade/v1/"+h.Config.ID+"/shards/0/record")),
 		} {

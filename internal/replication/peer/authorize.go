@@ -9,7 +9,7 @@ import (
 
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 const (
@@ -24,7 +24,7 @@ type caller struct {
 	id          string
 	certificate network.Certificate
 	// subscription is nil on a control connection.
-	subscription *protocol.Subscription
+	subscription *tree.Subscription
 	// controlSocket is nil on any other.
 	controlSocket *network.Socket
 	disconnect    context.CancelFunc
@@ -72,7 +72,7 @@ func (t *Transport) checkRole(c *caller) error {
 	case s == nil:
 	case s.Child.ID != c.id:
 		return fmt.Errorf("node=%s cannot subscribe as node=%.128q", c.id, s.Child.ID)
-	case s.Mode == protocol.ModeCommitted:
+	case s.Mode == tree.ModeCommitted:
 	case !peer.MayVote:
 		return fmt.Errorf("node=%s is not a voter, and may stream only committed frames", c.id)
 	case s.Child.Zone != peer.Zone || s.Child.Region != peer.Region:

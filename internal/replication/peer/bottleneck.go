@@ -14,20 +14,20 @@ const (
 	meterInterval = 2 * time.Second
 	// bottleneckShare is the share of the time that a stream waits for a link that limits it.
 	bottleneckShare = 0.75
-	// A shipment that took longer than maxTransitTime has been queued.
+	// An append message that took longer than maxTransitTime has been queued.
 	maxTransitTime = 500 * time.Millisecond
 )
 
 // linkMeter finds out whether a stream is limited by its link. A parent writes each
-// shipment at once, so a wait in the middle of one is the link's. A wait between
-// shipments may be the parent's, unless they have been queued on the way.
+// append message at once, so a wait in the middle of one is the link's. A wait between
+// append messages may be the parent's, unless they have been queued on the way.
 type linkMeter struct {
 	isDistant bool
-	// isInShipment and isQueued describe the stream's next read.
-	isInShipment, isQueued bool
-	startedAt              time.Time
-	waitTime               time.Duration
-	size                   int
+	// isInAppend and isQueued describe the stream's next read.
+	isInAppend, isQueued bool
+	startedAt            time.Time
+	waitTime             time.Duration
+	size                 int
 	// verdict is nil unless the link was the bottleneck in the last interval.
 	verdict atomic.Pointer[string]
 }
@@ -35,7 +35,7 @@ type linkMeter struct {
 // observeRead takes a read of size bytes that has waited since readStartedAt.
 func (m *linkMeter) observeRead(socket net.Conn, readStartedAt time.Time, size int) {
 	now := time.Now()
-	if m.size += size; m.isInShipment || m.isQueued {
+	if m.size += size; m.isInAppend || m.isQueued {
 		m.waitTime += now.Sub(readStartedAt)
 	}
 	duration := now.Sub(m.startedAt)

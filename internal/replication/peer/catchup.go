@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxCatchUpReads bounds the feeds that read the disk at once.
+	// maxCatchUpReads bounds the downstreams that read the disk at once.
 	maxCatchUpReads = 4
-	// Until busyDuration after the shard's last write, a feed that is behind gets
+	// Until busyDuration after the shard's last write, a downstream that is behind gets
 	// 1/busyBudgetShare of the budget, or minReplaySpeed times the rate at which its frames
 	// were written. A machine's nodes return together, and would delay every shard's commits.
 	busyDuration    = 100 * time.Millisecond
@@ -19,7 +19,7 @@ const (
 	minReplaySpeed  = 2
 )
 
-// pacedCursor keeps a feed that is behind within the catch-up budget (T5).
+// pacedCursor keeps a downstream that is behind within the catch-up budget (T5).
 type pacedCursor struct {
 	*wal.Cursor
 	transport *Transport
@@ -33,7 +33,7 @@ type pacedCursor struct {
 	minRate float64
 }
 
-// Next implements protocol.Cursor. The frames that it returns may delay the next ones.
+// Next implements tree.Cursor. The frames that it returns may delay the next ones.
 func (c *pacedCursor) Next(limit gtid.Sequence, maxSize int) ([]frame.Frame, error) {
 	if c.isUrgent {
 		return c.Cursor.Next(limit, maxSize)

@@ -34,9 +34,9 @@ func TestCatchUpYieldsToWritesAndOutrunsThem(t *testing.T) {
 	}
 }
 
-// measureCatchUp returns the rate at which a feed reads a log from its disk. Rates are in bytes per second.
+// measureCatchUp returns the rate at which a downstream reads a log from its disk. Rates are in bytes per second.
 func measureCatchUp(t *testing.T, budget rate.Limit, writeRate float64, isBusy bool) float64 {
-	const frameCount, frameSize, shipmentSize = 10_000, 1000, 100_000
+	const frameCount, frameSize, appendSize = 10_000, 1000, 100_000
 	log, err := wal.Open(wal.Options{FS: vfs.NewMem(), Directory: "/log", CacheSize: 1})
 	for index := 0; index < frameCount && err == nil; index++ {
 		writtenAt := time.Unix(0, int64(float64(index*frameSize)/writeRate*1e9))
@@ -48,11 +48,11 @@ func measureCatchUp(t *testing.T, budget rate.Limit, writeRate float64, isBusy b
 		t.Fatal(err)
 	}
 	paced := pacedCursor{Cursor: cursor, transport: &Transport{
-		options: Options{CatchUpLimiter: rate.NewLimiter(budget, shipmentSize)}, catchUpReads: semaphore.NewWeighted(1),
+		options: Options{CatchUpLimiter: rate.NewLimiter(budget, appendSize)}, catchUpReads: semaphore.NewWeighted(1),
 	}}
 	startedAt := time.Now()
 	for limit := gtid.Sequence(frameCount * 0.9); cursor.Position().Sequence < frameCount*0.9; time.Sleep(time.Until(paced.resumeAt)) {
-		if _, err := paced.Next(limit, shipmentSize); err != nil {
+		if _, err := paced.Next(limit, appendSize); err != nil {
 			t.Fatal(err)
 		}
 		if isBusy {

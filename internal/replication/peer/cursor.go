@@ -5,11 +5,11 @@ import (
 
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/gtid"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
-// OpenFeedCursor returns a cursor on the frames that follow after, if log contains that position.
-func OpenFeedCursor(log *wal.Log, after gtid.Position) (*wal.Cursor, error) {
+// OpenCursor returns a cursor on the frames that follow after, if log contains that position.
+func OpenCursor(log *wal.Log, after gtid.Position) (*wal.Cursor, error) {
 	cursor, err := log.NewCursor(after.Sequence)
 	if err == nil && cursor.Position() != after {
 		cursor.Close()
@@ -18,14 +18,14 @@ func OpenFeedCursor(log *wal.Log, after gtid.Position) (*wal.Cursor, error) {
 	return cursor, err
 }
 
-// FindRefusalReason returns the argument of HandleFeedFailure for an error of a
-// feed's cursor. Any other error closes the connection.
-func FindRefusalReason(err error) (reason protocol.RefusalReason, found bool) {
+// FindRefusalReason returns the argument of HandleDownstreamFailure for an error of a
+// downstream's cursor. Any other error closes the connection.
+func FindRefusalReason(err error) (reason tree.RefusalReason, found bool) {
 	switch {
 	case errors.Is(err, wal.ErrNotFrameBoundary):
-		return protocol.RefusalConflict, true
+		return tree.RefusalConflict, true
 	case errors.Is(err, wal.ErrPurged):
-		return protocol.RefusalPurged, true
+		return tree.RefusalPurged, true
 	}
 	return "", false
 }

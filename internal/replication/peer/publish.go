@@ -3,45 +3,45 @@ package peer
 import (
 	"slices"
 
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
-// PublishFeedState notes the feeds that state gives something to send. The caller
-// must call ShipDueFeeds after its step.
-func (t *Transport) PublishFeedState(state protocol.FeedState) {
+// PublishParentState notes the downstreams that state gives something to send. The caller
+// must call ShipDueDownstreams after its step.
+func (t *Transport) PublishParentState(state tree.ParentState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	old := t.feedState
-	t.feedState = state
-	if state.Last != old.Last && len(t.feeds) > 0 {
+	old := t.parentState
+	t.parentState = state
+	if state.Last != old.Last && len(t.downstreams) > 0 {
 		t.isBusy = t.idleTimer.Reset(batchInterval)
 	}
 	urgent := state
 	if t.isBusy {
 		urgent.Commit = old.Commit // The next frame carries it to the voters, or else shipAfterIdle does.
 	}
-	for _, f := range t.feeds {
+	for _, f := range t.downstreams {
 		switch s := f.sender; {
 		case s == nil:
-		case s.shipper.Mode == protocol.ModeCommitted:
-			if protocol.HasPendingUpdate(s.shipper.Mode, old, state) {
+		case s.shipper.Mode == tree.ModeCommitted:
+			if tree.HasPendingUpdate(s.shipper.Mode, old, state) {
 				f.changed.Notify()
 			}
-		case protocol.HasPendingUpdate(s.shipper.Mode, old, urgent) && !slices.Contains(t.dueSenders, s):
+		case tree.HasPendingUpdate(s.shipper.Mode, old, urgent) && !slices.Contains(t.dueSenders, s):
 			t.dueSenders = append(t.dueSenders, s)
 		}
 	}
 }
 
-// ShipDueFeeds sends what the published states have given the voters. It does not block.
-func (t *Transport) ShipDueFeeds() {
+// ShipDueDownstreams sends what the published states have given the voters. It does not block.
+func (t *Transport) ShipDueDownstreams() {
 	t.mutex.Lock()
 	senders := t.dueSenders
 	t.dueSenders = nil
 	t.mutex.Unlock()
 	for _, s := range senders {
 		if !s.tryShip() {
-			s.feed.changed.Notify()
+			s.downstream.changed.Notify()
 		}
 	}
 }
@@ -51,21 +51,21 @@ func (t *Transport) shipAfterIdle() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isBusy = false
-	for _, f := range t.feeds {
+	for _, f := range t.downstreams {
 		f.changed.Notify()
 	}
 }
 
-func (t *Transport) setSender(f *feed, s *feedSender) {
+func (t *Transport) setSender(f *downstream, s *sender) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	f.sender = s
 }
 
-// getFeedState returns false once f is closed or has a new command: from then on
+// getParentState returns false once f is closed or has a new command: from then on
 // the state may describe a log that its cursor is no longer part of.
-func (t *Transport) getFeedState(f *feed) (state protocol.FeedState, isCurrent bool) {
+func (t *Transport) getParentState(f *downstream) (state tree.ParentState, isCurrent bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.feedState, t.feeds[f.id] != nil && len(f.commands) == 0
+	return t.parentState, t.downstreams[f.id] != nil && len(f.commands) == 0
 }

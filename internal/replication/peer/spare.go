@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"example.com/cascade/internal/base/wakeup"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // spare is an open connection to another voter that awaits its subscription.
@@ -27,7 +27,7 @@ func (t *Transport) offerSpares(ctx context.Context, id string, spares chan<- sp
 // offerSpare reports whether a stream took the spare.
 func (t *Transport) offerSpare(ctx context.Context, id string, spares chan<- spare) bool {
 	spareCtx, cancel := context.WithCancel(t.ctx)
-	if c, err := t.connect(spareCtx, id, &protocol.Subscription{}); err == nil {
+	if c, err := t.connect(spareCtx, id, &tree.Subscription{}); err == nil {
 		select {
 		case spares <- spare{c, cancel}:
 			return true
@@ -39,10 +39,10 @@ func (t *Transport) offerSpare(ctx context.Context, id string, spares chan<- spa
 }
 
 // subscribe opens a stream, on a spare if it is for a leader's log and one is ready.
-func (t *Transport) subscribe(ctx context.Context, parent string, subscription protocol.Subscription) (*connection, error) {
+func (t *Transport) subscribe(ctx context.Context, parent string, subscription tree.Subscription) (*connection, error) {
 	var spares chan spare
 	t.mutex.Lock()
-	if link := t.controlLinks[parent]; link != nil && subscription.Mode != protocol.ModeCommitted {
+	if link := t.controlLinks[parent]; link != nil && subscription.Mode != tree.ModeCommitted {
 		spares = link.spares
 	}
 	t.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 const (
@@ -16,10 +17,10 @@ const (
 	// bounds the log's memory.
 	maxUnsyncedSize  = 32 << 20
 	diskPollInterval = time.Millisecond
-	// activityInterval spaces the reports that a shipment is still arriving. They
+	// activityInterval spaces the reports that an append message is still arriving. They
 	// replace the heartbeats behind a large frame, so it is well below the election timeout.
 	activityInterval = 2 * time.Millisecond
-	// A shipment that took longer than minIdleTime to arrive was not queued behind the last one.
+	// An append message that took longer than minIdleTime to arrive was not queued behind the last one.
 	minIdleTime = 50 * time.Microsecond
 )
 
@@ -28,13 +29,13 @@ type stream struct {
 	parent string
 	meter  linkMeter
 	cancel context.CancelFunc
-	// connection is set before the first shipment, and so before the first acknowledgement.
+	// connection is set before the first append message, and so before the first acknowledgement.
 	connection *connection
 	isSyncing  atomic.Bool
 }
 
 // OpenStream implements protocol.Effects.
-func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
+func (t *Transport) OpenStream(id tree.StreamID, parent string, subscription tree.Subscription) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	s := &stream{parent: parent, cancel: cancel}
 	s.meter.startedAt, s.meter.isDistant = time.Now(), t.isDistant(parent)
@@ -55,7 +56,7 @@ func (t *Transport) OpenStream(id protocol.StreamID, parent string, subscription
 }
 
 // SendAck implements protocol.Effects.
-func (t *Transport) SendAck(id protocol.StreamID, ack protocol.Ack) {
+func (t *Transport) SendAck(id tree.StreamID, ack tree.Ack) {
 	t.mutex.Lock()
 	s := t.streams[id]
 	t.mutex.Unlock()
@@ -63,14 +64,14 @@ func (t *Transport) SendAck(id protocol.StreamID, ack protocol.Ack) {
 }
 
 // CloseStream implements protocol.Effects.
-func (t *Transport) CloseStream(id protocol.StreamID) {
+func (t *Transport) CloseStream(id tree.StreamID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.streams[id].cancel()
 	delete(t.streams, id)
 }
 
-func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID, s *stream, c *connection) error {
+func (t *Transport) receiveDeliveries(ctx context.Context, id tree.StreamID, s *stream, c *connection) error {
 	var reportedAt time.Time
 	reportActivity := func() {
 		if time.Since(reportedAt) >= activityInterval {
@@ -79,7 +80,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 		}
 	}
 	c.onRead = func(startedAt time.Time, size int) {
-		if s.meter.observeRead(c.socket, startedAt, size); s.meter.isInShipment {
+		if s.meter.observeRead(c.socket, startedAt, size); s.meter.isInAppend {
 			reportActivity()
 		}
 	}
@@ -93,13 +94,13 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 			t.options.Step(func(replica *protocol.Replica) { replica.HandleRefusal(id, *packet.Refusal) })
 			continue
 		}
-		reportedAt, s.meter.isInShipment = time.Now(), true
+		reportedAt, s.meter.isInAppend = time.Now(), true
 		isIdle := reportedAt.Sub(readStartedAt) >= minIdleTime
 		frames, err := c.readFrames(packet.FrameCount)
-		if s.meter.isInShipment = false; err != nil {
+		if s.meter.isInAppend = false; err != nil {
 			return err
 		}
-		// With a backlog this goroutine goes on reading, so that one sync covers many shipments.
+		// With a backlog this goroutine goes on reading, so that one sync covers many append messages.
 		// So it does in a chain, where a frame would otherwise wait for an fsync at each hop.
 		step := t.options.Step
 		if isIdle && !isChaining {
@@ -107,7 +108,7 @@ func (t *Transport) receiveDeliveries(ctx context.Context, id protocol.StreamID,
 		}
 		step(func(replica *protocol.Replica) {
 			s.meter.isQueued = replica.GetTransitTime(packet.State) > maxTransitTime
-			replica.HandleShipment(id, protocol.Shipment{FeedState: packet.State, Frames: frames})
+			replica.HandleAppend(id, tree.AppendMessage{ParentState: packet.State, Frames: frames})
 			s.isSyncing.Store(true)
 			isChaining = replica.IsChaining()
 		})

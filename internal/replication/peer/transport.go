@@ -28,6 +28,7 @@ import (
 	"example.com/cascade/internal/disk/wal"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // connectTimeout bounds a dial, and the wait for a new connection's hello. It only frees resources:
@@ -52,7 +53,7 @@ type Options struct {
 	// Step calls its argument with exclusive access to the replica.
 	// StepAndSync may also sync what that has appended, on the caller's goroutine.
 	Step, StepAndSync func(func(*protocol.Replica))
-	// CatchUpLimiter is the node's budget, in bytes, for feeds that are behind.
+	// CatchUpLimiter is the node's budget, in bytes, for downstreams that are behind.
 	CatchUpLimiter *rate.Limiter
 	Counters       *Counters
 	Logger         *slog.Logger
@@ -82,15 +83,15 @@ type Transport struct {
 	heartbeat        atomic.Pointer[heartbeat]
 	heartbeatChanged wakeup.Signal
 
-	mutex        sync.Mutex
-	peers        map[string]Peer
-	callers      []*caller
-	controlLinks map[string]*controlLink
-	streams      map[protocol.StreamID]*stream
-	feeds        map[protocol.FeedID]*feed
-	lastFeedID   protocol.FeedID
-	feedState    protocol.FeedState
-	dueSenders   []*feedSender
+	mutex            sync.Mutex
+	peers            map[string]Peer
+	callers          []*caller
+	controlLinks     map[string]*controlLink
+	streams          map[tree.StreamID]*stream
+	downstreams      map[tree.DownstreamID]*downstream
+	lastDownstreamID tree.DownstreamID
+	parentState      tree.ParentState
+	dueSenders       []*sender
 	// isBusy is set while frames follow each other within batchInterval, which idleTimer measures.
 	isBusy    bool
 	idleTimer *time.Timer
@@ -104,8 +105,8 @@ func New(ctx context.Context, options Options) *Transport {
 		catchUpReads:     semaphore.NewWeighted(maxCatchUpReads),
 		versionErrors:    rate.Sometimes{Interval: 10 * time.Second},
 		controlLinks:     map[string]*controlLink{},
-		streams:          map[protocol.StreamID]*stream{},
-		feeds:            map[protocol.FeedID]*feed{},
+		streams:          map[tree.StreamID]*stream{},
+		downstreams:      map[tree.DownstreamID]*downstream{},
 		heartbeatChanged: wakeup.New(),
 	}
 	t.idleTimer = time.AfterFunc(batchInterval, t.shipAfterIdle)
@@ -173,7 +174,7 @@ func (t *Transport) serveConnection(ctx context.Context, socket net.Conn) {
 	}
 	c.format = peerFormat{ctx, t, greeting.From, false}
 	if greeting.Subscription != nil {
-		t.serveFeed(ctx, cancel, c, *greeting.Subscription)
+		t.serveDownstream(ctx, cancel, c, *greeting.Subscription)
 	} else {
 		t.receiveMessages(c, greeting.From)
 	}
@@ -186,7 +187,7 @@ func (t *Transport) isDistant(id string) bool {
 }
 
 // connect opens a connection to the node id, which is closed when ctx ends.
-func (t *Transport) connect(ctx context.Context, id string, subscription *protocol.Subscription) (*connection, error) {
+func (t *Transport) connect(ctx context.Context, id string, subscription *tree.Subscription) (*connection, error) {
 	t.mutex.Lock()
 	peer, found := t.peers[id]
 	t.mutex.Unlock()

@@ -8,7 +8,7 @@ import (
 
 	"example.com/cascade/internal/base/wakeup"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // packetVersionShift is the offset, in a packet's size field, of the byte that
@@ -59,7 +59,7 @@ func (t *Transport) checkVersions(c *connection, greeting hello) error {
 		shard.CurrentBuild.CheckFormat("node="+t.options.NodeID, greeting.Version),
 	)
 	if err != nil && greeting.Subscription != nil {
-		refusal := protocol.Refusal{Reason: protocol.RefusalReason(err.Error())}
+		refusal := tree.Refusal{Reason: tree.RefusalReason(err.Error())}
 		_ = c.sendPacket(delivery{Refusal: &refusal}) // The connection ends either way.
 	}
 	return err

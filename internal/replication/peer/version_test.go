@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // memoryFormat is a Format whose disk fails with err, unless that is nil.
@@ -57,7 +58,7 @@ func TestRefusedChildLearnsBothVersions(t *testing.T) {
 		"supports format_version=5 but not format_version=6":                                              {Version: 6, Build: shard.Build{MaxFormatVersion: 6}},
 	} {
 		parent, child := newConnectionPair(t)
-		greeting.From, greeting.Subscription = "child", &protocol.Subscription{}
+		greeting.From, greeting.Subscription = "child", &tree.Subscription{}
 		result := make(chan error)
 		go func() {
 			err := transport.checkVersions(parent, greeting)

@@ -17,7 +17,7 @@ import (
 	"example.com/cascade/internal/base/network"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // A connection carries packets: a little-endian 24-bit size, the sender's format
@@ -26,7 +26,7 @@ import (
 //
 //   - a control connection carries protocol.Message packets. An empty message
 //     is a ping, which the receiver echoes;
-//   - a stream carries protocol.Ack packets up and delivery packets down. A
+//   - a stream carries tree.Ack packets up and delivery packets down. A
 //     delivery is followed by its frames, exactly as they are in the log.
 const (
 	// maxPacketSize leaves room for a GTID set of about 100,000 epochs.
@@ -52,15 +52,15 @@ type hello struct {
 	Version shard.FormatVersion
 	Build   shard.Build
 	// Subscription is nil on a control connection.
-	Subscription *protocol.Subscription
+	Subscription *tree.Subscription
 }
 
-// delivery is a shipment, or a refusal if Refusal is set.
+// delivery is an append message, or a refusal if Refusal is set.
 type delivery struct {
 	_          struct{} `cbor:",toarray"`
-	State      protocol.FeedState
+	State      tree.ParentState
 	FrameCount int
-	Refusal    *protocol.Refusal
+	Refusal    *tree.Refusal
 }
 
 // The options are constants, so neither call can fail.
@@ -126,8 +126,8 @@ func (c *connection) readPacket(packet any) error {
 func (c *connection) readFrames(count int) ([]frame.Frame, error) {
 	var frames []frame.Frame
 	for size := 0; len(frames) < count; {
-		if size > maxShipmentSize {
-			return nil, fmt.Errorf("shipment of frame_count=%d exceeds max_shipment_size=%d", count, maxShipmentSize)
+		if size > maxAppendSize {
+			return nil, fmt.Errorf("append message of frame_count=%d exceeds max_append_size=%d", count, maxAppendSize)
 		}
 		f, err := frame.Read(c.reader)
 		if err != nil {

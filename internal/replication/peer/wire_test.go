@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // fillValue makes every field that the wire carries non-zero.
@@ -48,7 +49,7 @@ func startSending(t *testing.T, send func(*connection) error) *connection {
 
 // The simulator passes messages as values, so it cannot notice a field that the encoding loses.
 func TestEveryPacketFieldSurvivesTheWire(t *testing.T) {
-	for _, expected := range []any{new(hello), new(delivery), new(protocol.Message), new(protocol.Ack)} {
+	for _, expected := range []any{new(hello), new(delivery), new(protocol.Message), new(tree.Ack)} {
 		fillValue(reflect.ValueOf(expected).Elem())
 		actual := reflect.New(reflect.TypeOf(expected).Elem()).Interface()
 		receiver := startSending(t, func(c *connection) error { return c.sendPacket(expected) })

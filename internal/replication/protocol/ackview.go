@@ -59,7 +59,7 @@ func (r *Replica) classifyFollowers() []ackset.Voter {
 	for index, f := range l.followers {
 		health[index] = ackset.FollowerHealth{
 			IsMember:   slices.ContainsFunc(r.membership.Current.AckSet, f.AnswersFor),
-			IsCaughtUp: r.isCaughtUp(f) && r.hasTailFeed(f.Member),
+			IsCaughtUp: r.isCaughtUp(f) && r.downstreams.HasVoterStream(f.Member),
 			IsAwaited:  f.synced < l.roundSample.last && r.log.Synced() >= l.roundSample.last,
 			Silence:    r.now - f.heardAt,
 			Stall:      r.now - f.syncedAt,

@@ -139,7 +139,7 @@ func (r *Replica) abandonCandidacy(reason string) {
 		r.elector.abandonedTakeOver = c.takeOver
 	}
 	r.elector.campaign, r.copy = nil, nil
-	r.upstream.closeStreams(func(s *stream) bool { return s.mode == ModeCopy })
+	r.upstream.CloseCopyStreams()
 	r.penalize(election.PenaltyFailed, penaltyDuration)
 	r.elector.detector.Expire()
 }

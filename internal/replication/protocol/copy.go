@@ -5,6 +5,7 @@ import (
 
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // logCopy is a winning candidate's adoption of the chosen log (E8). It exists
@@ -17,8 +18,8 @@ type logCopy struct {
 // startCopy discards what the chosen log lacks, or abandons the candidacy.
 func (r *Replica) startCopy(source string, chosen gtid.Checkpoint) {
 	r.copy = &logCopy{source, chosen}
-	r.upstream.closeAllStreams()
-	r.upstream.retryNow()
+	r.upstream.CloseAllStreams()
+	r.upstream.RetryNow()
 	if !r.discardSuffix(r.state.PromisedEpoch, chosen.History) {
 		r.abandonCandidacy(fmt.Sprintf("the chosen gtid_set=%s lacks committed sequence=%d", chosen.History, r.commit))
 	}
@@ -40,13 +41,13 @@ func (r *Replica) advanceCopy() bool {
 	switch last, chosen := r.log.Last(), r.copy.chosen.Position(); {
 	case r.truncation != nil:
 	case last == chosen:
-		r.upstream.closeAllStreams()
+		r.upstream.CloseAllStreams()
 		r.copy = nil
 		return true
 	case last.Sequence >= chosen.Sequence:
 		r.abandonCandidacy(fmt.Sprintf("the log ends at %s, the chosen one at %s", last, chosen))
 	default:
-		r.upstream.follow(r.now, source{parent: r.copy.source, mode: ModeCopy, epoch: r.state.PromisedEpoch})
+		r.upstream.Follow(r.now, tree.Source{Parent: r.copy.source, Mode: tree.ModeCopy, Epoch: r.state.PromisedEpoch})
 	}
 	return false
 }

@@ -6,20 +6,21 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // This file connects heartbeats and timeouts to the failure detector (E9).
 
 // getTimeout returns the silence after which this voter replaces its leader
-// or, as the leader, asks to be replaced. The leader states it in every shipment.
+// or, as the leader, asks to be replaced. The leader states it in every append message.
 func (r *Replica) getTimeout() time.Duration {
 	if r.leadership != nil {
 		return r.primary.timeout
 	}
 	// A long link delays and loses packets too often for a short timeout.
 	leader, _ := r.membership.Current.FindMember(r.leader.id)
-	if s := r.upstream.current; s != nil && s.heartbeat.Timeout > 0 && leader.Region == r.self.Region && r.isMember(r.options.ID) {
-		return s.heartbeat.Timeout
+	if state, _ := r.upstream.GetLeaderState(); state.Timeout > 0 && leader.Region == r.self.Region && r.isMember(r.options.ID) {
+		return state.Timeout
 	}
 	return r.getLongTimeout()
 }
@@ -82,12 +83,12 @@ func (r *Replica) tickDetector(elapsed time.Duration) {
 
 // handleHeartbeat ignores a heartbeat that the end of the leader's stream has overtaken.
 func (r *Replica) handleHeartbeat(heartbeat Heartbeat) {
-	if s := r.upstream.current; s != nil && s.mode == ModeTail && s.epoch == heartbeat.Epoch {
-		r.observeHeartbeat(s.heartbeat)
+	if state, isFollowing := r.upstream.GetLeaderState(); isFollowing && state.LeaderEpoch == heartbeat.Epoch {
+		r.observeHeartbeat(state)
 	}
 }
 
-func (r *Replica) observeHeartbeat(state FeedState) {
+func (r *Replica) observeHeartbeat(state tree.ParentState) {
 	if state.RequestsFailover {
 		r.observeLeaderLost()
 		return

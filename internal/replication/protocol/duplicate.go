@@ -1,5 +1,10 @@
 package protocol
 
+import (
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/replication/tree"
+)
+
 // This file keeps two processes with one node's ID from counting as one member (D3). Any process can
 // open streams and send messages, but control messages arrive only at the node's address.
 
@@ -22,20 +27,19 @@ func (r *Replica) advanceAddressProbe() {
 	}
 }
 
-// refuseDuplicate refuses the feed, and returns true, if another process with its child's ID is acknowledging to this
+// refuseDuplicate refuses the downstream, and returns true, if another process with its child's ID is acknowledging to this
 // leader. Both have had the address, so the leader asks which has it now. The refused one must confirm it again.
-func (r *Replica) refuseDuplicate(requested *feed) bool {
-	child := requested.Child
+func (r *Replica) refuseDuplicate(id tree.DownstreamID, child durability.Member) bool {
 	owner := r.addressOwners[child.ID]
 	delete(r.addressOwners, child.ID)
 	if r.leadership == nil || owner == child.Incarnation {
 		return false
 	}
 	f := r.leadership.followers.findNode(child.ID)
-	if f == nil || f.Member.Incarnation == child.Incarnation || !r.hasTailFeed(f.Member) || !r.isReachable(f) {
+	if f == nil || f.Member.Incarnation == child.Incarnation || !r.downstreams.HasVoterStream(f.Member) || !r.isReachable(f) {
 		return false
 	}
-	r.refuseFeed(requested, Refusal{Reason: RefusalDuplicate})
+	r.downstreams.Refuse(id, tree.RefusalDuplicate)
 	r.sendMarkQuery(child.ID)
 	return true
 }

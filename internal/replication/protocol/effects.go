@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/lineage"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // Log is the replication log as the protocol sees it. The caller syncs it in
@@ -67,22 +68,9 @@ type Effects interface {
 	// RaiseMarks merges marks into the stored ones, if the store is the one that they name (E11).
 	RaiseMarks(marks shard.StoredMarks)
 
-	// OpenStream connects to parent, whose HandleSubscription receives the
-	// subscription. The stream delivers, in order, to HandleShipment and
-	// HandleRefusal, and at last to HandleStreamClosed.
-	OpenStream(id StreamID, parent string, subscription Subscription)
-	SendAck(StreamID, Ack)
-	CloseStream(StreamID)
-
-	// StartFeed starts shipping the log to a child, as a Shipper decides. If
-	// the log does not contain after, it calls HandleFeedFailure instead.
-	// An urgent feed bypasses the catch-up budget (T5). It may ship at once: the last Publish shows the state that admitted it (T8).
-	StartFeed(id FeedID, mode Mode, after gtid.Position, isUrgent bool)
-	SendRefusal(FeedID, Refusal)
-	// CloseFeed closes the child's stream, after any refusal sent before.
-	CloseFeed(FeedID)
+	tree.Transport
 
 	// Publish reports the replica's state after each step.
-	Publish(shard.Progress, FeedState)
+	Publish(shard.Progress, tree.ParentState)
 	Report(shard.Event)
 }

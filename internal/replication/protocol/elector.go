@@ -8,6 +8,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // elector is the state with which a node detects the loss of a primary, votes and runs (E5 to E9, E14).
@@ -147,7 +148,7 @@ func (r *Replica) getPromisedLeader() string {
 	return r.elector.vote.candidate
 }
 
-func (r *Replica) annotate(progress shard.Progress, state FeedState) (shard.Progress, FeedState) {
+func (r *Replica) annotate(progress shard.Progress, state tree.ParentState) (shard.Progress, tree.ParentState) {
 	state.Marks = r.markStore.marks
 	if r.leadership != nil {
 		progress.NeedsControlFrame = r.needsControlFrame()

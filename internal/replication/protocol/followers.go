@@ -7,6 +7,7 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // follower is the leader's view of one incarnation of a voter.
@@ -27,7 +28,7 @@ type follower struct {
 }
 
 // recordAck takes an acknowledgement on a stream whose subscription listed predecessors.
-func (f *follower) recordAck(ack Ack, predecessors []string, now time.Duration) {
+func (f *follower) recordAck(ack tree.Ack, predecessors []string, now time.Duration) {
 	if ack.Synced > f.synced {
 		f.syncedAt = now
 	}

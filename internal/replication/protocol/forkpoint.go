@@ -1,6 +1,9 @@
 package protocol
 
-import "example.com/cascade/internal/model/gtid"
+import (
+	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/tree"
+)
 
 // forkSearch bounds the sequence after which a log must be truncated to follow
 // the leader of epoch (F6). The two GTID sets give it at once, unless either
@@ -16,7 +19,7 @@ type forkSearch struct {
 
 // recordConflict takes the leader's refusal of a log that ended at sequence
 // refused. own is the node's whole log, which is committed up to commit.
-func (f *forkSearch) recordConflict(leader string, refusal Refusal, refused gtid.Sequence, own gtid.Set, commit gtid.Sequence) {
+func (f *forkSearch) recordConflict(leader string, refusal tree.Refusal, refused gtid.Sequence, own gtid.Set, commit gtid.Sequence) {
 	if f.epoch != refusal.Epoch {
 		*f = forkSearch{leader: leader, epoch: refusal.Epoch, ForkRange: gtid.ForkRange{High: refused}}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/replication/tree"
 )
 
 func TestForkSearch(t *testing.T) {
@@ -29,7 +30,7 @@ func TestForkSearch(t *testing.T) {
 			t.Fatal(err)
 		}
 		var search forkSearch
-		refusal, stepCount := Refusal{Epoch: 48, History: history}, 0
+		refusal, stepCount := tree.Refusal{Epoch: 48, History: history}, 0
 		for search.recordConflict("leader", refusal, own.Last().Sequence, own, testCase.commit); search.IsOpen(); stepCount++ {
 			if middle := search.GetMiddle(); middle <= testCase.forkPoint {
 				search.RecordMatch(middle)

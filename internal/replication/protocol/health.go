@@ -115,7 +115,7 @@ func (r *Replica) hasQuorumAnswered(since time.Duration) bool {
 	isLate := r.primary.quorum.GetSilence() >= r.primary.timeout/2
 	return r.hasQuorum(func(f *follower) bool {
 		hasPong := r.elector.roundTrips.HasAnswered(f.Member.ID, since) || isLate && r.effects.HasUnreadMessage(f.Member.ID)
-		return f.heardAt >= since || hasPong && (r.hasTailFeed(f.Member) || r.elector.delays.IsInSlowWrite(f.Member.ID))
+		return f.heardAt >= since || hasPong && (r.downstreams.HasVoterStream(f.Member) || r.elector.delays.IsInSlowWrite(f.Member.ID))
 	})
 }
 
@@ -179,7 +179,7 @@ func (r *Replica) handlePong(from string, pong Pong) {
 func (r *Replica) measureDelays() {
 	e := &r.elector
 	e.delays.Expire(r.now)
-	if r.leadership != nil || r.upstream.isFollowingLeader() && !e.hasPreVoted || !r.isVoter() {
+	if r.leadership != nil || r.upstream.IsFollowingLeader() && !e.hasPreVoted || !r.isVoter() {
 		e.followedAt = r.now
 	} else if r.now-e.followedAt >= resendInterval && e.delayPing.tryAcquire(r.now, resendInterval) {
 		for _, id := range r.listVoters() {

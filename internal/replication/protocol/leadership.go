@@ -9,6 +9,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/ackset"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // leadership is the state of an epoch's leader, from its first frame until it is
@@ -34,7 +35,7 @@ type roundSample struct {
 	round     uint64
 	last      gtid.Sequence
 	startedAt time.Duration
-	clock     Instant
+	clock     tree.Instant
 }
 
 // Propose appends proposed, if this node is accepting writes in its epoch and the
@@ -74,25 +75,6 @@ func (r *Replica) RequestConfirmation(epoch gtid.Epoch) (round uint64, err error
 	return r.leadership.round, nil
 }
 
-// HandleAck takes a voter's acknowledgement.
-func (r *Replica) HandleAck(id FeedID, ack Ack) {
-	// ModeTail feeds are closed when the leadership ends.
-	feed := r.findFeed(id)
-	if feed != nil {
-		r.sampleClock(feed, ack.Clock)
-	}
-	if feed == nil || feed.Mode != ModeTail || !feed.isStarted {
-		return
-	}
-	if ack.Synced > r.log.Last().Sequence || ack.Round > r.leadership.round {
-		r.HandleFeedClosed(id) // No correct voter acknowledges what was never sent.
-		return
-	}
-	r.leadership.followers.find(feed.Child).recordAck(ack, feed.Predecessors, r.now)
-	r.setChained(feed, ack.Chained)
-	r.advance()
-}
-
 // isPrimary reports whether this node may execute requests. It
 // ships them right behind its first frame (E8).
 func (r *Replica) isPrimary() bool {
@@ -115,7 +97,7 @@ func (r *Replica) startEpoch(first durability.Membership) {
 }
 
 func (r *Replica) appendMembership(membership durability.Membership) {
-	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.wallTime}
+	header := frame.Header{Kind: frame.KindConfiguration, Epoch: r.state.PromisedEpoch, Count: 1, Time: r.lastTick.WallTime}
 	r.appendFrame(frame.Build(r.log.Last(), header, membership.Encode(r.options.Identity)))
 }
 
@@ -126,19 +108,19 @@ func (r *Replica) startLeading() {
 	// The notification of the commit may be delayed, but the sample precedes the commit itself.
 	r.confirmRoundSample(0)
 	r.hasFollowedPrimary = true
-	r.upstream.clearAncestors()
+	r.upstream.ClearAncestors()
 	l.round++
 	l.roundSample = r.takeRoundSample()
 	r.announceToAll()
 }
 
 func (r *Replica) reportPromotion(previous string, isSwitchover bool) {
-	event := shard.Event{Time: r.wallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch, PreviousPrimary: previous}
+	event := shard.Event{Time: r.lastTick.WallTime, Kind: shard.EventFailover, Epoch: r.leadership.epoch, PreviousPrimary: previous}
 	if isSwitchover {
 		event.Kind = shard.EventSwitchover
 	}
 	if r.primaryHeardAt != 0 {
-		event.Duration = r.readClock().subtract(r.primaryHeardAt)
+		event.Duration = r.readClock().Subtract(r.primaryHeardAt)
 	}
 	event.Detail = fmt.Sprintf("primary=%s previous=%s ack_set=%v", r.options.ID, previous, durability.ListIDs(r.membership.Current.AckSet))
 	r.effects.Report(event)
@@ -155,7 +137,7 @@ func (r *Replica) stepDown(reason string) {
 	r.report(shard.EventDeposed, r.leadership.epoch, "%s", reason)
 	r.primaryHeardAt = r.readClock()
 	r.leadership = nil
-	r.closeUncommittedFeeds()
+	r.downstreams.CloseUncommitted()
 }
 
 // getSynced returns how much of the log member holds durably. The leader too
@@ -196,8 +178,9 @@ func (r *Replica) takeRoundSample() roundSample {
 // confirmRoundSample records that the committed log holds the whole history as of the sample's start (T7).
 func (r *Replica) confirmRoundSample(stampIndex uint64) {
 	l := r.leadership
-	r.freshness.observe(historyEnd{commit: r.commit, at: l.roundSample.clock}, r.commit)
-	r.markCurrent(Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.convertToTime(l.roundSample.clock).UnixNano()})
+	stamp := tree.Stamp{Epoch: l.epoch, Index: stampIndex, UnixNano: r.lastTick.ConvertToTime(l.roundSample.clock).UnixNano()}
+	r.upstream.Freshness.Confirm(r.commit, l.roundSample.clock, stamp)
+	r.markCurrent()
 }
 
 func (r *Replica) tickLeadership() {
@@ -205,7 +188,7 @@ func (r *Replica) tickLeadership() {
 	if l.heartbeat.tryAcquire(r.now, roundInterval) {
 		l.round++
 		if l.isEpochCommitted && l.confirmedRound >= l.roundSample.round && r.commit >= l.roundSample.last {
-			r.confirmRoundSample(r.stamp.Index + 1)
+			r.confirmRoundSample(r.upstream.Freshness.GetStamp().Index + 1)
 			l.roundSample = r.takeRoundSample()
 		}
 	}

@@ -25,6 +25,6 @@ func (r *Replica) advanceLineage() {
 func (r *Replica) buildLineageView() lineage.View {
 	return lineage.View{
 		Now: r.now, Durable: &r.state, SelfID: r.options.ID, Peers: r.plan.Peers,
-		IsVoter: r.isVoter(), HasBeenCurrent: r.freshness.currentAt > r.startedAt,
+		IsVoter: r.isVoter(), HasBeenCurrent: r.upstream.Freshness.GetCurrentAt() > r.startedAt,
 	}
 }

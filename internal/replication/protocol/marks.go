@@ -10,7 +10,7 @@ import (
 
 // markStore holds what this node has recorded of all voters (E11).
 type markStore struct {
-	// marks is shared with feeds, and so replaced rather than modified.
+	// marks is shared with downstreams, and so replaced rather than modified.
 	marks *shard.Marks
 	// verifiedCommit stays true whatever another program does to the log, unlike the applied GTID after a start.
 	verifiedCommit gtid.GTID

@@ -56,8 +56,9 @@ func (r *Replica) adoptOrigin(origin shard.Origin) bool {
 // forgetVerification treats the log as a start does (D4). The recovery behind a new origin may have lost its committed frames.
 func (r *Replica) forgetVerification() {
 	r.stopServing()
-	r.closeFeeds(func(f *feed) bool { return f.isStarted })
-	r.isVerified, r.hasFollowedPrimary, r.freshness = false, false, freshness{}
+	r.downstreams.CloseStarted()
+	r.isVerified, r.hasFollowedPrimary = false, false
+	r.upstream.Freshness.Forget()
 	r.log.SetVerified(false)
 }
 

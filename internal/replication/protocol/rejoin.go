@@ -6,6 +6,7 @@ import (
 
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // leader is the newest candidate or primary that this node could follow.
@@ -34,9 +35,9 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
-	r.leader.announcedUntil = r.now + parentTimeout
-	if s := r.upstream.current; s == nil || s.mode != ModeTail || announcement.RequestsFailover {
-		r.observeHeartbeat(FeedState{RequestsFailover: announcement.RequestsFailover})
+	r.leader.announcedUntil = r.now + tree.ParentTimeout
+	if !r.upstream.IsFollowingLeader() || announcement.RequestsFailover {
+		r.observeHeartbeat(tree.ParentState{RequestsFailover: announcement.RequestsFailover})
 	}
 	// If the suffix cannot be discarded, the leader's refusal says what to do.
 	r.discardSuffix(announcement.Epoch, announcement.History)
@@ -47,7 +48,7 @@ func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 		r.leader = leader{id: id, epoch: epoch}
 		r.observeCandidate()
 		if r.isVoter() {
-			r.upstream.returnToPlan() // During a slow election the voter may have begun to search.
+			r.upstream.ReturnToPlan() // During a slow election the voter may have begun to search.
 		}
 	}
 }
@@ -68,8 +69,8 @@ func (r *Replica) discardAfter(epoch gtid.Epoch, common gtid.Sequence) bool {
 	if own.Last().Epoch >= epoch || common < r.commit {
 		return false
 	}
-	r.upstream.closeAllStreams()
-	r.closeUncommittedFeeds()
+	r.upstream.CloseAllStreams()
+	r.downstreams.CloseUncommitted()
 	r.truncation = &truncation{sequence: common}
 	r.state.SnapshotFrom = min(r.state.SnapshotFrom, common+1) // Otherwise the shorter log would pass for a loss (D2).
 	return true
@@ -90,47 +91,47 @@ func (r *Replica) advanceTruncation() {
 func (r *Replica) HandleTruncated() {
 	r.truncation, r.fork = nil, forkSearch{}
 	r.loadMembership()
-	r.upstream.retryNow()
+	r.upstream.RetryNow()
 	r.advance()
 }
 
 // handleConflict acts on a parent's finding that its history lacks the
 // subscribed log. Only a leader of the promised epoch or later can tell which
 // side is wrong (F6, T4).
-func (r *Replica) handleConflict(s *stream, refusal Refusal) {
+func (r *Replica) handleConflict(request tree.Request, refusal tree.Refusal) {
 	// Without a recovery, a later epoch has frames only once this leader is revoked, and so cannot be confirmed.
-	last := s.start.Epoch
+	last := request.Start.Epoch
 	isSameHistory := r.getOrigin().Epoch <= refusal.Epoch && last.Generation() == refusal.Epoch.Generation() && !last.IsForeignTo(refusal.Epoch)
 	if refusal.IsConfirmed && last > refusal.Epoch && isSameHistory {
-		r.declareErrant(s, refusal)
+		r.declareErrant(request, refusal)
 		return
 	}
 	if refusal.Epoch == 0 || refusal.Epoch < r.state.PromisedEpoch || refusal.Epoch.IsForeignTo(r.state.PromisedEpoch) {
-		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", s.parent, s.start)
-		r.upstream.recordConflict()
+		r.report(shard.EventDivergence, r.state.PromisedEpoch, "the log of parent=%s conflicts with %s", request.Parent, request.Start)
+		r.upstream.RecordConflict()
 		return
 	}
 	r.raisePromise(refusal.Epoch)
-	r.fork.recordConflict(s.parent, refusal, s.start.Sequence, r.log.History(), r.commit)
-	r.fork.isAdmittedAsVoter = s.mode != ModeCommitted
+	r.fork.recordConflict(request.Parent, refusal, request.Start.Sequence, r.log.History(), r.commit)
+	r.fork.isAdmittedAsVoter = request.Mode != tree.ModeCommitted
 	// Every leader of an origin has its source's log, and may need this node in order to be confirmed.
 	precedesOrigin := last.Generation() < r.getOrigin().Epoch.Generation() && refusal.Epoch >= r.getOrigin().Epoch
 	if !r.continueForkSearch() && (refusal.IsConfirmed || precedesOrigin) {
-		r.declareErrant(s, refusal)
+		r.declareErrant(request, refusal)
 	}
 }
 
-func (r *Replica) declareErrant(s *stream, refusal Refusal) {
+func (r *Replica) declareErrant(request tree.Request, refusal tree.Refusal) {
 	r.report(shard.EventErrant, refusal.Epoch, "the log ends at %s with gtid_set=%s, outside gtid_set=%s of primary=%s",
-		s.start, r.log.History(), refusal.History, s.parent)
+		request.Start, r.log.History(), refusal.History, request.Parent)
 	r.state.Errant, r.state.ErrantEpoch = true, refusal.Epoch
 	r.stopServing()
 }
 
-// handleForkMatch ends s, a step of the fork search in which the leader found no conflict.
-func (r *Replica) handleForkMatch(s *stream) {
-	r.upstream.closeStream(s)
-	r.fork.RecordMatch(s.testedSequence)
+// handleForkMatch ends stream id, a step of the fork search in which the leader found no conflict.
+func (r *Replica) handleForkMatch(id tree.StreamID, request tree.Request) {
+	r.upstream.Close(id)
+	r.fork.RecordMatch(request.TestedSequence)
 	r.continueForkSearch()
 	r.advance()
 }
@@ -157,11 +158,11 @@ func (r *Replica) advanceRebuild() {
 		r.report(shard.EventRebuild, r.state.PromisedEpoch, "no reachable node has the frame after gtid=%s", r.log.Last().GTID)
 	}
 	r.isRebuilding = true
-	r.effects.Rebuild(r.upstream.rankDonors(r.getTreeView()))
+	r.effects.Rebuild(r.upstream.RankDonors(r.buildUpstreamView()))
 }
 
-// stopServing stops streams and reads before a rebuild. advanceFeeds closes its feeds.
+// stopServing stops streams and reads before a rebuild. advanceDownstreams closes its downstreams.
 func (r *Replica) stopServing() {
-	r.upstream.closeAllStreams()
+	r.upstream.CloseAllStreams()
 	r.isReadable, r.isChosen = false, false
 }

@@ -22,6 +22,7 @@ import (
 	"example.com/cascade/internal/model/shardclock"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/lineage"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // Options configures a Replica.
@@ -70,12 +71,9 @@ type Replica struct {
 	// now counts the time that the process has been seen running, so that a
 	// pause of this node is not mistaken for the silence of another.
 	now time.Duration
-	// wallTime and tickClock are the two clocks at the last Tick.
-	wallTime  time.Time
-	tickClock Instant
-	startedAt Instant
-	// primaryClockOffset is about how far the primary's wall clock is ahead of this node's.
-	primaryClockOffset time.Duration
+	// lastTick holds the two clocks at the last Tick.
+	lastTick  tree.ClockReading
+	startedAt tree.Instant
 
 	// state takes effect at once for refusals. Nothing is promised to another
 	// node until savedState has caught up with it.
@@ -88,9 +86,7 @@ type Replica struct {
 	self   shard.Peer // this node's entry in plan
 
 	// commit is the end of the log's prefix that is known to be committed.
-	commit    gtid.Sequence
-	stamp     Stamp
-	freshness freshness
+	commit gtid.Sequence
 	// isVerified is true once the log has matched a published primary's
 	// history since this process started, or adopted its origin.
 	isVerified bool
@@ -132,12 +128,10 @@ type Replica struct {
 	copy       *logCopy    // non-nil while a candidate adopts the chosen log
 	leadership *leadership // non-nil from the epoch's first frame until deposed
 	// primaryHeardAt is the time of the last heartbeat of a primary.
-	primaryHeardAt Instant
+	primaryHeardAt tree.Instant
 
-	upstream upstream
-	feeds    []*feed
-	// clockSamples is shared with feeds, and so replaced rather than modified.
-	clockSamples []ClockSample
+	upstream    *tree.Upstream
+	downstreams *tree.Downstreams
 }
 
 // New returns a Replica that has yet to boot (D1). The log must be synced and
@@ -153,9 +147,14 @@ func New(options Options) *Replica {
 		commit:     options.GetApplied(),
 	}
 	r.addressOwners = map[string]string{}
-	r.upstream = upstream{dialer: r, random: options.Random}
+	treeOptions := tree.Options{
+		ID: options.ID, Log: options.Log, Transport: options.Effects, Random: options.Random, ReadClock: r.readClock,
+		GetIdentity:      func() (durability.Member, []string) { return r.getMember(), r.state.Election.ListPredecessors() },
+		IsRebuildBlocked: options.IsRebuildBlocked, MaxTailBacklog: options.MaxTailBacklog,
+	}
+	r.upstream, r.downstreams = tree.NewUpstream(treeOptions), tree.NewDownstreams(treeOptions)
 	r.startedAt = r.readClock()
-	r.tickClock = r.startedAt
+	r.lastTick.Instant = r.startedAt
 	return r
 }
 
@@ -163,7 +162,7 @@ func New(options Options) *Replica {
 // TickInterval.
 func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 	r.now += min(elapsed, maxTickStep)
-	r.wallTime, r.tickClock = wallTime, r.readClock()
+	r.lastTick = tree.ClockReading{Instant: r.readClock(), WallTime: wallTime}
 	if r.leadership != nil {
 		r.tickLeadership()
 	}
@@ -184,8 +183,10 @@ func (r *Replica) TickInterval() time.Duration {
 	return max(interval, timerResolution/4)
 }
 
+func (r *Replica) readClock() tree.Instant { return tree.ClockOrigin.Add(r.options.ReadClock()) }
+
 func (r *Replica) getTimeSinceTick() time.Duration {
-	return min(r.readClock().subtract(r.tickClock), maxTickStep)
+	return min(r.readClock().Subtract(r.lastTick.Instant), maxTickStep)
 }
 
 // getExactTime returns what now would be after a Tick.
@@ -241,14 +242,14 @@ func (r *Replica) advance() {
 		r.advanceUpstream()
 	}
 	r.advanceRebuild()
-	r.advanceFeeds()
+	r.advanceDownstreams()
 	r.advanceLineage()
 	if r.state != r.savedState && !r.isSaving {
 		r.isSaving = true
 		r.effects.SaveState(r.state)
 	}
 	r.publish()
-	r.startAdmittedFeeds()
+	r.downstreams.StartAdmitted()
 }
 
 func (r *Replica) dispatch(from string, message Message) {
@@ -340,8 +341,8 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}
-	r.upstream.closeStreams(func(s *stream) bool { return s.mode != ModeCommitted })
-	r.closeUncommittedFeeds()
+	r.upstream.CloseUncommittedStreams()
+	r.downstreams.CloseUncommitted()
 }
 
 // advanceCommit is the only writer of commit.
@@ -376,5 +377,5 @@ func (r *Replica) appendFrame(f frame.Frame) {
 }
 
 func (r *Replica) report(kind shard.EventKind, epoch gtid.Epoch, format string, arguments ...any) {
-	r.effects.Report(shard.Event{Time: r.wallTime, Kind: kind, Epoch: epoch, Detail: fmt.Sprintf(format, arguments...)})
+	r.effects.Report(shard.Event{Time: r.lastTick.WallTime, Kind: kind, Epoch: epoch, Detail: fmt.Sprintf(format, arguments...)})
 }

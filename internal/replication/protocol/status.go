@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/tree"
 )
 
 func (r *Replica) publish() {
@@ -22,11 +23,11 @@ func (r *Replica) publish() {
 		Readable:      r.servesReads(),
 		ReadableFrom:  r.readableFrom,
 		CanDonate:     r.isReadable || r.isChosen || r.isBestSurvivor(),
-		CurrentAt:     r.convertToTime(r.freshness.currentAt),
+		CurrentAt:     r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
-	state := FeedState{
-		Last: progress.Last, Commit: r.commit, Stamp: r.stamp, Ancestors: r.upstream.ancestors,
-		CurrentAt: r.freshness.currentAt, SentAt: r.tickClock, HasClock: true, ClockSamples: r.clockSamples,
+	state := tree.ParentState{
+		Last: progress.Last, Commit: r.commit, Stamp: r.upstream.Freshness.GetStamp(), Ancestors: r.upstream.GetAncestors(),
+		CurrentAt: r.upstream.Freshness.GetCurrentAt(), SentAt: r.lastTick.Instant, HasClock: true, ClockSamples: r.downstreams.GetClockSamples(),
 	}
 	if l := r.leadership; l != nil {
 		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover
@@ -47,15 +48,15 @@ func (r *Replica) GetStatus() shard.Status {
 		Role:               r.self.Role,
 		Durable:            r.savedState,
 		Inherited:          r.inherited,
-		Children:           []string{},
+		Children:           r.downstreams.ListChildren(),
 		Primary:            r.leader.id,
 		PrimaryEpoch:       r.leader.epoch,
 		History:            r.log.History(),
 		Commit:             r.commit,
-		PrimaryClockOffset: r.primaryClockOffset,
-		ReplicaStartedAt:   r.convertToTime(r.startedAt),
+		PrimaryClockOffset: r.upstream.Freshness.GetClockOffset(),
+		ReplicaStartedAt:   r.lastTick.ConvertToTime(r.startedAt),
 		LogBase:            r.log.Base(),
-		CurrentAt:          r.convertToTime(r.freshness.currentAt),
+		CurrentAt:          r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	if r.getOrigin() != nil && r.isVoter() {
 		status.Membership, status.ElectionTimeout = r.membership, r.getTimeout()
@@ -66,21 +67,17 @@ func (r *Replica) GetStatus() shard.Status {
 			status.Durable.Incarnation = ""
 		}
 	}
-	status.Parent, status.ParentError = r.upstream.getParent()
+	status.Parent, status.ParentError = r.upstream.GetParent()
 	status.State, status.Detail = r.describeState()
 	if r.isPrimary() {
 		status.Role, status.ParentError = shard.RolePrimary, ""
-	}
-	for _, f := range r.feeds {
-		if f.isStarted && !f.IsStandby && f.chained.Sequence == 0 {
-			status.Children = append(status.Children, f.Child.ID)
-		}
 	}
 	return status
 }
 
 func (r *Replica) describeState() (shard.State, string) {
-	switch current, failover := r.upstream.current, r.describeFailover(); {
+	isConnected, isBehind, plannedError := r.upstream.GetHealth(r.now)
+	switch failover := r.describeFailover(); {
 	case r.boot.phase != bootDone:
 		return shard.StateStarting, cmp.Or(r.boot.refusal, "waiting for the store and the shard record")
 	case r.state.Errant:
@@ -102,9 +99,9 @@ func (r *Replica) describeState() (shard.State, string) {
 		return shard.StateConnecting, unconfirmedAddressDetail
 	case failover != "":
 		return shard.StateConnecting, failover
-	case current == nil || current.isSilent(r.now):
-		return shard.StateConnecting, r.upstream.plannedError
-	case current.isBehind || !r.servesReads():
+	case !isConnected:
+		return shard.StateConnecting, plannedError
+	case isBehind || !r.servesReads():
 		return shard.StateCatchingUp, ""
 	}
 	return shard.StateStreaming, ""

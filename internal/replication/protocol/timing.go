@@ -62,24 +62,6 @@ const (
 
 	// blockedTimeout makes a primary or a candidate give up, whatever blocks it.
 	blockedTimeout = 4 * time.Second
-
-	// FeedHeartbeatInterval is the longest that a feed may stay silent.
-	FeedHeartbeatInterval = 200 * time.Millisecond
-	// parentTimeout is the silence after which a node seeks another parent.
-	parentTimeout = time.Second
-	// slowLinkTimeout is how long a candidate stream may wait for a reply when that delays no better parent.
-	slowLinkTimeout = 3 * time.Second
-	// stallTimeout is parentTimeout for a parent that sends only heartbeats. It
-	// outlasts a failover, so that one reconnects nothing (T2).
-	stallTimeout = 3 * time.Second
-	// regionSnapshotWait is how long a reader gives a node above it in its region to start fetching a snapshot, or to
-	// restart with it. maxRegionSnapshotWait bounds the whole wait, since that node may never finish.
-	regionSnapshotWait    = 10 * time.Second
-	maxRegionSnapshotWait = 6 * time.Hour
-	// reconnectInterval paces attempts to reach the planned parent without a
-	// working stream, and returnInterval with one.
-	reconnectInterval = 100 * time.Millisecond
-	returnInterval    = 500 * time.Millisecond
 )
 
 // pacer spaces the repetitions of an action. Its zero value is due at once.

@@ -8,7 +8,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // checker sees every node at once, and checks the safety promises at each step.
@@ -225,8 +225,8 @@ func (c *checker) checkApply(p *process, f frame.Frame) {
 	}
 }
 
-func (c *checker) checkShipment(p *process, mode protocol.Mode, frames []frame.Frame) {
-	if count := len(frames); count > 0 && mode == protocol.ModeCommitted && !c.isCommitted(frames[count-1].Position()) {
+func (c *checker) checkAppendMessage(p *process, mode tree.Mode, frames []frame.Frame) {
+	if count := len(frames); count > 0 && mode == tree.ModeCommitted && !c.isCommitted(frames[count-1].Position()) {
 		c.failf("C4", "node=%s ships uncommitted frame=%s down the tree", p.id, frames[count-1].Position())
 	}
 }

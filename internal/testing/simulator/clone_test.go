@@ -8,6 +8,7 @@ import (
 
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 func (n *node) showsUnconfirmedAddress() bool {
@@ -102,10 +103,10 @@ func TestAdmittedVoterForgetsRefusalAsDuplicate(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		voter := s.others[0]
 		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return to == voter && message.MarkQuery != nil }
-		for _, c := range s.primary.process.feeds {
+		for _, c := range s.primary.process.downstreams {
 			if c.child.node == voter {
 				voter.process.step(func() {
-					voter.process.replica.HandleRefusal(c.streamID, protocol.Refusal{Reason: protocol.RefusalDuplicate})
+					voter.process.replica.HandleRefusal(c.streamID, tree.Refusal{Reason: tree.RefusalDuplicate})
 				})
 			}
 		}

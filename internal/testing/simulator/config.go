@@ -37,7 +37,7 @@ type config struct {
 	skipsSharedEpochs bool
 
 	segmentSize, cacheSize, retentionSize int64
-	maxShipmentSize                       int
+	maxAppendSize                         int
 
 	// The longest fault-free durations.
 	requestInterval, syncLatency, zoneLatency, regionLatency time.Duration
@@ -55,7 +55,7 @@ func drawConfig(random *rand.Rand) config {
 		segmentSize:      drawElement[int64](random, 512, 1024, 2048),
 		cacheSize:        drawElement[int64](random, 256, 4096, 65536),
 		retentionSize:    drawElement[int64](random, 2048, 16384, 1<<20, 1<<20),
-		maxShipmentSize:  drawElement(random, 1, 256, 4096),
+		maxAppendSize:    drawElement(random, 1, 256, 4096),
 		requestInterval:  drawMilliseconds(random, 40, 100, 250),
 		syncLatency:      drawMilliseconds(random, 1, 1, 4, 10),
 		zoneLatency:      drawMilliseconds(random, 1, 1, 3),

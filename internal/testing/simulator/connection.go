@@ -8,10 +8,10 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/replication/peer"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
-// windowSize is the number of shipments in flight at which a feed blocks.
+// windowSize is the number of append messages in flight at which a downstream blocks.
 const windowSize = 8
 
 // maxFrameDuration is the longest that one frame occupies a slow link.
@@ -21,14 +21,14 @@ const maxFrameDuration = 400 * time.Millisecond
 type connection struct {
 	child, parent socket
 	subscriber    durability.Member
-	mode          protocol.Mode
+	mode          tree.Mode
 	epoch         gtid.Epoch
-	streamID      protocol.StreamID
-	feedID        protocol.FeedID
+	streamID      tree.StreamID
+	downstreamID  tree.DownstreamID
 
-	// cursor is not nil while the feed is started.
+	// cursor is not nil while the downstream is started.
 	cursor    *wal.Cursor
-	shipper   protocol.Shipper
+	shipper   tree.Shipper
 	shippedAt time.Duration
 }
 
@@ -101,7 +101,7 @@ func (s *socket) receivePacket() {
 }
 
 // OpenStream implements protocol.Effects.
-func (p *process) OpenStream(id protocol.StreamID, parent string, subscription protocol.Subscription) {
+func (p *process) OpenStream(id tree.StreamID, parent string, subscription tree.Subscription) {
 	p.tracef(p.id, "  open stream=%d parent=%s mode=%d epoch=%d after=%s", id, parent, subscription.Mode, subscription.Epoch, subscription.Log.Position())
 	p.openedStreamCount++
 	c := &connection{streamID: id, subscriber: subscription.Child, mode: subscription.Mode, epoch: subscription.Epoch}
@@ -110,110 +110,110 @@ func (p *process) OpenStream(id protocol.StreamID, parent string, subscription p
 		p.replica.HandleStreamClosed(id)
 	}}
 	c.parent = socket{node: p.findNode(parent), peer: &c.child, receive: c.parent.receivePacket, reportClosed: func() {
-		c.parent.process.replica.HandleFeedClosed(c.feedID)
+		c.parent.process.replica.HandleDownstreamClosed(c.downstreamID)
 	}}
 	p.streams = append(p.streams, c)
 	c.child.send(func() { c.parent.node.process.acceptConnection(c, subscription) })
 }
 
-func (p *process) acceptConnection(c *connection, subscription protocol.Subscription) {
-	if !c.child.node.knowsPeer(p.id) || !p.authorizesFeed(c) {
+func (p *process) acceptConnection(c *connection, subscription tree.Subscription) {
+	if !c.child.node.knowsPeer(p.id) || !p.authorizesSubscription(c) {
 		c.parent.close()
 		return
 	}
-	p.lastFeedID++
-	c.parent.process, c.feedID = p, p.lastFeedID
-	p.feeds = append(p.feeds, c)
-	p.replica.HandleSubscription(c.feedID, subscription)
+	p.lastDownstreamID++
+	c.parent.process, c.downstreamID = p, p.lastDownstreamID
+	p.downstreams = append(p.downstreams, c)
+	p.replica.HandleSubscription(c.downstreamID, subscription)
 }
 
-func (p *process) findStream(id protocol.StreamID) int {
+func (p *process) findStream(id tree.StreamID) int {
 	return slices.IndexFunc(p.streams, func(c *connection) bool { return c.streamID == id })
 }
 
-func (p *process) findFeed(id protocol.FeedID) int {
-	return slices.IndexFunc(p.feeds, func(c *connection) bool { return c.feedID == id })
+func (p *process) findDownstream(id tree.DownstreamID) int {
+	return slices.IndexFunc(p.downstreams, func(c *connection) bool { return c.downstreamID == id })
 }
 
 // SendAck implements protocol.Effects.
-func (p *process) SendAck(id protocol.StreamID, ack protocol.Ack) {
+func (p *process) SendAck(id tree.StreamID, ack tree.Ack) {
 	c := p.streams[p.findStream(id)]
 	c.child.send(func() {
 		parent := c.parent.process
-		if parent.replica.HandleAck(c.feedID, ack); c.cursor != nil && !c.parent.isClosed {
+		if parent.replica.HandleAck(c.downstreamID, ack); c.cursor != nil && !c.parent.isClosed {
 			p.checker.recordAck(parent, c.subscriber, ack.Synced)
 		}
 	})
 }
 
 // CloseStream implements protocol.Effects.
-func (p *process) CloseStream(id protocol.StreamID) {
+func (p *process) CloseStream(id tree.StreamID) {
 	index := p.findStream(id)
 	p.streams[index].child.close()
 	p.streams = slices.Delete(p.streams, index, index+1)
 }
 
-// StartFeed implements protocol.Effects.
-func (p *process) StartFeed(id protocol.FeedID, mode protocol.Mode, after gtid.Position, _ bool) {
-	c := p.feeds[p.findFeed(id)]
-	// A real feed runs on its own goroutine, and may ship the published state at once.
-	if state := p.feedState; mode == protocol.ModeTail && state.LeaderEpoch != c.epoch || after.Sequence > state.Last {
-		p.failf("T8", "node=%s starts a feed with mode=%d epoch=%d after=%s, but has published leader_epoch=%d last=%d", p.id, mode, c.epoch, after, state.LeaderEpoch, state.Last)
+// StartDownstream implements protocol.Effects.
+func (p *process) StartDownstream(id tree.DownstreamID, mode tree.Mode, after gtid.Position, _ bool) {
+	c := p.downstreams[p.findDownstream(id)]
+	// A real downstream runs on its own goroutine, and may ship the published state at once.
+	if state := p.parentState; mode == tree.ModeTail && state.LeaderEpoch != c.epoch || after.Sequence > state.Last {
+		p.failf("T8", "node=%s starts a downstream with mode=%d epoch=%d after=%s, but has published leader_epoch=%d last=%d", p.id, mode, c.epoch, after, state.LeaderEpoch, state.Last)
 	}
-	cursor, err := peer.OpenFeedCursor(p.log, after)
+	cursor, err := peer.OpenCursor(p.log, after)
 	if err != nil {
-		p.failFeed(c, err)
+		p.failDownstream(c, err)
 		return
 	}
-	if mode == protocol.ModeHeartbeat {
-		p.statistics["chained_feed"]++
+	if mode == tree.ModeHeartbeat {
+		p.statistics["chained_downstream"]++
 	}
-	c.cursor, c.shipper = cursor, protocol.Shipper{Feed: id, Mode: mode, Cursor: cursor}
+	c.cursor, c.shipper = cursor, tree.Shipper{Downstream: id, Mode: mode, Cursor: cursor}
 }
 
-func (p *process) failFeed(c *connection, err error) {
+func (p *process) failDownstream(c *connection, err error) {
 	c.cursor = nil
 	if reason, isRefusal := peer.FindRefusalReason(err); isRefusal {
-		p.schedule(0, func() { p.replica.HandleFeedFailure(c.feedID, reason) })
+		p.schedule(0, func() { p.replica.HandleDownstreamFailure(c.downstreamID, reason) })
 	} else {
 		p.schedule(0, c.parent.reportClosed)
 	}
 }
 
 // SendRefusal implements protocol.Effects.
-func (p *process) SendRefusal(id protocol.FeedID, refusal protocol.Refusal) {
-	c := p.feeds[p.findFeed(id)]
+func (p *process) SendRefusal(id tree.DownstreamID, refusal tree.Refusal) {
+	c := p.downstreams[p.findDownstream(id)]
 	c.parent.send(func() {
 		p.tracef(c.child.node.id, "  stream=%d refused by parent=%s: %+v", c.streamID, p.id, refusal)
 		c.child.process.replica.HandleRefusal(c.streamID, refusal)
 	})
 }
 
-// CloseFeed implements protocol.Effects.
-func (p *process) CloseFeed(id protocol.FeedID) {
-	index := p.findFeed(id)
-	p.feeds[index].parent.close()
-	p.feeds = slices.Delete(p.feeds, index, index+1)
+// CloseDownstream implements protocol.Effects.
+func (p *process) CloseDownstream(id tree.DownstreamID) {
+	index := p.findDownstream(id)
+	p.downstreams[index].parent.close()
+	p.downstreams = slices.Delete(p.downstreams, index, index+1)
 }
 
-// ship sends what the feed's Shipper has, as far as the window allows.
+// ship sends what the downstream's Shipper has, as far as the window allows.
 func (p *process) ship(c *connection) {
 	for c.cursor != nil && len(c.child.inbox) < windowSize {
-		shipment, isNeeded, err := c.shipper.Next(p.feedState, p.config.maxShipmentSize, p.now-c.shippedAt >= protocol.FeedHeartbeatInterval)
+		message, isNeeded, err := c.shipper.Next(p.parentState, p.config.maxAppendSize, p.now-c.shippedAt >= tree.HeartbeatInterval)
 		if err != nil {
-			p.failFeed(c, err)
+			p.failDownstream(c, err)
 		}
 		if !isNeeded {
 			return
 		}
-		p.sendShipment(c, shipment)
+		p.sendAppend(c, message)
 	}
 }
 
-func (p *process) sendShipment(c *connection, shipment protocol.Shipment) {
+func (p *process) sendAppend(c *connection, message tree.AppendMessage) {
 	c.shippedAt = p.now
-	p.checker.checkShipment(p, c.shipper.Mode, shipment.Frames)
-	c.parent.sendAfter(p.reserveLink(len(shipment.Frames)), func() { c.child.process.receiveShipment(c, shipment) })
+	p.checker.checkAppendMessage(p, c.shipper.Mode, message.Frames)
+	c.parent.sendAfter(p.reserveLink(len(message.Frames)), func() { c.child.process.receiveAppend(c, message) })
 }
 
 // reserveLink returns how long the node takes to transmit frameCount more frames.
@@ -225,10 +225,10 @@ func (n *node) reserveLink(frameCount int) time.Duration {
 	return n.linkIdleAt - n.now
 }
 
-func (p *process) receiveShipment(c *connection, shipment protocol.Shipment) {
-	if count := len(shipment.Frames); count > 0 && p.trace != nil {
-		p.tracef(p.id, "  from %s: stream=%d frames up to %s commit=%d", c.parent.node.id, c.streamID, shipment.Frames[count-1].Position(), shipment.Commit)
+func (p *process) receiveAppend(c *connection, message tree.AppendMessage) {
+	if count := len(message.Frames); count > 0 && p.trace != nil {
+		p.tracef(p.id, "  from %s: stream=%d frames up to %s commit=%d", c.parent.node.id, c.streamID, message.Frames[count-1].Position(), message.Commit)
 	}
-	p.lowestParentCommit = min(p.lowestParentCommit, shipment.Commit)
-	p.replica.HandleShipment(c.streamID, shipment)
+	p.lowestParentCommit = min(p.lowestParentCommit, message.Commit)
+	p.replica.HandleAppend(c.streamID, message)
 }

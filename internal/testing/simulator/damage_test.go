@@ -14,7 +14,7 @@ import (
 // damageLastFrame powers the node off, and then erases the last frame of its log.
 func (s *scenario) damageLastFrame(n *node) {
 	log := n.process.log
-	lastFrame := log.ListFramesAfter(s.checker.previous[log.Last()], s.config.maxShipmentSize)[0]
+	lastFrame := log.ListFramesAfter(s.checker.previous[log.Last()], s.config.maxAppendSize)[0]
 	n.powerOffIndefinitely()
 	n.hasDamagedLog, n.hasLostData = true, true
 	for _, segment := range n.disk.find(n.getLayout().LogPath()).entries {

@@ -149,8 +149,8 @@ func TestVotersThatAllAwaitSnapshotsElectPrimary(t *testing.T) {
 		s.waitUntilIdle(s.primary)
 		s.separate(s.others[0], s.others[1])
 		// A parent that cannot read its log answers as if it had purged it.
-		for _, c := range s.primary.process.feeds {
-			s.primary.process.failFeed(c, wal.ErrPurged)
+		for _, c := range s.primary.process.downstreams {
+			s.primary.process.failDownstream(c, wal.ErrPurged)
 		}
 		s.runFor(0)
 		s.primary.powerOffIndefinitely()

@@ -203,8 +203,8 @@ func (n *node) cutOff(duration time.Duration, isInside func(index int) bool) {
 
 // breakConnection resets one of n's connections. Each end learns of it at its own time.
 func (n *node) breakConnection(duration time.Duration) {
-	if p := n.process; p != nil && len(p.streams)+len(p.feeds) > 0 {
-		c := drawElement(n.random, slices.Concat(p.streams, p.feeds)...)
+	if p := n.process; p != nil && len(p.streams)+len(p.downstreams) > 0 {
+		c := drawElement(n.random, slices.Concat(p.streams, p.downstreams)...)
 		first := drawElement(n.random, &c.child, &c.parent)
 		first.reset()
 		n.schedule(duration/8, first.peer.reset)

@@ -18,7 +18,7 @@ func TestSlowPrimaryTransfersLeadership(t *testing.T) {
 		"storage":   func(n *node, duration time.Duration) { n.applyStalledUntil = n.now + duration },
 		"reads":     func(n *node, _ time.Duration) { n.service.ReadLatency = time.Second },
 		"frames": func(n *node, _ time.Duration) {
-			for _, c := range n.process.feeds {
+			for _, c := range n.process.downstreams {
 				c.shipper.Cursor = stalledCursor{}
 			}
 		},
@@ -77,7 +77,7 @@ func TestSlowPrimaryChoosesNoLaggingVoter(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		lagging := s.others[0]
 		s.preferHostOf(lagging)
-		s.stallFeedOf(lagging)
+		s.stallDownstreamOf(lagging)
 		s.primary.diskStalledUntil = forever
 		s.waitUntil("another voter leads", func() bool { return s.getPrimary() != s.primary })
 		s.expect(s.getPrimary() != lagging, "a current voter leads")

@@ -111,7 +111,7 @@ func TestVoterMovesBeforeFormatVersion3(t *testing.T) {
 		voter, parent := s.others[0], s.others[1]
 		s.expectWriteLatency(10*time.Millisecond, func() { voter.reparent(parent.id) })
 		s.expect(voter.isMember() && voter.getStatus().Parent == parent.id, "the voter has moved, and is a member")
-		s.expect(s.statistics["chained_feed"] == 0, "the primary still sends it every frame")
+		s.expect(s.statistics["chained_downstream"] == 0, "the primary still sends it every frame")
 		s.activateFormat()
 		s.chain(voter, parent)
 	}, useModerateLoad, useOnlyVoters, func(c *config) { c.rule, c.formatVersion = durability.All, shard.FormatVersion2 })

@@ -33,7 +33,7 @@ type node struct {
 	syncDelay time.Duration
 	// applyStalledUntil keeps storage from applying committed frames.
 	applyStalledUntil time.Duration
-	// Until slowLinkUntil the node's feeds share a link that is next idle at linkIdleAt.
+	// Until slowLinkUntil the node's downstreams share a link that is next idle at linkIdleAt.
 	slowLinkUntil, linkIdleAt time.Duration
 	slowProcessorUntil        time.Duration
 	clockOffset               time.Duration
@@ -120,7 +120,7 @@ func (n *node) kill() {
 		for _, c := range p.streams {
 			c.child.close()
 		}
-		for _, c := range p.feeds {
+		for _, c := range p.downstreams {
 			c.parent.close()
 		}
 		n.endProcess()

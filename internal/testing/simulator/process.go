@@ -14,6 +14,7 @@ import (
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 const (
@@ -31,16 +32,16 @@ type process struct {
 	log       *wal.Log
 	storage   storage
 	// replica is nil until the data directory is open.
-	replica   *protocol.Replica
-	progress  shard.Progress
-	feedState protocol.FeedState
+	replica     *protocol.Replica
+	progress    shard.Progress
+	parentState tree.ParentState
 
 	evidence lineage.Evidence
 
 	logWorker, stateWorker, maintenanceWorker *worker
 
-	streams, feeds                []*connection
-	lastFeedID                    protocol.FeedID
+	streams, downstreams          []*connection
+	lastDownstreamID              tree.DownstreamID
 	isWatchDue, isControlFrameDue bool
 	requests                      []request
 
@@ -55,7 +56,7 @@ type process struct {
 	answeredMarks shard.Marks
 	// expectedMarks are those of checker.recordAck.
 	expectedMarks shard.Marks
-	// lowestParentCommit is the lowest commit sequence in any shipment received.
+	// lowestParentCommit is the lowest commit sequence in any append message received.
 	lowestParentCommit gtid.Sequence
 }
 
@@ -114,7 +115,7 @@ func (p *process) step(action func()) {
 			_ = p.replica.ProposeControlFrame(p.progress.LeaderEpoch, p.progress.Last+1)
 		})
 	}
-	for _, c := range p.feeds {
+	for _, c := range p.downstreams {
 		p.ship(c)
 	}
 	if p.progress.IsVoter {
@@ -251,10 +252,10 @@ func (p *process) CompareLog(candidate string, query protocol.LogQuery) {
 }
 
 // Publish implements protocol.Effects.
-func (p *process) Publish(progress shard.Progress, state protocol.FeedState) {
+func (p *process) Publish(progress shard.Progress, state tree.ParentState) {
 	p.checker.checkProgress(p, &progress)
 	p.checker.checkCurrentAt(p, &state)
-	p.progress, p.feedState = progress, state
+	p.progress, p.parentState = progress, state
 	if len(p.requests) > 0 {
 		p.clients.releaseReplies(p)
 	}

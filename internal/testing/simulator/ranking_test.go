@@ -8,9 +8,9 @@ import (
 	"example.com/cascade/internal/replication/protocol"
 )
 
-// stallFeedOf keeps the primary's frames from voter, which still gets its heartbeats.
-func (s *scenario) stallFeedOf(voter *node) {
-	for _, c := range s.primary.process.feeds {
+// stallDownstreamOf keeps the primary's frames from voter, which still gets its heartbeats.
+func (s *scenario) stallDownstreamOf(voter *node) {
+	for _, c := range s.primary.process.downstreams {
 		if c.child.node == voter {
 			c.shipper.Cursor = stalledCursor{}
 		}
@@ -21,7 +21,7 @@ func TestFailoverPrefersRecentlyStalledVoterToUnfitOne(t *testing.T) {
 	for name, impair := range map[string]func(*scenario, *node){
 		"full_disk": func(_ *scenario, voter *node) { voter.service.IsUnusable = true },
 		"far_behind": func(s *scenario, voter *node) {
-			s.stallFeedOf(voter)
+			s.stallDownstreamOf(voter)
 			s.extendLog(s.primary, 2000)
 		},
 	} {
@@ -47,7 +47,7 @@ func TestFailoverPrefersRecentlyStalledVoterToUnfitOne(t *testing.T) {
 func TestLaggingVoterLeadsOnceCurrentOneHasFailed(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		for _, voter := range s.others[1:] {
-			s.stallFeedOf(voter)
+			s.stallDownstreamOf(voter)
 		}
 		s.others[0].diskStalledUntil = forever
 		s.extendLog(s.primary, 2000)

@@ -32,7 +32,7 @@ type scenario struct {
 func newScenarioConfig() config {
 	return config{
 		voterCount: 5, relayCount: 2, readerCount: 2, rule: durability.Majority, minAckSetSize: 2, formatVersion: shard.MaxFormatVersion,
-		segmentSize: 2048, cacheSize: 4096, retentionSize: 1 << 20, maxShipmentSize: 4096, recentEpochCount: gtid.RecentEpochCount,
+		segmentSize: 2048, cacheSize: 4096, retentionSize: 1 << 20, maxAppendSize: 4096, recentEpochCount: gtid.RecentEpochCount,
 		requestInterval: 20 * time.Millisecond, syncLatency: time.Millisecond,
 		zoneLatency: time.Millisecond, regionLatency: 20 * time.Millisecond,
 	}

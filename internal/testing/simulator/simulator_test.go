@@ -97,7 +97,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Statistics, error)) Sta
 func requireCoverage(t *testing.T, totals Statistics) {
 	names := []string{
 		"confirmed_read", "uncertain_write", "damaged_log", "final_discard", "store_recovery", "store_rebuild", "reparenting_run", "resumed_with_dead_nodes",
-		"tolerated_losses", "unblocking_failover", "chained_feed", "fork_search_step", "origin", "refused_disk", string(shard.EventInherited),
+		"tolerated_losses", "unblocking_failover", "chained_downstream", "fork_search_step", "origin", "refused_disk", string(shard.EventInherited),
 		string(shard.EventSwitchover), string(shard.EventAckSetChanged), string(shard.EventErrant), string(shard.EventRebuild),
 	}
 	for _, f := range faults {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // convertToClock gives each node's monotonic clock another origin, and a rate within 0.04% of the true one.
@@ -20,8 +20,8 @@ func (b *branch) recordCommitTimes(now time.Duration) {
 }
 
 // checkCurrentAt checks that a node lacks no frame that was committed before it claims to have been current (T7).
-func (c *checker) checkCurrentAt(p *process, state *protocol.FeedState) {
-	next, claimedAt := int(state.Commit)+1, time.Duration(state.CurrentAt-protocol.ClockOrigin)
+func (c *checker) checkCurrentAt(p *process, state *tree.ParentState) {
+	next, claimedAt := int(state.Commit)+1, time.Duration(state.CurrentAt-tree.ClockOrigin)
 	getExcess := func(b *branch) time.Duration {
 		if next >= len(b.commitTimes) {
 			return 0

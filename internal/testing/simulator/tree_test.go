@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 func TestFailoverReconnectsNoSurvivingStream(t *testing.T) {
@@ -138,7 +139,7 @@ func TestDeposedPrimaryDeclaresNobodyErrant(t *testing.T) {
 		s.waitUntil("the reader has the new epoch", func() bool { return reader.process.log.Last().Epoch > s.epoch })
 		reader.reparent(s.primary.id)
 		s.runFor(2 * time.Second)
-		s.expect(reader.getStatus().ParentError == string(protocol.RefusalConflict), "the deposed primary refuses the reader")
+		s.expect(reader.getStatus().ParentError == string(tree.RefusalConflict), "the deposed primary refuses the reader")
 		s.expectRecovery()
 	})
 }
@@ -252,7 +253,7 @@ func TestReaderCannotUseUpEpochs(t *testing.T) {
 
 // slowCursor gives one frame at each interval.
 type slowCursor struct {
-	protocol.Cursor
+	tree.Cursor
 	simulation      *simulation
 	interval, dueAt time.Duration
 }
@@ -269,7 +270,7 @@ func TestRelayLeavesSlowParent(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		relay := s.findNode("relay1")
 		slowParent := s.findNode(relay.getStatus().Parent)
-		for _, c := range slowParent.process.feeds {
+		for _, c := range slowParent.process.downstreams {
 			if c.child.node == relay {
 				c.shipper.Cursor = &slowCursor{Cursor: c.shipper.Cursor, simulation: s.simulation, interval: 200 * time.Millisecond}
 			}

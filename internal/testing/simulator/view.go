@@ -6,7 +6,7 @@ import (
 	"example.com/cascade/internal/control/metadata"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/topology"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/replication/tree"
 )
 
 // This file models what package node does with its view of the shard. Without a controller, every node knows and trusts every other.
@@ -26,8 +26,8 @@ func (p *process) authorizesPeer(id string, mustVote bool) bool {
 		metadata.MayVote(topology.NodeSpec{ID: id, Role: p.savedPlan.Peers[index].Role}, p.savedRecord) || slices.Contains(p.replica.ListMemberIDs(), id))
 }
 
-func (p *process) authorizesFeed(c *connection) bool {
-	return p.authorizesPeer(c.subscriber.ID, c.mode != protocol.ModeCommitted)
+func (p *process) authorizesSubscription(c *connection) bool {
+	return p.authorizesPeer(c.subscriber.ID, c.mode != tree.ModeCommitted)
 }
 
 func (n *node) hasStoreAccess() bool {
@@ -42,8 +42,8 @@ func (p *process) acceptsView() bool {
 }
 
 func (p *process) applyView() {
-	for _, c := range p.feeds {
-		if !p.authorizesFeed(c) {
+	for _, c := range p.downstreams {
+		if !p.authorizesSubscription(c) {
 			p.schedule(0, c.parent.reportClosed)
 		}
 	}

@@ -1,4 +1,4 @@
-package protocol
+package tree
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ import (
 // StreamID names a stream at its child.
 type StreamID uint64
 
-// FeedID names a stream at its parent.
-type FeedID uint64
+// DownstreamID names a stream at its parent.
+type DownstreamID uint64
 
 // Mode says which frames a stream carries.
 type Mode uint8
@@ -30,7 +30,7 @@ const (
 	ModeCopy
 	// ModeChained carries a leader's log from a voter that follows it to a moved voter (T1).
 	ModeChained
-	// ModeHeartbeat is what a ModeTail feed sends while Ack.Chained is set: each new FeedState.Last, in place of frames.
+	// ModeHeartbeat is what a ModeTail downstream sends while Ack.Chained is set: each new ParentState.Last, in place of frames.
 	ModeHeartbeat
 )
 
@@ -64,8 +64,8 @@ func (s Stamp) isAfter(other Stamp) bool {
 	return cmp.Or(cmp.Compare(s.Epoch, other.Epoch), cmp.Compare(s.Index, other.Index)) > 0
 }
 
-// FeedState is what a parent tells its children in every shipment.
-type FeedState struct {
+// ParentState is what a parent tells its children in every append message.
+type ParentState struct {
 	// LeaderEpoch is the epoch that the parent leads or is establishing, or 0.
 	LeaderEpoch gtid.Epoch `cbor:"1,keyasint,omitempty"`
 	// Round is the leader's latest confirmation round (C5).
@@ -81,7 +81,7 @@ type FeedState struct {
 	// CurrentAt is when the log up to Commit held the whole committed history
 	// (T7). A Shipper translates it from the parent's clock to its child's.
 	CurrentAt Instant `cbor:"7,keyasint,omitempty"`
-	// SentAt is shortly before the shipment left. It is translated too.
+	// SentAt is shortly before the append message left. It is translated too.
 	SentAt Instant `cbor:"20,keyasint,omitempty"`
 	// HasClock is always true. Without it, a build of format version 2 ignores CurrentAt.
 	HasClock     bool          `cbor:"8,keyasint,omitempty"`
@@ -92,10 +92,10 @@ type FeedState struct {
 	Marks *shard.Marks `cbor:"18,keyasint,omitempty"`
 }
 
-// Shipment carries zero or more consecutive frames to a child. The first one
+// AppendMessage carries zero or more consecutive frames to a child. The first one
 // of a stream shows that the parent's log contains the child's.
-type Shipment struct {
-	FeedState
+type AppendMessage struct {
+	ParentState
 	Frames []frame.Frame `cbor:"-"`
 }
 
@@ -130,7 +130,7 @@ const (
 	RefusalDuplicate   RefusalReason = "another process runs with this node's id; stop one of them"
 )
 
-// Refusal answers a subscription in place of shipments.
+// Refusal answers a subscription in place of append messages.
 type Refusal struct {
 	Reason RefusalReason
 	// Epoch and History are set with RefusalConflict by a leader.

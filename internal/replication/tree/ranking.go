@@ -1,33 +1,12 @@
-package protocol
+package tree
 
 import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"example.com/cascade/internal/model/shard"
 )
-
-// treeView is all that parent selection knows about the shard.
-type treeView struct {
-	self  shard.Peer
-	peers []shard.Peer // every node of the shard, sorted by ID
-	// primary is the newest primary known, if any. hasHistory is true once there has been one.
-	primary    string
-	hasHistory bool
-	// planned is where the node should stream from. Its parent is empty if there is no such node now (T1).
-	planned source
-	isVoter bool
-	// isVerified is true if the log has matched a primary's history since the process started.
-	isVerified bool
-	// staleness is the age of the committed log (T7).
-	staleness time.Duration
-	// canChain is true if every node supports ModeChained.
-	canChain bool
-	// linkAllowance is what a timeout adds for the measured round trips to the voters (E16).
-	linkAllowance time.Duration
-}
 
 // The ranks of a substitute for the planned parent. Lower is better.
 const (
@@ -45,7 +24,7 @@ const (
 //
 // A reader tries the readers of its region that precede it by ID before it leaves
 // the region. Without relays, only the first live one then uses the long link.
-func (t treeView) rankParents(random *rand.Rand) []string {
+func (t UpstreamView) rankParents(random *rand.Rand) []string {
 	getRank := t.getParentRank
 	return t.rankPeers(random, func(a, b shard.Peer) int {
 		if getRank(a) == rankPrecedingReader && getRank(b) == rankPrecedingReader {
@@ -55,10 +34,10 @@ func (t treeView) rankParents(random *rand.Rand) []string {
 	})
 }
 
-func (t treeView) getParentRank(peer shard.Peer) int {
-	isNearby, isReader := peer.Region == t.self.Region, t.self.Role == shard.RoleReader
+func (t UpstreamView) getParentRank(peer shard.Peer) int {
+	isNearby, isReader := peer.Region == t.Self.Region, t.Self.Role == shard.RoleReader
 	switch {
-	case peer.ID == t.primary:
+	case peer.ID == t.Primary:
 		return rankPrimary
 	case peer.Role == shard.RoleVoter && isNearby:
 		return rankNearbyVoter
@@ -68,32 +47,32 @@ func (t treeView) getParentRank(peer shard.Peer) int {
 		return rankDistantNode
 	case isReader && peer.Role == shard.RoleRelay:
 		return rankNearbyRelay
-	case isReader && peer.ID < t.self.ID:
+	case isReader && peer.ID < t.Self.ID:
 		return rankPrecedingReader
 	}
 	return rankNearbyNode
 }
 
 // isPlannedDescendant reports whether the plan has peer stream through this node.
-func (t treeView) isPlannedDescendant(peer shard.Peer) bool {
-	for range t.peers {
-		index := slices.IndexFunc(t.peers, func(other shard.Peer) bool { return other.ID == peer.Parent })
-		if index < 0 || peer.Parent == t.self.ID {
+func (t UpstreamView) isPlannedDescendant(peer shard.Peer) bool {
+	for range t.Peers {
+		index := slices.IndexFunc(t.Peers, func(other shard.Peer) bool { return other.ID == peer.Parent })
+		if index < 0 || peer.Parent == t.Self.ID {
 			return index >= 0
 		}
-		peer = t.peers[index]
+		peer = t.Peers[index]
 	}
 	return false
 }
 
 // rankDonors orders the other nodes as sources of a snapshot: nearby first,
 // sparing the voters, and the primary last (T6).
-func (t treeView) rankDonors(random *rand.Rand) []string {
+func (t UpstreamView) rankDonors(random *rand.Rand) []string {
 	getRank := func(peer shard.Peer) int {
 		switch {
-		case peer.ID == t.primary:
+		case peer.ID == t.Primary:
 			return 3
-		case peer.Region != t.self.Region:
+		case peer.Region != t.Self.Region:
 			return 2
 		case peer.Role == shard.RoleVoter:
 			return 1
@@ -105,8 +84,8 @@ func (t treeView) rankDonors(random *rand.Rand) []string {
 
 // rankPeers sorts the other nodes, undrained ones first. Ties are broken at
 // random, so that the children of a dead parent spread out.
-func (t treeView) rankPeers(random *rand.Rand, compare func(a, b shard.Peer) int) []string {
-	peers := slices.DeleteFunc(slices.Clone(t.peers), func(peer shard.Peer) bool { return peer.ID == t.self.ID })
+func (t UpstreamView) rankPeers(random *rand.Rand, compare func(a, b shard.Peer) int) []string {
+	peers := slices.DeleteFunc(slices.Clone(t.Peers), func(peer shard.Peer) bool { return peer.ID == t.Self.ID })
 	random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	slices.SortStableFunc(peers, func(a, b shard.Peer) int { return cmp.Or(compareBools(a.Drained, b.Drained), compare(a, b)) })
 	ids := make([]string, len(peers))

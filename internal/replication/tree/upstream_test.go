@@ -1,4 +1,4 @@
-package protocol
+package tree
 
 import (
 	"maps"
@@ -8,17 +8,19 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 )
 
-// upstreamScript drives an upstream, and stands in for its Replica and its parents.
+// upstreamScript drives an Upstream, and stands in for its Replica and its parents.
 type upstreamScript struct {
-	t        *testing.T
-	upstream upstream
-	tree     treeView
+	t *testing.T
+	Transport
+	Log
+	upstream *Upstream
+	view     UpstreamView
 	now      time.Duration
-	stamp    Stamp
 	// parents holds the parent of each open stream.
 	parents       map[StreamID]string
 	needsSnapshot bool
@@ -36,25 +38,32 @@ func newUpstreamScript(t *testing.T, id, plannedParent string) *upstreamScript {
 		{ID: "voter2", Role: shard.RoleVoter, Region: "home"},
 	}
 	self := peers[slices.IndexFunc(peers, func(peer shard.Peer) bool { return peer.ID == id })]
-	s := &upstreamScript{t: t, parents: map[StreamID]string{}, stamp: Stamp{Epoch: 1}, tree: treeView{
-		self: self, peers: peers, primary: "voter1", hasHistory: true, planned: source{parent: plannedParent},
-		isVoter: self.Role == shard.RoleVoter, isVerified: true,
+	s := &upstreamScript{t: t, parents: map[StreamID]string{}, view: UpstreamView{
+		Self: self, Peers: peers, Primary: "voter1", HasHistory: true, Planned: Source{Parent: plannedParent},
+		IsVoter: self.Role == shard.RoleVoter, IsVerified: true,
 	}}
-	s.upstream = upstream{dialer: s, random: rand.New(rand.NewPCG(1, 2))}
+	s.upstream = NewUpstream(Options{
+		Log: s, Transport: s, Random: rand.New(rand.NewPCG(1, 2)), ReadClock: func() Instant { return ClockOrigin },
+		GetIdentity: func() (durability.Member, []string) { return durability.Member{ID: id}, nil },
+	})
+	s.upstream.Freshness.stamp = Stamp{Epoch: 1}
 	s.wait(0)
 	return s
 }
 
-func (s *upstreamScript) dialStream(id StreamID, from source) (gtid.Position, Stamp) {
-	s.parents[id] = from.parent
-	return gtid.Position{}, s.stamp
+func (s *upstreamScript) OpenStream(id StreamID, parent string, _ Subscription) {
+	s.parents[id] = parent
 }
 
-func (s *upstreamScript) closeStream(id StreamID) { delete(s.parents, id) }
+func (*upstreamScript) History() gtid.Set { return gtid.Set{} }
+
+func (*upstreamScript) Last() gtid.Position { return gtid.Position{} }
+
+func (s *upstreamScript) CloseStream(id StreamID) { delete(s.parents, id) }
 
 func (s *upstreamScript) wait(duration time.Duration) {
 	s.now += duration
-	s.needsSnapshot = s.upstream.advance(s.now, s.tree)
+	s.needsSnapshot = s.upstream.Advance(s.now, s.view)
 }
 
 func (s *upstreamScript) findStream(parent string) *stream {
@@ -68,16 +77,16 @@ func (s *upstreamScript) findStream(parent string) *stream {
 	return nil
 }
 
-// deliver passes a shipment from parent, which is current or as stale as the node.
+// deliver passes an append message from parent, which is current or as stale as the node.
 func (s *upstreamScript) deliver(parent string, isCurrent bool) {
 	s.t.Helper()
 	stream := s.findStream(parent)
 	if isCurrent {
-		s.stamp.Index++
+		s.upstream.Freshness.stamp.Index++
 		stream.progressAt = s.now
 		stream.received.Sequence++
 	}
-	stream.isAccepted, stream.heardAt, stream.stamp = true, s.now, s.stamp
+	stream.isAccepted, stream.heardAt, stream.stamp = true, s.now, s.upstream.Freshness.stamp
 	s.upstream.considerCandidateStream(s.now, stream, isCurrent)
 	s.wait(0)
 }
@@ -100,9 +109,9 @@ func (s *upstreamScript) expectStreams(expected ...string) {
 func TestReparentKeepsOldStreamUntilNewOneDelivers(t *testing.T) {
 	s := newUpstreamScript(t, "reader1", "relay1")
 	s.deliver("relay1", true)
-	s.tree.planned = source{parent: "reader2"}
+	s.view.Planned = Source{Parent: "reader2"}
 	for range 10 {
-		s.wait(parentTimeout / 2)
+		s.wait(ParentTimeout / 2)
 		s.deliver("relay1", true)
 		s.refuse(RefusalBehind, "reader2")
 		s.expectStreams("reader2", "relay1")
@@ -115,7 +124,7 @@ func TestReparentNeedsNoNewStampFromRecentParent(t *testing.T) {
 	for _, isRecent := range []bool{false, true} {
 		s := newUpstreamScript(t, "reader1", "relay1")
 		s.deliver("relay1", true)
-		s.tree.planned = source{parent: "reader2"}
+		s.view.Planned = Source{Parent: "reader2"}
 		s.wait(0)
 		if isMoved := s.upstream.considerCandidateStream(s.now, s.findStream("reader2"), isRecent); isMoved != isRecent {
 			t.Errorf("is_moved=%t with is_recent=%t", isMoved, isRecent)
@@ -132,7 +141,7 @@ func TestReparentKeepsOldStreamWhileNewOneCatchesUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newUpstreamScript(t, "relay1", "voter1")
 			s.deliver("voter1", true)
-			s.tree.planned = source{parent: "voter2"}
+			s.view.Planned = Source{Parent: "voter2"}
 			s.wait(0)
 			old, candidate := s.findStream("voter1"), s.findStream("voter2")
 			old.received.Sequence, candidate.isBehind = 100, true
@@ -166,20 +175,20 @@ func TestStalledParentIsKeptUnlessAnotherIsMoreCurrent(t *testing.T) {
 	s.deliver("reader2", true)
 	for s.now < stallTimeout {
 		s.expectStreams("reader2")
-		s.wait(FeedHeartbeatInterval)
+		s.wait(HeartbeatInterval)
 		s.deliver("reader2", false)
 	}
 	for _, expected := range []string{"reader2", "relay1"} {
-		if s.deliver("relay1", expected == "relay1"); s.upstream.current.parent != expected {
-			t.Errorf("parent=%s, expected %s", s.upstream.current.parent, expected)
+		if s.deliver("relay1", expected == "relay1"); s.upstream.current.Parent != expected {
+			t.Errorf("parent=%s, expected %s", s.upstream.current.Parent, expected)
 		}
 	}
 }
 
 func TestConflictSendsSearchToPrimary(t *testing.T) {
 	s := newUpstreamScript(t, "reader1", "relay1")
-	s.tree.primary = "voter2"
-	s.upstream.recordConflict()
+	s.view.Primary = "voter2"
+	s.upstream.RecordConflict()
 	s.refuse(RefusalConflict, "relay1")
 	s.expectStreams("voter2")
 }
@@ -200,8 +209,8 @@ func TestPurgedFrameIsSoughtEverywhereAtOnce(t *testing.T) {
 	t.Run("the others are unreachable", func(t *testing.T) {
 		s := start(t)
 		s.refuse(RefusalPurged, "voter1")
-		s.wait(parentTimeout)
-		if donors := s.upstream.rankDonors(s.tree); !s.needsSnapshot || donors[0] != "voter1" {
+		s.wait(ParentTimeout)
+		if donors := s.upstream.RankDonors(s.view); !s.needsSnapshot || donors[0] != "voter1" {
 			t.Errorf("needs_snapshot=%t with donors=%v; expected a snapshot from voter1", s.needsSnapshot, donors)
 		}
 	})
@@ -220,7 +229,7 @@ func TestParentWithoutThePurgedFrameDoesNotEndTheSearch(t *testing.T) {
 	s := newUpstreamScript(t, "voter2", "voter1")
 	s.refuse(RefusalPurged, "voter1")
 	s.deliver("relay1", false)
-	if s.wait(parentTimeout); !s.needsSnapshot {
+	if s.wait(ParentTimeout); !s.needsSnapshot {
 		t.Errorf("streams=%v, expected a snapshot", s.parents)
 	}
 }
@@ -228,7 +237,7 @@ func TestParentWithoutThePurgedFrameDoesNotEndTheSearch(t *testing.T) {
 func TestDistantNodeGetsTimeToDeliverPurgedFrame(t *testing.T) {
 	s := newUpstreamScript(t, "relay1", "voter2")
 	s.refuse(RefusalPurged, "voter2")
-	s.wait(2 * parentTimeout)
+	s.wait(2 * ParentTimeout)
 	s.deliver("voter1", true)
 	s.expectStreams("voter1", "voter2")
 }
@@ -255,7 +264,7 @@ func TestReaderWaitsForSnapshotOfItsRelay(t *testing.T) {
 		t.Fatalf("the reader takes a snapshot at time=%v, while its relay fetches one", s.now)
 	}
 	answerFor(2*time.Second, RefusalPurged)
-	if donors := s.upstream.rankDonors(s.tree); !s.needsSnapshot || donors[0] != "relay1" {
+	if donors := s.upstream.RankDonors(s.view); !s.needsSnapshot || donors[0] != "relay1" {
 		t.Errorf("needs_snapshot=%t with donors=%v; expected a snapshot from relay1", s.needsSnapshot, donors)
 	}
 }
@@ -293,7 +302,7 @@ func TestOnlyFirstReaderFetchesSnapshotAfterRelayFails(t *testing.T) {
 
 func TestReaderWaitsForNoSnapshotOfItsDescendant(t *testing.T) {
 	s := newUpstreamScript(t, "reader3", "voter2")
-	s.tree.peers[0].Parent, s.tree.peers[1].Parent = "reader2", "reader3"
+	s.view.Peers[0].Parent, s.view.Peers[1].Parent = "reader2", "reader3"
 	s.refuse(RefusalPurged, "voter2")
 	s.refuse(RefusalRebuilding, "reader1", "reader2")
 	if s.wait(slowLinkTimeout); !s.needsSnapshot {
@@ -303,7 +312,7 @@ func TestReaderWaitsForNoSnapshotOfItsDescendant(t *testing.T) {
 
 func TestReaderWaitsForNobodyWhileItsDescendantFetchesSnapshot(t *testing.T) {
 	s := newUpstreamScript(t, "reader3", "voter2")
-	s.tree.peers[0].Parent, s.tree.peers[1].Parent = "reader3", "voter2"
+	s.view.Peers[0].Parent, s.view.Peers[1].Parent = "reader3", "voter2"
 	reasons := map[string]RefusalReason{"reader1": RefusalRebuilding, "reader2": RefusalBehind, "voter2": RefusalPurged}
 	for ; s.now < 2*regionSnapshotWait && !s.needsSnapshot; s.wait(reconnectInterval) {
 		for _, id := range slices.Sorted(maps.Keys(s.parents)) {
@@ -339,7 +348,7 @@ func TestOnlyFirstReaderFetchesSnapshotAfterRelayFailsEarly(t *testing.T) {
 					s.upstream.handleRefusal(s.now, s.upstream.findStream(id), reason)
 				}
 				if s.wait(reconnectInterval); s.needsSnapshot {
-					ids = append(ids, s.tree.self.ID)
+					ids = append(ids, s.view.Self.ID)
 				}
 			}
 		}
@@ -355,15 +364,15 @@ func TestOnlyFirstReaderFetchesSnapshotAfterRelayFailsEarly(t *testing.T) {
 // Only a refused connection shows that the new leader has died, so no request to a silent node may delay the next attempt.
 func TestVoterThatOutwaitedItsLeaderRetriesTheNextOne(t *testing.T) {
 	s := newUpstreamScript(t, "voter2", "")
-	s.tree.peers = append(s.tree.peers, shard.Peer{ID: "voter3", Role: shard.RoleVoter, Region: "home"})
-	s.tree.planned = source{parent: "voter1", mode: ModeTail, epoch: 1}
+	s.view.Peers = append(s.view.Peers, shard.Peer{ID: "voter3", Role: shard.RoleVoter, Region: "home"})
+	s.view.Planned = Source{Parent: "voter1", Mode: ModeTail, Epoch: 1}
 	s.wait(0)
 	s.deliver("voter1", true)
-	for s.now < 2*parentTimeout {
+	for s.now < 2*ParentTimeout {
 		s.wait(reconnectInterval)
 	}
-	s.upstream.closeAllStreams()
-	s.tree.primary, s.tree.planned = "voter3", source{parent: "voter3", mode: ModeTail, epoch: 2}
+	s.upstream.CloseAllStreams()
+	s.view.Primary, s.view.Planned = "voter3", Source{Parent: "voter3", Mode: ModeTail, Epoch: 2}
 	s.wait(0)
 	for range 3 {
 		s.refuse(RefusalUnavailable, "voter3")

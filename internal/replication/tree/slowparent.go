@@ -1,9 +1,10 @@
-package protocol
+package tree
 
 import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/base/pacing"
 	"example.com/cascade/internal/model/shard"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // lagMonitor decides when a node tries a second stream beside its working one.
 type lagMonitor struct {
-	check pacer
+	check pacing.Pacer
 	// staleness is that of the last check, or 0 if the node was current enough.
 	staleness time.Duration
 	// trialCount counts the trials since then.
@@ -32,7 +33,7 @@ func (m *lagMonitor) isTrialDue(now, staleness time.Duration) bool {
 		*m = lagMonitor{}
 		return false
 	}
-	if !m.check.tryAcquire(now, min(slowParentInterval<<min(m.trialCount, 8), maxTrialInterval)) {
+	if !m.check.TryAcquire(now, min(slowParentInterval<<min(m.trialCount, 8), maxTrialInterval)) {
 		return false
 	}
 	previous := m.staleness
@@ -41,21 +42,21 @@ func (m *lagMonitor) isTrialDue(now, staleness time.Duration) bool {
 }
 
 // openTrialStream asks the next node of the tier above. A reader stays in its region, whose long link may be what is slow.
-func (u *upstream) openTrialStream(now time.Duration, tree treeView) {
-	peers := slices.DeleteFunc(slices.Clone(tree.peers), func(peer shard.Peer) bool {
-		rank := tree.getParentRank(peer)
-		isAbove := rank == rankNearbyRelay || rank == rankNearbyVoter || rank == rankDistantVoter && tree.self.Role == shard.RoleRelay
-		return !isAbove || peer.Drained || peer.ID == u.current.parent
+func (u *Upstream) openTrialStream(now time.Duration, view UpstreamView) {
+	peers := slices.DeleteFunc(slices.Clone(view.Peers), func(peer shard.Peer) bool {
+		rank := view.getParentRank(peer)
+		isAbove := rank == rankNearbyRelay || rank == rankNearbyVoter || rank == rankDistantVoter && view.Self.Role == shard.RoleRelay
+		return !isAbove || peer.Drained || peer.ID == u.current.Parent
 	})
 	if len(peers) > 0 {
-		u.openCandidateStream(now, source{parent: peers[u.lag.trialCount%len(peers)].ID})
+		u.openCandidateStream(now, Source{Parent: peers[u.lag.trialCount%len(peers)].ID})
 		u.candidateStreams[len(u.candidateStreams)-1].isTrial = true
 		u.lag.trialCount++
 	}
 }
 
 // hasWonTrial reports whether trial has delivered more than twice as much as the current stream.
-func (u *upstream) hasWonTrial(now time.Duration, trial *stream) bool {
-	start := trial.start.Sequence
-	return now-trial.openedAt >= parentTimeout && trial.received.Sequence-start > 2*(max(u.current.received.Sequence, start)-start)
+func (u *Upstream) hasWonTrial(now time.Duration, trial *stream) bool {
+	start := trial.Start.Sequence
+	return now-trial.openedAt >= ParentTimeout && trial.received.Sequence-start > 2*(max(u.current.received.Sequence, start)-start)
 }
