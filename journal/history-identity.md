@@ -38,10 +38,14 @@ A reader can still delay a restarted voter as a mark store. That fences nothing.
 ## What the simulator found once it ran the guard
 
 - **A loss.** A check that nobody had answered allowed a voter to inherit. An earlier fix had repeated the check before elections, but acknowledgements need no election.
-  A voter that started before its network then acknowledged for a primary that had kept running in one zone. `TestReturningVoterSeeds` fails with seed 25 unless a check needs an answer. 300 seeds pass with that.
+  A voter that started before its network then acknowledged for a primary that had kept running in one zone. `TestReturningVoterSeeds` found it, and a check now needs an answer.
 - **Three scenarios claimed more than real nodes did.** They expect writes within 1 or 2 s of a restart beside a silent voter or zone, and real nodes waited 2 s for it, twice.
   The tests stayed as they were. The check now ends after 200 ms if only one zone of the node's own region is silent: a later history has voters in two zones.
   A distant zone gets the full 2 s, since it may hold all survivors, and its first TLS request takes three long round trips.
 - A voter that has been current with a primary now skips the check. Its history already has a primary, so waiting for a silent member only delayed the next election.
 
 A relay on a rolled-back disk now passes the proof on, which fences old voters that reach only it. One real-process test had assumed that they keep feeding it.
+
+**Mutants.** Each guard has one. Random seeds catch those of the refusal, the signatures and the layouts within the first 20, and `TestReturningVoterSeeds` those of the two checks before a vote within its first two.
+Deleting the check at a first contact at first survived 40 seeds, because it needs four conditions at once. Half of the seeds now have them all, and draw only the timing.
+The guard costs 27 ns for each step of a replica, without allocation.

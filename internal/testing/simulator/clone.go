@@ -13,7 +13,7 @@ const maxCloneCount = 3
 func (n *node) startClone(neighbor *node) *node {
 	clone := newNode(n.simulation, neighbor.index, n.store.plan.Peers[n.index])
 	clone.disk.replaceContents(n.image.root)
-	clone.machineID, clone.savedPlan, clone.savedRecord, clone.savedLayout = n.machineID, n.savedPlan, n.savedRecord, n.savedLayout
+	clone.machineID, clone.savedPlan, clone.savedRecord, clone.viewFilter = n.machineID, n.savedPlan, n.savedRecord, n.viewFilter
 	clone.isClone, clone.hasLostData, clone.hasForgedDisk, clone.hasDamagedLog = true, true, n.hasForgedDisk, n.hasDamagedLog
 	n.clones = append(n.clones, clone)
 	clone.start()

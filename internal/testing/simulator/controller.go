@@ -23,6 +23,9 @@ const (
 type controller struct {
 	*simulation
 	layout topology.Layout
+	// signedLayout is the statement of the last layout that was written, and highestRevision is the highest of any.
+	signedLayout    []byte
+	highestRevision int64
 	// specs describes each node as the cluster file does.
 	specs []topology.NodeSpec
 	// hasAccessControl keeps the nodes outside the layout from the store.
@@ -85,7 +88,9 @@ func (c *controller) listMembers() []*node {
 
 func (c *controller) writeLayout(layout topology.Layout) {
 	c.store.revision++
-	layout.Revision = c.store.revision
+	layout.StoreID, layout.Revision = c.store.record.StoreID, min(c.layout.Revision, c.store.revision-1)
+	c.signedLayout = mustSign(signer.SignLayout(0, layout))
+	layout.Revision, c.highestRevision = c.store.revision, max(c.highestRevision, c.store.revision)
 	c.layout, c.store.plan = layout, layout.BuildPlan()
 	c.tracef("store", "layout=%+v", c.store.plan)
 	c.store.notifyWatchers()
@@ -116,10 +121,11 @@ func (c *controller) canReach(n *node) bool {
 }
 
 func (p *process) getNodeStatus() nodeapi.NodeStatus {
+	view := p.viewFilter.GetView()
 	status := nodeapi.NodeStatus{
 		ID: p.id, Status: shard.Status{State: shard.StateStarting, Detail: nodeapi.OpeningDetail},
 		LayoutStoreID: p.savedRecord.StoreID, LayoutRevision: p.savedPlan.LayoutRevision,
-		Unfenced: p.savedLayout.Unfenced, MinIssueTimes: p.savedLayout.MinIssueTimes,
+		Unfenced: view.Unfenced, MinIssueTimes: view.MinIssueTimes, RestoredStoreID: p.viewFilter.RestoredStoreID,
 	}
 	status.Clock.Wall, status.Build, status.SignedRecoveryEpoch = p.getWallTime(), shard.CurrentBuild, p.evidence.Proof.GetHistory().OriginEpoch
 	if p.replica != nil {

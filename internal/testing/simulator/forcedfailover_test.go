@@ -200,12 +200,12 @@ func TestRolledBackFencedNodeServesNoLostWrite(t *testing.T) {
 			reader, witness := s.findNode("reader1"), s.findNode("voter2")
 			survivors := []*node{witness, s.findNode("voter3"), reader}
 			s.captureImage(reader)
-			image, plan, record := reader.image, reader.savedPlan, reader.savedRecord
+			image, plan, record, filter := reader.image, reader.savedPlan, reader.savedRecord, reader.viewFilter
 			s.forceFailoverTo(survivors...)
 			s.runFor(time.Second)
 			s.expect(s.controller.isRouted(reader.id), "the reader is in the routes")
 			reader.replaceDisk(image.root, time.Second)
-			reader.savedPlan, reader.savedRecord = plan, record
+			reader.savedPlan, reader.savedRecord, reader.viewFilter = plan, record, filter
 			for _, n := range removeNodes(s.nodes, survivors...) {
 				s.network.cutUntil[reader.index][n.index], s.network.cutUntil[n.index][reader.index] = 0, 0
 			}

@@ -6,8 +6,8 @@ import (
 	"example.com/cascade/internal/disk/datadir"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/election"
+	"example.com/cascade/internal/replication/lineage"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
@@ -45,8 +45,8 @@ type node struct {
 	// savedPlan and savedRecord stand for the view that a node keeps in its data directory (D1).
 	savedPlan   shard.Plan
 	savedRecord shard.Record
-	// savedLayout is the rest of that view, under a controller.
-	savedLayout topology.Layout
+	// viewFilter is the whole of that view, under a controller.
+	viewFilter lineage.ViewFilter
 
 	// hostMarks is in the machine's memory (E15).
 	hostMarks shard.Marks

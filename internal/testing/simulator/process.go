@@ -181,6 +181,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		p.replica.HandlePlan(p.savedPlan)
 	}
 	p.watchStore()
+	p.watchPeerViews(0)
 	var tick func()
 	tick = func() {
 		p.tick()

@@ -79,25 +79,22 @@ func (p *process) watchStore() {
 	var deliver func()
 	deliver = func() {
 		isAnswered := p.network.isConnected(p.index, p.network.getStoreIndex()) && !p.store.isRecordAbsent
-		if isAnswered && p.hasStoreAccess() && !p.store.isRestored {
+		isReadable := isAnswered && p.hasStoreAccess() && !p.store.isRestored
+		if isReadable {
 			p.evidence.Record = p.store.record
 			p.offerRecovery(p.store.signedRecovery)
 			p.replica.HandleEvidence(p.evidence)
 		}
-		if !isAnswered || !p.acceptsView() {
+		if p.isWatchDue = !isAnswered || p.controller != nil && !(isReadable && p.offerStoreView()); p.isWatchDue {
 			p.schedule(retransmitInterval, deliver)
+		}
+		if p.isWatchDue || p.controller != nil {
 			return
 		}
-		p.isWatchDue = false
 		if !p.store.isRestored { // A real node keeps the plan of its own store until a recovery.
 			p.store.plan.StoreID = p.store.record.StoreID
 		}
 		p.savedPlan, p.savedRecord = p.store.plan, p.store.record
-		if p.controller != nil {
-			p.savedLayout = p.controller.layout
-			p.applyView()
-			return
-		}
 		p.replica.HandlePlan(p.store.plan)
 		p.replica.HandleRecord(p.store.record)
 	}
