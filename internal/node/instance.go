@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,6 +20,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/model/topology"
 	"example.com/cascade/internal/replication/peer"
 	"example.com/cascade/internal/replication/protocol"
@@ -136,8 +136,7 @@ func (n *node) newInstance(ctx context.Context, d disk) *instance {
 		HostMarks:        n.getHostMarks(),
 		OwnsIncarnation:  n.ownsIncarnation,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		FailureTimeout:   cmp.Or(settings.FailureTimeout, protocol.DefaultFailureTimeout),
-		ElectionTimeout:  cmp.Or(settings.FailureTimeout, protocol.DefaultElectionTimeout),
+		Timeouts:         timeouts.Compute(settings.FailureTimeout, timeouts.DefaultClientTimeout),
 		MinAckSetSize:    settings.MinAckSetSize,
 		MaxTailBacklog:   maxTailBacklog,
 

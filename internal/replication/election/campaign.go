@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cascade/internal/base/pacing"
 	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/frame"
 )
 
 // unverifiedVoteWait is the wait for more votes when only those of restarted voters win (F3).
@@ -21,10 +23,17 @@ const (
 	VerdictWon
 )
 
-// Campaign counts a candidate's votes (E7, F3).
+// Campaign takes a candidate from its request to the choice of a log (E5, E7, F3). It exists only while its epoch is the promised one.
 type Campaign struct {
+	Request VoteRequest
+	// TimeoutNow is the primary's request that started the campaign, if any.
+	TimeoutNow *TimeoutNow
+	// Frames holds those of each vote.
+	Frames     map[string][]frame.Frame
 	Votes      Tally
 	Comparison Comparison
+	preVoters  []string
+	resend     pacing.Pacer
 	// lackedVotesAt is the last time that the votes did not win.
 	lackedVotesAt time.Duration
 	// progress was last seen to change at progressAt.
@@ -33,7 +42,9 @@ type Campaign struct {
 }
 
 // NewCampaign returns a campaign without votes.
-func NewCampaign(now time.Duration) Campaign { return Campaign{lackedVotesAt: now, progressAt: now} }
+func NewCampaign(now time.Duration) Campaign {
+	return Campaign{Frames: map[string][]frame.Frame{}, lackedVotesAt: now, progressAt: now}
+}
 
 // AddVote counts vote. That of a new voter invalidates the comparisons so far, which its log may contradict.
 func (c *Campaign) AddVote(vote Ballot) {

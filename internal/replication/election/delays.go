@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/timeouts"
 )
 
 // This file tells a slow disk or link from a failed one, so that no timeout stops a quorum that works (E16).
@@ -13,8 +14,7 @@ const (
 	// A write counts as slow from minSlowWrite on, and as hung after hungWriteTimeout plus delayFactor times the previous ones.
 	minSlowWrite     = 20 * time.Millisecond
 	hungWriteTimeout = 8 * time.Second
-	// delayFactor is the margin of a timeout over the measured delay.
-	delayFactor = 4
+	delayFactor      = timeouts.RoundTripsPerTimeout
 	// pongLifetime is how long a Pong describes its sender. Pings do not wait for answers, so no latency spaces the answers.
 	pongLifetime = 500 * time.Millisecond
 )

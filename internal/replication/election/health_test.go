@@ -8,7 +8,7 @@ import (
 )
 
 // tickUntilDue returns how long a primary that is slow in every period-th tick stays, up to an hour.
-func tickUntilDue(stepDown *StepDown, period int, processorCount float64) (elapsed time.Duration) {
+func tickUntilDue(stepDown *SlownessMonitor, period int, processorCount float64) (elapsed time.Duration) {
 	for index := 0; !stepDown.IsDue(testTimeout) && elapsed < time.Hour; index++ {
 		elapsed += testTick
 		var latency Latency
@@ -33,7 +33,7 @@ func TestStepDown(t *testing.T) {
 		{"overloaded", 1, 4, 2 * time.Second, 4 * time.Second},
 	}
 	for _, testCase := range testCases {
-		stepDown := StepDown{usage: rateMeter{recent: 1, usual: 1, total: 1, usualWindow: loadWindow}}
+		stepDown := SlownessMonitor{usage: rateMeter{recent: 1, usual: 1, total: 1, usualWindow: loadWindow}}
 		if actual := tickUntilDue(&stepDown, testCase.period, testCase.processorCount); actual < testCase.minExpected || actual > testCase.maxExpected {
 			t.Errorf("%s: the primary stays for %s, expected %s to %s", testCase.name, actual, testCase.minExpected, testCase.maxExpected)
 		}
@@ -44,19 +44,19 @@ func TestSlightlySlowPrimaryStaysLonger(t *testing.T) {
 	for latency, expected := range map[time.Duration]time.Duration{
 		testTimeout * 5 / 4: 8 * testTimeout, 2 * testTimeout: 2 * testTimeout, Unavailable: 2 * testTimeout,
 	} {
-		var stepDown StepDown
+		var stepDown SlownessMonitor
 		for !stepDown.IsDue(testTimeout) {
 			stepDown.Tick(testTick, testTimeout, Performance{Latency: Latency{Serving: latency}})
 		}
-		if stepDown.tenure != expected {
-			t.Errorf("a primary with latency=%s stays for %s, expected %s", latency, stepDown.tenure, expected)
+		if stepDown.leaderDuration != expected {
+			t.Errorf("a primary with latency=%s stays for %s, expected %s", latency, stepDown.leaderDuration, expected)
 		}
 	}
 }
 
 func TestCommitWaitCountsOnlyAtReducedThroughput(t *testing.T) {
 	for commitsPerTick, expected := range map[gtid.Sequence]bool{100: true, 200: false, 2000: false} {
-		var stepDown StepDown
+		var stepDown SlownessMonitor
 		var performance Performance
 		for range 100 {
 			performance.Commit += 200
@@ -73,10 +73,10 @@ func TestCommitWaitCountsOnlyAtReducedThroughput(t *testing.T) {
 }
 
 func TestMinimumTenureEndsOnceSuccessorIsFast(t *testing.T) {
-	var stepDown StepDown
+	var stepDown SlownessMonitor
 	stepDown.Restart(8 * time.Second)
-	if actual := tickUntilDue(&stepDown, 1, 0); actual != 8*time.Second || stepDown.GetNextTenure() != 16*time.Second {
-		t.Errorf("tenure=%s next_tenure=%s, expected 8s and 16s", actual, stepDown.GetNextTenure())
+	if actual := tickUntilDue(&stepDown, 1, 0); actual != 8*time.Second || stepDown.GetNextMinLeaderDuration() != 16*time.Second {
+		t.Errorf("tenure=%s next_tenure=%s, expected 8s and 16s", actual, stepDown.GetNextMinLeaderDuration())
 	}
 	stepDown.Restart(8 * time.Second)
 	stepDown.Tick(RecoveryDuration, testTimeout, Performance{})

@@ -1,94 +1,126 @@
 package election
 
 import (
+	"slices"
 	"time"
 
-	"example.com/cascade/internal/model/gtid"
+	"example.com/cascade/internal/model/durability"
+	"example.com/cascade/internal/model/shard"
 )
+
+// stepDownReason says why a primary gives up its epoch.
+type stepDownReason uint8
 
 const (
-	// A primary steps down once it has been slow for slowTimeoutCount timeouts.
-	// Fast time cancels slow time at 1/recoveryRatio of its length.
-	slowTimeoutCount = 2
-	recoveryRatio    = 4
-	// A rate has changed if its average over burstWindow differs from the usual one by the factor changeRatio.
-	burstWindow = 50 * time.Millisecond
-	changeRatio = 1.4
-	// A primary is overloaded if its use of processors has risen, to at least minOverloadUsage.
-	// That would slow any successor too, so slow time then counts 1/overloadDiscount of its length.
-	minOverloadUsage = 0.25
-	overloadDiscount = 100
-	// maxTenure bounds how long a slow primary stays because its predecessors were slow as well.
-	maxTenure = time.Minute
+	reasonNone stepDownReason = iota
+
+	// For these it asks the voters for a failover, and they choose the successor (E9).
+	reasonNoQuorum     // it hears no quorum
+	reasonBlocked      // it cannot commit
+	reasonTransferLate // it is slow, and its target has not run
+
+	// For these it asks a target to run (E14). The first two name the primary itself.
+	reasonHigherPromise    // a promise to a failed candidate keeps a node from following
+	reasonFailedSwitchover // a switchover's target has not run, and still could
+	reasonUnreachable      // a writer cannot connect to it
+	reasonSlow
 )
 
-// Performance describes a primary at one tick.
-type Performance struct {
-	Latency Latency
-	// CommitWait is how long commits take. Unlike Latency, it includes their wait behind each other.
-	CommitWait    time.Duration
-	Commit        gtid.Sequence
-	ProcessorTime time.Duration
+// stepDown is a decision of chooseStepDown.
+type stepDown struct {
+	reason stepDownReason
+	target string
+	// latency is the primary's, for reasonSlow.
+	latency time.Duration
 }
 
-// StepDown decides when a primary has been slow for long enough to give up its role (E14).
-//
-// The cause may follow the role. So the successor of a slow primary stays for a
-// minimum tenure unless it has proved to be fast, and each further one twice as long.
-type StepDown struct {
-	minTenure, tenure          time.Duration
-	slowDuration, fastDuration time.Duration
-	// rampDuration is the part of slowDuration from the present slow period, which began at tenure slowSince, that was not discounted.
-	rampDuration, slowSince time.Duration
-	usage, throughput       rateMeter
-}
-
-// Restart begins a tenure of at least minTenure.
-func (s *StepDown) Restart(minTenure time.Duration) { *s = StepDown{minTenure: minTenure} }
-
-// Tick reports that the primary has run for elapsed. It returns the latency that counts, which is slow above timeout.
-func (s *StepDown) Tick(elapsed, timeout time.Duration, p Performance) (latency time.Duration) {
-	s.tenure += elapsed
-	s.usage.observe(int64(p.ProcessorTime), elapsed)
-	s.throughput.observe(int64(p.Commit), elapsed)
-	// Lossy links pass pings, but too few frames. A queue at the usual throughput only shows more demand.
-	if latency = p.Latency.GetMax(); s.throughput.recent*changeRatio < s.throughput.usual {
-		latency = max(latency, p.CommitWait)
+// chooseStepDown is the only place where a primary decides to give up its epoch. It changes nothing.
+func (e *Elector) chooseStepDown(v *View, leadership Leadership, latency time.Duration) stepDown {
+	l, allowance := &e.leader, e.delays.GetLinkAllowance()
+	silenceTimeout := l.timeout
+	if !leadership.IsCommitted {
+		silenceTimeout += allowance // The first answers take a round trip. Later ones follow each other.
 	}
-	if latency <= timeout {
-		s.rampDuration, s.slowSince = 0, s.tenure
-		s.usage.acceptAsUsual(elapsed)
-		s.throughput.acceptAsUsual(elapsed)
-		s.slowDuration = max(s.slowDuration-elapsed/recoveryRatio, 0)
-		if s.fastDuration += elapsed; s.fastDuration >= RecoveryDuration {
-			s.minTenure = 0
-		}
-		return latency
+	switch t := l.transfer; {
+	case t != nil && t.minLeaderDuration > 0 && v.Now >= t.drainedBy+l.timeout/2:
+		return stepDown{reason: reasonTransferLate} // The links that make a primary slow may also lose its request.
+	case l.quorum.GetSilence() >= silenceTimeout:
+		return stepDown{reason: reasonNoQuorum}
+	case min(leadership.BlockedDuration, v.Now-l.slowWriteAt) > e.timeouts.BlockedTimeout+allowance:
+		return stepDown{reason: reasonBlocked}
+	case t != nil || !leadership.IsCommitted:
+		return stepDown{}
 	}
-	// A handover delays every client, so a latency just above the timeout must last longer.
-	elapsed = time.Duration(float64(elapsed) * min(float64(latency)/float64(timeout)-1, 1))
-	if s.usage.recent > max(minOverloadUsage, changeRatio*s.usage.usual) && p.Latency.Writing <= timeout {
-		// The average takes up to burstWindow to show an overload that began with the slowness.
-		if s.tenure-s.slowSince <= burstWindow {
-			s.slowDuration, elapsed = max(s.slowDuration-s.rampDuration, 0), elapsed+s.rampDuration
-		}
-		s.rampDuration, elapsed = 0, elapsed/overloadDiscount
-	} else {
-		s.rampDuration += elapsed
+	var decision stepDown
+	switch {
+	case l.isSwitchoverOpen:
+		decision = stepDown{reason: reasonFailedSwitchover, target: v.getID()}
+	case e.highestEpoch > v.PromisedEpoch:
+		decision = stepDown{reason: reasonHigherPromise, target: v.getID()}
+	case v.Plan.FailoverPaused:
+	case l.writerProxy != "":
+		decision = stepDown{reason: reasonUnreachable, target: l.writerProxy}
+	case l.slowness.IsDue(e.getLatencyLimit(v)):
+		decision = stepDown{reason: reasonSlow, target: e.chooseFasterVoter(v, leadership, latency), latency: latency}
 	}
-	s.slowDuration, s.fastDuration = min(s.slowDuration+elapsed, slowTimeoutCount*timeout), 0
-	return latency
+	if decision.target == "" || !e.canBeReplaced(v, leadership) {
+		return stepDown{}
+	}
+	return decision
 }
 
-// IsSuspected reports whether the primary has been slow lately.
-func (s *StepDown) IsSuspected() bool { return s.slowDuration > 0 }
-
-// IsDue reports whether the primary should give its role to a faster voter, if there is one.
-func (s *StepDown) IsDue(timeout time.Duration) bool {
-	return s.slowDuration >= slowTimeoutCount*timeout && s.tenure >= s.minTenure
+func (e *Elector) startStepDown(v *View, decision stepDown, actions *Actions) {
+	l := &e.leader
+	l.requestsFailover, l.writerProxy = decision.reason != reasonNone && decision.target == "", ""
+	next := transfer{target: decision.target, drainedBy: v.Now + e.timeouts.DrainTimeout}
+	switch decision.reason {
+	case reasonNone:
+		return
+	case reasonNoQuorum, reasonBlocked, reasonTransferLate:
+		e.health.Penalize(PenaltyFailed, v.Now+RecoveryDuration) // Its longer log would get this node elected again.
+		return
+	case reasonHigherPromise, reasonFailedSwitchover:
+	case reasonUnreachable:
+		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s has a client that could not connect for duration=%s", next.target, v.Now-l.writerUnreachableAt)
+		l.writerUnreachableAt = v.Now // The target may not run.
+	case reasonSlow:
+		actions.report(shard.EventSlowPrimary, v.PromisedEpoch, "target=%s latency=%s target_latency=%s %s",
+			next.target, decision.latency, e.roundTrips.GetReportedLatency(next.target), e.health.Describe(v.Now))
+		e.health.Penalize(PenaltyUnhealthy, v.Now+penaltyDuration)
+		next.minLeaderDuration, next.drainedBy = l.slowness.GetNextMinLeaderDuration(), v.Now
+		l.slowness.Restart(next.minLeaderDuration) // The target may not run.
+	}
+	l.transfer = new(next)
 }
 
-// GetNextTenure returns the minimum tenure of that voter.
-func (s *StepDown) GetNextTenure() time.Duration {
-	return min(max(2*s.minTenure, RecoveryDuration), maxTenure)
+// chooseFasterVoter returns the best of the healthy members that would have less than half of latency, if there
+// are enough of those to commit, or "". If this node serves nobody, one member suffices, even a slow one.
+func (e *Elector) chooseFasterVoter(v *View, leadership Leadership, latency time.Duration) string {
+	isFast := func(f Follower) bool {
+		isHealthy := f.Penalty == PenaltyNone || latency >= Unavailable && f.Penalty < PenaltyRebuilding
+		return isHealthy && e.roundTrips.GetReportedLatency(f.Member.ID) < latency/2
+	}
+	successors := e.rankFollowers(v, leadership, isFast)
+	if len(successors) == 0 || successors[0].IsBehind {
+		return ""
+	}
+	// A successor that needs a slow voter, this node included, would be no faster.
+	isSelfFast := e.getLatency(v).Writing < latency/2
+	isSlowSelf := func(member durability.Member) bool { return member.ID == v.getID() && !isSelfFast }
+	isPresent, members := leadership.selectMembers(v.Voter, isFast), slices.DeleteFunc(leadership.listMembers(v.Voter, isFast), isSlowSelf)
+	hasFastQuorum := v.IsViable(successors[0].ID, members) &&
+		v.Membership.Current.ListElectors().HasQuorum(func(member durability.Member) bool { return isPresent(member) && !isSlowSelf(member) })
+	if latency < Unavailable && !hasFastQuorum {
+		return ""
+	}
+	return successors[0].ID
+}
+
+// canBeReplaced reports whether the reachable members would win an election. One that
+// does not follow counts by its pre-vote, if a Pong shows that its link works both ways.
+func (e *Elector) canBeReplaced(v *View, leadership Leadership) bool {
+	isFollowing := leadership.selectMembers(v.Voter, isReachable)
+	return v.Membership.IsWonBy(func(member durability.Member) bool {
+		return isFollowing(member) || e.roundTrips.HasAnswered(member.ID, 0) && e.preVotes.ListBallots().Includes(member)
+	})
 }

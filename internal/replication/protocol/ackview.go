@@ -13,7 +13,7 @@ import (
 
 // chooseFirstConfiguration returns the configuration with which a winner starts its epoch (E8).
 func (r *Replica) chooseFirstConfiguration() durability.Configuration {
-	c, current := r.elector.campaign, r.membership.Current
+	c, current := r.elector.GetCampaign(), r.membership.Current
 	best := c.Votes.FindMostAdvanced()
 	var observed []ackset.Voter
 	for _, vote := range c.Votes {
@@ -29,7 +29,7 @@ func (r *Replica) chooseFirstConfiguration() durability.Configuration {
 		observed = append(observed, voter)
 	}
 	view := r.buildAckSetView(observed, func(member durability.Member) ackset.State {
-		if member.ID == current.Primary && c.takeOver == nil {
+		if member.ID == current.Primary && c.TimeoutNow == nil {
 			return ackset.StateFailed
 		}
 		return ackset.StateSilent // Its vote may only be late.

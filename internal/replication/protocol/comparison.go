@@ -6,7 +6,7 @@ import (
 )
 
 // requestLogComparison asks the owner of a vote whether its log conflicts with those of the other votes (F3).
-func (r *Replica) requestLogComparison(c *campaign, owner election.Ballot) {
+func (r *Replica) requestLogComparison(c *election.Campaign, owner election.Ballot) {
 	if !c.Comparison.Begin(owner.Member.ID) {
 		return
 	}
@@ -17,7 +17,7 @@ func (r *Replica) requestLogComparison(c *campaign, owner election.Ballot) {
 	r.send(owner.Member.ID, Message{LogQuery: &query})
 }
 
-func (r *Replica) finishLogComparison(c *campaign, owner string, report LogReport) {
+func (r *Replica) finishLogComparison(c *election.Campaign, owner string, report LogReport) {
 	if excluded := c.Comparison.Finish(owner, report.Conflicts, c.Votes); len(excluded) > 0 {
 		r.report(shard.EventDivergence, report.Epoch, "the log of voter=%s is unreadable or conflicts with those of %v; not counting %v", owner, report.Conflicts, excluded)
 	}

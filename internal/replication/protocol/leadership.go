@@ -24,8 +24,7 @@ type leadership struct {
 
 	round, confirmedRound uint64
 	// roundSample is the oldest heartbeat that is not yet both confirmed and committed.
-	roundSample      roundSample
-	requestsFailover bool
+	roundSample roundSample
 
 	heartbeat, announce, marks pacer
 }
@@ -45,7 +44,7 @@ func (r *Replica) Propose(proposed frame.Frame) error {
 		return shard.ErrNotPrimary
 	}
 	r.appendFrame(proposed)
-	r.primary.busyUntil = r.now + busyDuration
+	r.elector.ObserveWrite(r.now)
 	r.measureLags()
 	r.publish()
 	return nil
@@ -81,7 +80,7 @@ func (r *Replica) isPrimary() bool {
 	return r.leadership != nil
 }
 
-func (r *Replica) isAccepting() bool { return r.isPrimary() && r.primary.transfer == nil }
+func (r *Replica) isAccepting() bool { return r.isPrimary() && !r.elector.IsTransferring() }
 
 // startEpoch appends the first frame of the promised epoch (E8).
 func (r *Replica) startEpoch(first durability.Membership) {
@@ -217,7 +216,7 @@ func (r *Replica) announceToAll() { r.announce(func(string) bool { return true }
 // announce tells the selected voters who leads the promised epoch.
 func (r *Replica) announce(isSelected func(id string) bool) {
 	l := r.leadership
-	announcement := Announcement{Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true, RequestsFailover: l.requestsFailover}
+	announcement := Announcement{Epoch: l.epoch, Record: r.record, History: r.log.History(), NeedsVoters: true, RequestsFailover: r.elector.GetHeartbeat().RequestsFailover}
 	for _, id := range r.listVoters() {
 		if id != r.options.ID && isSelected(id) {
 			r.send(id, Message{Announcement: &announcement})

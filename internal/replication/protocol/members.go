@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"time"
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
@@ -22,26 +21,14 @@ func (r *Replica) getVoter() election.Voter {
 func (r *Replica) buildBallot() election.Ballot {
 	ballot := election.Ballot{
 		Voter: r.getVoter(), Epoch: r.state.PromisedEpoch, Log: r.log.Checkpoint(),
-		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.health.GetCondition(),
+		IsRestarted: !r.hasFollowedPrimary, Penalty: r.getPenalty(), Condition: r.elector.GetCondition(),
 	}
 	ballot.KnownCommit = r.getMinElectedEnd()
 	return ballot
 }
 
 func (r *Replica) getPenalty() election.CandidatePenalty {
-	switch penalty := r.elector.health.GetPenalty(r.now); {
-	case r.needsSnapshot():
-		return election.PenaltyRebuilding
-	case penalty != election.PenaltyNone:
-		return penalty
-	case r.commit > r.options.GetApplied()+maxApplyBacklog:
-		return election.PenaltyApplyBacklog
-	}
-	return election.PenaltyNone
-}
-
-func (r *Replica) penalize(penalty election.CandidatePenalty, duration time.Duration) {
-	r.elector.health.Penalize(penalty, r.now+duration)
+	return r.elector.GetPenalty(r.now, r.needsSnapshot(), r.commit, r.options.GetApplied())
 }
 
 // isVoter also holds for a former voter that is still a member, by its own log or by its leader's word.
@@ -56,9 +43,7 @@ func (r *Replica) isMember(id string) bool {
 
 // listMissingMembers returns the IDs of the members that are not present.
 func (r *Replica) listMissingMembers(present []durability.Member) []string {
-	ids, known := r.ListMemberIDs(), durability.ListIDs(present)
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return slices.Contains(known, id) })
+	return election.ListMissingMembers(r.membership, present)
 }
 
 // listVoters returns the planned voters and the members, this node included.

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
@@ -17,52 +15,34 @@ type Message struct {
 	// Origin is the sender's, if it has one. It then takes the place of StoreID.
 	Origin *shard.Origin `cbor:",omitempty"`
 
-	Heartbeat    *Heartbeat    `cbor:",omitempty"`
-	Suspicion    *Suspicion    `cbor:",omitempty"`
-	VoteRequest  *VoteRequest  `cbor:",omitempty"`
-	Vote         *Vote         `cbor:",omitempty"`
-	LogQuery     *LogQuery     `cbor:",omitempty"`
-	LogReport    *LogReport    `cbor:",omitempty"`
-	Announcement *Announcement `cbor:",omitempty"`
-	TakeOver     *TakeOver     `cbor:",omitempty"`
-	Unreachable  *Unreachable  `cbor:",omitempty"`
-	Ping         *Ping         `cbor:",omitempty"`
-	Pong         *Pong         `cbor:",omitempty"`
-	MarkQuery    *MarkQuery    `cbor:",omitempty"`
-	MarkReport   *MarkReport   `cbor:",omitempty"`
-	Introduction *Introduction `cbor:",omitempty"`
+	Heartbeat    *Heartbeat            `cbor:",omitempty"`
+	PreVote      *election.PreVote     `cbor:"Suspicion,omitempty"`
+	VoteRequest  *election.VoteRequest `cbor:",omitempty"`
+	Vote         *Vote                 `cbor:",omitempty"`
+	LogQuery     *LogQuery             `cbor:",omitempty"`
+	LogReport    *LogReport            `cbor:",omitempty"`
+	Announcement *Announcement         `cbor:",omitempty"`
+	TimeoutNow   *election.TimeoutNow  `cbor:"TakeOver,omitempty"`
+	Unreachable  *election.Unreachable `cbor:",omitempty"`
+	Ping         *election.Ping        `cbor:",omitempty"`
+	Pong         *election.Pong        `cbor:",omitempty"`
+	MarkQuery    *MarkQuery            `cbor:",omitempty"`
+	MarkReport   *MarkReport           `cbor:",omitempty"`
+	Introduction *Introduction         `cbor:",omitempty"`
 }
 
 // IsOpenToReplicas reports whether a relay or reader may send the message. Each
-// is a mark store (E12, E13), and its Suspicion only makes its promise known.
+// is a mark store (E12, E13), and its PreVote only makes its promise known.
 func (m Message) IsOpenToReplicas() bool {
-	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, Suspicion: m.Suspicion}
+	return m == Message{StoreID: m.StoreID, Origin: m.Origin, MarkReport: m.MarkReport, PreVote: m.PreVote}
 }
 
 func (m Message) isPartOfElection() bool {
-	return m.Suspicion != nil || m.VoteRequest != nil || m.Vote != nil
+	return m.PreVote != nil || m.VoteRequest != nil || m.Vote != nil
 }
 
 // Heartbeat says that the leader of Epoch is running. It shares no queue with frames (E9).
 type Heartbeat struct{ Epoch gtid.Epoch }
-
-// Suspicion is a pre-vote: the sender has lost the leader, or has found it again (E9).
-type Suspicion struct {
-	election.Ballot
-	IsRetracted bool `cbor:",omitempty"`
-}
-
-// VoteRequest asks a voter to promise Epoch (E5). Its repetitions are the candidate's heartbeat.
-type VoteRequest struct {
-	Epoch gtid.Epoch
-	// Incarnation is the candidate's, and Last the end of its log.
-	Incarnation string
-	Last        gtid.Position
-	// ReplacedEpoch is that of the newest leader that the candidate knows.
-	ReplacedEpoch gtid.Epoch
-	// IsAnswered is true once the candidate has this voter's vote.
-	IsAnswered bool `cbor:",omitempty"`
-}
 
 // Vote reports a durable promise and the synced log behind it (E6).
 type Vote struct {
@@ -73,34 +53,6 @@ type Vote struct {
 	Frames []frame.Frame `cbor:",omitempty"`
 	// SteadyUnixNano is the voter's steady clock, so that a winner with a slow clock stamps not even its first record as old.
 	SteadyUnixNano int64 `cbor:",omitempty"`
-}
-
-// TakeOver asks a voter to run for election at once, in place of the primary of Epoch.
-type TakeOver struct {
-	Epoch gtid.Epoch
-	// HighestEpoch is the highest promise that the primary knows of.
-	HighestEpoch gtid.Epoch
-	// MinTenure is how long the successor of a slow primary stays if it is slow too (E14).
-	MinTenure time.Duration
-}
-
-// Unreachable says that a client of the sender cannot connect to the primary of Epoch (E14).
-type Unreachable struct {
-	Epoch gtid.Epoch
-	// IsWriter is true if the client may write. Earlier releases send none.
-	IsWriter bool `cbor:",omitempty"`
-}
-
-// Ping measures a round trip while the primary or an election seems slow (E14, E16).
-type Ping struct{ SentAt time.Duration }
-
-// Pong answers a Ping.
-type Pong struct {
-	SentAt time.Duration
-	// Latency is what a payment would get from the sender if it led.
-	Latency time.Duration `cbor:"CommitRoundTrip"`
-	// IsInSlowWrite is true while the sender's vote or acknowledgement waits for a disk that is slow, but has not hung (E16).
-	IsInSlowWrite bool `cbor:",omitempty"`
 }
 
 // MarkQuery asks a mark store for its marks, on behalf of the sender's Incarnation (E12).

@@ -8,6 +8,6 @@ import "example.com/cascade/internal/model/shard"
 func (r *Replica) skipSharedEpochs() {
 	origin, promised := r.getOrigin(), r.state.PromisedEpoch
 	if r.options.SkipsSharedEpochs && promised.IsShared() && r.savedState.FormatVersion >= shard.FormatVersion4 && !r.plan.FailoverPaused {
-		r.elector.highestEpoch = max(r.elector.highestEpoch, origin.Epoch.ComputeOwnEpoch(origin.StoreID+r.options.Identity))
+		r.elector.ObserveEpoch(origin.Epoch.ComputeOwnEpoch(origin.StoreID + r.options.Identity))
 	}
 }

@@ -1,14 +1,11 @@
 package protocol
 
 import (
-	"time"
-
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/election"
 )
 
-// primaryState is what an elector adds to a leadership. A higher promise resets it.
+// primaryState is what a primary adds to a leadership. A higher promise resets it.
 type primaryState struct {
 	// previous is the primary that this one replaced.
 	previous     durability.Member
@@ -16,35 +13,14 @@ type primaryState struct {
 	// next is the change that awaits a sequence from the executor.
 	next          *durability.Membership
 	plan, publish pacer
-
-	// timeout is the one stated to the followers. The shard counts as idle from busyUntil.
-	timeout, busyUntil time.Duration
-	// unreachableUntil is when a client's last report that it cannot connect expires.
-	unreachableUntil time.Duration
-	// Clients that may write have reported that since writerCutOffAt. A report from writerCutOffUntil on starts afresh.
-	writerCutOffAt, writerCutOffUntil time.Duration
-	// These are when the last signs of a bulk load, and of a healthy follower, expire.
-	bulkLoadUntil, healthyFollowerUntil time.Duration
-	// slowWriteAt is the last time that commits waited only for slow disks.
-	slowWriteAt time.Duration
-	// isSwitchoverOpen is true once an operator's target has been asked to run. Only a new epoch revokes that request.
-	isSwitchoverOpen bool
-	quorum           election.QuorumMonitor
-	stepDown         election.StepDown
-	ping             pacer
-	transfer         *leadershipTransfer
 }
 
 // becomePrimary appends the epoch's first frame, behind which requests may follow at once (E8).
 func (r *Replica) becomePrimary() {
 	previous, _ := r.membership.Current.FindMember(r.membership.Current.Primary)
 	next := r.changeMembership(r.chooseFirstConfiguration())
-	r.primary = primaryState{previous: previous, timeout: r.getLongTimeout()}
-	if takeOver := r.elector.campaign.takeOver; takeOver != nil {
-		r.primary.isSwitchover = true
-		r.primary.stepDown.Restart(takeOver.MinTenure)
-	}
-	r.elector.campaign = nil
+	r.primary = primaryState{previous: previous, isSwitchover: r.elector.GetCampaign().TimeoutNow != nil}
+	r.elector.StartLeading()
 	r.startEpoch(next)
 	r.expectFollowers(next.Current)
 	r.recordProgress()
@@ -64,19 +40,21 @@ func (r *Replica) advancePrimary() {
 		if !l.isEpochCommitted {
 			r.startLeading()
 			r.reportPromotion(r.primary.previous.ID, r.primary.isSwitchover)
-			r.elector.backoff = 0
+			r.elector.ObserveEpochCommitted()
 		}
 	}
 	if l.isEpochCommitted {
 		l.confirmedRound = max(l.confirmedRound, durability.FindJointWatermark(r.membership, r.getRound))
 		r.publishRecord()
 	}
-	r.advanceTransfer()
+	if r.elector.IsTransferring() {
+		r.applyElection(r.elector.AdvanceTransfer(r.getElectionView()))
+	}
 }
 
 func (r *Replica) tickPrimary() {
 	l, p := r.leadership, &r.primary
-	if p.plan.tryAcquire(r.now, requestInterval) {
+	if p.plan.tryAcquire(r.now, ackSetReviewInterval) {
 		p.next = r.planChange()
 	}
 	if !l.isEpochCommitted {
@@ -101,7 +79,7 @@ func (r *Replica) canFinalize() bool {
 }
 
 func (r *Replica) needsControlFrame() bool {
-	return r.leadership != nil && r.primary.transfer == nil && (r.canFinalize() || r.primary.next != nil)
+	return r.leadership != nil && !r.elector.IsTransferring() && (r.canFinalize() || r.primary.next != nil)
 }
 
 // appendNextMembership appends the frame that needsControlFrame asks for (E2, E4).

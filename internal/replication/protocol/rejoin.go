@@ -31,7 +31,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 	}
 	r.raisePromise(announcement.Epoch)
 	if announcement.History.Last().Epoch != announcement.Epoch {
-		r.observeCandidate() // The candidate is still copying.
+		r.elector.ObserveCandidate() // The candidate is still copying.
 		return
 	}
 	r.followLeader(from, announcement.Epoch)
@@ -46,7 +46,7 @@ func (r *Replica) handleAnnouncement(from string, announcement Announcement) {
 func (r *Replica) followLeader(id string, epoch gtid.Epoch) {
 	if epoch > r.leader.epoch {
 		r.leader = leader{id: id, epoch: epoch}
-		r.observeCandidate()
+		r.elector.ObserveCandidate()
 		if r.isVoter() {
 			r.upstream.ReturnToPlan() // During a slow election the voter may have begun to search.
 		}

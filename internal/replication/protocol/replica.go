@@ -20,6 +20,7 @@ import (
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
 	"example.com/cascade/internal/model/shardclock"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/tree"
@@ -52,11 +53,8 @@ type Options struct {
 	Random          *rand.Rand
 	// SkipsSharedEpochs is false only in simulations, whose shards start at epoch 0 so that traces stay readable.
 	SkipsSharedEpochs bool
-	// FailureTimeout is the silence after which a peer counts as lost.
-	FailureTimeout time.Duration
-	// ElectionTimeout is the least silence after which voters replace a busy primary (E9).
-	ElectionTimeout time.Duration
-	MinAckSetSize   int
+	timeouts.Timeouts
+	MinAckSetSize int
 	// MaxTailBacklog is the number of transactions by which a returning
 	// voter may be behind and still catch up from the primary.
 	MaxTailBacklog gtid.Sequence
@@ -110,7 +108,9 @@ type Replica struct {
 
 	lineage      lineage.Guard
 	bootstrapper bootstrapper
-	elector      elector
+	elector      election.Elector
+	// electionView is the result of getElectionView, kept here to spare an allocation.
+	electionView election.View
 	primary      primaryState
 	markStore    markStore
 	inheritance  inheritance
@@ -153,6 +153,7 @@ func New(options Options) *Replica {
 		IsRebuildBlocked: options.IsRebuildBlocked, MaxTailBacklog: options.MaxTailBacklog,
 	}
 	r.upstream, r.downstreams = tree.NewUpstream(treeOptions), tree.NewDownstreams(treeOptions)
+	r.elector = r.newElector()
 	r.startedAt = r.readClock()
 	r.lastTick.Instant = r.startedAt
 	return r
@@ -173,15 +174,7 @@ func (r *Replica) Tick(elapsed time.Duration, wallTime time.Time) {
 }
 
 // TickInterval returns how soon after the last Tick the replica needs the next.
-func (r *Replica) TickInterval() time.Duration {
-	interval, e := r.getHeartbeatInterval(), &r.elector
-	for _, deadline := range []time.Duration{e.detector.GetTimeToSuspicion(), e.detector.GetRemaining(), e.campaignAt - r.now} {
-		if deadline > 0 {
-			interval = min(interval, deadline)
-		}
-	}
-	return max(interval, timerResolution/4)
-}
+func (r *Replica) TickInterval() time.Duration { return r.elector.GetTickInterval(r.getElectionView()) }
 
 func (r *Replica) readClock() tree.Instant { return tree.ClockOrigin.Add(r.options.ReadClock()) }
 
@@ -253,7 +246,7 @@ func (r *Replica) advance() {
 }
 
 func (r *Replica) dispatch(from string, message Message) {
-	switch c := r.elector.campaign; {
+	switch c := r.elector.GetCampaign(); {
 	case r.getOrigin() == nil:
 		if message.Introduction != nil && message.Introduction.Member.ID == from {
 			r.bootstrapper.record(*message.Introduction)
@@ -268,22 +261,22 @@ func (r *Replica) dispatch(from string, message Message) {
 		r.sendMarkQuery(from) // Its marks may disprove this disk (E12). It repeats the message.
 	case message.isPartOfElection() && len(r.inherited) > 0 && r.isVoter() && !r.requestPeerCheck(from):
 		// The sender repeats the message (G4).
-	case message.Suspicion != nil:
-		r.handleSuspicion(from, *message.Suspicion)
+	case message.PreVote != nil:
+		r.handlePreVote(from, *message.PreVote)
 	case message.VoteRequest != nil:
-		r.handleVoteRequest(from, *message.VoteRequest)
+		r.applyElection(r.elector.HandleVoteRequest(r.getElectionView(), from, *message.VoteRequest))
 	case message.Vote != nil:
 		r.handleVote(from, *message.Vote)
 	case message.LogReport != nil && r.isCampaigning(message.LogReport.Epoch):
 		r.finishLogComparison(c, from, *message.LogReport)
-	case message.TakeOver != nil:
-		r.handleTakeOver(*message.TakeOver)
-	case message.Unreachable != nil && message.Unreachable.Epoch == r.state.PromisedEpoch:
-		r.handleUnreachable(from, *message.Unreachable)
+	case message.TimeoutNow != nil:
+		r.applyElection(r.elector.HandleTimeoutNow(r.getElectionView(), *message.TimeoutNow))
+	case message.Unreachable != nil:
+		r.elector.HandleUnreachable(r.getElectionView(), from, *message.Unreachable)
 	case message.Ping != nil:
-		r.handlePing(from, *message.Ping)
+		r.applyElection(r.elector.HandlePing(r.getElectionView(), from, *message.Ping))
 	case message.Pong != nil:
-		r.handlePong(from, *message.Pong)
+		r.elector.HandlePong(r.getExactTime(), from, *message.Pong)
 	case message.MarkQuery != nil:
 		r.handleMarkQuery(from, *message.MarkQuery)
 	case message.MarkReport != nil:
@@ -337,7 +330,8 @@ func (r *Replica) raisePromise(epoch gtid.Epoch) {
 	r.stepDown(fmt.Sprintf("promised epoch=%d", epoch))
 	r.state.PromisedEpoch = epoch
 	r.copy, r.fork = nil, forkSearch{}
-	r.observePromise()
+	r.primary = primaryState{}
+	r.elector.ObservePromise()
 	if r.truncation != nil && !r.truncation.isRunning {
 		r.truncation = nil
 	}

@@ -30,7 +30,7 @@ func (r *Replica) publish() {
 		CurrentAt: r.upstream.Freshness.GetCurrentAt(), SentAt: r.lastTick.Instant, HasClock: true, ClockSamples: r.downstreams.GetClockSamples(),
 	}
 	if l := r.leadership; l != nil {
-		state.LeaderEpoch, state.Round, state.RequestsFailover = l.epoch, l.round, l.requestsFailover
+		state.LeaderEpoch, state.Round = l.epoch, l.round
 		progress.LeaderEpoch, progress.ConfirmedRound = l.epoch, l.confirmedRound
 	} else {
 		progress.PrimaryLost = r.leader.id == "" || r.leader.id == r.options.ID
@@ -59,7 +59,7 @@ func (r *Replica) GetStatus() shard.Status {
 		CurrentAt:          r.lastTick.ConvertToTime(r.upstream.Freshness.GetCurrentAt()),
 	}
 	if r.getOrigin() != nil && r.isVoter() {
-		status.Membership, status.ElectionTimeout = r.membership, r.getTimeout()
+		status.Membership, status.ElectionTimeout = r.membership, r.elector.GetTimeout(r.getElectionView())
 	}
 	if r.lacksDamagedFrames() {
 		// A recovery would take this log for all that those incarnations have acknowledged (D7).

@@ -101,7 +101,7 @@ func (r *Replica) HandleRefusal(id tree.StreamID, refusal tree.Refusal) {
 	case refusal.Reason == tree.RefusalDuplicate:
 		r.hasAddress = false
 	case request.Mode == tree.ModeTail && refusal.Reason != tree.RefusalPurged:
-		r.observeLeaderLost()
+		r.elector.ObserveLeaderLost()
 	}
 	r.advance()
 }
@@ -112,7 +112,7 @@ func (r *Replica) HandleStreamClosed(id tree.StreamID) {
 		return
 	}
 	if r.upstream.HandleClosed(id) {
-		r.observeLeaderLost()
+		r.elector.ObserveLeaderLost()
 	}
 	r.advance()
 }

@@ -23,9 +23,9 @@ func (r *Replica) advanceUnsealedSuffix() {
 	case r.state.UnsealedFrom == 0 || r.truncation != nil:
 	case r.log.Last().Sequence < r.state.UnsealedFrom:
 		r.state.UnsealedFrom = 0
-	case r.elector.vote.isPending && r.hasUnsealedSuffix():
+	case r.elector.GetVote().IsPending && r.hasUnsealedSuffix():
 		r.discardAfter(r.state.PromisedEpoch, r.state.UnsealedFrom-1)
-	case r.elector.vote.isPending:
+	case r.elector.GetVote().IsPending:
 		r.state.UnsealedFrom = 0
 	}
 }

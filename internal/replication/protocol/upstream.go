@@ -23,7 +23,7 @@ func (r *Replica) buildUpstreamView() tree.UpstreamView {
 	return tree.UpstreamView{
 		Self: r.self, Peers: r.plan.Peers, Primary: r.leader.id, HasHistory: r.leader.epoch > 0,
 		Planned: r.getPlannedSource(), IsVoter: r.isVoter(), IsVerified: r.isVerified,
-		CanChain: r.savedState.FormatVersion >= shard.FormatVersion3, TickClock: r.lastTick.Instant, LinkAllowance: r.elector.delays.GetLinkAllowance(),
+		CanChain: r.savedState.FormatVersion >= shard.FormatVersion3, TickClock: r.lastTick.Instant, LinkAllowance: r.elector.GetLinkAllowance(),
 	}
 }
 
@@ -54,7 +54,7 @@ func (r *Replica) acknowledge() {
 	switch {
 	case !r.isLogSealed():
 	case r.upstream.IsFollowingLeader() && r.isPromiseSaved():
-		progress := tree.Ack{Synced: r.log.Synced(), InheritedCount: len(r.inherited), Penalty: r.getPenalty(), Condition: r.elector.health.GetCondition()}
+		progress := tree.Ack{Synced: r.log.Synced(), InheritedCount: len(r.inherited), Penalty: r.getPenalty(), Condition: r.elector.GetCondition()}
 		r.saveHostMark()
 		r.upstream.Acknowledge(r.now, r.getExactTime(), &progress)
 	default:

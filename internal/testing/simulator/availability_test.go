@@ -26,7 +26,7 @@ func TestFailedCandidacyOfLostDiskDoesNotDisproveItsReplacement(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		candidate, voter := s.others[0], s.others[1]
 		s.network.interceptMessage = func(from, to *node, message protocol.Message) bool {
-			return from != to && (message.VoteRequest != nil || message.Suspicion != nil)
+			return from != to && (message.VoteRequest != nil || message.PreVote != nil)
 		}
 		s.interruptAtEvent(shard.EventAbandoned, func() { s.requestSwitchover(candidate.id) }, func(*node) {})
 		voter.losePower(0) // It collects the candidate's marks.
@@ -60,13 +60,13 @@ func TestFarBehindNonMemberCausesNoElection(t *testing.T) {
 		lagging := s.others[0]
 		var preVote protocol.Message
 		s.network.interceptMessage = func(from, _ *node, message protocol.Message) bool {
-			if from == lagging && message.Suspicion != nil {
+			if from == lagging && message.PreVote != nil {
 				preVote = message
 			}
 			return false
 		}
 		s.separate(s.primary, lagging)
-		s.waitUntil("the voter suspects the primary", func() bool { return preVote.Suspicion != nil })
+		s.waitUntil("the voter suspects the primary", func() bool { return preVote.PreVote != nil })
 		lagging.powerOffIndefinitely()
 		s.runFor(3 * time.Second)
 		member := removeNodes(s.others, lagging, s.getPrimary())[0]

@@ -8,17 +8,17 @@ import (
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
-	"example.com/cascade/internal/replication/protocol"
+	"example.com/cascade/internal/model/timeouts"
 )
 
 const (
-	// These are the product's defaults.
-	electionTimeout = protocol.DefaultElectionTimeout
-	failureTimeout  = protocol.DefaultFailureTimeout
 	// maxTailBacklog is tiny, so that returning voters are redirected (T5).
 	maxTailBacklog = 20
 	homeRegion     = "home"
 )
+
+// These are the product's defaults.
+var electionTimeout, failureTimeout = timeouts.Default.ElectionTimeout, timeouts.Default.FailureTimeout
 
 // config holds what stays fixed during a run.
 type config struct {

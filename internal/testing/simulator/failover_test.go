@@ -9,6 +9,7 @@ import (
 
 	"example.com/cascade/internal/model/durability"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -21,7 +22,7 @@ func TestCandidateCopiesOnlyTheReportedLog(t *testing.T) {
 		s.extendLog(s.primary, 100) // They leave the log's memory, so that the vote carries none.
 		s.expectWrites()
 		s.interruptAtEvent(shard.EventRevoked, s.primary.powerOffIndefinitely, func(*node) {
-			request := protocol.VoteRequest{Epoch: candidate.getStatus().Durable.PromisedEpoch, ReplacedEpoch: s.epoch}
+			request := election.VoteRequest{Epoch: candidate.getStatus().Durable.PromisedEpoch, ReplacedEpoch: s.epoch}
 			source.kill()
 			source.replaceDisk(source.image.root, 0)
 			source.markAsCopy(source.disk.root)
@@ -42,7 +43,7 @@ func TestVoterVotesOnceInEachEpoch(t *testing.T) {
 			hasVoted = hasVoted || to == candidate && message.Vote != nil && message.Vote.Epoch == s.epoch
 			return false
 		}
-		request := protocol.VoteRequest{Epoch: s.epoch, Incarnation: candidate.getStatus().Durable.Incarnation}
+		request := election.VoteRequest{Epoch: s.epoch, Incarnation: candidate.getStatus().Durable.Incarnation}
 		voter.deliverMessage(candidate.id, protocol.Message{Origin: s.store.record.Origin, VoteRequest: &request})
 		s.runFor(time.Second)
 		s.expect(!hasVoted, "the second candidate of the epoch gets no vote")
@@ -98,7 +99,7 @@ func TestDiscardedFrameReturnsInLaterEpoch(t *testing.T) {
 func TestErrantLogIsNotChosenIfOthersSuffice(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		errant := s.others[0]
-		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return message.Suspicion != nil && to != errant }
+		s.network.interceptMessage = func(_, to *node, message protocol.Message) bool { return message.PreVote != nil && to != errant }
 		s.waitUntilIdle(s.primary)
 		s.primary.powerOffIndefinitely()
 		errant.kill()

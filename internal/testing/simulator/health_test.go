@@ -157,7 +157,7 @@ func TestLateVotesShrinkNoAckSet(t *testing.T) {
 
 func TestSlowPrimaryIsReplacedIfItsRequestIsLost(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.TakeOver != nil }
+		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool { return message.TimeoutNow != nil }
 		s.interruptAtEvent(shard.EventSlowPrimary, func() { s.primary.service.ReadLatency = time.Second }, func(*node) {})
 		s.expectWriteWithin(40 * time.Millisecond)
 	}, useOnlyVoters, useSteadyLoad)

@@ -137,8 +137,8 @@ func formatMessage(m protocol.Message) string {
 	case m.Announcement != nil:
 		a := m.Announcement
 		return fmt.Sprintf("Announcement epoch=%d gtid_set=%s needs_voters=%t requests_failover=%t", a.Epoch, a.History, a.NeedsVoters, a.RequestsFailover)
-	case m.Suspicion != nil:
-		return fmt.Sprintf("Suspicion %s is_retracted=%t", formatBallot(m.Suspicion.Ballot), m.Suspicion.IsRetracted)
+	case m.PreVote != nil:
+		return fmt.Sprintf("PreVote %s is_retracted=%t", formatBallot(m.PreVote.Ballot), m.PreVote.IsRetracted)
 	case m.Vote != nil:
 		return "Vote " + formatBallot(m.Vote.Ballot)
 	}

@@ -19,7 +19,7 @@ func TestStalledSwitchoverCompletesWhileFailoverIsPaused(t *testing.T) {
 				s.runFor(time.Second)
 				target, isStalled := s.others[0], false
 				s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
-					if message.TakeOver != nil && !isStalled {
+					if message.TimeoutNow != nil && !isStalled {
 						isStalled = true
 						for _, n := range s.nodes {
 							n.diskStalledUntil = s.now + stallDuration

@@ -11,6 +11,7 @@ import (
 	"example.com/cascade/internal/model/frame"
 	"example.com/cascade/internal/model/gtid"
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/model/timeouts"
 	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/lineage"
 	"example.com/cascade/internal/replication/protocol"
@@ -172,7 +173,7 @@ func (p *process) startReplica(ownsIncarnation bool) {
 		ReadClock:  func() time.Duration { return p.convertToClock(p.now) },
 		GetService: func() election.Service { return p.service },
 		GetApplied: p.storage.getApplied, State: p.directory.State(), HostMarks: p.hostMarks, OwnsIncarnation: ownsIncarnation, Random: p.random,
-		FailureTimeout: failureTimeout, ElectionTimeout: electionTimeout, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
+		Timeouts: timeouts.Default, MinAckSetSize: p.config.minAckSetSize, MaxTailBacklog: maxTailBacklog,
 	})
 	p.tickedAt, p.maintainedAt = p.now, p.now
 	p.replica.HandleEvidence(p.evidence)

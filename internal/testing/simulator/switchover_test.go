@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cascade/internal/model/shard"
+	"example.com/cascade/internal/replication/election"
 	"example.com/cascade/internal/replication/protocol"
 )
 
@@ -19,7 +20,7 @@ func TestFailedSwitchoverDeposesNoPrimaryLater(t *testing.T) {
 				s.runFor(time.Second)
 				target := drawElement(s.random, s.others...)
 				s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
-					if message.TakeOver != nil && !target.process.isPaused() {
+					if message.TimeoutNow != nil && !target.process.isPaused() {
 						target.pause(stallDuration)
 					}
 					return false
@@ -46,11 +47,11 @@ func TestSwitchoverStaysOpenUntilItCanBeCanceled(t *testing.T) {
 		stalled := removeNodes(s.others, kept)
 		s.network.interceptMessage = func(_, _ *node, message protocol.Message) bool {
 			for _, n := range stalled {
-				if message.TakeOver != nil && !n.process.isPaused() {
+				if message.TimeoutNow != nil && !n.process.isPaused() {
 					n.pause(1500 * time.Millisecond)
 				}
 			}
-			return message.TakeOver != nil
+			return message.TimeoutNow != nil
 		}
 		s.requestSwitchover(stalled[0].id)
 		s.waitUntil("the target stalls", stalled[0].process.isPaused)
@@ -66,5 +67,5 @@ func TestSwitchoverStaysOpenUntilItCanBeCanceled(t *testing.T) {
 // startCampaign makes candidate run without the primary's knowledge.
 func (s *scenario) startCampaign(candidate *node) {
 	record := s.store.record
-	candidate.deliverMessage(s.primary.id, protocol.Message{StoreID: record.StoreID, Origin: record.Origin, TakeOver: &protocol.TakeOver{Epoch: s.epoch}})
+	candidate.deliverMessage(s.primary.id, protocol.Message{StoreID: record.StoreID, Origin: record.Origin, TimeoutNow: &election.TimeoutNow{Epoch: s.epoch}})
 }

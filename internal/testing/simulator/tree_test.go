@@ -242,9 +242,9 @@ func TestReaderCannotUseUpEpochs(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		state := s.primary.getStatus().Durable
 		for _, distance := range []gtid.Epoch{1000, 1} {
-			suspicion := &protocol.Suspicion{Ballot: election.Ballot{Epoch: s.epoch.NextGeneration() - distance}}
+			suspicion := &election.PreVote{Ballot: election.Ballot{Epoch: s.epoch.NextGeneration() - distance}}
 			s.expectNoEvent(shard.EventDeposed, func() {
-				s.primary.deliverMessage("reader1", protocol.Message{StoreID: state.StoreID, Origin: &state.Election.Origin, Suspicion: suspicion})
+				s.primary.deliverMessage("reader1", protocol.Message{StoreID: state.StoreID, Origin: &state.Election.Origin, PreVote: suspicion})
 				s.runFor(time.Second)
 			})
 		}

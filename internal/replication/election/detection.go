@@ -1,0 +1,113 @@
+package election
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/durability"
+)
+
+// This file chooses the timeouts of silence, and connects heartbeats to the failure detector (E9).
+
+// Heartbeat is what a leader says of itself in every append message.
+type Heartbeat struct {
+	// Timeout is the silence after which voters replace it, or 0 if the heartbeat states none.
+	Timeout          time.Duration
+	RequestsFailover bool
+	// IsCommitted is true if its epoch is known to have committed.
+	IsCommitted bool
+}
+
+// GetTimeout returns the silence after which this voter replaces its leader or, as the leader, asks to be replaced.
+func (e *Elector) GetTimeout(v *View) time.Duration {
+	if v.IsLeading {
+		return e.leader.timeout
+	}
+	// A long link delays and loses packets too often for a short timeout.
+	leader, _ := v.Membership.Current.FindMember(v.Leader)
+	if v.StatedTimeout > 0 && leader.Region == v.Self.Region && v.isMember(v.getID()) {
+		return v.StatedTimeout
+	}
+	return e.getLongTimeout()
+}
+
+func (e *Elector) getLongTimeout() time.Duration {
+	return e.backoff.Scale(max(e.timeouts.FailureTimeout, 3*RoundInterval), e.timeouts.MaxSilenceTimeout)
+}
+
+// chooseTimeout returns the timeout that the leader states. A short one
+// needs frequent heartbeats, which an idle shard is spared, and gains nothing without a healthy successor.
+func (e *Elector) chooseTimeout(v *View, service Service) time.Duration {
+	roundTrip, isMeasured := e.leader.quorum.GetRoundTrip()
+	if !isMeasured {
+		return e.getLongTimeout()
+	}
+	timeout := max(e.getLatencyLimit(v), e.timeouts.WithRoundTrip(roundTrip).LinkAllowance)
+	if service.IsContended {
+		timeout = max(timeout, e.timeouts.ContendedTimeout)
+	}
+	if v.Now >= min(e.leader.busyUntil, e.leader.healthyFollowerUntil) {
+		return max(timeout, e.getLongTimeout())
+	}
+	return timeout
+}
+
+// getLatencyLimit returns the latency above which this leader is slow. Neither
+// a bulk load nor a commit that needs another region would be faster on a successor.
+func (e *Elector) getLatencyLimit(v *View) time.Duration {
+	isLocal := func(member durability.Member) bool { return member.Region == v.Self.Region }
+	if v.Now >= e.leader.bulkLoadUntil && v.Membership.IsSatisfied(isLocal) {
+		return e.timeouts.ElectionTimeout
+	}
+	return e.timeouts.FailureTimeout
+}
+
+// getHeartbeatInterval returns the interval between ticks if no deadline is nearer.
+func (e *Elector) getHeartbeatInterval(v *View) time.Duration {
+	if !v.IsVoter && v.Self.ID != "" { // Otherwise the plan may arrive, and this node be elected, before the next tick.
+		return MaxTickInterval
+	}
+	return min(e.GetTimeout(v)/HeartbeatsPerTimeout, voterTickInterval)
+}
+
+// PlanHeartbeats returns the heartbeats that supplement the rounds, while those are too rare for the timeout.
+func (e *Elector) PlanHeartbeats(v *View) (receivers []string, interval time.Duration) {
+	if v.IsLeading && !e.leader.requestsFailover && e.leader.timeout < HeartbeatsPerTimeout*RoundInterval {
+		receivers = v.listOtherVoters()
+	}
+	return receivers, e.getHeartbeatInterval(v)
+}
+
+// GetHeartbeat returns what this leader says of itself.
+func (e *Elector) GetHeartbeat() Heartbeat {
+	return Heartbeat{Timeout: e.leader.timeout, RequestsFailover: e.leader.requestsFailover}
+}
+
+// ObserveHeartbeat takes a sign of life of the promised epoch's leader.
+func (e *Elector) ObserveHeartbeat(v *View, heartbeat Heartbeat) {
+	if heartbeat.RequestsFailover {
+		e.ObserveLeaderLost()
+		return
+	}
+	if heartbeat.IsCommitted {
+		e.ObserveEpochCommitted()
+	}
+	e.detector.Restart(e.GetTimeout(v), min(v.GetTimeSinceTick(), e.getHeartbeatInterval(v)))
+}
+
+// ObserveEpochCommitted ends a series of failed elections.
+func (e *Elector) ObserveEpochCommitted() { e.backoff = 0 }
+
+// ObserveCandidate takes a sign of life of a candidate, or of a leader that has shipped nothing yet.
+func (e *Elector) ObserveCandidate() {
+	timeout := e.backoff.Scale(e.timeouts.CandidateTimeout, e.timeouts.MaxSilenceTimeout)
+	e.detector.Restart(max(timeout, e.detector.GetRemaining()), 0)
+}
+
+// AwaitKnownLeader gives the leader that a starting node finds in its log the time to reach it.
+func (e *Elector) AwaitKnownLeader() { e.detector.Restart(e.timeouts.FailureTimeout, 0) }
+
+// ObserveLeaderLost takes evidence that the leader has failed, such as the end of its stream.
+func (e *Elector) ObserveLeaderLost() { e.detector.Expire() }
+
+// IsSuspecting reports whether the leader's timeout has expired or is about to.
+func (e *Elector) IsSuspecting() bool { return e.detector.IsSuspecting() }

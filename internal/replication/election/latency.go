@@ -1,0 +1,69 @@
+package election
+
+import (
+	"time"
+
+	"example.com/cascade/internal/model/gtid"
+)
+
+// This file measures the latency that each voter would have as the primary (E14, E16).
+
+// ObserveDisk follows every input, so that a lag is not rounded to ticks.
+func (e *Elector) ObserveDisk(now time.Duration, last gtid.Sequence, progress DiskProgress) {
+	e.health.ObserveLog(now, last, progress.Synced)
+	e.disk.Observe(now, progress)
+}
+
+// ObserveQuorum is that of QuorumMonitor, for a leader.
+func (e *Elector) ObserveQuorum(now time.Duration, last, commit gtid.Sequence, round, confirmedRound uint64) {
+	e.leader.quorum.Observe(now, last, commit, round, confirmedRound)
+}
+
+// getLatency returns this voter's latency as the primary. Doubt counts in favour of the present one.
+func (e *Elector) getLatency(v *View) Latency {
+	now, configuration := v.getExactTime(), v.Membership.Current
+	configuration.Primary = v.getID()
+	roundTrip := e.roundTrips.EstimateCommit(configuration, now, !v.IsLeading)
+	if v.IsLeading {
+		roundTrip = min(roundTrip, e.roundTrips.GetDuration(now))
+	}
+	return e.health.GetLatency(now, roundTrip, configuration.IsPrimaryOptional)
+}
+
+func (e *Elector) pingMembers(v *View, actions *Actions) {
+	ping := &Ping{SentAt: v.getExactTime()}
+	for _, member := range v.Membership.Current.AckSet {
+		if member.ID != v.getID() {
+			e.roundTrips.RecordPing(member.ID, ping.SentAt)
+			actions.send(ping, member.ID)
+		}
+	}
+}
+
+// HandlePing answers, and makes a voter measure its own links for as long as its leader does.
+func (e *Elector) HandlePing(v *View, from string, ping Ping) (actions Actions) {
+	actions.send(&Pong{SentAt: ping.SentAt, Latency: e.getLatency(v).GetMax(), IsInSlowWrite: e.disk.IsInSlowWrite(v.Now)}, from)
+	if from == v.Leader && e.ping.TryAcquire(v.Now, timerResolution) {
+		e.pingMembers(v, &actions)
+	}
+	return actions
+}
+
+// HandlePong takes the answer to a Ping.
+func (e *Elector) HandlePong(now time.Duration, from string, pong Pong) {
+	e.roundTrips.RecordAnswer(from, pong.SentAt, now, pong.Latency)
+	e.delays.RecordPong(from, pong.SentAt, now, pong.IsInSlowWrite)
+}
+
+// measureDelays pings the voters while an election, or the stream from its winner, is overdue.
+func (e *Elector) measureDelays(v *View, actions *Actions) {
+	e.delays.Expire(v.Now)
+	if v.IsLeading || v.IsFollowing && !e.hasPreVoted || !v.IsVoter {
+		e.followedAt = v.Now
+	} else if v.Now-e.followedAt >= ResendInterval && e.delayPing.TryAcquire(v.Now, ResendInterval) {
+		actions.send(&Ping{SentAt: v.getExactTime()}, v.listOtherVoters()...)
+	}
+}
+
+// GetLinkAllowance returns what a timeout must add for the measured round trips to the voters.
+func (e *Elector) GetLinkAllowance() time.Duration { return e.delays.GetLinkAllowance() }
